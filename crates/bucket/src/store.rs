@@ -1,0 +1,73 @@
+//! The narrow interface to object storage: one call is one request, with no retry.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// An object's ETag. Equal bodies may have equal tags, so every swapped body must be unique.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Tag(pub String);
+
+/// An object, or the part of it that was asked for.
+#[derive(Clone, Debug)]
+pub struct Object {
+    /// The bytes.
+    pub body: Bytes,
+    /// The whole object's tag.
+    pub tag: Tag,
+}
+
+/// One line of a listing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// The object's key.
+    pub key: String,
+    /// Its size.
+    pub bytes: u64,
+}
+
+/// When a PUT is to be applied.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Precondition {
+    /// Always.
+    None,
+    /// If the key is absent.
+    Absent,
+    /// If the object has this tag.
+    Matches(Tag),
+}
+
+/// Why a request failed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    /// This attempt was not applied: its precondition was false, or it met another (a 409).
+    #[error("the precondition failed")]
+    Refused,
+    /// Anything else. A write may have been applied, or may yet be.
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// Object storage with strongly consistent reads, listings and conditional writes.
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    /// The object or a range of it; `None` if the key is absent.
+    async fn get(&self, key: &str, range: Option<Range<u64>>)
+    -> Result<Option<Object>, StoreError>;
+    /// Stores an object atomically.
+    async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError>;
+    /// Stores a large object unconditionally, in parallel parts where the store has them.
+    async fn put_large(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
+        self.put(key, body, Precondition::None).await.map(drop)
+    }
+    /// Deletes up to 1,000 keys; absent ones are no error.
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
+    /// Up to `limit` keys with `prefix` after `after`, in byte order; fewer only at the end.
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Listed>, StoreError>;
+}

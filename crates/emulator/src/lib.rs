@@ -1,0 +1,1 @@
+//! A durable S3 stand-in with injectable faults.

@@ -1,0 +1,154 @@
+//! Blocks: the unit in which immutable objects are checksummed, fetched and cached.
+//!
+//! A block is stored as `payload length (4) | CRC-32 (4) | payload`. The checksum also covers the
+//! object's id and the block's offset, so a block from any other place is refused. Blocks delimit
+//! themselves: a range that starts and ends on boundaries can be split without a directory.
+
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+
+use crate::Damaged;
+
+const HEADER_BYTES: usize = 8;
+
+/// Names an immutable object for ever: random, and never reused for other contents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId(pub u128);
+
+/// Names one block for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockKey {
+    /// The object that holds it.
+    pub object: ObjectId,
+    /// Where its header starts.
+    pub offset: u64,
+}
+
+/// Where a block lies in its object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockRef {
+    /// Where its header starts.
+    pub offset: u64,
+    /// The size of its payload.
+    pub payload_bytes: u32,
+}
+
+impl BlockRef {
+    /// The bytes to fetch, header included.
+    pub fn range(self) -> Range<u64> {
+        let stored_bytes = HEADER_BYTES as u64 + u64::from(self.payload_bytes);
+        self.offset..self.offset.saturating_add(stored_bytes)
+    }
+
+    /// The block's name, given the object that holds it.
+    pub fn key(self, object: ObjectId) -> BlockKey {
+        BlockKey { object, offset: self.offset }
+    }
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C, align(64))]
+struct CacheLine([u8; 64]);
+
+/// A verified payload, aligned to 64 bytes so that it can be viewed as any array. Cheap to clone.
+#[derive(Clone)]
+pub struct Block {
+    lines: Arc<[CacheLine]>,
+    payload_bytes: usize,
+}
+
+impl Block {
+    /// A copy of `payload`, which the caller vouches for.
+    pub fn copy_of(payload: &[u8]) -> Self {
+        let line = |bytes: &[u8]| {
+            CacheLine::read_from_bytes(bytes).unwrap_or_else(|_| {
+                let mut last = CacheLine::new_zeroed();
+                last.0[..bytes.len()].copy_from_slice(bytes);
+                last
+            })
+        };
+        let lines = payload.chunks(size_of::<CacheLine>()).map(line).collect();
+        Self { lines, payload_bytes: payload.len() }
+    }
+
+    /// Verifies the whole blocks in `bytes`, which were read from `start`.
+    pub fn split(start: BlockKey, mut bytes: &[u8]) -> Result<Vec<(BlockKey, Self)>, Damaged> {
+        let truncated = || Damaged::new("truncated block");
+        let mut key = start;
+        let mut blocks = Vec::new();
+        while !bytes.is_empty() {
+            let (length, rest) = bytes.split_first_chunk().ok_or_else(truncated)?;
+            let (stored, rest) = rest.split_first_chunk().ok_or_else(truncated)?;
+            let length = u32::from_le_bytes(*length) as usize;
+            let (payload, rest) = rest.split_at_checked(length).ok_or_else(truncated)?;
+            if checksum(key, payload) != u32::from_le_bytes(*stored) {
+                return Err(Damaged::new("block checksum mismatch"));
+            }
+            blocks.push((key, Self::copy_of(payload)));
+            key.offset += (HEADER_BYTES + length) as u64;
+            bytes = rest;
+        }
+        Ok(blocks)
+    }
+
+    /// Appends the stored form of the block named `key` to `out`.
+    pub fn store(key: BlockKey, payload: &[u8], out: &mut Vec<u8>) {
+        let length = u32::try_from(payload.len()).expect("blocks are far below 4 GiB");
+        out.extend_from_slice(&length.to_le_bytes());
+        out.extend_from_slice(&checksum(key, payload).to_le_bytes());
+        out.extend_from_slice(payload);
+    }
+
+    /// The payload as an array of `T`.
+    pub fn array<T: FromBytes + Immutable>(&self) -> Result<&[T], Damaged> {
+        <[T]>::ref_from_bytes(self).map_err(|_| Damaged::new("block of the wrong size"))
+    }
+}
+
+impl Deref for Block {
+    type Target = [u8];
+    fn deref(&self) -> &[u8] {
+        &self.lines.as_bytes()[..self.payload_bytes]
+    }
+}
+
+fn checksum(key: BlockKey, payload: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&key.object.0.to_le_bytes());
+    hasher.update(&key.offset.to_le_bytes());
+    hasher.update(payload);
+    hasher.finalize()
+}
+
+/// Lays blocks end to end to make an object.
+pub struct BlockWriter {
+    object: ObjectId,
+    bytes: Vec<u8>,
+}
+
+impl BlockWriter {
+    /// An empty object.
+    pub fn new(object: ObjectId) -> Self {
+        Self { object, bytes: Vec::new() }
+    }
+
+    /// Appends a block.
+    pub fn push(&mut self, payload: &[u8]) -> BlockRef {
+        let offset = self.offset();
+        Block::store(BlockKey { object: self.object, offset }, payload, &mut self.bytes);
+        BlockRef { offset, payload_bytes: payload.len() as u32 }
+    }
+
+    /// Where the next block will start.
+    pub fn offset(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    /// The object.
+    pub fn finish(self) -> Vec<u8> {
+        self.bytes
+    }
+}

@@ -1,0 +1,91 @@
+//! How synchronous code reads blocks that may not be in memory.
+//!
+//! A computation asks a [`Reader`] for blocks. If some are absent it notes all that it can foresee
+//! and stops with [`ReadError::Missing`]; its async shell fetches them together, pins them and runs
+//! it again. Pinned blocks cannot be evicted, so every round makes progress however small the cache.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+
+use crate::{Block, BlockKey, BlockRef, Damaged, ObjectId};
+
+/// Blocks that can be had without waiting.
+pub trait BlockSource: Send + Sync {
+    /// The block, if it is in memory.
+    fn get(&self, key: BlockKey) -> Option<Block>;
+}
+
+impl BlockSource for HashMap<BlockKey, Block> {
+    fn get(&self, key: BlockKey) -> Option<Block> {
+        HashMap::get(self, &key).cloned()
+    }
+}
+
+/// Why a computation over blocks stopped.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    /// Fetch what [`Reader::take_missing`] lists and run it again.
+    #[error("blocks are not in memory")]
+    Missing,
+    /// Running it again will not help.
+    #[error(transparent)]
+    Damaged(#[from] Damaged),
+}
+
+/// One computation's access to blocks.
+pub struct Reader {
+    source: Arc<dyn BlockSource>,
+    pinned: RefCell<HashMap<BlockKey, Block>>,
+    missing: RefCell<Vec<(ObjectId, BlockRef)>>,
+}
+
+impl Reader {
+    /// A reader with nothing pinned.
+    pub fn new(source: Arc<dyn BlockSource>) -> Self {
+        Self { source, pinned: RefCell::default(), missing: RefCell::default() }
+    }
+
+    /// The block, or else a note that it is missing.
+    pub fn get(&self, object: ObjectId, block: BlockRef) -> Result<Block, ReadError> {
+        let key = block.key(object);
+        let pinned = self.pinned.borrow();
+        match HashMap::get(&pinned, &key).cloned().or_else(|| self.source.get(key)) {
+            Some(found) if found.len() == block.payload_bytes as usize => Ok(found),
+            Some(_) => Err(Damaged::new("block differs in size from its reference").into()),
+            None => {
+                self.missing.borrow_mut().push((object, block));
+                Err(ReadError::Missing)
+            }
+        }
+    }
+
+    /// Notes a block that will be needed soon, so that it is fetched in the same round.
+    pub fn want(&self, object: ObjectId, block: BlockRef) {
+        let _ = self.get(object, block);
+    }
+
+    /// Stops the computation if any block asked for so far is missing.
+    pub fn require_all(&self) -> Result<(), ReadError> {
+        if self.missing.borrow().is_empty() { Ok(()) } else { Err(ReadError::Missing) }
+    }
+
+    /// The blocks to fetch before the next round, sorted, each once.
+    pub fn take_missing(&self) -> Vec<(ObjectId, BlockRef)> {
+        let mut missing = self.missing.take();
+        missing.sort_unstable();
+        missing.dedup();
+        missing
+    }
+
+    /// Keeps fetched blocks at hand.
+    pub fn pin(&self, blocks: impl IntoIterator<Item = (BlockKey, Block)>) {
+        self.pinned.borrow_mut().extend(blocks);
+    }
+
+    /// Lets go of pinned blocks. A long scan calls this once it has saved its progress.
+    pub fn unpin_all(&self) {
+        self.pinned.take();
+    }
+}

@@ -1,0 +1,166 @@
+//! The clock, randomness, tasks and threads that a process is given.
+//!
+//! Protocol code reaches none of these directly, so the same code runs on a machine
+//! ([`Host::system`]) and, replayably, under simulation.
+
+mod instant;
+mod pool;
+mod system;
+mod virtual_time;
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, RemoteHandle};
+
+pub use instant::Instant;
+
+/// What a machine, real or simulated, provides. Code uses it through [`Host`].
+pub trait Machine: Send + Sync + 'static {
+    /// Elapsed time, counting any suspension.
+    fn now(&self) -> Instant;
+    /// Milliseconds since 1970.
+    fn wall_time(&self) -> i64;
+    /// Completes once `duration` has elapsed.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// Unpredictable bits.
+    fn random(&self) -> u64;
+    /// Runs a task until it ends or the process does.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs CPU-bound work away from the async threads.
+    fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>);
+}
+
+/// Which threads run a piece of CPU-bound work. Lanes never queue behind one another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Searching, for a waiting client.
+    Query,
+    /// Parsing, encoding and applying writes, and loading blocks.
+    Write,
+    /// Indexing, at a lower scheduling priority.
+    Background,
+}
+
+/// A running task. Dropping it cancels the task; awaiting it gives the task's output.
+pub type Task<T> = RemoteHandle<T>;
+
+/// The time allowed ran out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Elapsed;
+
+/// A process's handle on its machine. Cheap to clone.
+#[derive(Clone)]
+pub struct Host(Arc<dyn Machine>);
+
+impl Host {
+    /// A host on the given machine.
+    pub fn new(machine: Arc<dyn Machine>) -> Self {
+        Self(machine)
+    }
+
+    /// The real machine, with `threads` for each lane. Tasks go to the current Tokio runtime.
+    pub fn system(threads: usize) -> Self {
+        Self(Arc::new(system::System::new(threads)))
+    }
+
+    /// For tests: Tokio's pausable clock, seeded randomness, and computation run inline.
+    pub fn virtual_time(seed: u64) -> Self {
+        Self(Arc::new(virtual_time::VirtualTime::new(seed)))
+    }
+
+    /// Elapsed time, counting any suspension. Comparable only within this process.
+    pub fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    /// Milliseconds since 1970. For display only: no decision may depend on it.
+    pub fn wall_time(&self) -> i64 {
+        self.0.wall_time()
+    }
+
+    /// Unpredictable bits.
+    pub fn random(&self) -> u64 {
+        self.0.random()
+    }
+
+    /// Enough unpredictable bits to name something uniquely, for ever.
+    pub fn token(&self) -> u128 {
+        u128::from(self.random()) << 64 | u128::from(self.random())
+    }
+
+    /// A duration between half and one and a half times `mean`, to spread retries out.
+    pub fn jitter(&self, mean: Duration) -> Duration {
+        mean.mul_f64(0.5 + (self.random() % 1024) as f64 / 1024.0)
+    }
+
+    /// Completes once `duration` has elapsed.
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep(duration)
+    }
+
+    /// Completes at `deadline`.
+    pub fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        self.sleep(deadline - self.now())
+    }
+
+    /// Runs `future` until `deadline`. One that is ready at once costs no timer.
+    pub async fn until<F: Future>(
+        &self,
+        deadline: Instant,
+        future: F,
+    ) -> Result<F::Output, Elapsed> {
+        let future = pin!(future);
+        tokio::select! {
+            biased;
+            output = future => Ok(output),
+            () = async { self.sleep_until(deadline).await } => Err(Elapsed),
+        }
+    }
+
+    /// Runs `future` for at most `limit`.
+    pub async fn timeout<F: Future>(
+        &self,
+        limit: Duration,
+        future: F,
+    ) -> Result<F::Output, Elapsed> {
+        self.until(self.now() + limit, future).await
+    }
+
+    /// Starts a task that lives as long as the returned handle.
+    pub fn spawn<F: Future<Output: Send> + Send + 'static>(&self, future: F) -> Task<F::Output> {
+        let (task, handle) = future.remote_handle();
+        self.0.spawn(task.boxed());
+        handle
+    }
+
+    /// Starts a task that nobody can cancel.
+    pub fn detach(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(future.boxed());
+    }
+
+    /// Runs `work` on a lane's threads, unless the caller has gone before its turn.
+    /// A panic resurfaces in the caller and spares the thread.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let work = move || {
+            if !sender.is_closed() {
+                let _ = sender.send(catch_unwind(AssertUnwindSafe(work)));
+            }
+        };
+        self.0.compute(lane, Box::new(work));
+        match receiver.await {
+            Ok(Ok(output)) => output,
+            Ok(Err(panic)) => resume_unwind(panic),
+            // Work is dropped only when the process is ending.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

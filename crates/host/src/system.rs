@@ -1,0 +1,65 @@
+//! The real machine. Its clock counts suspended time, which the lease depends on.
+#![allow(clippy::disallowed_methods, reason = "this is what Host wraps")]
+
+use std::sync::OnceLock;
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::pool::Pool;
+use crate::{Instant, Lane, Machine};
+
+#[cfg(target_os = "linux")]
+const CLOCK: ClockId = ClockId::Boottime;
+/// On macOS the monotonic clock is the one that counts sleep.
+#[cfg(not(target_os = "linux"))]
+const CLOCK: ClockId = ClockId::Monotonic;
+
+const BACKGROUND_NICENESS: i32 = 10;
+
+pub(crate) struct System {
+    runtime: tokio::runtime::Handle,
+    threads: usize,
+    pools: [OnceLock<Pool>; 3],
+}
+
+impl System {
+    pub(crate) fn new(threads: usize) -> Self {
+        Self { runtime: tokio::runtime::Handle::current(), threads, pools: Default::default() }
+    }
+}
+
+impl Machine for System {
+    fn now(&self) -> Instant {
+        let time = clock_gettime(CLOCK);
+        Instant::after_boot(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+    }
+
+    fn wall_time(&self) -> i64 {
+        SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).map_or(0, |d| d.as_millis() as i64)
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(duration))
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.runtime.spawn(task);
+    }
+
+    fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
+        let (name, niceness) = match lane {
+            Lane::Query => ("query", 0),
+            Lane::Write => ("write", 0),
+            Lane::Background => ("background", BACKGROUND_NICENESS),
+        };
+        self.pools[lane as usize]
+            .get_or_init(|| Pool::start(name, self.threads, niceness))
+            .run(work);
+    }
+}

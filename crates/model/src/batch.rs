@@ -1,0 +1,77 @@
+//! A write that has been checked against the schema, but not yet against the stored documents.
+
+use std::sync::Arc;
+
+use crate::{AttributeId, Document, Filter, Id, Schema, Value};
+
+/// One atomic write. Its parts take effect in the order of the fields, and no id appears twice
+/// among `upserts`, `patches` and `deletes`.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    /// The schema afterwards: the very same `Arc` if the batch leaves it alone.
+    pub schema: Arc<Schema>,
+    /// Deletes the matching documents.
+    pub delete_by_filter: Option<Selection>,
+    /// Patches the matching documents.
+    pub patch_by_filter: Option<(Selection, Patch)>,
+    /// Whole documents.
+    pub upserts: Vec<Document>,
+    /// Changes to documents that exist.
+    pub patches: Vec<(Id, Patch)>,
+    /// Ids to delete.
+    pub deletes: Vec<Id>,
+    /// Tested for each upsert whose document exists.
+    pub upsert_condition: Option<Condition>,
+    /// Tested for each patch.
+    pub patch_condition: Option<Condition>,
+    /// Tested for each delete.
+    pub delete_condition: Option<Condition>,
+    /// Whether the outcome lists ids as well as counting them.
+    pub return_affected_ids: bool,
+}
+
+/// The documents that a by-filter operation touches.
+#[derive(Clone, Debug)]
+pub struct Selection {
+    /// Which.
+    pub filter: Filter,
+    /// At most how many.
+    pub row_limit: usize,
+    /// Whether more matches than that mean doing a part, rather than refusing.
+    pub allow_partial: bool,
+}
+
+/// Attributes to set, or with `None` to clear, in ascending order.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Patch(pub Vec<(AttributeId, Option<Value>)>);
+
+impl Patch {
+    /// `document` with the patch applied.
+    pub fn apply(&self, mut document: Document) -> Document {
+        let patched = |id: &AttributeId| self.0.binary_search_by_key(id, |(id, _)| *id).is_ok();
+        document.attributes.retain(|(id, _)| !patched(id));
+        document.attributes.extend(self.values());
+        document.attributes.sort_unstable_by_key(|(id, _)| *id);
+        document
+    }
+
+    /// The patch as the incoming row that a condition's `$ref_new` reads.
+    pub fn as_row(&self, id: Id) -> Document {
+        Document { id, vector: None, attributes: self.values().collect() }
+    }
+
+    fn values(&self) -> impl Iterator<Item = (AttributeId, Value)> {
+        self.0.iter().filter_map(|(id, value)| Some((*id, value.clone()?)))
+    }
+}
+
+/// A filter whose operands may refer to the incoming row.
+#[derive(Clone, Debug)]
+pub struct Condition {}
+
+impl Condition {
+    /// Whether the write of `incoming` (none for a delete) over `stored` goes ahead.
+    pub fn holds(&self, _stored: &Document, _incoming: Option<&Document>) -> bool {
+        todo!()
+    }
+}

@@ -1,0 +1,37 @@
+//! The few ways a request can fail. Each kind tells the caller what to do next.
+
+use std::time::Duration;
+
+/// Why a request failed. Only after [`Error::Unsettled`] may a write have been applied.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request breaks a rule of the API.
+    #[error("{0}")]
+    Invalid(String),
+    /// The request is well-formed JSON of the wrong shape.
+    #[error("{0}")]
+    WrongShape(String),
+    /// There is no such namespace.
+    #[error("namespace '{0}' was not found")]
+    NotFound(String),
+    /// The request could never fit.
+    #[error("{0}")]
+    TooLarge(String),
+    /// A backlog or a queue is full.
+    #[error("{reason}")]
+    Overloaded {
+        /// Which limit was met.
+        reason: String,
+        /// When there is likely to be room.
+        retry_after: Duration,
+    },
+    /// The request cannot be served safely right now; sending it again is safe.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A write may or may not have been applied.
+    #[error("{0}")]
+    Unsettled(String),
+    /// An object that the namespace needs is missing or corrupt.
+    #[error("{0}")]
+    Damaged(String),
+}

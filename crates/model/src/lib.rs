@@ -1,0 +1,25 @@
+//! The values that every layer shares, with no I/O.
+//!
+//! A client's [`request`] names attributes and carries untyped literals. *Binding* it to a
+//! [`Schema`] checks it and gives a typed [`Batch`] or [`Query`]; the layers below see only those.
+
+mod batch;
+mod document;
+mod error;
+mod filter;
+mod name;
+mod outcome;
+mod query;
+pub mod request;
+mod schema;
+mod value;
+
+pub use batch::*;
+pub use document::*;
+pub use error::*;
+pub use filter::*;
+pub use name::*;
+pub use outcome::*;
+pub use query::*;
+pub use schema::*;
+pub use value::*;

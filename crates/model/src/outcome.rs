@@ -1,0 +1,119 @@
+//! What successful requests return, before it is put into JSON.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Document, Id, Name, Schema};
+
+/// The rows that one kind of operation touched.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Affected {
+    /// How many.
+    pub rows: u64,
+    /// Which, if the request asked.
+    pub ids: Vec<Id>,
+}
+
+/// What a write did. A kind of operation that the request did not use is `None`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteOutcome {
+    /// Upserts.
+    pub upserted: Option<Affected>,
+    /// Patches, by id or by filter.
+    pub patched: Option<Affected>,
+    /// Deletes, by id or by filter.
+    pub deleted: Option<Affected>,
+    /// A by-filter operation stopped at its limit.
+    pub rows_remaining: bool,
+    /// The size of what was written.
+    pub logical_bytes: u64,
+}
+
+/// One ranked document, cut down to the query's projection.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Row {
+    /// The document.
+    pub document: Document,
+    /// Its true distance, in a vector ranking.
+    pub distance: Option<f32>,
+}
+
+/// An aggregate's value.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Number {
+    /// A count, or an exact sum of integers.
+    Integer(i128),
+    /// A sum of floats.
+    Float(f64),
+}
+
+/// The answer to one [`Query`](crate::Query).
+#[derive(Clone, Debug, PartialEq)]
+pub enum Answer {
+    /// Ranked documents.
+    Rows(Vec<Row>),
+    /// Labelled numbers, in the query's order.
+    Aggregates(Vec<(String, Number)>),
+}
+
+/// The answers to a request's queries, all from one snapshot.
+#[derive(Clone, Debug, PartialEq)]
+pub struct QueryOutcome {
+    /// Names the attributes in the rows.
+    pub schema: Arc<Schema>,
+    /// In the request's order.
+    pub answers: Vec<Answer>,
+    /// The size of the snapshot.
+    pub size: Size,
+    /// The share of the blocks needed that did not have to come from the bucket.
+    pub cache_hit_ratio: f64,
+}
+
+/// How much a namespace holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    /// Live documents.
+    pub rows: u64,
+    /// Their approximate size.
+    pub logical_bytes: u64,
+    /// Upserts and deletes in the tail.
+    pub unindexed_rows: u64,
+    /// Their size.
+    pub unindexed_bytes: u64,
+}
+
+/// A description of a namespace. Times are milliseconds since 1970.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Metadata {
+    /// Its schema.
+    pub schema: Arc<Schema>,
+    /// Its size.
+    pub size: Size,
+    /// Whether the index covers the whole log.
+    pub up_to_date: bool,
+    /// When it was created.
+    pub created_at: i64,
+    /// When its documents or schema last changed.
+    pub updated_at: i64,
+}
+
+/// ANN compared with exact search, as means over the queries tried.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Recall {
+    /// The share of the exact rows that ANN found.
+    pub recall: f64,
+    /// Rows that ANN returned.
+    pub ann_rows: f64,
+    /// Rows that exact search returned.
+    pub exact_rows: f64,
+}
+
+/// One page of namespace names, in byte order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NamePage {
+    /// The names.
+    pub names: Vec<Name>,
+    /// Whether more follow the last.
+    pub more: bool,
+}

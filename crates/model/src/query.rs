@@ -1,0 +1,67 @@
+//! A query that has been checked against the schema.
+
+use crate::{AttributeId, Field, Filter, Vector};
+
+/// One query. A multi-query is several of these on one snapshot.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Query {
+    /// Which documents count.
+    pub filter: Option<Filter>,
+    /// What to make of them.
+    pub output: Output,
+}
+
+/// What a query returns.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// Documents in order, ties broken by ascending id.
+    Rows {
+        /// The order.
+        ranking: Ranking,
+        /// How many to skip.
+        offset: usize,
+        /// How many to return after those.
+        limit: usize,
+        /// Which parts of each.
+        projection: Projection,
+    },
+    /// Labelled numbers.
+    Aggregates(Vec<(String, Aggregate)>),
+}
+
+/// An order of documents.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ranking {
+    /// By ascending distance.
+    Nearest {
+        /// From this.
+        vector: Vector,
+        /// kNN rather than ANN.
+        exact: bool,
+    },
+    /// By a scalar field. Null ranks below every value.
+    Field {
+        /// The field.
+        field: Field,
+        /// Highest first.
+        descending: bool,
+    },
+}
+
+/// The parts of a document to return beside its id.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Projection {
+    /// The vector.
+    pub vector: bool,
+    /// These attributes, in ascending order.
+    pub attributes: Vec<AttributeId>,
+}
+
+/// A number computed over the matching documents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aggregate {
+    /// How many there are.
+    Count,
+    /// The sum of a numeric scalar field, skipping nulls.
+    Sum(Field),
+}

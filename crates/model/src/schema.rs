@@ -1,0 +1,86 @@
+//! A namespace's schema. It only grows: an attribute keeps its number and its type for ever.
+
+use serde::{Deserialize, Serialize};
+
+/// An attribute's place in [`Schema::attributes`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttributeId(pub u16);
+
+/// Something that can be filtered or ordered on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Field {
+    /// The document's id.
+    Id,
+    /// An attribute other than the vector.
+    Attribute(AttributeId),
+}
+
+/// The type of a [`Scalar`](crate::Scalar).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "named as in the API")]
+pub enum ScalarType {
+    Bool,
+    Int,
+    Uint,
+    Float,
+    String,
+    Uuid,
+    Datetime,
+}
+
+/// An attribute other than the id and the vector.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attribute {
+    /// Its name in the API.
+    pub name: String,
+    /// The type of its value, or of its elements.
+    pub element: ScalarType,
+    /// Whether it holds arrays.
+    pub array: bool,
+    /// Whether queries may filter and order on it. This can change, with effect at once, so a
+    /// segment may lack the index for an attribute that is filterable now.
+    pub filterable: bool,
+    /// The `full_text_search` setting as JSON text, kept for the client.
+    pub full_text_search: Option<String>,
+}
+
+/// How distance is measured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Metric {
+    /// `1 - cos`, and 1 if either vector is zero.
+    Cosine,
+    /// The sum of squared differences.
+    EuclideanSquared,
+}
+
+/// The precision to which a vector's elements are rounded when written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "named as in the API")]
+pub enum Precision {
+    F32,
+    F16,
+}
+
+/// The namespace's vector attribute.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VectorAttribute {
+    /// Its name in the API.
+    pub name: String,
+    /// The length of every vector.
+    pub dimensions: u32,
+    /// The type of the elements.
+    pub precision: Precision,
+    /// How distance is measured.
+    pub metric: Metric,
+}
+
+/// The shape of a namespace's documents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// `Uint`, `String` or `Uuid`.
+    pub id: ScalarType,
+    /// Fixed by the first write.
+    pub vector: Option<VectorAttribute>,
+    /// Indexed by [`AttributeId`].
+    pub attributes: Vec<Attribute>,
+}

@@ -1,0 +1,1 @@
+//! The HTTP server, keys, the router and the peer transport.
