@@ -3,6 +3,8 @@
 //! Whatever takes a [`Reader`] may stop with [`ReadError::Missing`], and is then called again.
 #![allow(unused_variables)]
 
+pub mod vector;
+
 use std::ops::Range;
 use std::sync::Arc;
 
