@@ -1,6 +1,7 @@
 //! The narrow interface to object storage: one call is one request, with no retry.
 
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -38,6 +39,17 @@ pub enum Precondition {
     Matches(Tag),
 }
 
+impl Precondition {
+    /// Whether a PUT would be applied to a key that holds `current`.
+    pub fn holds_for(&self, current: Option<&Object>) -> bool {
+        match self {
+            Self::None => true,
+            Self::Absent => current.is_none(),
+            Self::Matches(tag) => current.is_some_and(|object| object.tag == *tag),
+        }
+    }
+}
+
 /// Why a request failed.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
@@ -52,9 +64,18 @@ pub enum StoreError {
 /// Object storage with strongly consistent reads, listings and conditional writes.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
-    /// The object or a range of it; `None` if the key is absent.
+    /// The object or a range of it, cut short at the object's end; `None` if the key is absent.
     async fn get(&self, key: &str, range: Option<Range<u64>>)
     -> Result<Option<Object>, StoreError>;
+    /// The whole object. Sets `size` as soon as it is known, so that the caller can tell a long
+    /// transfer from a request that hangs.
+    async fn get_announcing(
+        &self,
+        key: &str,
+        _size: &AtomicU64,
+    ) -> Result<Option<Object>, StoreError> {
+        self.get(key, None).await
+    }
     /// Stores an object atomically.
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError>;
     /// Stores a large object unconditionally, in parallel parts where the store has them.

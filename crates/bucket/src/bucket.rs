@@ -1,0 +1,171 @@
+//! Calls that are safe to repeat: reads, listings, deletes and writes under fresh names.
+//!
+//! Every call ends in bounded time. Conditional writes are in [`crate::settle`].
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_host::{Host, Lane};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use metrics::counter;
+
+use crate::attempts::{Attempts, Kind};
+use crate::{Listed, Object, Precondition, Store, StoreError};
+
+/// A connection carries this in about 20 ms, which is small beside a round trip.
+pub(crate) const PART_BYTES: u64 = 2 << 20;
+/// Parts of one range in flight: enough to fill a network card, and to leave turns for others.
+const PARTS_IN_FLIGHT: usize = 64;
+/// An upload in parts takes two more round trips, in which one connection carries about this much.
+const LARGE_PUT_BYTES: usize = 32 << 20;
+/// S3's limit on the keys in one deletion or one page of a listing.
+const KEYS_PER_REQUEST: usize = 1000;
+const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);
+
+/// The bucket did not answer within the bounded retries.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the bucket is unreachable: {0}")]
+pub struct Unreachable(pub String);
+
+pub(crate) struct Kinds {
+    get: Kind,
+    range: Kind,
+    pub conditional: Kind,
+    put: Kind,
+    delete: Kind,
+    list: Kind,
+}
+
+/// A store with retries, hedging, time limits and metrics. Cheap to clone.
+#[derive(Clone)]
+pub struct Bucket {
+    pub(crate) host: Host,
+    pub(crate) store: Arc<dyn Store>,
+    pub(crate) kinds: Arc<Kinds>,
+}
+
+impl Bucket {
+    /// Wraps `store`.
+    pub fn new(host: Host, store: Arc<dyn Store>) -> Self {
+        let kinds = Kinds {
+            get: Kind::urgent("get", 768),
+            range: Kind::urgent("range", 1024),
+            conditional: Kind::urgent("conditional_put", 768),
+            put: Kind::urgent("put", 128),
+            delete: Kind::patient("delete", 64, Duration::from_secs(2)),
+            list: Kind::patient("list", 64, Duration::from_secs(4)),
+        };
+        Self { host, store, kinds: Arc::new(kinds) }
+    }
+
+    /// The whole object, as of some moment during the call. Hedged.
+    pub async fn get(&self, key: &str) -> Result<Option<Object>, Unreachable> {
+        let size = AtomicU64::new(0);
+        self.call(&self.kinds.get, &size, || self.store.get_announcing(key, &size)).await
+    }
+
+    /// As `get`, but exactly one request, with a time limit. It never queues.
+    pub async fn get_once(&self, key: &str) -> Result<Option<Object>, Unreachable> {
+        counter!("freshet_bucket_requests_total", "kind" => "get_once", "cause" => "first")
+            .increment(1);
+        let reply = self.host.timeout(SINGLE_REQUEST_LIMIT, self.store.get(key, None)).await;
+        reply.unwrap_or_else(|_| Err(StoreError::Failed("no reply in time".into()))).map_err(
+            |error| {
+                counter!("freshet_bucket_calls_failed_total", "kind" => "get_once").increment(1);
+                Unreachable(error.to_string())
+            },
+        )
+    }
+
+    /// Part of an immutable object, cut short at its end. Hedged; a large range is read as
+    /// parallel parts.
+    pub async fn get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, Unreachable> {
+        let Some(mut parts) = self.get_parts(key, range).await? else { return Ok(None) };
+        if parts.len() <= 1 {
+            return Ok(Some(parts.pop().unwrap_or_default()));
+        }
+        Ok(Some(self.host.compute(Lane::Write, move || parts.concat().into()).await))
+    }
+
+    /// As `get_range`, leaving the parts unjoined.
+    pub(crate) async fn get_parts(
+        &self,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<Option<Vec<Bytes>>, Unreachable> {
+        let read = |start: u64| async move {
+            let end = range.end.min(start.saturating_add(PART_BYTES));
+            let size = AtomicU64::new(end - start);
+            let part = self
+                .call(&self.kinds.range, &size, || self.store.get(key, Some(start..end)))
+                .await?;
+            Ok((end - start, part))
+        };
+        let starts = (range.start..range.end).step_by(PART_BYTES as usize);
+        let mut reads = stream::iter(starts).map(read).buffered(PARTS_IN_FLIGHT);
+        let mut parts = Vec::new();
+        while let Some((asked_bytes, part)) = reads.try_next().await? {
+            let Some(Object { body, .. }) = part else { return Ok(None) };
+            let at_end = (body.len() as u64) < asked_bytes;
+            parts.push(body);
+            if at_end {
+                break;
+            }
+        }
+        Ok(Some(parts))
+    }
+
+    /// Stores an object under a fresh name; a large one in parallel parts.
+    pub async fn put(&self, key: &str, body: Bytes) -> Result<(), Unreachable> {
+        let attempt = || match body.len() {
+            ..LARGE_PUT_BYTES => {
+                self.store.put(key, body.clone(), Precondition::None).map_ok(drop).boxed()
+            }
+            _ => self.store.put_large(key, body.clone()),
+        };
+        self.call(&self.kinds.put, &AtomicU64::new(body.len() as u64), attempt).await
+    }
+
+    /// Deletes the keys; absent ones are no error.
+    pub async fn delete(&self, keys: &[String]) -> Result<(), Unreachable> {
+        for keys in keys.chunks(KEYS_PER_REQUEST) {
+            self.call(&self.kinds.delete, &AtomicU64::new(0), || self.store.delete(keys)).await?;
+        }
+        Ok(())
+    }
+
+    /// Up to `limit` (at most 1,000) keys with `prefix` after `after`, in byte order; fewer only
+    /// at the end.
+    pub async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Listed>, Unreachable> {
+        let attempt = || self.store.list(prefix, after, limit.min(KEYS_PER_REQUEST));
+        self.call(&self.kinds.list, &AtomicU64::new(0), attempt).await
+    }
+
+    /// Repeats `attempt` until one succeeds.
+    pub(crate) async fn call<'a, T>(
+        &self,
+        kind: &Kind,
+        bytes: &AtomicU64,
+        attempt: impl Fn() -> BoxFuture<'a, Result<T, StoreError>>,
+    ) -> Result<T, Unreachable> {
+        let mut attempts = Attempts::start(&self.host, kind, bytes, |_| attempt()).await?;
+        loop {
+            if let Some(output) = attempts.answer().await? {
+                return Ok(output);
+            }
+        }
+    }
+}

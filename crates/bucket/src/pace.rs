@@ -1,0 +1,131 @@
+//! When to send a request again: thresholds learnt from recent latencies, and a budget of hedges.
+//!
+//! A *hedge* is a second attempt sent because the first is slower than most. Hedges are earned by
+//! calls, so however the bucket behaves they add a bounded share of requests. No clock, no I/O.
+
+use std::time::Duration;
+
+/// Latencies remembered for each size class: enough to place the 97th percentile.
+const WINDOW: usize = 256;
+/// The threshold is worked out afresh after this many samples, and first after as many.
+const RELEARN_EVERY: usize = 16;
+/// About 3% of calls are hedged in calm weather, which leaves budget for bad spells.
+const SLOW_PERCENTILE: usize = 97;
+/// When many calls are slow, the percentile falls among them. The median does not.
+const SLOW_TIMES_MEDIAN: u32 = 2;
+/// Assumed until latencies are known.
+const FIRST_THRESHOLD: Duration = Duration::from_millis(300);
+/// Below this, lateness is more likely our own scheduler's than the bucket's.
+const LEAST_THRESHOLD: Duration = Duration::from_millis(25);
+/// Upper ends of the size classes but the last. Bodies of unlike size are not compared.
+const SIZE_CLASSES: [u64; 4] = [128 << 10, 1 << 20, 4 << 20, 16 << 20];
+/// What one connection to S3 carries.
+const USUAL_BYTES_PER_SECOND: f64 = (95 << 20) as f64;
+/// A transfer slower than this is taken to hang.
+const LEAST_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+
+/// One hedge is earned by this many calls.
+const CALLS_PER_HEDGE: u32 = 20;
+/// The most hedges that can be saved up.
+const MOST_SAVED_HEDGES: u32 = 32;
+/// Kept for attempts well past the threshold, so that the merely unlucky cannot starve them.
+const RESERVED_HEDGES: u32 = 8;
+
+/// A call lasts at most this many times as long as an attempt takes to count as hanging.
+const HANGS_PER_CALL: u32 = 5;
+
+/// How long to wait for the attempts of one call.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Patience {
+    /// After this an attempt may be hedged, budget allowing.
+    pub slow: Duration,
+    /// After this an attempt is taken to hang, and another is sent whatever the budget.
+    pub hanging: Duration,
+    /// After this the call fails.
+    pub limit: Duration,
+}
+
+#[derive(Default)]
+struct Latencies {
+    /// Less the usual transfer time, oldest overwritten first.
+    window: Vec<Duration>,
+    seen: usize,
+    threshold: Option<Duration>,
+}
+
+impl Latencies {
+    fn record(&mut self, latency: Duration) {
+        match self.window.get_mut(self.seen % WINDOW) {
+            Some(oldest) => *oldest = latency,
+            None => self.window.push(latency),
+        }
+        self.seen += 1;
+        if self.seen.is_multiple_of(RELEARN_EVERY) {
+            let mut sorted = self.window.clone();
+            sorted.sort_unstable();
+            let percentile = |rank: usize| sorted[sorted.len() * rank / 100];
+            let threshold = percentile(SLOW_PERCENTILE).min(percentile(50) * SLOW_TIMES_MEDIAN);
+            self.threshold = Some(threshold.max(LEAST_THRESHOLD));
+        }
+    }
+}
+
+/// What is known about one kind of request.
+pub(crate) struct Pace {
+    least_hanging: Duration,
+    classes: [Latencies; SIZE_CLASSES.len() + 1],
+    /// In calls: a hedge costs [`CALLS_PER_HEDGE`].
+    credit: u32,
+}
+
+impl Pace {
+    /// For requests that are never taken to hang before `least_hanging`.
+    pub(crate) fn new(least_hanging: Duration) -> Self {
+        Self {
+            least_hanging,
+            classes: Default::default(),
+            credit: MOST_SAVED_HEDGES * CALLS_PER_HEDGE,
+        }
+    }
+
+    /// Notes that the bucket answered a call after `latency`, counted from its first attempt:
+    /// counting from a winning hedge would hide the slow calls and drag the threshold down.
+    pub(crate) fn record(&mut self, bytes: u64, latency: Duration) {
+        let latency = latency.saturating_sub(transfer(bytes, USUAL_BYTES_PER_SECOND));
+        self.classes[size_class(bytes)].record(latency);
+        self.credit = (self.credit + 1).min(MOST_SAVED_HEDGES * CALLS_PER_HEDGE);
+    }
+
+    /// The waits for a call that moves `bytes`.
+    pub(crate) fn patience(&self, bytes: u64) -> Patience {
+        let this_and_smaller = self.classes[..=size_class(bytes)].iter().rev();
+        let threshold =
+            this_and_smaller.filter_map(|class| class.threshold).next().unwrap_or(FIRST_THRESHOLD);
+        let slowest_transfer = transfer(bytes, LEAST_BYTES_PER_SECOND);
+        // Latencies learnt as an outage ends are long. They must not make the next one slow to notice.
+        let hanging = (threshold * 2).clamp(self.least_hanging, self.least_hanging * 2);
+        Patience {
+            slow: threshold + transfer(bytes, USUAL_BYTES_PER_SECOND),
+            hanging: hanging + slowest_transfer,
+            limit: hanging * HANGS_PER_CALL + slowest_transfer * 3,
+        }
+    }
+
+    /// Pays for a hedge if the budget allows. An `overdue` attempt may draw on the reserve.
+    pub(crate) fn take_hedge(&mut self, overdue: bool) -> bool {
+        let kept = if overdue { 0 } else { RESERVED_HEDGES };
+        let affordable = self.credit >= (kept + 1) * CALLS_PER_HEDGE;
+        if affordable {
+            self.credit -= CALLS_PER_HEDGE;
+        }
+        affordable
+    }
+}
+
+fn size_class(bytes: u64) -> usize {
+    SIZE_CLASSES.partition_point(|&end| end < bytes)
+}
+
+fn transfer(bytes: u64, bytes_per_second: f64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / bytes_per_second)
+}

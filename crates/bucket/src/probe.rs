@@ -1,0 +1,93 @@
+//! Proof, before a process serves, that the store honours conditional writes.
+//!
+//! Some stores accept the headers and ignore them, which would let two owners write one log.
+//! The probe takes two round trips, on keys of its own, so any number of nodes may run it at once.
+
+use std::sync::atomic::AtomicU64;
+
+use bytes::Bytes;
+use futures::FutureExt;
+
+use crate::{Bucket, Created, Precondition, StoreError, Swapped, Tag, Unreachable};
+
+/// Why the store cannot be relied on.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ProbeError {
+    /// Nothing was learnt. Try again.
+    #[error(transparent)]
+    Unreachable(#[from] Unreachable),
+    /// The store must not be used.
+    #[error("the bucket does not honour conditional writes: {0}")]
+    IgnoresConditions(&'static str),
+}
+
+impl Bucket {
+    /// Proves that the store honours conditional writes.
+    pub async fn probe(&self) -> Result<(), ProbeError> {
+        let token = self.host.token();
+        // One key for each check: some stores allow a key only one write a second.
+        let keys =
+            ["taken", "stale", "current"].map(|check| format!("probes/{token:032x}-{check}"));
+        let verdict = self.check_conditions(&keys).await;
+        let bucket = self.clone();
+        let clean_up = async move {
+            if let Err(error) = bucket.delete(&keys).await {
+                tracing::debug!(%error, "could not delete the probe's objects");
+            }
+        };
+        match verdict {
+            // The process is about to end, and would take a background task with it.
+            Err(ProbeError::IgnoresConditions(_)) => clean_up.await,
+            _ => self.host.detach(clean_up),
+        }
+        verdict
+    }
+
+    async fn check_conditions(
+        &self,
+        [taken, stale, current]: &[String; 3],
+    ) -> Result<(), ProbeError> {
+        let (foreign_tag, _, tag) =
+            tokio::try_join!(biased; self.plant(taken), self.plant(stale), self.plant(current))?;
+        let swap = async {
+            match self.swap(current, Some(&tag), Bytes::from_static(b"swapped")).await {
+                Swapped::Saved(_) => Ok(()),
+                Swapped::NotSaved => Err(ProbeError::IgnoresConditions("it lost a write")),
+                Swapped::Unknown(error) => Err(error.into()),
+            }
+        };
+        tokio::try_join!(
+            biased;
+            self.expect_refusal(taken, Precondition::Absent, "If-None-Match overwrote an object"),
+            self.expect_refusal(stale, Precondition::Matches(foreign_tag), "If-Match accepted a wrong ETag"),
+            swap,
+        )?;
+        Ok(())
+    }
+
+    async fn plant(&self, key: &str) -> Result<Tag, ProbeError> {
+        match self.create(key, Bytes::copy_from_slice(key.as_bytes())).await {
+            Created::Ours(tag) => Ok(tag),
+            Created::Theirs(_) => Err(ProbeError::IgnoresConditions("it returned other bytes")),
+            Created::Unknown(error) => Err(error.into()),
+        }
+    }
+
+    async fn expect_refusal(
+        &self,
+        key: &str,
+        when: Precondition,
+        otherwise: &'static str,
+    ) -> Result<(), ProbeError> {
+        let attempt = || {
+            let put = self.store.put(key, Bytes::from_static(b"forbidden"), when.clone());
+            put.map(|reply| match reply {
+                Ok(_) => Ok(Err(ProbeError::IgnoresConditions(otherwise))),
+                Err(StoreError::Refused) => Ok(Ok(())),
+                Err(failure) => Err(failure),
+            })
+            .boxed()
+        };
+        self.call(&self.kinds.conditional, &AtomicU64::new(0), attempt).await?
+    }
+}

@@ -1,0 +1,150 @@
+//! Conditional writes, and what may truthfully be said of how they ended.
+//!
+//! Bodies are unique, so finding ours under the key proves that it was saved. Nothing else is as
+//! simple as it looks:
+//!
+//! - A refusal may come from our own earlier attempt, or be a 409 with nothing stored. Only
+//!   reading the key back tells.
+//! - An attempt that failed or has not answered may have been applied, or may be applied later.
+//! - On a swapped key, another's bytes may have been written on top of ours. They prove that ours
+//!   were not saved only if the bucket refused every attempt.
+
+use std::sync::atomic::AtomicU64;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use metrics::counter;
+
+use crate::attempts::Attempts;
+use crate::{Bucket, Object, Precondition, StoreError, Tag, Unreachable};
+
+/// How a put-if-absent ended.
+#[derive(Clone, Debug)]
+pub enum Created {
+    /// The key holds our bytes.
+    Ours(Tag),
+    /// The key holds these other bytes.
+    Theirs(Object),
+    /// Unsettled after the bounded retries: ours may still land. Calling again is safe.
+    Unknown(Unreachable),
+}
+
+/// How a compare-and-swap ended.
+#[derive(Clone, Debug)]
+pub enum Swapped {
+    /// Our bytes were stored.
+    Saved(Tag),
+    /// Ours were never stored, and never will be: the key no longer holds what was expected.
+    NotSaved,
+    /// Ours may have been stored and overwritten since, or may still land.
+    Unknown(Unreachable),
+}
+
+enum Settled {
+    Saved(Tag),
+    /// The key holds neither our bytes nor what we expected.
+    Superseded {
+        by: Option<Object>,
+        all_refused: bool,
+    },
+}
+
+/// Whether a key is written again after its creation.
+#[derive(PartialEq)]
+enum Written {
+    Once,
+    Repeatedly,
+}
+
+impl Bucket {
+    /// Put-if-absent of a unique body under a key that is never overwritten. Resent if slow, and
+    /// settled by reading back.
+    pub async fn create(&self, key: &str, body: Bytes) -> Created {
+        match self.settle(key, &body, &Precondition::Absent, Written::Once).await {
+            Ok(Settled::Saved(tag)) => Created::Ours(tag),
+            Ok(Settled::Superseded { by, .. }) => {
+                Created::Theirs(by.expect("an absent key meets the precondition"))
+            }
+            Err(error) => Created::Unknown(unknown(error)),
+        }
+    }
+
+    /// Compare-and-swap of a unique body (`None`: the key must be absent), resent if slow and
+    /// settled by reading back.
+    ///
+    /// Calling again after `Unknown` is safe, but only `Saved` settles it: `NotSaved` speaks for
+    /// the attempts of one call, so the earlier call's outcome stays unknown.
+    pub async fn swap(&self, key: &str, expected: Option<&Tag>, body: Bytes) -> Swapped {
+        let when = expected.cloned().map_or(Precondition::Absent, Precondition::Matches);
+        match self.settle(key, &body, &when, Written::Repeatedly).await {
+            Ok(Settled::Saved(tag)) => Swapped::Saved(tag),
+            Ok(Settled::Superseded { all_refused: true, .. }) => Swapped::NotSaved,
+            Ok(Settled::Superseded { .. }) => Swapped::Unknown(unknown(Unreachable(
+                "a reply was lost, and another has written since".into(),
+            ))),
+            Err(error) => Swapped::Unknown(unknown(error)),
+        }
+    }
+
+    async fn settle(
+        &self,
+        key: &str,
+        body: &Bytes,
+        when: &Precondition,
+        written: Written,
+    ) -> Result<Settled, Unreachable> {
+        let size = AtomicU64::new(body.len() as u64);
+        let attempt = |in_doubt| self.attempt(key, body, when, in_doubt).boxed();
+        let mut attempts =
+            Attempts::start(&self.host, &self.kinds.conditional, &size, attempt).await?;
+        loop {
+            if let Some(tag) = attempts.answer().await? {
+                return Ok(Settled::Saved(tag));
+            }
+            let found = tokio::select! {
+                biased;
+                Some(tag) = attempts.outstanding_success() => return Ok(Settled::Saved(tag)),
+                found = self.get(key) => found?,
+            };
+            if let Some(ours) = found.as_ref().filter(|found| found.body == body) {
+                return Ok(Settled::Saved(ours.tag.clone()));
+            }
+            if when.holds_for(found.as_ref()) {
+                // A 409: it met another request, and nothing has been stored yet.
+                continue;
+            }
+            if written == Written::Repeatedly
+                && let Some(tag) = attempts.outstanding_success().await
+            {
+                return Ok(Settled::Saved(tag));
+            }
+            return Ok(Settled::Superseded { by: found, all_refused: attempts.all_refused() });
+        }
+    }
+
+    /// One PUT. If an earlier one may have been applied, looks for its bytes at the same time,
+    /// which saves the round trip of being refused first.
+    async fn attempt(
+        &self,
+        key: &str,
+        body: &Bytes,
+        when: &Precondition,
+        in_doubt: bool,
+    ) -> Result<Tag, StoreError> {
+        let already_saved = async {
+            counter!("freshet_bucket_requests_total", "kind" => "get", "cause" => "doubt")
+                .increment(1);
+            self.store.get(key, None).await.ok().flatten().filter(|found| found.body == body)
+        };
+        tokio::select! {
+            biased;
+            reply = self.store.put(key, body.clone(), when.clone()) => reply,
+            Some(ours) = already_saved, if in_doubt => Ok(ours.tag),
+        }
+    }
+}
+
+fn unknown(error: Unreachable) -> Unreachable {
+    counter!("freshet_bucket_unknown_outcomes_total").increment(1);
+    error
+}
