@@ -1,0 +1,133 @@
+//! When to read the roster, and what the replies prove.
+//!
+//! A proof is timed from when its read was *sent*: the roster showed us at some moment after that,
+//! however long the reply took. Reads overlap, so that one slow reply costs nothing.
+
+use std::time::Duration;
+
+use freshet_host::Instant;
+
+use crate::Incarnation;
+
+const READS_PER_LEASE: u32 = 5;
+const MAX_PERIOD: Duration = Duration::from_secs(1);
+/// Under lease 0 an idle process reads only to follow membership.
+const IDLE_PERIOD: Duration = Duration::from_millis(200);
+/// Between reads that someone waits for. With the bucket's time limit it bounds those in flight.
+const MIN_SPACING: Duration = Duration::from_millis(10);
+/// We are cut off once this many periods, and at least `MIN_CUT_OFF`, have passed with no reply.
+const CUT_OFF_PERIODS: u32 = 4;
+const MIN_CUT_OFF: Duration = Duration::from_millis(800);
+
+/// A roster read sent one lease before `expires` showed `incarnation`.
+#[derive(Clone, Copy)]
+pub(crate) struct Proof {
+    pub(crate) incarnation: Incarnation,
+    pub(crate) expires: Instant,
+}
+
+impl Proof {
+    /// Strictly before, so that under lease 0 a clock that stands still proves nothing.
+    pub(crate) fn covers(&self, incarnation: Incarnation, asked: Instant) -> bool {
+        self.incarnation == incarnation && asked < self.expires
+    }
+}
+
+/// How well this process reaches the bucket.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Reach {
+    /// For how long there has been no reply, once that is too long.
+    pub(crate) cut_off_for: Option<Duration>,
+    /// When the latest read to be answered was sent.
+    pub(crate) answered: Instant,
+    /// When replies last resumed after we were cut off.
+    pub(crate) recovered: Option<Instant>,
+}
+
+pub(crate) struct Lease {
+    trusted: Duration,
+    period: Duration,
+    last_sent: Instant,
+    silent_since: Instant,
+    answered: Instant,
+    recovered: Option<Instant>,
+    /// Someone has asked for one early read.
+    pub(crate) wanted: bool,
+    /// Callers waiting for a proof.
+    pub(crate) waiting: usize,
+}
+
+impl Lease {
+    /// Trusts the shorter of the two: successors wait out the roster's lease, not ours.
+    pub(crate) fn new(ours: Duration, rosters: Duration, now: Instant) -> Self {
+        let trusted = ours.min(rosters);
+        let period = match trusted {
+            Duration::ZERO => IDLE_PERIOD,
+            _ => (trusted / READS_PER_LEASE).clamp(MIN_SPACING, MAX_PERIOD),
+        };
+        Self {
+            trusted,
+            period,
+            last_sent: now,
+            silent_since: now,
+            answered: Instant::default(),
+            recovered: None,
+            wanted: false,
+            waiting: 0,
+        }
+    }
+
+    pub(crate) fn next_read(&self) -> Instant {
+        let silence = self.last_sent - self.silent_since;
+        let spacing = if silence > self.cut_off_after() {
+            self.period // Hurrying would only pile up connections.
+        } else if self.wanted || self.waiting > 0 {
+            MIN_SPACING
+        } else if silence > self.period * 2 {
+            MIN_SPACING.max(self.period / 4) // Reads are failing: try to save the lease.
+        } else {
+            self.period
+        };
+        self.last_sent + spacing
+    }
+
+    pub(crate) fn on_send(&mut self, now: Instant) {
+        self.last_sent = now;
+        self.wanted = false;
+    }
+
+    /// A read sent at `sent` brought a sound roster.
+    pub(crate) fn on_reply(&mut self, sent: Instant, now: Instant) {
+        if now - self.silent_since > self.cut_off_after() {
+            self.recovered = Some(now);
+        }
+        self.silent_since = now;
+        self.answered = self.answered.max(sent);
+    }
+
+    /// Time for which we did not run says nothing of the bucket. The lease runs out regardless.
+    pub(crate) fn on_stall(&mut self, stall: Duration, now: Instant) {
+        self.silent_since = now.min(self.silent_since + stall);
+    }
+
+    /// What a read sent at `sent` proves, if it showed `incarnation`.
+    pub(crate) fn proof(&self, incarnation: Incarnation, sent: Instant) -> Proof {
+        Proof { incarnation, expires: sent + self.trusted }
+    }
+
+    /// Whether a query would be answered without unusual delay.
+    pub(crate) fn is_current(&self, proof: Proof, now: Instant) -> bool {
+        let is_renewed_ahead = self.trusted >= MIN_CUT_OFF;
+        now < proof.expires || !is_renewed_ahead && now - self.silent_since <= self.cut_off_after()
+    }
+
+    pub(crate) fn reach(&self, allowance: Duration, now: Instant) -> Reach {
+        let silence = now - self.silent_since;
+        let cut_off_for = (silence > self.cut_off_after() + allowance).then_some(silence);
+        Reach { cut_off_for, answered: self.answered, recovered: self.recovered }
+    }
+
+    fn cut_off_after(&self) -> Duration {
+        MIN_CUT_OFF.max(self.period * CUT_OFF_PERIODS)
+    }
+}

@@ -1,0 +1,71 @@
+//! Finds the roster that a process is to join, or writes a new cluster's first.
+//!
+//! Heads name incarnations by roster version. A new roster beside old heads would start those
+//! versions again, with nobody waiting out the old owners' leases, so it is refused.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_bucket::{Bucket, Swapped};
+use freshet_format::envelope;
+use freshet_host::Host;
+
+use super::state::{Reading, Shared};
+use crate::stay::Stay;
+use crate::{ClusterConfig, JoinError, ROSTER_KEY, Roster, Secret, Transport};
+
+const HEADS_PREFIX: &str = "heads/";
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// Tries until it succeeds or finds the bucket unfit; the caller limits the time.
+pub(super) async fn find_or_found(
+    host: Host,
+    bucket: Bucket,
+    transport: Arc<dyn Transport>,
+    config: ClusterConfig,
+) -> Result<Arc<Shared>, JoinError> {
+    let lease = config.lease;
+    let stay = Stay::new(config, host.random());
+    // Known once listed. The roster is read again after that: another process may have founded the
+    // cluster and written heads in between.
+    let mut has_heads = None;
+    let first = loop {
+        let sent = host.now();
+        match (bucket.get(ROSTER_KEY).await, has_heads) {
+            (Ok(Some(object)), _) => {
+                let roster = envelope::decode(&object.body)
+                    .map_err(|error| JoinError(format!("the roster is unreadable: {error}")))?;
+                break Reading { sent, roster, tag: object.tag };
+            }
+            (Ok(None), Some(true)) => {
+                let reason =
+                    "the bucket holds namespaces but no roster: restore the `roster` object";
+                return Err(JoinError(reason.into()));
+            }
+            (Ok(None), Some(false)) => {
+                if let Some(first) = found(&host, &bucket, &stay, lease).await {
+                    break first;
+                }
+            }
+            (Ok(None), None) => {
+                if let Ok(heads) = bucket.list(HEADS_PREFIX, None, 1).await {
+                    has_heads = Some(!heads.is_empty());
+                    continue;
+                }
+            }
+            (Err(error), _) => tracing::warn!(%error, "could not read the roster"),
+        }
+        host.sleep(host.jitter(RETRY_PAUSE)).await;
+    };
+    Ok(Shared::new(host, bucket, transport, stay, lease, first))
+}
+
+async fn found(host: &Host, bucket: &Bucket, stay: &Stay, lease: Duration) -> Option<Reading> {
+    let empty = Roster::empty(lease, Secret(std::array::from_fn(|_| host.random() as u8)));
+    let roster = empty.after(stay.wish(&empty).as_slice(), stay.token(), host.random())?;
+    let sent = host.now();
+    match bucket.swap(ROSTER_KEY, None, envelope::encode(&roster)).await {
+        Swapped::Saved(tag) => Some(Reading { sent, roster, tag }),
+        Swapped::NotSaved | Swapped::Unknown(_) => None,
+    }
+}

@@ -1,0 +1,178 @@
+//! A process's membership: the public handle, and the tasks behind it.
+//!
+//! `reader` renews the lease, `scribe` changes the roster, and `watcher` probes peers. They share
+//! one lock, which is never held across an await and which a query with a fresh proof never takes.
+
+mod founding;
+mod reader;
+mod scribe;
+mod state;
+mod watcher;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_bucket::Bucket;
+use freshet_host::{Host, Instant, Task};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use self::state::Shared;
+use crate::{CallError, Incarnation, Role, Service, Standing, Transport, View};
+
+/// A process that cannot join within this time gives up.
+const JOIN_LIMIT: Duration = Duration::from_secs(60);
+/// How long to wait for the roster to show a change of our own.
+const CHANGE_LIMIT: Duration = Duration::from_secs(5);
+/// How long a call waits for a roster that is new enough to show its callee.
+const UNSEEN_LIMIT: Duration = Duration::from_secs(1);
+
+/// Why freshness could not be proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoProof {
+    /// The incarnation is out of the roster.
+    #[error("this node was evicted")]
+    Evicted,
+    /// No roster read vouched for it in time.
+    #[error("this node cannot prove that it is fresh")]
+    TimedOut,
+}
+
+/// How a process joins.
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// See [`Member::name`](crate::Member::name).
+    pub name: String,
+    /// See [`Member::address`](crate::Member::address).
+    pub address: String,
+    /// See [`Member::role`](crate::Member::role).
+    pub role: Role,
+    /// See [`Member::weight`](crate::Member::weight).
+    pub weight: u32,
+    /// The lease to create the cluster with, and the longest that this process will trust.
+    pub lease: Duration,
+}
+
+/// The process cannot join this bucket's cluster.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct JoinError(pub String);
+
+/// This process's membership. Cheap to clone; its tasks end with the last clone.
+#[derive(Clone)]
+pub struct Cluster {
+    shared: Arc<Shared>,
+    tasks: Arc<Mutex<Vec<Task<()>>>>,
+}
+
+impl Cluster {
+    /// Joins, and from then on renews the lease, watches peers, and rejoins if evicted.
+    pub async fn join(
+        host: Host,
+        bucket: Bucket,
+        transport: Arc<dyn Transport>,
+        config: ClusterConfig,
+    ) -> Result<Self, JoinError> {
+        let joining = async {
+            let shared = founding::find_or_found(host.clone(), bucket, transport, config).await?;
+            let tasks = vec![
+                host.spawn(reader::run(shared.clone())),
+                host.spawn(scribe::run(shared.clone())),
+                host.spawn(watcher::run(shared.clone())),
+                host.spawn(watcher::rejoin(shared.clone())),
+            ];
+            shared.view_where(|view| view.me.is_some()).await;
+            Ok(Self { shared, tasks: Arc::new(Mutex::new(tasks)) })
+        };
+        let gave_up = |_| JoinError("could not join: the bucket is unreachable".into());
+        host.timeout(JOIN_LIMIT, joining).await.map_err(gave_up)?
+    }
+
+    /// The newest view. On every request's path.
+    pub fn view(&self) -> Arc<View> {
+        self.shared.view.load_full()
+    }
+
+    /// Changes whenever the roster's version does.
+    pub fn watch(&self) -> watch::Receiver<Arc<View>> {
+        self.shared.views.subscribe()
+    }
+
+    /// Asks for an early roster read, shared with all who ask. [`Self::watch`] shows any news.
+    pub fn refresh(&self) {
+        self.shared.refresh();
+    }
+
+    /// The freshness rule: call it *after* loading the snapshot. Returns once a roster read sent
+    /// less than one lease before the call shows `incarnation`. Normally it waits for nothing.
+    pub async fn prove(&self, incarnation: Incarnation, deadline: Instant) -> Result<(), NoProof> {
+        let asked = self.shared.host.now();
+        if self.shared.is_proved(incarnation, asked) {
+            return Ok(());
+        }
+        let proof = reader::wait_for_proof(&self.shared, incarnation, asked);
+        self.shared.host.until(deadline, proof).await.unwrap_or(Err(NoProof::TimedOut))
+    }
+
+    /// In the roster, with a fresh proof.
+    pub fn is_ready(&self) -> bool {
+        let (state, now) = self.shared.lock();
+        self.shared.proof.load().as_deref().is_some_and(|&proof| state.lease.is_current(proof, now))
+    }
+
+    /// When this process last woke from a long pause. Writes that it accepted earlier are dropped.
+    /// Right even if it is the first thing called on waking.
+    pub fn last_woke(&self) -> Instant {
+        self.shared.lock().0.pulse.last_woke
+    }
+
+    /// Calls a member, until it answers, the call fails, the member is evicted, or the future is
+    /// dropped.
+    pub async fn call(
+        &self,
+        to: Incarnation,
+        service: Service,
+        body: Bytes,
+    ) -> Result<Bytes, CallError> {
+        let shared = &self.shared;
+        if self.view().standing(to) == Standing::Unseen {
+            shared.hear_of(to.admitted);
+            let seen = shared.view_where(|view| view.standing(to) != Standing::Unseen);
+            let _ = shared.host.timeout(UNSEEN_LIMIT, seen).await;
+        }
+        tokio::select! {
+            biased;
+            reply = shared.send(to, service, body) => reply,
+            () = shared.view_where(|view| view.member(to).is_none()) => {
+                Err(CallError::NoReply("it was evicted".into()))
+            }
+        }
+    }
+
+    /// Answers a [`Service::Cluster`] call.
+    pub async fn handle(&self, body: Bytes) -> Bytes {
+        watcher::answer(&self.shared, &body).await
+    }
+
+    /// Changes our weight in the roster. Returns once it shows, or after a few seconds of trying.
+    pub async fn set_weight(&self, weight: u32) {
+        self.shared.lock().0.stay.set_weight(weight);
+        let shown = |view: &View| view.member(view.me?).map(|member| member.weight);
+        self.await_change(|view| shown(view).is_none_or(|shown| shown == weight)).await;
+    }
+
+    /// Takes our incarnation out of the roster, and stops.
+    pub async fn leave(&self) {
+        self.shared.lock().0.stay.leave();
+        self.await_change(|view| view.me.is_none()).await;
+        self.tasks.lock().clear();
+    }
+
+    async fn await_change(&self, is_done: impl Fn(&View) -> bool) {
+        self.shared.scribe_wanted.notify_one();
+        if self.shared.host.timeout(CHANGE_LIMIT, self.shared.view_where(is_done)).await.is_err() {
+            tracing::warn!("the roster could not be changed in time");
+        }
+    }
+}

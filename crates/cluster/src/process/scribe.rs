@@ -1,0 +1,117 @@
+//! Changes the roster, combining many processes' changes in few swaps.
+//!
+//! Whoever wrote the latest version is the *scribe*. A process that is joining, or that has just
+//! lost a swap, hands its changes to the scribe, and swaps for itself only if that fails.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_bucket::Swapped;
+use freshet_format::envelope;
+
+use super::reader;
+use super::state::Shared;
+use super::watcher::{self, Reply, Request};
+use crate::roster::Change;
+use crate::{ROSTER_KEY, Roster, View};
+
+/// More than the largest cluster asks for at once; those refused swap for themselves.
+const MAX_ENTRUSTED: usize = 4096;
+/// The scribe accepts changes at once, or is passed over.
+const ACCEPT_LIMIT: Duration = Duration::from_millis(300);
+/// Time for the swap that the scribe has under way, for the one with our changes, and for a read.
+const SCRIBE_LIMIT: Duration = Duration::from_millis(1500);
+/// An eviction that takes longer than this is reconsidered before it is sent again.
+const SWAP_LIMIT: Duration = Duration::from_secs(5);
+/// After a swap that failed with the roster unchanged.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+pub(super) async fn run(shared: Arc<Shared>) {
+    let mut has_lost = false;
+    loop {
+        let (view, wishes) = wishes(&shared);
+        let is_entrusted = !shared.lock().0.entrusted.is_empty();
+        if wishes.is_empty() && !is_entrusted {
+            has_lost = false;
+            shared.scribe_wanted.notified().await;
+            continue;
+        }
+        let gives_way = !is_entrusted && (has_lost || view.me.is_none());
+        if gives_way && entrust(&shared, &view, wishes).await {
+            continue;
+        }
+        has_lost = !swap(&shared).await;
+        if has_lost {
+            reader::read(&shared).await;
+            if shared.view.load().roster.version == view.roster.version {
+                shared.host.sleep(shared.host.jitter(RETRY_PAUSE)).await;
+            }
+        }
+    }
+}
+
+/// Takes a peer's changes for our next swap, if we are fit to make one.
+pub(super) fn accept(shared: &Shared, changes: Vec<Change>) -> bool {
+    let (mut state, now) = shared.lock();
+    let has_room = state.entrusted.len() + changes.len() <= MAX_ENTRUSTED;
+    let is_fit = has_room && state.health(now).reach.cut_off_for.is_none();
+    if is_fit {
+        state.entrusted.extend(changes);
+        shared.scribe_wanted.notify_one();
+    }
+    is_fit
+}
+
+/// The newest view, and what this process wants changed in it.
+fn wishes(shared: &Shared) -> (Arc<View>, Vec<Change>) {
+    let (state, now) = shared.lock();
+    let view = shared.view.load_full();
+    let condemned = state.detector.condemned(state.health(now)).into_iter();
+    let evictions = condemned.filter_map(|member| Some(Change::Evict { member, by: view.me? }));
+    let wishes = evictions.chain(state.stay.wish(&view.roster)).collect();
+    (view, wishes)
+}
+
+/// Returns whether the scribe made the changes, or was succeeded by another.
+async fn entrust(shared: &Shared, view: &View, changes: Vec<Change>) -> bool {
+    let scribe = view.roster.member_with_token(view.roster.scribe).map(|it| it.incarnation);
+    let Some(scribe) = scribe.filter(|&scribe| Some(scribe) != view.me) else { return false };
+    let request = Request::Entrust(changes.clone());
+    if watcher::ask(shared, scribe, &request, ACCEPT_LIMIT).await != Some(Reply::Accepted) {
+        return false;
+    }
+    let is_over = |newer: &View| {
+        newer.roster.scribe != scribe.token || newer.roster.after(&changes, 0, 0).is_none()
+    };
+    shared.host.timeout(SCRIBE_LIMIT, shared.view_where(is_over)).await.is_ok()
+}
+
+/// One attempt at our changes and those entrusted to us; `false` if it was lost or is in doubt.
+/// Entrusted changes get no second attempt here: their authors know whether they still want them.
+async fn swap(shared: &Arc<Shared>) -> bool {
+    let (_, mut changes) = wishes(shared);
+    let (view, tag, token, sent) = {
+        let (mut state, now) = shared.lock();
+        changes.append(&mut state.entrusted);
+        (shared.view.load_full(), state.tag.clone(), state.stay.token(), now)
+    };
+    let Some(next) = view.roster.after(&changes, token, shared.host.random()) else { return true };
+    let swap = shared.bucket.swap(ROSTER_KEY, Some(&tag), envelope::encode(&next));
+    let Ok(Swapped::Saved(tag)) = shared.host.timeout(SWAP_LIMIT, swap).await else { return false };
+    // A swap that was saved is also a read: the bucket held this roster after it was sent.
+    shared.take_in(sent, &next, tag);
+    report(&view.roster, &next, &changes);
+    watcher::announce(shared);
+    true
+}
+
+fn report(before: &Roster, after: &Roster, changes: &[Change]) {
+    metrics::counter!("freshet_roster_swaps_total").increment(1);
+    for gone in before.members.iter().filter(|member| after.member(member.incarnation).is_none()) {
+        let leaving = Change::Evict { member: gone.incarnation, by: gone.incarnation };
+        if !changes.contains(&leaving) {
+            metrics::counter!("freshet_evictions_total").increment(1);
+            tracing::warn!(member = gone.name, version = after.version.0, "evicted a member");
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! What a process's tasks share, and the one place where a roster is taken in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::{ArcSwap, ArcSwapOption};
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Tag};
+use freshet_host::{Host, Instant};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, watch};
+
+use crate::detector::{Detector, Health};
+use crate::lease::{Lease, Proof};
+use crate::pulse::Pulse;
+use crate::roster::Change;
+use crate::stay::Stay;
+use crate::{CallError, Incarnation, Roster, RosterVersion, Service, Transport, View};
+
+/// Timers fire a little late even on an idle machine.
+const MIN_STALL: Duration = Duration::from_millis(10);
+
+pub(super) struct Shared {
+    pub(super) host: Host,
+    pub(super) bucket: Bucket,
+    transport: Arc<dyn Transport>,
+    state: Mutex<State>,
+    /// These three change only under the lock, and are read without it.
+    pub(super) view: ArcSwap<View>,
+    pub(super) views: watch::Sender<Arc<View>>,
+    pub(super) proof: ArcSwapOption<Proof>,
+    /// Wakes all who wait for a roster read to be answered.
+    pub(super) answered: Notify,
+    pub(super) reader_wanted: Notify,
+    pub(super) scribe_wanted: Notify,
+    pub(super) watcher_wanted: Notify,
+}
+
+pub(super) struct State {
+    /// The tag of the view's roster.
+    pub(super) tag: Tag,
+    /// The newest version that a peer has mentioned.
+    heard_of: RosterVersion,
+    /// Changes that peers have handed us for our next swap.
+    pub(super) entrusted: Vec<Change>,
+    pub(super) lease: Lease,
+    pub(super) stay: Stay,
+    pub(super) pulse: Pulse,
+    pub(super) detector: Detector,
+}
+
+impl State {
+    pub(super) fn health(&self, now: Instant) -> Health {
+        let allowance = self.pulse.allowance.left(now);
+        Health { now, reach: self.lease.reach(allowance, now), allowance }
+    }
+}
+
+/// A roster that the bucket held at some moment after `sent`.
+pub(super) struct Reading {
+    pub(super) sent: Instant,
+    pub(super) roster: Roster,
+    pub(super) tag: Tag,
+}
+
+impl Shared {
+    pub(super) fn new(
+        host: Host,
+        bucket: Bucket,
+        transport: Arc<dyn Transport>,
+        mut stay: Stay,
+        lease: Duration,
+        Reading { sent, roster, tag }: Reading,
+    ) -> Arc<Self> {
+        let now = host.now();
+        let me = stay.on_roster(&roster, now);
+        let view = Arc::new(View::new(None, roster, me, now));
+        let mut state = State {
+            tag,
+            heard_of: view.roster.version,
+            entrusted: Vec::new(),
+            lease: Lease::new(lease, view.roster.lease, now),
+            stay,
+            pulse: Pulse::new(now),
+            detector: Detector::default(),
+        };
+        state.detector.on_view(&view, now);
+        Arc::new(Self {
+            host,
+            bucket,
+            transport,
+            proof: ArcSwapOption::from_pointee(me.map(|me| state.lease.proof(me, sent))),
+            state: Mutex::new(state),
+            views: watch::Sender::new(view.clone()),
+            view: ArcSwap::new(view),
+            answered: Notify::new(),
+            reader_wanted: Notify::new(),
+            scribe_wanted: Notify::new(),
+            watcher_wanted: Notify::new(),
+        })
+    }
+
+    /// The state and the time. Whichever task runs first after a stall accounts for it here.
+    pub(super) fn lock(&self) -> (MutexGuard<'_, State>, Instant) {
+        let mut state = self.state.lock();
+        let now = self.host.now();
+        let stall = state.pulse.beat(now);
+        if stall >= MIN_STALL {
+            state.lease.on_stall(stall, now);
+            state.detector.on_stall(stall, now);
+        }
+        (state, now)
+    }
+
+    /// Takes in a roster that the bucket held after `sent`. A reply that a newer one overtook
+    /// still renews the proof, unless we have learned since that we were evicted.
+    pub(super) fn take_in(&self, sent: Instant, roster: &Roster, tag: Tag) {
+        let (mut state, now) = self.lock();
+        state.lease.on_reply(sent, now);
+        if roster.version > self.view.load().roster.version {
+            state.tag = tag;
+            self.advance(&mut state, roster.clone(), now);
+        }
+        if let Some(me) = self.view.load().me.filter(|&me| roster.member(me).is_some()) {
+            let proof = state.lease.proof(me, sent);
+            if !self.is_proved(me, proof.expires) {
+                self.proof.store(Some(Arc::new(proof)));
+            }
+        }
+        drop(state);
+        self.answered.notify_waiters();
+    }
+
+    fn advance(&self, state: &mut State, roster: Roster, now: Instant) {
+        let previous = self.view.load_full();
+        let me = state.stay.on_roster(&roster, now);
+        if me != previous.me {
+            self.proof.store(None);
+            match me {
+                Some(me) => tracing::info!(version = me.admitted.0, "joined the roster"),
+                None => tracing::info!(version = roster.version.0, "no longer in the roster"),
+            }
+        }
+        metrics::gauge!("freshet_roster_members").set(roster.members.len() as f64);
+        let view = Arc::new(View::new(Some(&previous), roster, me, now));
+        state.detector.on_view(&view, now);
+        self.view.store(view.clone());
+        self.views.send_replace(view);
+        self.scribe_wanted.notify_one();
+    }
+
+    pub(super) fn is_proved(&self, incarnation: Incarnation, asked: Instant) -> bool {
+        self.proof.load().as_deref().is_some_and(|proof| proof.covers(incarnation, asked))
+    }
+
+    pub(super) fn refresh(&self) {
+        self.lock().0.lease.wanted = true;
+        self.reader_wanted.notify_one();
+    }
+
+    /// Someone has seen `version`: reads the roster early, once, if we have not.
+    pub(super) fn hear_of(&self, version: RosterVersion) {
+        if version > self.view.load().roster.version {
+            let (mut state, _) = self.lock();
+            if version > state.heard_of {
+                state.heard_of = version;
+                drop(state);
+                self.refresh();
+            }
+        }
+    }
+
+    /// Completes once the view satisfies `test`.
+    pub(super) async fn view_where(&self, test: impl Fn(&View) -> bool) {
+        // We hold the sender, so the channel cannot close.
+        let _ = self.views.subscribe().wait_for(|view| test(view)).await;
+    }
+
+    /// One call to a member, whose failure makes us watch it.
+    pub(super) async fn send(
+        &self,
+        to: Incarnation,
+        service: Service,
+        body: Bytes,
+    ) -> Result<Bytes, CallError> {
+        let view = self.view.load_full();
+        let absent = || CallError::NotDelivered("it is not in the roster".into());
+        let member = view.member(to).ok_or_else(absent)?;
+        let reply = self.transport.call(member, &view.roster.secret, service, body).await;
+        if let Err(error) = &reply {
+            let (mut state, now) = self.lock();
+            state.detector.on_failure(to, matches!(error, CallError::NotDelivered(_)), now);
+            self.watcher_wanted.notify_one();
+        }
+        reply
+    }
+}

@@ -1,0 +1,192 @@
+//! The messages between members: sends the detector's probes, and answers those of others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_format::envelope::{self, Stored};
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+
+use super::scribe;
+use super::state::Shared;
+use crate::detector::{Probe, WITNESS_WAIT};
+use crate::pulse::TICK;
+use crate::roster::Change;
+use crate::{Incarnation, RosterVersion, Service};
+
+/// Bounds the probes in flight. Even a late reply is of use: it earns the peer more patience.
+const PROBE_LIMIT: Duration = Duration::from_secs(2);
+/// However many calls fail, the detector runs no more often than this.
+const MIN_TICK: Duration = Duration::from_millis(5);
+/// While evicted, we ping this many members, this often, to learn whether we can be heard.
+const KNOCKS: usize = 3;
+const KNOCK_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Are you there? I have seen this version.
+    Ping(RosterVersion),
+    /// Can you reach this member?
+    Inquire(Incarnation),
+    /// Put these in your next swap.
+    Entrust(Vec<Change>),
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) enum Reply {
+    Pong { version: RosterVersion, cut_off_for: Option<Duration> },
+    Testimony { was_reached: bool },
+    Accepted,
+    Declined,
+}
+
+impl Stored for Request {
+    const MAGIC: [u8; 4] = *b"FMRQ";
+    const VERSION: u16 = 1;
+}
+
+impl Stored for Reply {
+    const MAGIC: [u8; 4] = *b"FMRP";
+    const VERSION: u16 = 1;
+}
+
+pub(super) async fn run(shared: Arc<Shared>) {
+    let host = &shared.host;
+    loop {
+        let probes = {
+            let (mut state, now) = shared.lock();
+            let health = state.health(now);
+            if !state.detector.condemned(health).is_empty() {
+                shared.scribe_wanted.notify_one();
+            }
+            state.detector.tick(health, host.random())
+        };
+        probes.into_iter().for_each(|due| host.detach(probe(shared.clone(), due)));
+        if host.timeout(TICK, shared.watcher_wanted.notified()).await.is_ok() {
+            host.sleep(MIN_TICK).await;
+        }
+    }
+}
+
+/// Tells every member of the version we have just written.
+pub(super) fn announce(shared: &Arc<Shared>) {
+    let view = shared.view.load();
+    for member in view.roster.members.iter().filter(|it| Some(it.incarnation) != view.me) {
+        shared.host.detach(probe(shared.clone(), Probe::Ping(member.incarnation)));
+    }
+}
+
+/// Applies again after each eviction, once the back-off allows.
+pub(super) async fn rejoin(shared: Arc<Shared>) {
+    loop {
+        shared.view_where(|view| view.me.is_none()).await;
+        shared.host.sleep(shared.host.jitter(KNOCK_INTERVAL)).await;
+        let view = shared.view.load_full();
+        let (is_due, namesake) = {
+            let (state, now) = shared.lock();
+            (state.stay.may_return(true, now), state.stay.namesake(&view.roster))
+        };
+        if !is_due {
+            continue;
+        }
+        if let Some(namesake) = namesake
+            && ping(&shared, namesake.incarnation, PROBE_LIMIT).await
+        {
+            tracing::warn!(address = namesake.address, "another process has taken our name");
+            shared.host.sleep(PROBE_LIMIT).await;
+            continue;
+        }
+        let members = &view.roster.members;
+        let first = shared.host.random() as usize % members.len().max(1);
+        let doors = members.iter().cycle().skip(first).take(KNOCKS.min(members.len()));
+        let knocks = doors.map(|member| ping(&shared, member.incarnation, WITNESS_WAIT));
+        let is_heard = members.is_empty() || join_all(knocks).await.contains(&true);
+        let (mut state, now) = shared.lock();
+        if state.stay.may_return(is_heard, now) {
+            state.stay.apply_again(shared.host.random());
+            shared.scribe_wanted.notify_one();
+        }
+    }
+}
+
+pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
+    let reply = match envelope::decode(body) {
+        Ok(Request::Ping(version)) => {
+            shared.hear_of(version);
+            let (state, now) = shared.lock();
+            let cut_off_for = state.health(now).reach.cut_off_for;
+            Reply::Pong { version: shared.view.load().roster.version, cut_off_for }
+        }
+        Ok(Request::Inquire(suspect)) => testify(shared, suspect).await,
+        Ok(Request::Entrust(changes)) => match scribe::accept(shared, changes) {
+            true => Reply::Accepted,
+            false => Reply::Declined,
+        },
+        Err(_) => Reply::Declined,
+    };
+    envelope::encode(&reply)
+}
+
+async fn testify(shared: &Shared, suspect: Incarnation) -> Reply {
+    if shared.view.load().member(suspect).is_none() {
+        return Reply::Declined;
+    }
+    let allowance = || {
+        let (state, now) = shared.lock();
+        state.health(now).allowance
+    };
+    let before = allowance();
+    let was_reached = ping(shared, suspect, WITNESS_WAIT + before).await;
+    // A witness that stalled while it waited may simply not have heard the reply.
+    if !was_reached && allowance() > before + WITNESS_WAIT {
+        return Reply::Declined;
+    }
+    Reply::Testimony { was_reached }
+}
+
+async fn probe(shared: Arc<Shared>, probe: Probe) {
+    match probe {
+        Probe::Ping(peer) => _ = ping(&shared, peer, PROBE_LIMIT).await,
+        Probe::Inquire { suspect, witnesses } => inquire(&shared, suspect, &witnesses).await,
+    }
+}
+
+/// The first testimony counts: a witness that can reach the suspect is the quickest to say so.
+async fn inquire(shared: &Shared, suspect: Incarnation, witnesses: &[Incarnation]) {
+    let (asked, request) = (shared.host.now(), Request::Inquire(suspect));
+    let mut replies: FuturesUnordered<_> =
+        witnesses.iter().map(|&witness| ask(shared, witness, &request, PROBE_LIMIT)).collect();
+    while let Some(reply) = replies.next().await {
+        if let Some(Reply::Testimony { was_reached }) = reply {
+            let (mut state, now) = shared.lock();
+            state.detector.on_testimony(suspect, was_reached, asked, now);
+            return shared.watcher_wanted.notify_one();
+        }
+    }
+}
+
+/// Returns whether `peer` answered within `limit`.
+async fn ping(shared: &Shared, peer: Incarnation, limit: Duration) -> bool {
+    let (sent, request) = (shared.host.now(), Request::Ping(shared.view.load().roster.version));
+    let Some(Reply::Pong { version, cut_off_for }) = ask(shared, peer, &request, limit).await
+    else {
+        return false;
+    };
+    shared.hear_of(version);
+    let (mut state, now) = shared.lock();
+    state.detector.on_pong(peer, cut_off_for, sent, now);
+    true
+}
+
+pub(super) async fn ask(
+    shared: &Shared,
+    to: Incarnation,
+    request: &Request,
+    limit: Duration,
+) -> Option<Reply> {
+    let call = shared.send(to, Service::Cluster, envelope::encode(request));
+    envelope::decode(&shared.host.timeout(limit, call).await.ok()?.ok()?).ok()
+}

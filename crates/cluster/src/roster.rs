@@ -1,0 +1,197 @@
+//! The roster as stored, and the changes that lead from one version to the next.
+//!
+//! An incarnation names the version that admitted it, so one that was evicted can never return,
+//! however late or often a change is applied.
+
+use std::time::Duration;
+
+use freshet_format::envelope::Stored;
+use serde::{Deserialize, Serialize};
+
+/// Where the roster is stored.
+pub const ROSTER_KEY: &str = "roster";
+
+/// Counts the roster's changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RosterVersion(pub u64);
+
+/// One stay of one process in the roster. Once evicted, it never returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// The version that admitted it.
+    pub admitted: RosterVersion,
+    /// Tells it from others that tried for the same version.
+    pub token: u64,
+}
+
+/// What a member does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// Routes requests and owns namespaces.
+    Node,
+    /// Builds segments.
+    Indexer,
+}
+
+/// A line of the roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// This stay.
+    pub incarnation: Incarnation,
+    /// Stable across restarts; placement hashes it, so a restarted node finds its cache useful.
+    pub name: String,
+    /// The URL at which peers reach it.
+    pub address: String,
+    /// What it does.
+    pub role: Role,
+    /// Its share of namespaces. Zero for a pure router, and for a node that is draining.
+    pub weight: u32,
+}
+
+/// Authenticates peers. It lives in the roster: whoever can read the bucket is trusted already.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Secret(pub [u8; 32]);
+
+/// The cluster's membership.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Roster {
+    /// Raised by every change.
+    pub version: RosterVersion,
+    /// Fixed when the cluster is created.
+    pub lease: Duration,
+    /// Fixed when the cluster is created.
+    pub secret: Secret,
+    /// Who is in, in the order of their incarnations.
+    pub members: Vec<Member>,
+    /// Whether any node has ever left or been evicted.
+    pub has_lost_nodes: bool,
+    /// The token of the process that wrote this version. It was alive and could reach the bucket,
+    /// so others hand it their changes, to be combined in one swap.
+    pub scribe: u64,
+    /// Makes every attempt's body unique.
+    pub nonce: u64,
+}
+
+impl Stored for Roster {
+    const MAGIC: [u8; 4] = *b"FROS";
+    const VERSION: u16 = 1;
+}
+
+/// What a process wants of the roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// Adds a member, in place of any of the same name. Its `admitted` is the version that the
+    /// applicant had seen: a late duplicate must not displace a namesake admitted since.
+    Admit(Member),
+    /// Removes a member, provided that `by` still is one. A member leaves by evicting itself.
+    Evict { member: Incarnation, by: Incarnation },
+    /// Sets a member's weight.
+    Weigh { member: Incarnation, weight: u32 },
+}
+
+impl Roster {
+    /// What precedes a new cluster's first version. It is never stored.
+    pub(crate) fn empty(lease: Duration, secret: Secret) -> Self {
+        let (version, members) = (RosterVersion(0), Vec::new());
+        Self { version, lease, secret, members, has_lost_nodes: false, scribe: 0, nonce: 0 }
+    }
+
+    pub(crate) fn member(&self, incarnation: Incarnation) -> Option<&Member> {
+        let found = self.members.binary_search_by_key(&incarnation, |member| member.incarnation);
+        found.ok().map(|index| &self.members[index])
+    }
+
+    pub(crate) fn member_with_token(&self, token: u64) -> Option<&Member> {
+        self.members.iter().find(|member| member.incarnation.token == token)
+    }
+
+    /// The next version, or `None` if none of the changes has any effect.
+    pub(crate) fn after(&self, changes: &[Change], scribe: u64, nonce: u64) -> Option<Self> {
+        let version = RosterVersion(self.version.0.checked_add(1)?);
+        let mut next = Self { version, scribe, nonce, ..self.clone() };
+        changes.iter().for_each(|change| next.apply(change));
+        (next.members != self.members).then_some(next)
+    }
+
+    fn apply(&mut self, change: &Change) {
+        match *change {
+            Change::Admit(ref applicant) => self.admit(applicant),
+            Change::Evict { member, by } => {
+                if self.member(by).is_some() {
+                    self.remove(|other| other.incarnation == member);
+                }
+            }
+            Change::Weigh { member, weight } => {
+                if let Some(line) = self.members.iter_mut().find(|it| it.incarnation == member) {
+                    line.weight = weight;
+                }
+            }
+        }
+    }
+
+    fn admit(&mut self, applicant: &Member) {
+        let Incarnation { admitted: seen, token } = applicant.incarnation;
+        let overtaken =
+            |member: &Member| member.name == applicant.name && member.incarnation.admitted > seen;
+        if self.member_with_token(token).is_some() || self.members.iter().any(overtaken) {
+            return;
+        }
+        self.remove(|member| member.name == applicant.name);
+        let incarnation = Incarnation { admitted: self.version, token };
+        let place = self.members.partition_point(|member| member.incarnation < incarnation);
+        self.members.insert(place, Member { incarnation, ..applicant.clone() });
+    }
+
+    fn remove(&mut self, is_out: impl Fn(&Member) -> bool) {
+        for member in self.members.extract_if(.., |member| is_out(member)) {
+            self.has_lost_nodes |= member.role == Role::Node;
+        }
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    pub(crate) fn admit(name: &str, token: u64, seen: &Roster) -> Change {
+        Change::Admit(Member {
+            incarnation: Incarnation { admitted: seen.version, token },
+            name: name.into(),
+            address: String::new(),
+            role: Role::Node,
+            weight: 1,
+        })
+    }
+
+    /// Version 1, with a lease of a second and members `node-0`, ... whose tokens are 0, ...
+    pub(crate) fn roster_of(count: u64) -> Roster {
+        let empty = Roster::empty(Duration::from_secs(1), Secret([0; 32]));
+        let changes: Vec<_> = (0..count).map(|n| admit(&format!("node-{n}"), n, &empty)).collect();
+        empty.after(&changes, 0, 0).unwrap()
+    }
+
+    pub(crate) fn founder(token: u64) -> Incarnation {
+        Incarnation { admitted: RosterVersion(1), token }
+    }
+
+    pub(crate) fn evict(member: u64, by: u64) -> Change {
+        Change::Evict { member: founder(member), by: founder(by) }
+    }
+
+    #[test]
+    fn of_two_members_that_evict_each_other_one_stays() {
+        let next = roster_of(2).after(&[evict(0, 1), evict(1, 0)], 0, 0).unwrap();
+        assert!(next.member(founder(1)).is_some() && next.member(founder(0)).is_none());
+        assert!(next.has_lost_nodes);
+    }
+
+    #[test]
+    fn a_restart_replaces_its_namesake_but_a_late_duplicate_does_not() {
+        let first = roster_of(1);
+        let early = [admit("node-0", 7, &first)];
+        let second = first.after(&early, 0, 0).unwrap();
+        assert!(second.member(founder(0)).is_none() && second.after(&early, 0, 0).is_none());
+        let third = second.after(&[admit("node-0", 8, &second)], 0, 0).unwrap();
+        assert!(third.after(&early, 0, 0).is_none());
+    }
+}

@@ -1,0 +1,108 @@
+//! This process's own place in the roster: applying, staying, being evicted, returning, leaving.
+//!
+//! What it wants is derived afresh from each roster, so a swap of unknown outcome needs no
+//! settling: either a later roster shows the change, or the change is still wanted.
+
+use std::time::Duration;
+
+use freshet_host::Instant;
+
+use crate::roster::Change;
+use crate::{ClusterConfig, Incarnation, Member, Roster};
+
+/// The wait before rejoining doubles with each short stay, up to `MAX_DOUBLINGS` times.
+const FIRST_BACK_OFF: Duration = Duration::from_millis(250);
+const MAX_DOUBLINGS: u32 = 4;
+/// How much longer to wait when no member answers: we are probably the ones who are cut off.
+const UNHEARD_FACTOR: u32 = 6;
+/// A stay this long forgives earlier evictions.
+const SETTLED_STAY: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy)]
+enum Phase {
+    Applying,
+    In { me: Incarnation, since: Instant },
+    Out { since: Instant },
+}
+
+pub(crate) struct Stay {
+    config: ClusterConfig,
+    token: u64,
+    phase: Phase,
+    short_stays: u32,
+    is_leaving: bool,
+}
+
+impl Stay {
+    pub(crate) fn new(config: ClusterConfig, token: u64) -> Self {
+        Self { config, token, phase: Phase::Applying, short_stays: 0, is_leaving: false }
+    }
+
+    pub(crate) fn token(&self) -> u64 {
+        self.token
+    }
+
+    pub(crate) fn set_weight(&mut self, weight: u32) {
+        self.config.weight = weight;
+    }
+
+    pub(crate) fn leave(&mut self) {
+        self.is_leaving = true;
+    }
+
+    /// Takes in a newer roster, and returns our incarnation if it shows one.
+    pub(crate) fn on_roster(&mut self, roster: &Roster, now: Instant) -> Option<Incarnation> {
+        match self.phase {
+            Phase::Applying => {
+                let me = roster.member_with_token(self.token)?.incarnation;
+                self.phase = Phase::In { me, since: now };
+                Some(me)
+            }
+            Phase::In { me, .. } if roster.member(me).is_some() => Some(me),
+            Phase::In { since, .. } => {
+                let was_short = now - since < SETTLED_STAY;
+                self.short_stays = if was_short { self.short_stays.saturating_add(1) } else { 0 };
+                self.phase = Phase::Out { since: now };
+                None
+            }
+            Phase::Out { .. } => None,
+        }
+    }
+
+    /// The change that would make `roster` say of us what it should.
+    pub(crate) fn wish(&self, roster: &Roster) -> Option<Change> {
+        let ClusterConfig { ref name, ref address, role, weight, .. } = self.config;
+        match self.phase {
+            Phase::Applying if !self.is_leaving => Some(Change::Admit(Member {
+                incarnation: Incarnation { admitted: roster.version, token: self.token },
+                name: name.clone(),
+                address: address.clone(),
+                role,
+                weight,
+            })),
+            Phase::In { me, .. } if self.is_leaving => Some(Change::Evict { member: me, by: me }),
+            Phase::In { me, .. } if roster.member(me)?.weight != weight => {
+                Some(Change::Weigh { member: me, weight })
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether we have been out for long enough, given whether any member answers us.
+    pub(crate) fn may_return(&self, is_heard: bool, now: Instant) -> bool {
+        let Phase::Out { since } = self.phase else { return false };
+        let factor = if is_heard { 1 } else { UNHEARD_FACTOR };
+        let back_off = FIRST_BACK_OFF * (factor << self.short_stays.min(MAX_DOUBLINGS));
+        !self.is_leaving && now - since >= back_off
+    }
+
+    /// Another process that has taken our name.
+    pub(crate) fn namesake<'a>(&self, roster: &'a Roster) -> Option<&'a Member> {
+        roster.members.iter().find(|member| member.name == self.config.name)
+    }
+
+    pub(crate) fn apply_again(&mut self, token: u64) {
+        self.token = token;
+        self.phase = Phase::Applying;
+    }
+}
