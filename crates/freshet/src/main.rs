@@ -2,6 +2,7 @@
 //! function, which builds whatever runtime it needs.
 #![allow(clippy::disallowed_methods, reason = "the binary never runs under simulation")]
 
+mod emulator;
 mod process;
 mod units;
 
@@ -25,12 +26,15 @@ enum Command {
         #[arg(long, value_parser = units::bytes)]
         cache_memory: Option<u64>,
     },
+    /// Serve a local stand-in for S3, with injectable faults.
+    Emulator(emulator::Arguments),
 }
 
 fn main() -> anyhow::Result<()> {
     let command = CommandLine::parse().command;
     process::raise_open_file_limit();
     match command {
+        Command::Emulator(arguments) => emulator::run(arguments),
         Command::Node { .. } => todo!(),
     }
 }

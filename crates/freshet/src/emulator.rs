@@ -1,0 +1,35 @@
+//! `freshet emulator`: the S3 stand-in as a process of its own.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use freshet_emulator::{Config, Emulator, Latency};
+
+/// The flags of `freshet emulator`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The address to serve. Anyone who can reach it may read and change every object.
+    #[arg(long, env = "FRESHET_LISTEN", default_value = "127.0.0.1:9000")]
+    listen: SocketAddr,
+    /// The folder that holds the objects.
+    #[arg(long, env = "FRESHET_DATA", default_value = ".freshet/bucket")]
+    data: PathBuf,
+    /// Milliseconds added to every request, uniformly; a listing takes ten times as long.
+    #[arg(long, env = "FRESHET_LATENCY", value_name = "MIN-MAX", default_value_t = Latency::NONE)]
+    latency: Latency,
+}
+
+/// Requests mostly wait, so more threads would only spend the nodes' cores on waking each other.
+const THREADS: usize = 4;
+
+/// Serves until killed. There is no orderly stop: all that was acknowledged is on disk already.
+pub fn run(Arguments { listen, data, latency }: Arguments) -> anyhow::Result<()> {
+    let threads = std::thread::available_parallelism()?.get().min(THREADS);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    runtime.block_on(async {
+        let emulator = Emulator::start(Config { listen, data, latency }).await?;
+        println!("listening on {}", emulator.url());
+        std::future::pending().await
+    })
+}
