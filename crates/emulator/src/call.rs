@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::faults::{Fate, Faults, Latency, Mishap, Operation};
-use crate::stats::{Counters, Counts, KeyKind};
+use crate::stats::{Counters, Counts};
 use crate::store::Store;
 
 /// Marks an error that the server turns into a closed connection.
@@ -35,7 +35,7 @@ pub(crate) struct Client(pub Arc<str>);
 pub(crate) struct Call {
     shared: Arc<Shared>,
     client: Client,
-    kind: KeyKind,
+    key: Arc<str>,
     fate: Fate,
 }
 
@@ -45,11 +45,11 @@ impl Call {
         wait_while(shared, |faults| faults.holds_requests(&client.0)).await;
         shared.counters.lock().count_request(&client.0, call, key);
         let fate = shared.faults.borrow().draw(shared.latency, &client.0, call, key);
-        Self { shared: Arc::clone(shared), client, kind: KeyKind::of(key).0, fate }
+        Self { shared: Arc::clone(shared), client, key: key.into(), fate }
     }
 
     pub fn count(&self, add: impl Fn(&mut Counts)) {
-        self.shared.counters.lock().count(&self.client.0, self.kind, add);
+        self.shared.counters.lock().count(&self.client.0, &self.key, add);
     }
 
     /// Waits until the connection could have carried `bytes` since `start`.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::faults::Operation;
 
-/// Log PUTs are counted for this many namespaces at most, to bound memory.
-const MAX_NAMESPACES: usize = 250_000;
+/// Requests are counted apart for this many namespaces at most, to bound memory.
+const MAX_NAMESPACES: usize = 100_000;
 
 /// What a key holds, judged from Freshet's layout under any prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -107,35 +107,35 @@ pub struct Stats {
     pub stored: Stored,
     /// The same, by kind of key.
     pub stored_by_kind: BTreeMap<KeyKind, Stored>,
-    /// PUTs to the log of the namespace asked about, or to every log if none was.
-    pub log_puts: u64,
+    /// For the log, segments and other keys of the namespace asked about, if any.
+    pub namespace: Traffic,
 }
 
 #[derive(Default)]
 pub(crate) struct Counters {
     all: Traffic,
     by_client: BTreeMap<String, Traffic>,
-    log_puts: HashMap<String, u64>,
+    by_namespace: HashMap<String, Traffic>,
 }
 
 impl Counters {
     pub fn count_request(&mut self, client: &str, operation: Operation, key: &str) {
-        let (kind, namespace) = KeyKind::of(key);
-        self.count(client, kind, |counts| match operation {
+        self.count(client, key, |counts| match operation {
             Operation::Get => counts.get += 1,
             Operation::Put { .. } => counts.put += 1,
             Operation::List => counts.list += 1,
             Operation::Delete => counts.delete += 1,
         });
-        if let (Operation::Put { .. }, KeyKind::Log, Some(name)) = (operation, kind, namespace)
-            && (self.log_puts.len() < MAX_NAMESPACES || self.log_puts.contains_key(name))
-        {
-            *self.log_puts.entry(name.to_owned()).or_default() += 1;
-        }
     }
 
-    pub fn count(&mut self, client: &str, kind: KeyKind, add: impl Fn(&mut Counts)) {
-        for traffic in [&mut self.all, self.by_client.entry(client.to_owned()).or_default()] {
+    pub fn count(&mut self, client: &str, key: &str, add: impl Fn(&mut Counts)) {
+        let (kind, namespace) = KeyKind::of(key);
+        let known = &mut self.by_namespace;
+        let namespace =
+            namespace.filter(|name| known.len() < MAX_NAMESPACES || known.contains_key(*name));
+        let of_namespace = namespace.map(|name| known.entry(name.to_owned()).or_default());
+        let of_client = self.by_client.entry(client.to_owned()).or_default();
+        for traffic in [&mut self.all, of_client].into_iter().chain(of_namespace) {
             add(&mut traffic.total);
             add(traffic.by_kind.entry(kind).or_default());
         }
@@ -150,10 +150,10 @@ impl Counters {
                 bytes: by_kind.values().map(|stored| stored.bytes).sum(),
             },
             stored_by_kind: by_kind,
-            log_puts: match namespace {
-                Some(name) => self.log_puts.get(name).copied().unwrap_or(0),
-                None => self.all.of(KeyKind::Log).put,
-            },
+            namespace: namespace
+                .and_then(|name| self.by_namespace.get(name))
+                .cloned()
+                .unwrap_or_default(),
         }
     }
 }

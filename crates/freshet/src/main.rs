@@ -2,6 +2,7 @@
 //! function, which builds whatever runtime it needs.
 #![allow(clippy::disallowed_methods, reason = "the binary never runs under simulation")]
 
+mod dev;
 mod emulator;
 mod process;
 mod units;
@@ -13,7 +14,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A vector search database on object storage, always fresh.
 #[derive(Parser)]
-#[command(name = "freshet", version)]
+#[command(name = "freshet", version, args_override_self = true)]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
@@ -21,6 +22,8 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a whole cluster on this machine.
+    Dev(dev::Arguments),
     /// Serve the API and own namespaces.
     Node {
         #[arg(long, value_parser = units::bytes)]
@@ -31,9 +34,11 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<()> {
+    freshet_local::die_with_launcher();
     let command = CommandLine::parse().command;
     process::raise_open_file_limit();
     match command {
+        Command::Dev(arguments) => dev::run(arguments),
         Command::Emulator(arguments) => emulator::run(arguments),
         Command::Node { .. } => todo!(),
     }

@@ -1,0 +1,179 @@
+//! `freshet dev`: a whole cluster on this machine, each part its own process, kept running.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use freshet_local::{Latency, LocalCluster, Options, Process};
+
+use crate::units;
+
+const RESTART_AFTER: Duration = Duration::from_secs(2);
+const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The flags of `freshet dev`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How many nodes to run.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: u16,
+    /// How many indexers to run.
+    #[arg(long, default_value_t = 1)]
+    indexers: u16,
+    /// The first node's port, the others following; 0 picks free ports.
+    #[arg(long, default_value_t = 8080)]
+    port: u16,
+    /// Holds the bucket, the caches and the logs.
+    #[arg(long, value_name = "DIR", default_value = ".freshet")]
+    data: PathBuf,
+    /// Milliseconds added to every bucket request, uniformly; 100-200 is like a real bucket.
+    #[arg(long, value_name = "MIN-MAX", default_value_t = Latency::NONE)]
+    latency: Latency,
+    /// The API key. By default one is made up on the first run, and kept.
+    #[arg(long, env = "FRESHET_API_KEY", hide_env_values = true)]
+    api_key: Option<String>,
+    /// One more argument for every indexer, such as --indexer-flag=--threads=4. May be repeated.
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    indexer_flag: Vec<String>,
+    #[command(flatten)]
+    node: NodeFlags,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Passed on to each node (see `freshet node --help`)")]
+struct NodeFlags {
+    /// Unindexed bytes in a namespace beyond which writes are refused.
+    #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
+    backlog_limit: Option<u64>,
+    /// How long one read of the roster vouches for a node.
+    #[arg(long, value_name = "MS")]
+    lease: Option<u64>,
+    /// Each node's memory cache. By default the nodes divide one node's among them.
+    #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
+    cache_memory: Option<u64>,
+    /// Each node's disk cache. By default the nodes divide one node's among them.
+    #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
+    cache_disk: Option<u64>,
+    /// How long an object that is no longer needed stays in the bucket.
+    #[arg(long, value_name = "MS")]
+    grace: Option<u64>,
+    /// How soon deleted rows leave the bucket.
+    #[arg(long, value_name = "MS")]
+    purge_within: Option<u64>,
+    /// How long a node keeps an idle namespace.
+    #[arg(long, value_name = "MS")]
+    idle_release: Option<u64>,
+    /// Any other flags, after `--`.
+    #[arg(last = true, value_name = "NODE FLAGS")]
+    others: Vec<String>,
+}
+
+impl NodeFlags {
+    fn into_arguments(self) -> Vec<String> {
+        let named = [
+            ("backlog-limit", self.backlog_limit),
+            ("lease", self.lease),
+            ("cache-memory", self.cache_memory),
+            ("cache-disk", self.cache_disk),
+            ("grace", self.grace),
+            ("purge-within", self.purge_within),
+            ("idle-release", self.idle_release),
+        ];
+        let given =
+            named.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?)));
+        given.chain(self.others).collect()
+    }
+}
+
+/// Runs the cluster until Ctrl-C or SIGTERM. A second signal cuts the orderly stop short.
+pub fn run(arguments: Arguments) -> Result<()> {
+    let options = Options {
+        nodes: arguments.nodes.into(),
+        indexers: arguments.indexers.into(),
+        port: arguments.port,
+        latency: arguments.latency,
+        api_key: arguments.api_key,
+        node_flags: arguments.node.into_arguments(),
+        indexer_flags: arguments.indexer_flag,
+        ..Options::new(std::env::current_exe()?, arguments.data)
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let mut told_to_stop = std::pin::pin!(termination());
+        let cluster = tokio::select! {
+            biased;
+            () = &mut told_to_stop => return Ok(()),
+            cluster = LocalCluster::start(options) => cluster?,
+        };
+        greet(&cluster)?;
+        let processes = cluster.processes();
+        let watching = processes.iter().map(|process| keep_running(&cluster, process));
+        tokio::select! {
+            () = told_to_stop => {}
+            _ = futures::future::join_all(watching) => {}
+        }
+        tokio::select! {
+            () = cluster.stop() => {}
+            () = termination() => {}
+        }
+        Ok(())
+    })
+}
+
+async fn termination() {
+    use tokio::signal::unix::{SignalKind, signal};
+    let mut term = signal(SignalKind::terminate()).expect("signal");
+    tokio::select! { _ = term.recv() => {}, _ = tokio::signal::ctrl_c() => {} }
+}
+
+async fn keep_running(cluster: &LocalCluster, process: &Process) {
+    loop {
+        tokio::time::sleep(WATCH_INTERVAL).await;
+        if process.pid().is_none() {
+            say(&format!("{} died; its log is {}", process.name(), process.log().display()));
+            tokio::time::sleep(RESTART_AFTER).await;
+            match process.spawn().and_then(|()| cluster.describe()) {
+                Ok(_) => say(&format!("{} was started again", process.name())),
+                Err(error) => say(&format!("{error:#}")),
+            }
+        }
+    }
+}
+
+fn greet(cluster: &LocalCluster) -> Result<()> {
+    let description = cluster.describe()?;
+    let (urls, key) = (cluster.urls(), cluster.api_key());
+    let (first, last) = (&urls[0], &urls[urls.len() - 1]);
+    let headers = format!("-H 'Authorization: Bearer {key}' -H 'Content-Type: application/json'");
+    say(&format!(
+        r#"Freshet is ready. Ctrl-C stops it.
+
+  nodes     {nodes}
+  API key   {key}
+  bucket    {bucket} (emulated)
+  details   {description}
+
+Write through one node, and search through another:
+
+  curl {first}/v2/namespaces/rivers \
+    {headers} \
+    -d '{{"distance_metric": "cosine_distance", "upsert_rows": [
+          {{"id": 1, "vector": [0.1, 0.9], "name": "Tay"}},
+          {{"id": 2, "vector": [0.8, 0.2], "name": "Spey"}}]}}'
+
+  curl {last}/v2/namespaces/rivers/query \
+    {headers} \
+    -d '{{"rank_by": ["vector", "ANN", [0.7, 0.3]], "top_k": 1, "include_attributes": ["name"]}}'
+"#,
+        nodes = urls.join(" "),
+        bucket = cluster.bucket().url(),
+        description = description.display(),
+    ));
+    Ok(())
+}
+
+/// Unlike `println!`, survives a script that has stopped reading.
+fn say(text: &str) {
+    use std::io::Write;
+    let _ = writeln!(std::io::stdout(), "{text}");
+}

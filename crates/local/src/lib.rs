@@ -1,0 +1,19 @@
+//! A cluster of real processes on loopback: the bucket emulator, nodes and indexers.
+//!
+//! `freshet dev`, the end-to-end tests, benchmarks and fault runs all start their processes here.
+//! Each process keeps its address across restarts, and none outlives the program that started it.
+//! Nothing is restarted unasked.
+
+#![allow(clippy::disallowed_methods, reason = "real processes never run under simulation")]
+
+mod client;
+mod cluster;
+mod identity;
+mod launch;
+mod process;
+
+pub use client::{Client, Reply};
+pub use cluster::{BUCKET_NAME, ExternalBucket, LocalCluster, Options};
+pub use freshet_emulator::{EVERYONE, Faults, KeyKind, Latency, Profile, Stats, Traffic};
+pub use launch::die_with_launcher;
+pub use process::{Process, Usage};
