@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_host::{Host, Lane};
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 
 use crate::attempts::{Attempts, Kind};
@@ -36,6 +36,7 @@ pub(crate) struct Kinds {
     range: Kind,
     pub conditional: Kind,
     put: Kind,
+    large_put: Kind,
     delete: Kind,
     list: Kind,
 }
@@ -56,6 +57,7 @@ impl Bucket {
             range: Kind::urgent("range", 1024),
             conditional: Kind::urgent("conditional_put", 768),
             put: Kind::urgent("put", 128),
+            large_put: Kind::patient("large_put", 8, Duration::from_secs(10)),
             delete: Kind::patient("delete", 64, Duration::from_secs(2)),
             list: Kind::patient("list", 64, Duration::from_secs(4)),
         };
@@ -88,19 +90,6 @@ impl Bucket {
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
-        let Some(mut parts) = self.get_parts(key, range).await? else { return Ok(None) };
-        if parts.len() <= 1 {
-            return Ok(Some(parts.pop().unwrap_or_default()));
-        }
-        Ok(Some(self.host.compute(Lane::Write, move || parts.concat().into()).await))
-    }
-
-    /// As `get_range`, leaving the parts unjoined.
-    pub(crate) async fn get_parts(
-        &self,
-        key: &str,
-        range: Range<u64>,
-    ) -> Result<Option<Vec<Bytes>>, Unreachable> {
         let read = |start: u64| async move {
             let end = range.end.min(start.saturating_add(PART_BYTES));
             let size = AtomicU64::new(end - start);
@@ -120,18 +109,22 @@ impl Bucket {
                 break;
             }
         }
-        Ok(Some(parts))
+        if parts.len() <= 1 {
+            return Ok(Some(parts.pop().unwrap_or_default()));
+        }
+        Ok(Some(self.host.compute(Lane::Write, move || parts.concat().into()).await))
     }
 
     /// Stores an object under a fresh name; a large one in parallel parts.
     pub async fn put(&self, key: &str, body: Bytes) -> Result<(), Unreachable> {
-        let attempt = || match body.len() {
-            ..LARGE_PUT_BYTES => {
-                self.store.put(key, body.clone(), Precondition::None).map_ok(drop).boxed()
-            }
-            _ => self.store.put_large(key, body.clone()),
-        };
-        self.call(&self.kinds.put, &AtomicU64::new(body.len() as u64), attempt).await
+        let size = AtomicU64::new(body.len() as u64);
+        if body.len() >= LARGE_PUT_BYTES {
+            return self
+                .call(&self.kinds.large_put, &size, || self.store.put_large(key, body.clone()))
+                .await;
+        }
+        let attempt = || self.store.put(key, body.clone(), Precondition::None);
+        self.call(&self.kinds.put, &size, attempt).await.map(drop)
     }
 
     /// Deletes the keys; absent ones are no error.

@@ -64,7 +64,8 @@ pub enum StoreError {
 /// Object storage with strongly consistent reads, listings and conditional writes.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
-    /// The object or a range of it, cut short at the object's end; `None` if the key is absent.
+    /// The object, or a range that starts within it and is cut short at its end; `None` if the key
+    /// is absent.
     async fn get(&self, key: &str, range: Option<Range<u64>>)
     -> Result<Option<Object>, StoreError>;
     /// The whole object. Sets `size` as soon as it is known, so that the caller can tell a long
