@@ -1,0 +1,194 @@
+//! The network, as TCP shows it: what is sent over a cut link arrives when the cut heals, even if
+//! its sender has given up or died, and a hang-up takes as long to arrive as anything else.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_cluster::{CallError, Callee, Member, Secret, Service, Transport};
+use freshet_host::Host;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::sleep;
+
+use super::{World, ms};
+
+/// The longest that an unlucky message is held up.
+const LONGEST_HOLD_UP: Duration = ms(4_000);
+
+/// One end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Place {
+    /// The process at this address.
+    Process(usize),
+    /// In a cut, every process.
+    Processes,
+    /// The bucket.
+    Bucket,
+    /// Every client.
+    Client,
+}
+
+type Listener = (Host, Arc<dyn Callee>);
+
+/// The links, and who listens where.
+#[derive(Default)]
+pub struct Network {
+    cuts: Mutex<Vec<(Place, Place)>>,
+    healed: Notify,
+    listeners: Mutex<BTreeMap<usize, Listener>>,
+    /// The chance that a message is held up, and that a connection is reset.
+    trouble: Mutex<f64>,
+}
+
+/// Keeps a link cut in one direction.
+pub struct Cut(Arc<World>, (Place, Place));
+
+impl Drop for Cut {
+    fn drop(&mut self) {
+        let mut cuts = self.0.network.cuts.lock();
+        if let Some(index) = cuts.iter().position(|&cut| cut == self.1) {
+            cuts.remove(index);
+        }
+        self.0.network.healed.notify_waiters();
+    }
+}
+
+impl Network {
+    /// Hands calls for `address` to `callee`, on its host.
+    pub fn listen(&self, address: usize, host: Host, callee: Arc<dyn Callee>) {
+        self.listeners.lock().insert(address, (host, callee));
+    }
+
+    /// Refuses calls for `address`.
+    pub fn close(&self, address: usize) {
+        self.listeners.lock().remove(&address);
+    }
+
+    pub(super) fn close_all(&self) {
+        self.listeners.lock().clear();
+    }
+
+    /// Sets the chance that a message is held up for long, and that a connection is reset.
+    pub fn set_trouble(&self, chance: f64) {
+        *self.trouble.lock() = chance;
+    }
+
+    /// Completes once the link is whole.
+    pub(super) async fn cross(&self, from: Place, to: Place) {
+        let covers = |end: Place, place: Place| {
+            end == place || end == Place::Processes && matches!(place, Place::Process(_))
+        };
+        loop {
+            let healed = self.healed.notified();
+            let is_cut = |cut: &(Place, Place)| covers(cut.0, from) && covers(cut.1, to);
+            if from == to || !self.cuts.lock().iter().any(is_cut) {
+                return;
+            }
+            healed.await;
+        }
+    }
+}
+
+impl World {
+    /// Holds back everything from `from` to `to`.
+    pub fn cut(self: &Arc<Self>, from: Place, to: Place) -> Cut {
+        self.network.cuts.lock().push((from, to));
+        Cut(self.clone(), (from, to))
+    }
+
+    /// Cuts both directions.
+    pub fn sever(self: &Arc<Self>, one: Place, other: Place) -> [Cut; 2] {
+        [self.cut(one, other), self.cut(other, one)]
+    }
+
+    /// How the process at `address` calls its peers, whose addresses are numbers too.
+    pub fn transport(self: &Arc<Self>, address: usize) -> Arc<dyn Transport> {
+        Arc::new(Dialer { world: self.clone(), from: Place::Process(address) })
+    }
+
+    /// One request and its reply. `accept` runs on arrival, and gives the callee's host and work,
+    /// or `None` if nothing listens. Dropping the future hangs up.
+    pub async fn exchange<T: Send + 'static>(
+        self: &Arc<Self>,
+        from: Place,
+        to: Place,
+        accept: impl FnOnce() -> Option<(Host, BoxFuture<'static, T>)> + Send + 'static,
+    ) -> Result<T, CallError> {
+        let (world, (mut caller, reply)) = (self.clone(), oneshot::channel());
+        tokio::spawn(async move {
+            world.travel(from, to).await;
+            let outcome = match accept() {
+                None => Err(CallError::NotDelivered("connection refused".into())),
+                Some((host, work)) => tokio::select! {
+                    biased;
+                    output = serve(&host, work) => output,
+                    () = async { caller.closed().await; world.travel(from, to).await } => return,
+                },
+            };
+            world.travel(to, from).await;
+            let _ = caller.send(outcome);
+        });
+        let reset = || CallError::NoReply("connection reset".into());
+        if self.is_troubled() {
+            sleep(self.dice.span(ms(500))).await;
+            return Err(reset());
+        }
+        reply.await.unwrap_or_else(|_| Err(reset()))
+    }
+
+    async fn travel(&self, from: Place, to: Place) {
+        let longest = if self.is_troubled() { LONGEST_HOLD_UP } else { ms(3) };
+        sleep(self.dice.span(longest)).await;
+        self.network.cross(from, to).await;
+    }
+
+    fn is_troubled(&self) -> bool {
+        self.dice.chance(*self.network.trouble.lock())
+    }
+}
+
+/// Runs `work` as one of the host's tasks. It starts before it can learn of a hang-up.
+async fn serve<T: Send + 'static>(
+    host: &Host,
+    work: BoxFuture<'static, T>,
+) -> Result<T, CallError> {
+    let (mut sender, receiver) = oneshot::channel();
+    host.detach(async move {
+        tokio::select! {
+            biased;
+            output = work => drop(sender.send(output)),
+            () = sender.closed() => {}
+        }
+    });
+    receiver.await.map_err(|_| CallError::NoReply("the process died".into()))
+}
+
+struct Dialer {
+    world: Arc<World>,
+    from: Place,
+}
+
+#[async_trait]
+impl Transport for Dialer {
+    async fn call(
+        &self,
+        to: &Member,
+        _: &Secret,
+        service: Service,
+        body: Bytes,
+    ) -> Result<Bytes, CallError> {
+        let address = to.address.parse().expect("simulated addresses are numbers");
+        let (world, incarnation) = (self.world.clone(), to.incarnation);
+        let accept = move || {
+            let (host, callee) = world.network.listeners.lock().get(&address).cloned()?;
+            let work = async move { callee.answer(incarnation, service, body).await };
+            Some((host, Box::pin(work) as BoxFuture<Option<Bytes>>))
+        };
+        let reply = self.world.exchange(self.from, Place::Process(address), accept).await?;
+        reply.ok_or_else(|| CallError::NotDelivered("another incarnation listens there".into()))
+    }
+}

@@ -1,0 +1,249 @@
+//! The bucket, with every misbehaviour that a strongly consistent store is allowed.
+//!
+//! A write, once sent, has a life of its own: it may be applied after its sender was told that it
+//! failed, gave up, or died.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Listed, MemoryStore, Object, Precondition, Store, StoreError, Tag};
+use freshet_cluster::{Member, ROSTER_KEY, Roster};
+use freshet_format::envelope;
+use freshet_host::Host;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::{Place, World, ms};
+
+const LISTING_SLOWNESS: u32 = 10;
+const LONGEST_SLOW_LEG: Duration = ms(3_000);
+const LATEST_LANDING: Duration = ms(15_000);
+
+/// How the bucket behaves. The numbers are chances for each request.
+#[derive(Clone, Debug)]
+pub struct Weather {
+    /// The usual round trip, in milliseconds.
+    pub latency_ms: RangeInclusive<u64>,
+    /// The request or its reply takes up to seconds.
+    pub slow: f64,
+    /// A 503, with nothing done.
+    pub unavailable: f64,
+    /// A conditional write gets a 409, with nothing done.
+    pub conflict: f64,
+    /// A write is applied, and its reply lost.
+    pub lost_reply: f64,
+    /// A write fails, and is applied later.
+    pub late_landing: f64,
+}
+
+impl Weather {
+    /// No faults, at this latency.
+    pub fn fair(latency_ms: RangeInclusive<u64>) -> Self {
+        let none = 0.0;
+        Self {
+            latency_ms,
+            slow: none,
+            unavailable: none,
+            conflict: none,
+            lost_reply: none,
+            late_landing: none,
+        }
+    }
+}
+
+/// A kind of request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "they are S3's")]
+pub enum Verb {
+    Get,
+    Put,
+    Delete,
+    List,
+}
+
+/// A request, as it was sent.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// When.
+    pub at: Duration,
+    /// Its kind.
+    pub verb: Verb,
+    /// Its key or prefix; the first key of a delete.
+    pub key: String,
+}
+
+/// The bucket's contents and conduct.
+pub struct Storage {
+    /// The objects. Using them directly takes no time and meets no fault.
+    pub objects: MemoryStore,
+    weather: Mutex<Weather>,
+    requests: Mutex<Vec<Request>>,
+}
+
+impl Default for Storage {
+    fn default() -> Self {
+        let weather = Mutex::new(Weather::fair(100..=200));
+        Self { objects: MemoryStore::new(), weather, requests: Mutex::default() }
+    }
+}
+
+impl Storage {
+    /// Changes the bucket's conduct from now on.
+    pub fn set_weather(&self, weather: Weather) {
+        *self.weather.lock() = weather;
+    }
+
+    /// The requests sent since this was last called.
+    pub fn take_requests(&self) -> Vec<Request> {
+        std::mem::take(&mut self.requests.lock())
+    }
+
+    /// An object's body at this moment.
+    pub fn read(&self, key: &str) -> Option<Bytes> {
+        Some(self.objects.get(key, None).now_or_never()?.ok()??.body)
+    }
+
+    /// Replaces or removes an object, behind the cluster's back.
+    pub fn overwrite(&self, key: &str, body: Option<Bytes>) {
+        match body {
+            Some(body) => drop(self.objects.put(key, body, Precondition::None).now_or_never()),
+            None => drop(self.objects.delete(&[key.into()]).now_or_never()),
+        }
+    }
+
+    /// The roster at this moment.
+    pub fn roster(&self) -> Option<Roster> {
+        envelope::decode(&self.read(ROSTER_KEY)?).ok()
+    }
+}
+
+impl World {
+    /// The bucket as the process at `address` reaches it.
+    pub fn bucket(self: &Arc<Self>, address: usize, host: &Host) -> Bucket {
+        let connection = Connection { world: self.clone(), from: Place::Process(address) };
+        Bucket::new(host.clone(), Arc::new(connection))
+    }
+
+    /// Evicts the process at `address` for no reason, as a failure detector is allowed to.
+    pub fn evict(&self, address: usize) {
+        let Some(mut roster) = self.storage.roster() else { return };
+        roster.members.retain(|member: &Member| member.address != address.to_string());
+        roster.version.0 += 1;
+        roster.has_lost_nodes = true;
+        roster.nonce = self.dice.bits();
+        self.storage.overwrite(ROSTER_KEY, Some(envelope::encode(&roster)));
+    }
+}
+
+#[derive(Clone)]
+struct Connection {
+    world: Arc<World>,
+    from: Place,
+}
+
+impl Connection {
+    fn happens(&self, chance: impl Fn(&Weather) -> f64) -> bool {
+        self.world.dice.chance(chance(&self.world.storage.weather.lock()))
+    }
+
+    /// Records a request, and returns how long it and its reply will travel.
+    fn send(&self, verb: Verb, key: &str) -> [Duration; 2] {
+        let (world, dice) = (&self.world, &self.world.dice);
+        world.note((self.from, verb, key));
+        world.storage.requests.lock().push(Request { at: world.now(), verb, key: key.into() });
+        let latency = dice.millis(world.storage.weather.lock().latency_ms.clone());
+        let latency = latency * if verb == Verb::List { LISTING_SLOWNESS } else { 1 };
+        let outward = dice.millis(0..=latency.as_millis() as u64);
+        let mut legs = [outward, latency - outward];
+        if self.happens(|weather| weather.slow) {
+            legs[dice.pick(&[0, 1])] += dice.millis(0..=LONGEST_SLOW_LEG.as_millis() as u64);
+        }
+        legs
+    }
+
+    async fn round_trip<T>(
+        &self,
+        [outward, homeward]: [Duration; 2],
+        apply: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        sleep(outward).await;
+        self.world.network.cross(self.from, Place::Bucket).await;
+        let is_unavailable = self.happens(|weather| weather.unavailable);
+        let outcome = if is_unavailable { Err(failed("503")) } else { apply.await };
+        sleep(homeward).await;
+        self.world.network.cross(Place::Bucket, self.from).await;
+        outcome
+    }
+
+    async fn write<T: Send + 'static>(
+        &self,
+        mut legs: [Duration; 2],
+        apply: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let (this, usual) = (self.clone(), legs[0] + legs[1]);
+        let is_late = self.happens(|weather| weather.late_landing);
+        if is_late {
+            legs[0] += usual + self.world.dice.span(LATEST_LANDING);
+        }
+        let request = tokio::spawn(async move { this.round_trip(legs, apply).await });
+        if is_late {
+            sleep(usual).await;
+            return Err(failed("timed out"));
+        }
+        let outcome = request.await.unwrap_or_else(|_| Err(failed("the world ended")));
+        if self.happens(|weather| weather.lost_reply) { Err(failed("reset")) } else { outcome }
+    }
+}
+
+fn failed(reason: &str) -> StoreError {
+    StoreError::Failed(reason.into())
+}
+
+#[async_trait]
+impl Store for Connection {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>, StoreError> {
+        self.round_trip(self.send(Verb::Get, key), self.world.storage.objects.get(key, range)).await
+    }
+
+    async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
+        let (legs, key) = (self.send(Verb::Put, key), key.to_owned());
+        let conflicts = when != Precondition::None && self.happens(|weather| weather.conflict);
+        let Self { world, from } = self.clone();
+        world.note(&body);
+        let apply = async move {
+            let put = world.storage.objects.put(&key, body, when);
+            let outcome = if conflicts { Err(StoreError::Refused) } else { put.await };
+            tracing::debug!(?from, key, is_saved = outcome.is_ok(), "put");
+            outcome
+        };
+        self.write(legs, apply).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        let legs = self.send(Verb::Delete, keys.first().map_or("", String::as_str));
+        let (Self { world, from }, keys) = (self.clone(), keys.to_vec());
+        let apply = async move {
+            tracing::debug!(?from, ?keys, "delete");
+            world.storage.objects.delete(&keys).await
+        };
+        self.write(legs, apply).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Listed>, StoreError> {
+        let list = self.world.storage.objects.list(prefix, after, limit);
+        self.round_trip(self.send(Verb::List, prefix), list).await
+    }
+}

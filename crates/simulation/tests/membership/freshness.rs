@@ -1,0 +1,170 @@
+//! The lease and the quarantine: an evicted process never proves itself after a successor may act.
+
+use freshet_cluster::{NoProof, ROSTER_KEY, Standing};
+use freshet_simulation::world::{Place, Verb, Weather};
+
+use super::*;
+
+impl Members {
+    async fn prove(&self, address: usize, me: Incarnation, wait: Duration) -> Result<(), NoProof> {
+        let (host, cluster) = (self.processes[&address].computer.host(), self.cluster(address));
+        let (cluster, deadline) = (cluster.clone(), host.now() + wait);
+        host.spawn(async move { cluster.prove(me, deadline).await }).await
+    }
+
+    /// Completes when, by `observer`'s clock, the quarantine of `evicted` is over.
+    async fn quarantine(&self, observer: usize, evicted: Incarnation) {
+        loop {
+            if let Standing::Evicted { quarantine_ends } =
+                self.cluster(observer).view().standing(evicted)
+            {
+                return self.processes[&observer]
+                    .computer
+                    .host()
+                    .sleep_until(quarantine_ends)
+                    .await;
+            }
+            sleep(ms(1)).await;
+        }
+    }
+
+    fn roster_reads(&self) -> usize {
+        self.world.storage.take_requests().iter().filter(|it| it.verb == Verb::Get).count()
+    }
+}
+
+#[test]
+fn a_proof_never_waits_and_costs_five_reads_a_second() {
+    tell(5, async |members| {
+        members.start(0..1).await;
+        members.roster_reads();
+        for _ in 0..1_000 {
+            assert_eq!(members.prove(0, members.me(0), ms(0)).await, Ok(()));
+            sleep(ms(10)).await;
+        }
+        assert!((49..=51).contains(&members.roster_reads()));
+    });
+}
+
+#[test]
+fn the_lease_of_a_slow_clock_ends_before_the_quarantine_of_a_fast_one() {
+    tell(100, async |members| {
+        members.world.storage.set_weather(Weather::fair(1..=2));
+        members.temper.clock_rate = 0.9;
+        members.start(0..1).await;
+        members.temper.clock_rate = 1.1;
+        members.start(1..2).await;
+        let old = members.me(0);
+        let _cut = members.world.sever(Place::Process(0), Place::Bucket);
+        members.world.evict(0);
+        members.cluster(1).refresh();
+        assert_eq!(members.prove(0, old, ms(0)).await, Ok(()));
+        members.quarantine(1, old).await;
+        assert_eq!(members.prove(0, old, ms(2_000)).await, Err(NoProof::TimedOut));
+    });
+}
+
+#[test]
+fn a_reply_from_before_the_eviction_revives_nothing_however_late_it_comes() {
+    for lease in [ms(0), ms(1_000)] {
+        tell(20, async |members| {
+            members.lease = lease;
+            members.start(0..2).await;
+            let (world, old) = (&members.world, members.me(0));
+            let replies = world.cut(Place::Bucket, Place::Process(0));
+            sleep(ms(400)).await;
+            let _requests = world.cut(Place::Process(0), Place::Bucket);
+            world.evict(0);
+            members.quarantine(1, old).await;
+            let release = async { (sleep(ms(5)).await, drop(replies)) };
+            let (proof, _) = tokio::join!(members.prove(0, old, ms(1_000)), release);
+            assert_eq!(proof, Err(NoProof::TimedOut));
+        });
+    }
+}
+
+#[test]
+fn a_paused_process_wakes_without_a_proof_and_rejoins_as_another() {
+    for (lease, stop) in [(ms(1_000), Computer::pause as fn(&_) -> _), (ms(0), Computer::freeze)] {
+        tell(20, async |members| {
+            members.lease = lease;
+            members.start(0..3).await;
+            let (old, pause) = (members.me(0), stop(&members.processes[&0].computer));
+            members.quarantine(1, old).await;
+            drop(pause);
+            assert_eq!(members.prove(0, old, ms(2_000)).await, Err(NoProof::Evicted));
+            members.agreement(ms(3_000)).await;
+            assert_ne!(members.me(0), old);
+            assert_eq!(members.prove(0, old, ms(2_000)).await, Err(NoProof::Evicted));
+        });
+    }
+}
+
+#[test]
+fn a_long_pause_is_known_before_any_task_has_run() {
+    tell(1, async |members| {
+        members.start(0..1).await;
+        let Process { computer, cluster } = &members.processes[&0];
+        let (before, _pause) = (computer.host().now(), computer.pause());
+        assert!(cluster.last_woke() < before);
+        sleep(ms(1_500)).await;
+        assert!(cluster.last_woke() > before);
+    });
+}
+
+#[test]
+fn under_lease_zero_waiting_queries_share_reads() {
+    measure("mean wait under lease 0", 3, async |members| {
+        members.lease = ms(0);
+        members.start(0..1).await;
+        members.roster_reads();
+        let members = &*members;
+        let query = async |number| {
+            sleep(ms(number)).await;
+            let asked = members.world.now();
+            assert_eq!(members.prove(0, members.me(0), ms(250)).await, Ok(()));
+            members.world.now() - asked
+        };
+        let waits = join_all((0..2_000).map(query)).await;
+        assert!(waits.iter().all(|&wait| wait >= ms(100)));
+        assert!((190..=225).contains(&members.roster_reads()));
+        sleep(ms(2_000)).await;
+        assert!(members.roster_reads() <= 11);
+        waits.iter().sum::<Duration>() / 2_000
+    });
+}
+
+#[test]
+fn a_process_trusts_no_longer_a_lease_than_the_rosters() {
+    tell(3, async |members| {
+        members.start(0..1).await;
+        members.lease = ms(60_000);
+        members.start(1..2).await;
+        let (me, _cut) = (members.me(1), members.world.sever(Place::Process(1), Place::Bucket));
+        sleep(ms(1_000)).await;
+        assert_eq!(members.prove(1, me, ms(0)).await, Err(NoProof::TimedOut));
+    });
+}
+
+#[test]
+fn a_roster_that_goes_missing_or_backwards_proves_nothing() {
+    tell(3, async |members| {
+        members.start(0..1).await;
+        let older = members.world.storage.read(ROSTER_KEY);
+        members.cluster(0).set_weight(2).await;
+        for body in [None, older, Some(Bytes::from_static(b"damaged"))] {
+            members.world.storage.overwrite(ROSTER_KEY, body.clone());
+            sleep(ms(1_000)).await;
+            assert_eq!(members.prove(0, members.me(0), ms(5_000)).await, Err(NoProof::TimedOut));
+            assert_eq!(members.world.storage.read(ROSTER_KEY), body);
+        }
+    });
+}
+
+#[test]
+fn heads_without_a_roster_are_never_a_fresh_start() {
+    tell(1, async |members| {
+        members.world.storage.overwrite("heads/tenant", Some(Bytes::new()));
+        assert!(members.boot(0).await.is_err_and(|error| error.0.contains("no roster")));
+    });
+}
