@@ -1,0 +1,107 @@
+//! True distances, and the nearest rows found so far.
+
+use std::collections::BinaryHeap;
+
+use freshet_format::Damaged;
+use freshet_model::{Metric, Vector};
+
+use super::frame::normalizer;
+use super::kernels::floats;
+use super::{Neighbor, Part};
+
+/// Covers the rounding of a distance to `f32`, and of a cosine vector to unit length.
+const ROUNDING: f64 = 1e-6;
+
+/// The nearest rows so far, with every row that ties with the last of them.
+pub struct Best {
+    pub query: Vector,
+    /// The query's [`normalizer`].
+    pub query_scale: f64,
+    pub count: usize,
+    metric: Metric,
+    /// The bits of the least `count` distances, which order as the distances do.
+    distances: BinaryHeap<u64>,
+    found: Vec<Neighbor>,
+}
+
+impl Best {
+    /// `count` must be at least 1.
+    pub fn new(metric: Metric, query: Vector, count: usize) -> Self {
+        let query_scale = normalizer(metric, &query.0);
+        let (distances, found) = Default::default();
+        Self { query, query_scale, count, metric, distances, found }
+    }
+
+    /// Measures a row's true distance, and keeps the row if that is near enough.
+    pub fn offer(&mut self, part: Part, row: u32, vector: &[f32]) -> Result<(), Damaged> {
+        let distance = self.distance(vector);
+        if !distance.is_finite() {
+            return Err(Damaged::new("stored vector is not finite"));
+        }
+        if distance > self.limit() {
+            return Ok(());
+        }
+        if self.distances.len() == self.count {
+            self.distances.pop();
+        }
+        self.distances.push(distance.to_bits());
+        if self.found.len() == self.found.capacity() {
+            self.prune();
+            self.found.reserve(self.found.len().max(32));
+        }
+        self.found.push(Neighbor { part, row, distance });
+        Ok(())
+    }
+
+    /// Rounded to `f32` where it fits, so that rows that a reply shows as equal count as ties.
+    fn distance(&self, vector: &[f32]) -> f64 {
+        let distance = match self.metric {
+            Metric::EuclideanSquared => floats::wide_squared_distance(&self.query.0, vector),
+            Metric::Cosine => {
+                let scale = self.query_scale * normalizer(self.metric, vector);
+                (1.0 - floats::wide_dot(&self.query.0, vector) * scale).clamp(0.0, 2.0)
+            }
+        };
+        let narrow = distance as f32;
+        if narrow.is_normal() { f64::from(narrow) } else { distance }
+    }
+
+    /// How many more rows a full answer needs.
+    pub fn lacking(&self) -> usize {
+        self.count - self.distances.len()
+    }
+
+    /// No row further than this can be in the answer.
+    fn limit(&self) -> f64 {
+        match self.distances.peek() {
+            Some(&bits) if self.distances.len() == self.count => f64::from_bits(bits),
+            _ => f64::INFINITY,
+        }
+    }
+
+    /// No row whose point is further than this from the query's can be in the answer.
+    pub fn radius(&self) -> f32 {
+        let radius = match self.metric {
+            Metric::EuclideanSquared => self.limit().sqrt(),
+            Metric::Cosine => (2.0 * self.limit()).sqrt() + ROUNDING,
+        };
+        (radius * (1.0 + ROUNDING)) as f32
+    }
+
+    fn prune(&mut self) {
+        let limit = self.limit();
+        self.found.retain(|neighbor| neighbor.distance <= limit);
+    }
+
+    /// The rows that may yet be in the answer.
+    pub fn found(&self) -> impl Iterator<Item = &Neighbor> {
+        self.found.iter().filter(|neighbor| neighbor.distance <= self.limit())
+    }
+
+    /// The answer, nearest first.
+    pub fn take(&mut self) -> Vec<Neighbor> {
+        self.prune();
+        self.found.sort_unstable_by_key(|found| (found.distance.to_bits(), found.part, found.row));
+        std::mem::take(&mut self.found)
+    }
+}

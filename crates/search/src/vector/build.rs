@@ -1,0 +1,178 @@
+//! Builds a segment's vector index. The bytes depend only on the vectors and the seed.
+
+use std::ops::Range;
+
+use freshet_format::BlockWriter;
+use freshet_model::{Precision, VectorAttribute};
+use half::f16;
+use half::slice::HalfFloatSliceExt;
+use zerocopy::IntoBytes;
+
+use super::budget::Budget;
+use super::codes::{Codes, NEGLIGIBLE_LENGTH};
+use super::frame::{COORDINATE_LIMIT, Frame};
+use super::index::{CENTROID_WIDTH, Directory};
+use super::kernels::{Width, floats};
+use super::kmeans;
+use super::points::{Points, map_tasks};
+use super::rotation::rotate;
+
+/// Codes up to this size go in the front, which saves a cold query a round trip.
+const FRONT_CODE_BYTES: u64 = 4 << 20;
+/// How many blocks of codes are encoded before they are written, to bound memory.
+const BLOCKS_AT_ONCE: usize = 128;
+
+/// The rows to aim for in each cluster. A query pays for every centroid and for the rows of the
+/// clusters that it probes, and these balance near a multiple of the square root.
+fn cluster_rows(rows: usize) -> usize {
+    (rows.isqrt() / 4).clamp(64, 512)
+}
+
+/// Clusters vectors, then writes their index.
+pub struct IndexBuilder<'a> {
+    vectors: &'a [&'a [f32]],
+    order: Vec<u32>,
+    /// Rotated; once they are written, exactly as a search will decode them.
+    centroids: Vec<Vec<f32>>,
+    directory: Directory,
+}
+
+impl<'a> IndexBuilder<'a> {
+    /// Clusters `vectors` (there may be none), each of the attribute's length and precision.
+    pub fn new(attribute: &VectorAttribute, vectors: &'a [&'a [f32]], seed: u64) -> Self {
+        let frame = Frame::around(attribute.metric, attribute.dimensions as usize, vectors);
+        let points = Points::new(&frame, vectors);
+        let clusters = kmeans::cluster(&points, cluster_rows(vectors.len()), seed);
+        let mut directory = Directory {
+            precision: attribute.precision,
+            width: Width::Eight,
+            beyond_codes: beyond_codes(&frame, vectors),
+            frame,
+            code_error: 0.0,
+            budget: Budget::measure(&points, &clusters, seed),
+            starts: vec![0],
+            centroids_offset: 0,
+            codes_offset: 0,
+            vectors_offset: 0,
+        };
+        let (mut order, mut centroids) = (Vec::with_capacity(vectors.len()), Vec::new());
+        for kmeans::Cluster { mut centroid, rows } in clusters {
+            order.extend(rows);
+            directory.starts.push(order.len() as u32);
+            centroid.resize(directory.padded_dimensions(), 0.0);
+            rotate(&mut centroid);
+            centroids.push(centroid);
+        }
+        Self { vectors, order, centroids, directory }
+    }
+
+    /// Row `r` of the segment is `vectors[order[r]]`.
+    pub fn order(&self) -> &[u32] {
+        &self.order
+    }
+
+    /// Writes what every query needs.
+    pub fn write_front(&mut self, writer: &mut BlockWriter) {
+        self.write_centroids(writer);
+        if self.codes_in_front() {
+            self.write_codes(writer);
+        }
+    }
+
+    /// Writes the rest, after `write_front` but not necessarily next to it.
+    pub fn write_back(mut self, writer: &mut BlockWriter) -> Directory {
+        if !self.codes_in_front() {
+            self.write_codes(writer);
+        }
+        self.write_vectors(writer);
+        self.directory
+    }
+
+    fn codes_in_front(&self) -> bool {
+        self.directory.codes().payload_bytes() <= FRONT_CODE_BYTES
+    }
+
+    fn vector(&self, row: u32) -> &[f32] {
+        self.vectors[self.order[row as usize] as usize]
+    }
+
+    /// Each centroid is replaced by its own code, so that coding it adds no error to any row.
+    fn write_centroids(&mut self, writer: &mut BlockWriter) {
+        self.directory.centroids_offset = writer.offset();
+        let dimensions = self.directory.padded_dimensions();
+        for clusters in self.directory.centroids().ranges() {
+            let mut codes = Codes::with_capacity(CENTROID_WIDTH, dimensions, clusters.len());
+            for cluster in clusters {
+                let centroid = &mut self.centroids[cluster as usize];
+                let (factors, odd) = codes.push(centroid);
+                centroid.fill(0.0);
+                floats::add_scaled(centroid, odd, factors.scale);
+                factors.bias = floats::dot(centroid, centroid);
+            }
+            writer.push(&codes.into_payload());
+        }
+    }
+
+    fn write_codes(&mut self, writer: &mut BlockWriter) {
+        self.directory.codes_offset = writer.offset();
+        let numbers = self.order.len() * self.directory.padded_dimensions();
+        let ranges: Vec<_> = self.directory.codes().ranges().collect();
+        for ranges in ranges.chunks(BLOCKS_AT_ONCE) {
+            for codes in map_tasks(numbers, ranges.to_vec(), |rows| self.encode(rows)) {
+                self.directory.code_error += codes.total_error / self.order.len() as f32;
+                writer.push(&codes.into_payload());
+            }
+        }
+    }
+
+    fn encode(&self, rows: Range<u32>) -> Codes {
+        let Directory { frame, width, starts, .. } = &self.directory;
+        let mut point = vec![0.0; self.directory.padded_dimensions()];
+        let mut codes = Codes::with_capacity(*width, point.len(), rows.len());
+        let mut cluster = starts.partition_point(|&start| start <= rows.start) - 1;
+        for row in rows.clone() {
+            if row + 2 < rows.end {
+                super::kernels::prefetch(self.vector(row + 2).as_bytes());
+            }
+            cluster += usize::from(row == starts[cluster + 1]);
+            let centroid = &self.centroids[cluster];
+            let surcharge = frame.place(self.vector(row), &mut point);
+            rotate(&mut point);
+            floats::add_scaled(&mut point, centroid, -1.0);
+            let (factors, odd) = codes.push(&point);
+            factors.bias += surcharge + 2.0 * factors.scale * floats::dot(centroid, odd);
+        }
+        codes
+    }
+
+    fn write_vectors(&mut self, writer: &mut BlockWriter) {
+        self.directory.vectors_offset = writer.offset();
+        let (mut floats, mut halves) = (Vec::new(), Vec::new());
+        for rows in self.directory.vectors().ranges() {
+            floats.clear();
+            rows.for_each(|row| floats.extend_from_slice(self.vector(row)));
+            writer.push(match self.directory.precision {
+                Precision::F32 => floats.as_bytes(),
+                Precision::F16 => {
+                    halves.resize(floats.len(), f16::ZERO);
+                    halves.convert_from_f32_slice(&floats);
+                    halves.as_bytes()
+                }
+            });
+        }
+    }
+}
+
+/// Whether more than a sliver of the points are clamped, or so short that they are coded as zero.
+fn beyond_codes(frame: &Frame, vectors: &[&[f32]]) -> bool {
+    const SAMPLE: usize = 256;
+    let mut point = vec![0.0; frame.center.len()];
+    let sample = vectors.iter().step_by(vectors.len().div_ceil(SAMPLE).max(1));
+    let size = sample.len();
+    let beyond = sample.filter(|vector| {
+        frame.place(vector, &mut point);
+        let largest = floats::largest(&point);
+        largest >= COORDINATE_LIMIT || (largest > 0.0 && largest < 1e3 * NEGLIGIBLE_LENGTH)
+    });
+    beyond.count() * 50 > size
+}

@@ -1,0 +1,68 @@
+//! The rows that a search may return.
+
+use std::ops::Range;
+
+use freshet_format::ReadError;
+
+/// How many words are evaluated in one call.
+const WINDOW_WORDS: usize = 32;
+
+/// The rows of one segment or tail chunk that are live and match the filter, evaluated on demand.
+///
+/// Row `r` is bit `r % 64` of word `r / 64`.
+pub trait Candidates {
+    /// Roughly how many there are: 0 only if there is none. It steers the plan, not the answer.
+    fn estimate(&self) -> u32;
+
+    /// Overwrites `words` with the set's words from `first_word` on. The range lies within
+    /// `rows.div_ceil(64)` words, and bits beyond the last row are ignored.
+    fn fill(&self, first_word: usize, words: &mut [u64]) -> Result<(), ReadError>;
+
+    /// Appends the whole set in ascending order and returns true, if that is cheaper than `fill`.
+    fn list(&self, _rows: &mut Vec<u32>) -> Result<bool, ReadError> {
+        Ok(false)
+    }
+}
+
+/// Appends the candidates in `range` to `rows`, in ascending order.
+pub fn list_range(
+    candidates: &dyn Candidates,
+    range: Range<u32>,
+    rows: &mut Vec<u32>,
+) -> Result<(), ReadError> {
+    let words = range.start as usize / 64..(range.end as usize).div_ceil(64);
+    let mut window = [0; WINDOW_WORDS];
+    for first in words.clone().step_by(WINDOW_WORDS) {
+        let window = &mut window[..WINDOW_WORDS.min(words.end - first)];
+        candidates.fill(first, window)?;
+        if first == words.start {
+            window[0] &= u64::MAX << (range.start % 64);
+        }
+        if first + window.len() == words.end {
+            window[window.len() - 1] &= u64::MAX >> (range.end.wrapping_neg() % 64);
+        }
+        super::kernels::list_bits(window, first as u32 * 64, rows);
+    }
+    Ok(())
+}
+
+/// The positions of the bits that are set, in ascending order.
+pub fn ones(mut word: u64) -> impl Iterator<Item = usize> {
+    (0..word.count_ones()).map(move |_| {
+        let position = word.trailing_zeros();
+        word &= word - 1;
+        position as usize
+    })
+}
+
+/// Runs a step that may lack blocks, and notes that in `complete` instead of stopping, so that
+/// one round asks for everything that it can foresee.
+pub fn attempt<T>(step: Result<T, ReadError>, complete: &mut bool) -> Result<Option<T>, ReadError> {
+    match step {
+        Err(ReadError::Missing) => {
+            *complete = false;
+            Ok(None)
+        }
+        other => other.map(Some),
+    }
+}

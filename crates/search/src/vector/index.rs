@@ -1,0 +1,176 @@
+//! A segment's vector index as it is stored: three strips, of centroids, codes and full vectors.
+//!
+//! Rows are in cluster order. Opening checks everything that later indexing relies on, and the
+//! reader checks each block's size, so no contents can cause a read out of bounds.
+
+use std::ops::Range;
+
+use freshet_format::{Block, BlockRef, Damaged, ObjectId, ReadError, Reader};
+use freshet_model::{Precision, Vector};
+use half::f16;
+use half::slice::HalfFloatSliceExt;
+use serde::{Deserialize, Serialize};
+use zerocopy::FromBytes;
+
+use super::MAX_DIMENSIONS;
+use super::budget::Budget;
+use super::codes::padded_dimensions;
+use super::frame::Frame;
+use super::kernels::{CodeRows, Width};
+use super::strip::Strip;
+
+/// Large, because a query looks up each block that it touches, and scans much of it.
+const CODE_BLOCK_BYTES: usize = 320 << 10;
+/// Small, because a query needs a row or two from each.
+const VECTOR_BLOCK_BYTES: usize = 48 << 10;
+pub(super) const CENTROID_WIDTH: Width = Width::Eight;
+
+/// Where a segment's vector blocks lie, and how to read them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Directory {
+    pub(super) frame: Frame,
+    pub(super) precision: Precision,
+    pub(super) width: Width,
+    /// Whether the vectors are too large or too small for codes to tell them apart.
+    pub(super) beyond_codes: bool,
+    /// The typical length of a code's error, in units of its scale.
+    pub(super) code_error: f32,
+    pub(super) budget: Budget,
+    /// The first row of each cluster, and then the number of rows.
+    pub(super) starts: Vec<u32>,
+    pub(super) centroids_offset: u64,
+    pub(super) codes_offset: u64,
+    pub(super) vectors_offset: u64,
+}
+
+impl Directory {
+    /// The dimensions of the points that are coded.
+    pub(super) fn padded_dimensions(&self) -> usize {
+        padded_dimensions(self.frame.center.len(), self.width)
+    }
+
+    pub(super) fn rows(&self) -> u32 {
+        self.starts.last().copied().unwrap_or(0)
+    }
+
+    pub(super) fn clusters(&self) -> u32 {
+        self.starts.len() as u32 - 1
+    }
+
+    pub(super) fn centroids(&self) -> Strip {
+        let row_bytes = CodeRows::stored_bytes(CENTROID_WIDTH, self.padded_dimensions());
+        Strip::new(self.centroids_offset, self.clusters(), row_bytes, CODE_BLOCK_BYTES)
+    }
+
+    pub(super) fn codes(&self) -> Strip {
+        let row_bytes = CodeRows::stored_bytes(self.width, self.padded_dimensions());
+        Strip::new(self.codes_offset, self.rows(), row_bytes, CODE_BLOCK_BYTES)
+    }
+
+    pub(super) fn vectors(&self) -> Strip {
+        let element_bytes = match self.precision {
+            Precision::F32 => size_of::<f32>(),
+            Precision::F16 => size_of::<f16>(),
+        };
+        let row_bytes = self.frame.center.len() * element_bytes;
+        Strip::new(self.vectors_offset, self.rows(), row_bytes, VECTOR_BLOCK_BYTES)
+    }
+}
+
+/// A segment's vector index.
+pub struct Index {
+    pub(super) object: ObjectId,
+    pub(super) directory: Directory,
+    pub(super) centroids: Strip,
+    pub(super) codes: Strip,
+    pub(super) vectors: Strip,
+}
+
+impl Index {
+    /// Checks the directory of a segment with `rows` rows. Reads no block.
+    pub fn open(object: ObjectId, rows: u32, directory: Directory) -> Result<Self, Damaged> {
+        let Directory { frame, starts, code_error, .. } = &directory;
+        let sound = (1..=MAX_DIMENSIONS).contains(&frame.center.len())
+            && frame.center.iter().all(|value| value.is_finite())
+            && (0.0..f32::INFINITY).contains(code_error)
+            && starts.first() == Some(&0)
+            && starts.last() == Some(&rows)
+            && starts.is_sorted_by(|left, right| left < right);
+        if !sound {
+            return Err(Damaged::new("inconsistent vector directory"));
+        }
+        let (centroids, codes) = (directory.centroids(), directory.codes());
+        Ok(Self { object, centroids, codes, vectors: directory.vectors(), directory })
+    }
+
+    /// Every block but the full vectors, those that queries need most first.
+    pub fn code_blocks(&self) -> Vec<BlockRef> {
+        self.centroids.blocks().chain(self.codes.blocks()).collect()
+    }
+
+    /// The blocks of full vectors.
+    pub fn vector_blocks(&self) -> Vec<BlockRef> {
+        self.vectors.blocks().collect()
+    }
+
+    /// One row's vector, as it was written.
+    pub fn vector(&self, row: u32, reader: &Reader) -> Result<Vector, ReadError> {
+        let block = self.block(&self.vectors, row, reader)?;
+        Ok(Vector(self.floats(&block[self.vectors.bytes_of(row)], &mut Vec::new()).into()))
+    }
+
+    /// Every row's vector, end to end.
+    pub fn all_vectors(&self, reader: &Reader) -> Result<Vec<f32>, ReadError> {
+        let blocks: Vec<_> =
+            self.vectors.blocks().map(|block| reader.get(self.object, block)).collect();
+        let blocks = blocks.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut all = Vec::with_capacity(self.directory.rows() as usize * self.dimensions());
+        let mut widened = Vec::new();
+        blocks.iter().for_each(|block| all.extend_from_slice(self.floats(block, &mut widened)));
+        Ok(all)
+    }
+
+    pub(super) fn dimensions(&self) -> usize {
+        self.directory.frame.center.len()
+    }
+
+    pub(super) fn rows_of(&self, cluster: u32) -> Range<u32> {
+        self.directory.starts[cluster as usize]..self.directory.starts[cluster as usize + 1]
+    }
+
+    /// The block of `strip` that holds `row`.
+    pub(super) fn block(
+        &self,
+        strip: &Strip,
+        row: u32,
+        reader: &Reader,
+    ) -> Result<Block, ReadError> {
+        reader.get(self.object, strip.block_of(row)?)
+    }
+
+    /// Views the block of centroids that holds `cluster`.
+    pub(super) fn centroid_rows<'a>(&self, cluster: u32, block: &'a Block) -> CodeRows<'a> {
+        let first = self.centroids.rows_around(cluster).start;
+        CodeRows::stored(CENTROID_WIDTH, self.directory.padded_dimensions(), first, block)
+    }
+
+    /// Views the block of codes that holds `row`.
+    pub(super) fn code_rows<'a>(&self, row: u32, block: &'a Block) -> CodeRows<'a> {
+        let first = self.codes.rows_around(row).start;
+        CodeRows::stored(self.directory.width, self.directory.padded_dimensions(), first, block)
+    }
+
+    /// Views whole rows from a block of full vectors, through `widened` if they are stored narrow.
+    pub(super) fn floats<'a>(&self, bytes: &'a [u8], widened: &'a mut Vec<f32>) -> &'a [f32] {
+        const ALIGNED: &str = "blocks are aligned, and hold whole elements";
+        match self.directory.precision {
+            Precision::F32 => <[f32]>::ref_from_bytes(bytes).expect(ALIGNED),
+            Precision::F16 => {
+                let halves = <[f16]>::ref_from_bytes(bytes).expect(ALIGNED);
+                widened.resize(halves.len(), 0.0);
+                halves.convert_to_f32_slice(widened);
+                widened
+            }
+        }
+    }
+}

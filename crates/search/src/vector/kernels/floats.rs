@@ -1,0 +1,195 @@
+//! Loops over floats, written so that the compiler vectorises them.
+
+use std::ops::Add;
+
+use super::Simd;
+
+/// Sums are kept in this many independent lanes, whatever the width of the registers.
+pub const LANES: usize = 16;
+/// Adding this leaves a small number's nearest integer in the low bits. A cast would saturate,
+/// which does not vectorise.
+const ROUNDER: f32 = 12_582_912.0;
+
+/// Compiles each function once for each instruction set, and calls the fastest.
+macro_rules! vectorised {
+    ($($(#[$doc:meta])* pub fn $name:ident($($arg:ident: $type:ty),* $(,)?) $(-> $out:ty)? $body:block)*) => {$(
+        $(#[$doc])*
+        pub fn $name($($arg: $type),*) $(-> $out)? {
+            #[inline(always)]
+            fn portable($($arg: $type),*) $(-> $out)? $body
+            #[cfg(target_arch = "x86_64")]
+            #[target_feature(enable = "avx2")]
+            fn avx2($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
+            #[cfg(target_arch = "x86_64")]
+            #[target_feature(enable = "avx512f,avx512bw,avx512vl")]
+            fn avx512($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
+            match Simd::fastest() {
+                Simd::Portable => portable($($arg),*),
+                // SAFETY: the processor has AVX2.
+                #[cfg(target_arch = "x86_64")]
+                Simd::Avx2 => unsafe { avx2($($arg),*) },
+                // SAFETY: the processor has AVX-512.
+                #[cfg(target_arch = "x86_64")]
+                Simd::Avx512 => unsafe { avx512($($arg),*) },
+            }
+        }
+    )*};
+}
+
+/// The sum of `term` over the pairs.
+#[inline(always)]
+fn sum<A: Copy, B: Copy, T: Copy + Default + Add<Output = T>>(
+    left: &[A],
+    right: &[B],
+    term: impl Fn(A, B) -> T,
+) -> T {
+    let (left, left_rest) = left.as_chunks::<LANES>();
+    let (right, right_rest) = right.as_chunks::<LANES>();
+    let mut lanes = [T::default(); LANES];
+    for (left, right) in left.iter().zip(right) {
+        for lane in 0..LANES {
+            lanes[lane] = lanes[lane] + term(left[lane], right[lane]);
+        }
+    }
+    // Without this barrier the compiler narrows the loop above to suit the additions below.
+    let mut lanes = std::hint::black_box(lanes);
+    for half in [8, 4, 2, 1] {
+        for lane in 0..half {
+            lanes[lane] = lanes[lane] + lanes[lane + half];
+        }
+    }
+    left_rest.iter().zip(right_rest).fold(lanes[0], |sum, (&a, &b)| sum + term(a, b))
+}
+
+#[inline(always)]
+fn butterflies<const STRIDE: usize>(lanes: [f32; LANES]) -> [f32; LANES] {
+    let mut out = [0.0; LANES];
+    for lane in 0..LANES {
+        let sign = if lane & STRIDE == 0 { 1.0 } else { -1.0 };
+        out[lane] = lanes[lane ^ STRIDE] + sign * lanes[lane];
+    }
+    out
+}
+
+vectorised! {
+    /// The dot product.
+    pub fn dot(left: &[f32], right: &[f32]) -> f32 {
+        sum(left, right, |a, b| a * b)
+    }
+
+    /// The dot product, which neither overflows nor underflows.
+    pub fn wide_dot(left: &[f32], right: &[f32]) -> f64 {
+        sum(left, right, |a, b| f64::from(a) * f64::from(b))
+    }
+
+    /// The sum of squared differences, which neither overflows nor underflows.
+    pub fn wide_squared_distance(left: &[f32], right: &[f32]) -> f64 {
+        sum(left, right, |a, b| (f64::from(a) - f64::from(b)) * (f64::from(a) - f64::from(b)))
+    }
+
+    /// The sum of squared differences between `left` and `scale * right`.
+    pub fn squared_error(left: &[f32], right: &[f32], scale: f32) -> f32 {
+        sum(left, right, |a, b| (a - scale * b) * (a - scale * b))
+    }
+
+    /// The largest absolute value.
+    pub fn largest(values: &[f32]) -> f32 {
+        f32::from_bits(values.iter().fold(0, |most, value| most.max(value.abs().to_bits())))
+    }
+
+    /// `out = scale * values - center`, clamped to `limit` on either side.
+    pub fn center_into(values: &[f32], scale: f64, center: &[f32], limit: f32, out: &mut [f32]) {
+        for ((out, &value), &center) in out.iter_mut().zip(values).zip(center) {
+            let centered = (scale * f64::from(value)) as f32 - center;
+            let centered = if centered < limit { centered } else { limit };
+            *out = if centered > -limit { centered } else { -limit };
+        }
+    }
+
+    /// `sums += scale * values`.
+    pub fn add_scaled(sums: &mut [f32], values: &[f32], scale: f32) {
+        sums.iter_mut().zip(values).for_each(|(sum, &value)| *sum += scale * value);
+    }
+
+    /// `sums += scale * values`.
+    pub fn add_scaled_bytes(sums: &mut [f32], values: &[i8], scale: f32) {
+        sums.iter_mut().zip(values).for_each(|(sum, &value)| *sum += scale * f32::from(value));
+    }
+
+    /// Rounds `values / step`, which must lie within 127 of zero. Returns the results' sum, the
+    /// sum of their squares, and the squared distance from `values` to `step` times the results.
+    pub fn round_to_bytes(values: &[f32], step: f32, out: &mut [i8]) -> (i32, i32, f32) {
+        let inverse = 1.0 / step;
+        let (mut total, mut squares) = (0i32, 0i32);
+        for (out, &value) in out.iter_mut().zip(values) {
+            *out = (value * inverse + ROUNDER).to_bits() as i8;
+            total = total.wrapping_add(i32::from(*out));
+            squares = squares.wrapping_add(i32::from(*out) * i32::from(*out));
+        }
+        let error = |value: f32, byte: i8| value - step * f32::from(byte);
+        (total, squares, sum(values, out, |value, byte| error(value, byte) * error(value, byte)))
+    }
+
+    /// Rounds `values / unit` to odd numbers within `top` of zero, which go to `odd`. Their ranks,
+    /// from 0 to `top`, are added to `code`, `shift` bits up.
+    pub fn round_to_field(
+        values: &[f32],
+        unit: f32,
+        top: f32,
+        shift: u32,
+        odd: &mut [f32],
+        code: &mut [u8],
+    ) {
+        let inverse = 0.5 / unit;
+        for ((&value, odd), code) in values.iter().zip(odd).zip(code) {
+            let rank = value * inverse + 0.5 * top;
+            let rank = if rank < top { rank } else { top };
+            let rank = if rank > 0.0 { rank } else { 0.0 } + ROUNDER;
+            *odd = 2.0 * (rank - ROUNDER) - top;
+            *code |= (rank.to_bits() << (shift & 7)) as u8;
+        }
+    }
+
+    /// Multiplies by `signs` and `scale`, then applies the Walsh-Hadamard transform.
+    /// The length must be a power of two, and at least [`LANES`].
+    pub fn hadamard(values: &mut [f32], signs: &[f32], scale: f32) {
+        let chunks = values.as_chunks_mut::<LANES>().0;
+        for (chunk, signs) in chunks.iter_mut().zip(signs.as_chunks::<LANES>().0) {
+            let mut lanes = *std::hint::black_box(&*chunk);
+            lanes.iter_mut().zip(signs).for_each(|(lane, sign)| *lane *= sign * scale);
+            *chunk = butterflies::<8>(butterflies::<4>(butterflies::<2>(butterflies::<1>(lanes))));
+        }
+        let mut stride = 1;
+        while stride < chunks.len() {
+            for pair in chunks.chunks_exact_mut(2 * stride) {
+                let (low, high) = pair.split_at_mut(stride);
+                for (low, high) in low.iter_mut().zip(high) {
+                    let (a, b) = (*std::hint::black_box(&*low), *high);
+                    for lane in 0..LANES {
+                        (low[lane], high[lane]) = (a[lane] + b[lane], a[lane] - b[lane]);
+                    }
+                }
+            }
+            stride *= 2;
+        }
+    }
+
+    /// A bit for each of up to 64 `scores`, set unless it is above `limit`.
+    pub fn not_above(scores: &[f32], limit: f32) -> u64 {
+        let mut above = 0u64;
+        for (index, &score) in scores.iter().enumerate().take(64) {
+            above |= u64::from(score > limit) << index;
+        }
+        !above & u64::MAX.unbounded_shr(64u32.saturating_sub(scores.len() as u32))
+    }
+
+    /// The index of the first of the least of `scores`.
+    pub fn least(scores: &[f32]) -> usize {
+        let ordered = |score: f32| {
+            let bits = score.to_bits() as i32;
+            bits ^ ((bits >> 31) & i32::MAX)
+        };
+        let keys = scores.iter().enumerate().map(|(at, &score)| i64::from(ordered(score)) << 32 | at as i64);
+        keys.fold(i64::MAX, i64::min) as u32 as usize
+    }
+}

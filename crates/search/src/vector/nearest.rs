@@ -1,0 +1,129 @@
+//! One search over segments and the tail, as a sequence of stages that can each wait for blocks.
+
+use std::time::Duration;
+
+use freshet_format::{Damaged, ReadError, Reader};
+use freshet_model::{Metric, Vector, VectorAttribute};
+
+use super::best::Best;
+use super::exact::ExactScan;
+use super::frame::COORDINATE_LIMIT;
+use super::index::Index;
+use super::kernels::floats;
+use super::probe::probe;
+use super::shortlist::{Entry, rerank};
+use super::tail::TailScan;
+use super::{Neighbor, Part, Parts};
+
+enum Stage {
+    /// Scanning the full vectors of the segments that codes will not do for, from this one on.
+    Exact(usize, ExactScan),
+    Probe,
+    Rerank(Vec<Entry>),
+    /// Last, so that the segments' answer lets it skip nearly every row.
+    Tail,
+}
+
+/// One nearest-neighbour search in progress. It keeps its place between rounds.
+pub struct Nearest {
+    best: Best,
+    exact: bool,
+    empty: bool,
+    stage: Stage,
+}
+
+impl Nearest {
+    /// A search for the `count` rows nearest to `query`.
+    pub fn new(attribute: &VectorAttribute, query: Vector, count: usize, exact: bool) -> Self {
+        let clamped = attribute.metric == Metric::EuclideanSquared
+            && floats::largest(&query.0) >= COORDINATE_LIMIT;
+        Self {
+            best: Best::new(attribute.metric, query, count.max(1)),
+            exact: exact || clamped,
+            empty: count == 0,
+            stage: Stage::Exact(0, ExactScan::default()),
+        }
+    }
+
+    /// A rough forecast of the CPU time of a warm search over so many rows.
+    pub fn cost(&self, segment_rows: u64, tail_rows: u64) -> Duration {
+        const BYTES_PER_NANOSECOND: u64 = 10;
+        let (dimensions, count) = (self.best.query.0.len() as u64, self.best.count as u64);
+        let (coded_rows, full_rows) = if self.exact {
+            (0, segment_rows)
+        } else {
+            let probed = 16 * (segment_rows * count.isqrt().max(3) / 3).isqrt();
+            (probed.min(segment_rows), (4 * count).min(segment_rows + tail_rows))
+        };
+        let bytes = (coded_rows + tail_rows + 4 * full_rows) * (dimensions + 16);
+        Duration::from_nanos(bytes / BYTES_PER_NANOSECOND)
+    }
+
+    /// The nearest `count` candidates, and any that tie with the last, by ascending distance.
+    ///
+    /// Call it again after [`ReadError::Missing`], but not after it has succeeded.
+    /// An exact search calls [`Reader::unpin_all`] as it goes.
+    pub fn run(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<Vec<Neighbor>, ReadError> {
+        if self.empty {
+            return Ok(Vec::new());
+        }
+        self.search_segments(parts, reader)?;
+        let mut scan = TailScan::default();
+        for (chunk, &(vectors, candidates)) in parts.tail.iter().enumerate() {
+            if candidates.estimate() > 0 {
+                scan.scan(Part::Chunk(chunk as u32), vectors, candidates, &mut self.best)?;
+            }
+        }
+        Ok(self.best.take())
+    }
+
+    fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
+        let Self { best, stage, exact, .. } = self;
+        if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
+            return Err(Damaged::new("segment differs from the schema in its dimensions").into());
+        }
+        let is_exact = |index: &Index| *exact || index.directory.beyond_codes;
+        loop {
+            *stage = match stage {
+                Stage::Exact(segment, scan) => match parts.segments.get(*segment) {
+                    Some(&(index, candidates)) => {
+                        if is_exact(index) && candidates.estimate() > 0 {
+                            let part = Part::Segment(*segment as u32);
+                            scan.run(part, (index, candidates), best, reader)?;
+                        }
+                        Stage::Exact(*segment + 1, ExactScan::default())
+                    }
+                    None => Stage::Probe,
+                },
+                Stage::Probe => {
+                    let segments = (0..).zip(parts.segments);
+                    let segments = segments
+                        .filter(|(_, (index, rows))| !is_exact(index) && rows.estimate() > 0)
+                        .map(|(segment, &(index, candidates))| (segment, index, candidates));
+                    Stage::Rerank(probe(segments, best, reader)?)
+                }
+                Stage::Rerank(entries) => {
+                    rerank(entries, |segment| parts.segments[segment as usize].0, best, reader)?;
+                    Stage::Tail
+                }
+                Stage::Tail => return Ok(()),
+            };
+        }
+    }
+
+    /// After [`ReadError::Missing`]: the `(segment, row)`s that wait only for their full vectors,
+    /// among which are the answer's segment rows. Empty at earlier stages.
+    pub fn shortlist(&self) -> impl Iterator<Item = (u32, u32)> {
+        let waiting = match &self.stage {
+            Stage::Rerank(entries) => Some(entries),
+            _ => None,
+        };
+        waiting.into_iter().flat_map(|entries| {
+            let found = self.best.found().filter_map(|neighbor| match neighbor.part {
+                Part::Segment(segment) => Some((segment, neighbor.row)),
+                Part::Chunk(_) => None,
+            });
+            entries.iter().map(|entry| (entry.segment, entry.row)).chain(found)
+        })
+    }
+}

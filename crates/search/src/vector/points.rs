@@ -1,0 +1,108 @@
+//! A build's working copy of its vectors, rounded to bytes so that clustering runs on integers.
+
+use rayon::prelude::*;
+
+use super::codes::{Codes, padded_dimensions};
+use super::frame::Frame;
+use super::kernels::{Weights, Width, floats};
+
+/// A build of more numbers than this uses every core. The result is the same either way.
+const PARALLEL_NUMBERS: usize = 16 << 20;
+/// The rows in one task of a parallel build.
+pub const TASK_ROWS: usize = 4096;
+
+struct Page {
+    values: Vec<i8>,
+    rows: Vec<Summary>,
+}
+
+#[derive(Clone, Copy)]
+struct Summary {
+    step: f32,
+    sum: i32,
+    squared_length: f32,
+}
+
+pub struct Points {
+    /// Padded for codes of whole bytes.
+    pub dimensions: usize,
+    pub rows: usize,
+    pages: Vec<Page>,
+}
+
+impl Points {
+    pub fn new(frame: &Frame, vectors: &[&[f32]]) -> Self {
+        let dimensions = padded_dimensions(frame.center.len(), Width::Eight);
+        let mut points = Self { dimensions, rows: vectors.len(), pages: Vec::new() };
+        points.pages = points.map(vectors.chunks(TASK_ROWS).collect(), |vectors| {
+            let mut point = vec![0.0; dimensions];
+            let mut values = vec![0; vectors.len() * dimensions];
+            let rows = vectors.iter().zip(values.chunks_mut(dimensions)).map(|(vector, values)| {
+                frame.place(vector, &mut point);
+                let step = super::codes::byte_step(&point);
+                let (sum, squares, _) = floats::round_to_bytes(&point, step, values);
+                Summary { step, sum, squared_length: step * step * squares as f32 }
+            });
+            Page { rows: rows.collect(), values }
+        });
+        points
+    }
+
+    /// `work` applied to each task, in order.
+    pub fn map<T: Send, U: Send>(&self, tasks: Vec<T>, work: impl Fn(T) -> U + Sync) -> Vec<U> {
+        map_tasks(self.rows * self.dimensions, tasks, work)
+    }
+
+    /// Weights under which a code scores its distance from `row`, less the row's squared length.
+    pub fn weights(&self, row: u32) -> Weights<'_> {
+        let (page, index) = (&self.pages[row as usize / TASK_ROWS], row as usize % TASK_ROWS);
+        let Summary { step, sum, .. } = page.rows[index];
+        let values = &page.values[index * self.dimensions..][..self.dimensions];
+        Weights { values, sum, gain: 2.0 * step, margin: 0.0 }
+    }
+
+    pub fn squared_length(&self, row: u32) -> f32 {
+        self.pages[row as usize / TASK_ROWS].rows[row as usize % TASK_ROWS].squared_length
+    }
+
+    /// The mean of `rows`.
+    pub fn mean(&self, rows: &[u32]) -> Vec<f32> {
+        let mut mean = vec![0.0; self.dimensions];
+        for weights in self.each(rows) {
+            let share = weights.gain / (2 * rows.len()) as f32;
+            floats::add_scaled_bytes(&mut mean, weights.values, share);
+        }
+        mean
+    }
+
+    /// The weights of each of `rows`, loaded from memory ahead of their use.
+    pub fn each(&self, rows: &[u32]) -> impl Iterator<Item = Weights<'_>> {
+        rows.iter().enumerate().map(|(index, &row)| {
+            if let Some(&later) = rows.get(index + 4) {
+                let values = self.weights(later).values;
+                super::kernels::prefetch(zerocopy::IntoBytes::as_bytes(values));
+            }
+            self.weights(row)
+        })
+    }
+
+    /// Codes of whole bytes for `points`, to score rows against.
+    pub fn encode(&self, points: impl ExactSizeIterator<Item = impl AsRef<[f32]>>) -> Codes {
+        let mut codes = Codes::with_capacity(Width::Eight, self.dimensions, points.len());
+        points.for_each(|point| _ = codes.push(point.as_ref()));
+        codes
+    }
+}
+
+/// `work` applied to each task of a build of so many `numbers`, in order.
+pub fn map_tasks<T: Send, U: Send>(
+    numbers: usize,
+    tasks: Vec<T>,
+    work: impl Fn(T) -> U + Sync,
+) -> Vec<U> {
+    if numbers > PARALLEL_NUMBERS {
+        tasks.into_par_iter().map(&work).collect()
+    } else {
+        tasks.into_iter().map(work).collect()
+    }
+}

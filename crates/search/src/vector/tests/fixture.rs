@@ -1,0 +1,183 @@
+use std::ops::Range;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use freshet_format::{Block, BlockKey, BlockWriter, ObjectId, ReadError, Reader};
+use freshet_model::{Metric, Precision, Vector, VectorAttribute};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use rand_distr::StandardNormal;
+
+use crate::vector::*;
+
+pub const METRICS: [Metric; 2] = [Metric::EuclideanSquared, Metric::Cosine];
+type Blocks = HashMap<BlockKey, Block>;
+
+pub fn attribute(dimensions: usize, metric: Metric) -> VectorAttribute {
+    let (name, dimensions) = ("vector".into(), dimensions as u32);
+    VectorAttribute { name, dimensions, precision: Precision::F32, metric }
+}
+
+pub fn noise(rows: usize, dimensions: usize, seed: u64) -> Vec<Vec<f32>> {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    (0..rows).map(|_| (0..dimensions).map(|_| random.sample(StandardNormal)).collect()).collect()
+}
+
+/// Overlapping topics in a space of few dimensions, with a little noise in all the others.
+pub fn topics(rows: usize, dimensions: usize, seed: u64) -> Vec<Vec<f32>> {
+    let (basis, topics) = (noise(16, dimensions, 1), noise(40, 16, 2));
+    let mut vectors = noise(rows, dimensions, seed);
+    for (row, (vector, spread)) in vectors.iter_mut().zip(noise(rows, 16, !seed)).enumerate() {
+        for ((axis, spread), center) in basis.iter().zip(spread).zip(&topics[row * 40 / rows]) {
+            vector
+                .iter_mut()
+                .zip(axis)
+                .for_each(|(value, axis)| *value += (center + spread) * axis);
+        }
+    }
+    vectors
+}
+
+pub fn distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
+    let pairs = || left.iter().zip(right).map(|(&a, &b)| (f64::from(a), f64::from(b)));
+    if metric == Metric::EuclideanSquared {
+        return pairs().map(|(a, b)| (a - b) * (a - b)).sum();
+    }
+    let sums = |(dot, aa, bb), (a, b)| (dot + a * b, aa + a * a, bb + b * b);
+    let (dot, aa, bb): (f64, f64, f64) = pairs().fold((0.0, 0.0, 0.0), sums);
+    if aa == 0.0 || bb == 0.0 { 1.0 } else { 1.0 - dot / aa.sqrt() / bb.sqrt() }
+}
+
+struct Matches(Vec<bool>);
+
+impl Candidates for Matches {
+    fn estimate(&self) -> u32 {
+        self.0.iter().filter(|matches| **matches).count() as u32
+    }
+
+    fn fill(&self, first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
+        assert!(first_word + words.len() <= self.0.len().div_ceil(64));
+        for (word, index) in words.iter_mut().zip(first_word..) {
+            // Bits beyond the last row are set, since a search must ignore them.
+            let bit = |bit| u64::from(*self.0.get(index * 64 + bit).unwrap_or(&true)) << bit;
+            *word = (0..64).map(bit).sum();
+        }
+        Ok(())
+    }
+}
+
+/// Vectors, known by their position, spread over segments and tail chunks.
+pub struct Fixture {
+    pub attribute: VectorAttribute,
+    pub vectors: Vec<Vec<f32>>,
+    pub segments: Vec<(Index, Vec<usize>)>,
+    tail: Vec<(TailVectors, Vec<usize>)>,
+    pub blocks: Arc<Blocks>,
+    /// The blocks that are in memory when a search starts.
+    pub cached: Arc<Blocks>,
+    pub fronts: Blocks,
+}
+
+/// What a search found, and how many blocks it fetched in each round.
+pub struct Found {
+    pub rows: Vec<(usize, f64)>,
+    pub rounds: Vec<usize>,
+}
+
+impl Fixture {
+    /// The first vectors go to segments of `segment_rows`, and the rest to chunks of 500.
+    pub fn new(attribute: VectorAttribute, vectors: Vec<Vec<f32>>, segment_rows: &[usize]) -> Self {
+        let (mut blocks, mut fronts) = (Blocks::default(), Blocks::default());
+        let mut start = 0;
+        let mut segments = Vec::new();
+        for (object, rows) in (0..).map(ObjectId).zip(segment_rows) {
+            let inputs: Vec<&[f32]> = vectors[start..][..*rows].iter().map(|v| &v[..]).collect();
+            let mut builder = IndexBuilder::new(&attribute, &inputs, 7);
+            let positions = builder.order().iter().map(|&input| start + input as usize).collect();
+            let mut writer = BlockWriter::new(object);
+            builder.write_front(&mut writer);
+            let front = writer.offset();
+            let index = Index::open(object, *rows as u32, builder.write_back(&mut writer)).unwrap();
+            let written = Block::split(BlockKey { object, offset: 0 }, &writer.finish()).unwrap();
+            fronts.extend(written.iter().filter(|(key, _)| key.offset < front).cloned());
+            blocks.extend(written);
+            segments.push((index, positions));
+            start += rows;
+        }
+        let chunk = |positions: Range<usize>| {
+            let chunk = vectors[positions.clone()].iter().map(|v| Vector(v[..].into())).collect();
+            (TailVectors::new(&attribute, chunk).unwrap(), positions.collect())
+        };
+        let starts = (start..vectors.len()).step_by(500);
+        let tail = starts.map(|start| chunk(start..vectors.len().min(start + 500))).collect();
+        let blocks = Arc::new(blocks);
+        Self { attribute, vectors, segments, tail, cached: blocks.clone(), blocks, fronts }
+    }
+
+    pub fn search(
+        &self,
+        query: &[f32],
+        count: usize,
+        exact: bool,
+        filter: &dyn Fn(usize) -> bool,
+    ) -> Result<Found, ReadError> {
+        let matches =
+            |positions: &Vec<usize>| Matches(positions.iter().map(|&p| filter(p)).collect());
+        let segments: Vec<_> = self.segments.iter().map(|(part, p)| (part, matches(p))).collect();
+        let tail: Vec<_> = self.tail.iter().map(|(part, p)| (part, matches(p))).collect();
+        let segments: Vec<_> = segments.iter().map(|(part, set)| (*part, set as _)).collect();
+        let tail: Vec<_> = tail.iter().map(|(part, set)| (*part, set as _)).collect();
+
+        let mut nearest = Nearest::new(&self.attribute, Vector(query.into()), count, exact);
+        let reader = Reader::new(self.cached.clone());
+        let mut rounds = Vec::new();
+        let neighbors = loop {
+            match nearest.run(&Parts { segments: &segments, tail: &tail }, &reader) {
+                Err(ReadError::Missing) => {
+                    let keys = reader.take_missing().into_iter().map(|(id, block)| block.key(id));
+                    assert!(keys.len() > 0, "a round must ask for something");
+                    rounds.push(keys.len());
+                    reader.pin(keys.map(|key| (key, self.blocks[&key].clone())));
+                }
+                other => break other?,
+            }
+        };
+        let rows = neighbors.iter().map(|&Neighbor { part, row, distance }| match part {
+            Part::Segment(at) => (self.segments[at as usize].1[row as usize], distance),
+            Part::Chunk(at) => (self.tail[at as usize].1[row as usize], distance),
+        });
+        Ok(Found { rows: rows.collect(), rounds })
+    }
+
+    /// Every vector's distance from `query`.
+    pub fn distances(&self, query: &[f32]) -> Vec<f64> {
+        self.vectors.iter().map(|vector| distance(self.attribute.metric, query, vector)).collect()
+    }
+
+    /// Searches, checks all that holds of any answer, and returns the share of it that is right.
+    pub fn recall(
+        &self,
+        (query, distances): (&[f32], &[f64]),
+        count: usize,
+        exact: bool,
+        filter: &dyn Fn(usize) -> bool,
+    ) -> f64 {
+        let found = self.search(query, count, exact, filter).unwrap().rows;
+        let mut truth: Vec<f64> =
+            (0..distances.len()).filter(|&p| filter(p)).map(|p| distances[p]).collect();
+        let count = count.min(truth.len());
+        assert!(found.len() >= count, "{} rows of {count}", found.len());
+        assert!(found.is_sorted_by(|left, right| left.1 <= right.1 && left.0 != right.0));
+        for &(position, distance) in &found {
+            assert!(filter(position));
+            assert!((distance - distances[position]).abs() <= 1e-6 * distance + 1e-12);
+            assert!(distance <= found[count - 1].1, "extra rows are ties");
+        }
+        let Some(last) = count.checked_sub(1) else { return 1.0 };
+        let last = *truth.select_nth_unstable_by(last, f64::total_cmp).1;
+        let rounding = if self.attribute.metric == Metric::Cosine { 1e-12 } else { 0.0 };
+        let limit = last + 3e-7 * last.abs() + rounding;
+        let right = found[..count].iter().filter(|(position, _)| distances[*position] <= limit);
+        right.count() as f64 / count as f64
+    }
+}

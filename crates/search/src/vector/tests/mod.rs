@@ -1,0 +1,6 @@
+//! Searches compared with brute force.
+
+mod exactness;
+mod fixture;
+mod recall;
+mod storage;

@@ -1,0 +1,61 @@
+use super::fixture::*;
+
+const QUERIES: usize = 40;
+
+/// Requires the promised recall of each class of filter, at two depths, under both metrics.
+fn assert_recall(vectors: &[Vec<f32>], queries: &[Vec<f32>], segment_rows: &[usize]) {
+    let rows = vectors.len();
+    for metric in METRICS {
+        let fixture =
+            Fixture::new(attribute(queries[0].len(), metric), vectors.to_vec(), segment_rows);
+        let mut sums = std::collections::BTreeMap::new();
+        for query in queries {
+            let distances = fixture.distances(query);
+            // Filters exclude whole groups of rows, as an attribute would, by their mean distance.
+            let reach: Vec<f64> = distances.chunks(250).map(|group| group.iter().sum()).collect();
+            let mut sorted = reach.clone();
+            sorted.sort_by(f64::total_cmp);
+            let classes: [(&str, &dyn Fn(usize) -> bool); 8] = [
+                ("all", &|_| true),
+                ("50%", &|position| position % 2 == 0),
+                ("10%", &|position| position % 10 == 0),
+                ("1%", &|position| position % 100 == 0),
+                ("0.1%", &|position| position % 1000 == 0),
+                ("a range", &|position| position * 5 / rows == 2),
+                ("not the nearest 10%", &|position| {
+                    reach[position / 250] > sorted[reach.len() / 10]
+                }),
+                ("not the nearest 50%", &|position| {
+                    reach[position / 250] > sorted[reach.len() / 2]
+                }),
+            ];
+            for ((name, filter), count) in
+                classes.iter().flat_map(|class| [(class, 10), (class, 100)])
+            {
+                let recall = fixture.recall((query, &distances), count, false, filter);
+                *sums.entry((*name, count)).or_insert(0.0) += recall / queries.len() as f64;
+            }
+        }
+        assert!(sums.values().all(|recall| *recall >= 0.92), "{metric:?}: {sums:.3?}");
+    }
+}
+
+#[test]
+fn recall_holds_on_overlapping_topics() {
+    assert_recall(&topics(60_000, 96, 3), &topics(QUERIES, 96, 4), &[60_000]);
+}
+
+#[test]
+fn recall_holds_on_noise() {
+    assert_recall(&noise(20_000, 64, 3), &noise(QUERIES, 64, 4), &[20_000]);
+}
+
+#[test]
+fn recall_holds_across_segments_of_very_different_sizes() {
+    assert_recall(&topics(30_000, 400, 3), &topics(QUERIES, 400, 4), &[24_000, 4_000, 900, 30]);
+}
+
+#[test]
+fn recall_holds_for_queries_unlike_the_stored_rows() {
+    assert_recall(&topics(40_000, 64, 3), &noise(QUERIES, 64, 4), &[40_000]);
+}

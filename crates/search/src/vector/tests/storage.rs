@@ -1,0 +1,107 @@
+use std::sync::Arc;
+
+use freshet_format::{Block, ObjectId, Reader};
+use freshet_model::{Metric, Precision, VectorAttribute};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::fixture::*;
+use crate::vector::Index;
+
+fn topics_in_one_segment(rows: usize, dimensions: usize) -> Fixture {
+    Fixture::new(attribute(dimensions, Metric::Cosine), topics(rows, dimensions, 1), &[rows])
+}
+
+#[test]
+fn vectors_come_back_as_they_were_written() {
+    for precision in [Precision::F32, Precision::F16] {
+        let mut vectors = noise(3000, 33, 1);
+        vectors.iter_mut().flatten().for_each(|value| *value = half::f16::from_f32(*value).into());
+        let attribute = VectorAttribute { precision, ..attribute(33, Metric::Cosine) };
+        let fixture = Fixture::new(attribute, vectors, &[3000]);
+        let (reader, (index, positions)) =
+            (Reader::new(fixture.blocks.clone()), &fixture.segments[0]);
+        let expected: Vec<f32> =
+            positions.iter().flat_map(|&p| fixture.vectors[p].clone()).collect();
+        assert_eq!(index.all_vectors(&reader).unwrap(), expected);
+        assert_eq!(*index.vector(2999, &reader).unwrap().0, expected[2999 * 33..]);
+        assert!(index.vector(3000, &reader).is_err());
+        assert_eq!(index.code_blocks().len() + index.vector_blocks().len(), fixture.blocks.len());
+    }
+}
+
+#[test]
+fn a_build_on_many_threads_is_repeatable() {
+    let [first, second] = [(); 2].map(|()| topics_in_one_segment(70_000, 256));
+    assert!(first.blocks.iter().all(|(key, block)| **block == *second.blocks[key]));
+}
+
+#[test]
+fn clusters_are_balanced_even_among_duplicates() {
+    let mut vectors = topics(20_000, 32, 1);
+    vectors[..8000].fill(vec![1.0; 32]);
+    let fixture = Fixture::new(attribute(32, Metric::EuclideanSquared), vectors, &[20_000]);
+    let starts = &fixture.segments[0].0.directory.starts;
+    let largest = starts.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+    assert!(largest as usize <= 4 * 20_000 / starts.len(), "{largest} in one of {}", starts.len());
+}
+
+#[test]
+fn a_cold_search_takes_one_round_after_the_front_or_two_if_the_codes_are_large() {
+    for (rows, rounds) in [(10_000, 1), (200_000, 2)] {
+        let mut fixture = topics_in_one_segment(rows, 128);
+        for (query, modulus) in topics(12, 128, 5).iter().zip([1, 10, 100, 1000].repeat(3)) {
+            let filter = |position: usize| position.is_multiple_of(modulus);
+            fixture.cached = Arc::new(fixture.fronts.clone());
+            let cold = fixture.search(query, 10, false, &filter).unwrap();
+            assert_eq!(cold.rounds.len(), rounds);
+            fixture.cached = fixture.blocks.clone();
+            assert_eq!(cold.rows, fixture.search(query, 10, false, &filter).unwrap().rows);
+        }
+    }
+}
+
+#[test]
+fn a_cold_exact_search_goes_window_by_window() {
+    let mut fixture =
+        Fixture::new(attribute(1024, Metric::Cosine), noise(30_000, 1024, 1), &[30_000]);
+    fixture.cached = Arc::default();
+    let query = &noise(1, 1024, 2)[0];
+    assert_eq!(fixture.search(query, 10, true, &|_| true).unwrap().rounds.len(), 2);
+    assert_eq!(fixture.recall((query, &fixture.distances(query)), 10, true, &|_| true), 1.0);
+}
+
+#[test]
+fn blocks_of_garbage_never_cause_a_panic() {
+    let mut fixture = topics_in_one_segment(3000, 20);
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    let mut keys: Vec<_> = fixture.blocks.keys().copied().collect();
+    keys.sort();
+    for (key, trial) in keys.into_iter().flat_map(|key| (0..8).map(move |trial| (key, trial))) {
+        let mut blocks = (*fixture.blocks).clone();
+        let length = blocks[&key].len() - usize::from(trial == 0);
+        let garbage: Vec<u8> =
+            (0..length).map(|_| if trial == 1 { 255 } else { random.random() }).collect();
+        blocks.insert(key, Block::copy_of(&garbage));
+        fixture.cached = Arc::new(blocks);
+        let found = fixture.search(&fixture.vectors[0], 3000, false, &|_| true);
+        assert!(trial > 0 || found.is_err(), "a block of the wrong size is refused");
+        let _ = fixture.search(&fixture.vectors[0], 10, false, &|_| true);
+    }
+}
+
+#[test]
+fn an_inconsistent_directory_is_refused() {
+    let fixture = topics_in_one_segment(3000, 20);
+    let open = |rows, change: &dyn Fn(&mut crate::vector::Directory)| {
+        let mut directory = fixture.segments[0].0.directory.clone();
+        change(&mut directory);
+        Index::open(ObjectId(0), rows, directory).is_ok()
+    };
+    assert!(open(3000, &|_| {}));
+    assert!(!open(2999, &|_| {}));
+    assert!(!open(3000, &|directory| directory.starts.swap(1, 2)));
+    assert!(!open(3000, &|directory| directory.starts.clear()));
+    assert!(!open(3000, &|directory| directory.frame.center.clear()));
+    assert!(!open(3000, &|directory| directory.frame.center[0] = f32::NAN));
+}
