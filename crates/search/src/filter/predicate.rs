@@ -1,0 +1,167 @@
+//! Reduces a filter to as few tests as possible, each a set of intervals of one field's keys.
+//!
+//! This is what makes `time >= a And time < b` one narrow interval with an exact count, rather
+//! than two broad ones.
+
+use std::ops::{Bound, Range};
+
+use freshet_model::{AttributeId, Field, Filter, Scalar, Schema};
+
+use crate::coalesce;
+use crate::key::{Cut, Key, Side};
+
+/// A filter in both its forms.
+pub(crate) struct Prepared {
+    /// For documents whose fields have no column.
+    pub filter: Filter,
+    pub predicate: Predicate,
+    /// The attributes that it reads, ascending.
+    pub attributes: Vec<AttributeId>,
+}
+
+impl Prepared {
+    pub fn new(schema: &Schema, filter: Filter) -> Self {
+        let predicate = Predicate::new(schema, &filter);
+        let mut attributes = Vec::new();
+        predicate.list_attributes(&mut attributes);
+        attributes.sort_unstable();
+        attributes.dedup();
+        Self { filter, predicate, attributes }
+    }
+}
+
+/// A filter in which no two siblings test the same scalar field.
+#[derive(Debug)]
+pub(crate) enum Predicate {
+    Test(Test),
+    And(Vec<Predicate>),
+    Or(Vec<Predicate>),
+    Not(Box<Predicate>),
+}
+
+/// Holds if the field is null and `null` is set, or if its value, or any element, is in `intervals`.
+#[derive(Clone, Debug)]
+pub(crate) struct Test {
+    pub field: Field,
+    pub array: bool,
+    pub null: bool,
+    /// Ascending, not empty and not touching.
+    pub intervals: Vec<Range<Cut>>,
+}
+
+/// The keys that are in none of the ascending `intervals`.
+pub(super) fn complement(intervals: impl Iterator<Item = Range<Cut>>) -> Vec<Range<Cut>> {
+    let mut gaps = Vec::new();
+    let mut start = Cut::Bottom;
+    for interval in intervals {
+        gaps.push(start..interval.start);
+        start = interval.end;
+    }
+    gaps.push(start..Cut::Top);
+    gaps.retain(|gap| !gap.is_empty());
+    gaps
+}
+
+impl Predicate {
+    fn new(schema: &Schema, filter: &Filter) -> Self {
+        let test = |field: &Field, null, mut intervals: Vec<Range<Cut>>| {
+            let array = matches!(field, Field::Attribute(attribute)
+                if schema.attributes.get(usize::from(attribute.0)).is_some_and(|known| known.array));
+            intervals.retain(|interval| !interval.is_empty());
+            Self::Test(Test { field: *field, array, null, intervals })
+        };
+        match filter {
+            Filter::And(filters) => {
+                Self::any(filters.iter().map(|filter| Self::new(schema, filter).not())).not()
+            }
+            Filter::Or(filters) => Self::any(filters.iter().map(|it| Self::new(schema, it))),
+            Filter::Not(filter) => Self::new(schema, filter).not(),
+            Filter::IsNull(field) => test(field, true, Vec::new()),
+            Filter::In(field, list) => {
+                let point = |value| cut(value, Side::Before)..cut(value, Side::After);
+                test(field, false, list.iter().map(point).collect())
+            }
+            Filter::Range(field, low, high) => {
+                let start = match low {
+                    Bound::Included(value) => cut(value, Side::Before),
+                    Bound::Excluded(value) => cut(value, Side::After),
+                    Bound::Unbounded => Cut::Bottom,
+                };
+                let end = match high {
+                    Bound::Included(value) => cut(value, Side::After),
+                    Bound::Excluded(value) => cut(value, Side::Before),
+                    Bound::Unbounded => Cut::Top,
+                };
+                test(field, false, vec![start..end])
+            }
+        }
+    }
+
+    fn not(self) -> Self {
+        match self {
+            Self::Test(test) if !test.array => {
+                let intervals = complement(test.intervals.into_iter());
+                Self::Test(Test { null: !test.null, intervals, ..test })
+            }
+            Self::Test(_) => Self::Not(Box::new(self)),
+            Self::And(parts) => Self::Or(parts.into_iter().map(Self::not).collect()),
+            Self::Or(parts) => Self::And(parts.into_iter().map(Self::not).collect()),
+            Self::Not(inner) => *inner,
+        }
+    }
+
+    /// The union of `parts`, with the tests of each field joined into one.
+    fn any(parts: impl Iterator<Item = Self>) -> Self {
+        let mut pending: Vec<Self> = parts.collect();
+        let (mut tests, mut others) = (Vec::<Test>::new(), Vec::new());
+        while let Some(part) = pending.pop() {
+            match part {
+                Self::Or(inner) => pending.extend(inner),
+                Self::Test(test) => match tests.iter_mut().find(|it| it.field == test.field) {
+                    Some(earlier) => {
+                        earlier.null |= test.null;
+                        earlier.intervals.extend(test.intervals);
+                    }
+                    None => tests.push(test),
+                },
+                other => others.push(other),
+            }
+        }
+        tests.iter_mut().for_each(|test| coalesce(&mut test.intervals));
+        let mut parts: Vec<_> = tests.into_iter().map(Self::Test).chain(others).collect();
+        if parts.len() == 1 { parts.remove(0) } else { Self::Or(parts) }
+    }
+
+    fn list_attributes(&self, attributes: &mut Vec<AttributeId>) {
+        match self {
+            Self::Test(Test { field: Field::Attribute(id), .. }) => attributes.push(*id),
+            Self::Test(_) => {}
+            Self::And(parts) | Self::Or(parts) => {
+                parts.iter().for_each(|part| part.list_attributes(attributes));
+            }
+            Self::Not(inner) => inner.list_attributes(attributes),
+        }
+    }
+
+    /// How many intervals its tests hold in all.
+    pub fn intervals(&self) -> u64 {
+        match self {
+            Self::Test(test) => test.intervals.len() as u64,
+            Self::And(parts) | Self::Or(parts) => parts.iter().map(Self::intervals).sum(),
+            Self::Not(inner) => inner.intervals(),
+        }
+    }
+
+    /// A test of `field` that every match passes.
+    pub fn required_test(&self, field: Field) -> Option<&Test> {
+        match self {
+            Self::Test(test) if test.field == field => Some(test),
+            Self::And(parts) => parts.iter().find_map(|part| part.required_test(field)),
+            _ => None,
+        }
+    }
+}
+
+fn cut(value: &Scalar, side: Side) -> Cut {
+    Cut::At(Key::of(value).to_owned(), side)
+}

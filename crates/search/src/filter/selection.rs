@@ -1,0 +1,200 @@
+//! The rows of one segment that are live and pass a query's filter.
+
+use freshet_format::{ReadError, Reader};
+use freshet_model::{Field, Schema};
+
+use super::compile::Compiler;
+use super::plan::{BATCH_GROUPS, Plan, Step};
+use super::{Predicate, Prepared, Test};
+use crate::Hidden;
+use crate::bitmap::{self, EMPTY_GROUP, GROUP_WORDS};
+use crate::scan::{RowScan, Window};
+use crate::segment::{Access, Segment};
+use crate::snapshot::LiveSegment;
+use crate::vector::Candidates;
+
+/// One segment's part of a filter, which may take several rounds to get ready.
+pub(crate) enum Selection {
+    /// Blocks are missing. The share of rows that match is a guess.
+    Waiting {
+        share: f64,
+    },
+    /// The filter reads an attribute that has no column here, so every row is being tested.
+    Scanning {
+        scan: RowScan,
+        matched: Vec<u64>,
+    },
+    Ready(Plan),
+}
+
+impl Selection {
+    pub const NEW: Self = Self::Waiting { share: 1.0 };
+
+    /// Gets ready, as far as the blocks in memory allow.
+    pub fn prepare(
+        &mut self,
+        filter: Option<&Prepared>,
+        schema: &Schema,
+        live: &LiveSegment,
+        reader: &Reader,
+        window: &mut Window,
+    ) -> Result<(), ReadError> {
+        let segment = &*live.segment;
+        let unindexed = |id: &_| matches!(segment.access(Field::Attribute(*id)), Access::Rows);
+        let plan = match (&mut *self, filter) {
+            (Self::Ready(_), _) => return Ok(()),
+            _ if live.live_rows() == 0 => Plan::constant(false),
+            (_, None) => Plan::constant(true),
+            (Self::Waiting { .. }, Some(prepared)) if prepared.attributes.iter().any(unindexed) => {
+                let scan = RowScan::new(bitmap::ones(&live.hidden.live(segment.rows())).collect());
+                let matched = vec![0; bitmap::groups_for(segment.rows()) * GROUP_WORDS];
+                *self = Self::Scanning { scan, matched };
+                return self.prepare(filter, schema, live, reader, window);
+            }
+            (Self::Waiting { share }, Some(prepared)) => {
+                let mut compiler = Compiler::new(segment, reader);
+                let plan = compiler.compile(&prepared.predicate)?;
+                if compiler.guessed {
+                    *share = plan.share;
+                    return Err(ReadError::Missing);
+                }
+                plan
+            }
+            (Self::Scanning { scan, matched }, Some(prepared)) => {
+                scan.run(segment, reader, window, |row, stored| {
+                    if prepared.filter.matches(&stored.decode(schema, &prepared.attributes)?) {
+                        bitmap::set(matched, row);
+                    }
+                    Ok(())
+                })?;
+                let share = f64::from(bitmap::count(matched)) / f64::from(segment.rows());
+                Plan { step: Step::Marked(std::mem::take(matched)), share }
+            }
+        };
+        *self = Self::Ready(plan);
+        Ok(())
+    }
+
+    /// The rows of `segment`, hidden or not, in which the scalar `field` is null. The field must
+    /// have a column, or be null throughout.
+    pub fn nulls(field: Field, segment: &Segment, reader: &Reader) -> Result<Vec<u64>, ReadError> {
+        let test = Test { field, array: false, null: true, intervals: Vec::new() };
+        let mut compiler = Compiler::new(segment, reader);
+        let plan = compiler.compile(&Predicate::Test(test))?;
+        if compiler.guessed {
+            return Err(ReadError::Missing);
+        }
+        Ok(Matches { plan: &plan, hidden: &Hidden::default(), rows: segment.rows() }.to_bitmap())
+    }
+
+    /// The rows, if it is ready.
+    pub fn matches<'a>(&'a self, live: &'a LiveSegment) -> Result<Matches<'a>, ReadError> {
+        let Self::Ready(plan) = self else { return Err(ReadError::Missing) };
+        Ok(Matches { plan, hidden: &live.hidden, rows: live.segment.rows() })
+    }
+
+    /// Roughly how many rows match, unless that takes a scan to tell.
+    pub fn estimate(&self, live: &LiveSegment) -> Option<u32> {
+        match self {
+            Self::Waiting { share } => Some(estimate(*share, live.live_rows())),
+            Self::Scanning { .. } => None,
+            Self::Ready(_) => self.matches(live).ok().map(|matches| matches.estimate()),
+        }
+    }
+}
+
+fn estimate(share: f64, live_rows: u32) -> u32 {
+    ((share * f64::from(live_rows)) as u32).max(1)
+}
+
+/// A ready selection.
+#[derive(Clone, Copy)]
+pub(crate) struct Matches<'a> {
+    plan: &'a Plan,
+    hidden: &'a Hidden,
+    rows: u32,
+}
+
+impl Matches<'_> {
+    pub fn contains(&self, row: u32) -> bool {
+        !self.hidden.contains(row) && (self.plan.is_constant(true) || self.plan.contains(row))
+    }
+
+    /// Whether [`Self::contains`] is as quick as reading a bitmap.
+    pub fn is_trivial(&self) -> bool {
+        matches!(self.plan.step, Step::Constant(_))
+    }
+
+    pub fn to_bitmap(self) -> Vec<u64> {
+        let mut words = vec![0; bitmap::words_for(self.rows)];
+        self.evaluate(0, &mut words);
+        words
+    }
+
+    /// The rows, ascending.
+    pub fn to_list(self) -> Vec<u32> {
+        let mut rows = Vec::new();
+        if !self.list_if_short(&mut rows) {
+            rows.extend(bitmap::ones(&self.to_bitmap()));
+        }
+        rows
+    }
+
+    pub fn count(&self) -> u32 {
+        let mut rows = Vec::new();
+        if self.plan.is_constant(true) {
+            self.rows - self.hidden.count()
+        } else if self.list_if_short(&mut rows) {
+            rows.len() as u32
+        } else {
+            bitmap::count(&self.to_bitmap())
+        }
+    }
+
+    fn list_if_short(&self, rows: &mut Vec<u32>) -> bool {
+        let Some((listed, others)) = self.plan.shortlist() else { return false };
+        let passes = |row| !self.hidden.contains(row) && others.iter().all(|it| it.contains(row));
+        rows.extend(listed.iter().copied().filter(|row| passes(*row)));
+        true
+    }
+
+    fn evaluate(&self, mut first_word: usize, mut words: &mut [u64]) {
+        if self.plan.is_constant(true) {
+            return self.hidden.fill_live(self.rows, first_word, words);
+        }
+        while !words.is_empty() {
+            let skip = first_word % GROUP_WORDS;
+            let count = words.len().min(BATCH_GROUPS * GROUP_WORDS - skip);
+            let mut masks = [EMPTY_GROUP; BATCH_GROUPS];
+            let masks = &mut masks[..(skip + count).div_ceil(GROUP_WORDS)];
+            let asked = skip..skip + count;
+            self.hidden.fill_live(
+                self.rows,
+                first_word,
+                &mut masks.as_flattened_mut()[asked.clone()],
+            );
+            self.plan.refine(first_word / GROUP_WORDS, masks);
+            let (done, rest) = words.split_at_mut(count);
+            done.copy_from_slice(&masks.as_flattened()[asked]);
+            (first_word, words) = (first_word + count, rest);
+        }
+    }
+}
+
+impl Candidates for Matches<'_> {
+    fn estimate(&self) -> u32 {
+        if self.plan.is_constant(false) {
+            return 0;
+        }
+        estimate(self.plan.share, self.rows - self.hidden.count())
+    }
+
+    fn fill(&self, first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
+        self.evaluate(first_word, words);
+        Ok(())
+    }
+
+    fn list(&self, rows: &mut Vec<u32>) -> Result<bool, ReadError> {
+        Ok(self.list_if_short(rows))
+    }
+}

@@ -1,0 +1,46 @@
+//! Checks that stored documents fit the schema, so that the layers above can rely on it.
+
+use freshet_format::Damaged;
+use freshet_model::{AttributeId, Changes, Id, Scalar, Schema, Value};
+
+use crate::key::type_of;
+
+/// Checks everything about `changes` but that their ids are distinct.
+pub(crate) fn check_changes(schema: &Schema, changes: &Changes) -> Result<(), Damaged> {
+    let dimensions = schema.vector.as_ref().map(|vector| vector.dimensions as usize);
+    for document in &changes.upserts {
+        check_id(schema, &document.id)?;
+        let vector = document.vector.as_ref().map(|vector| &*vector.0);
+        if vector.map(<[f32]>::len) != dimensions || !vector.is_none_or(all_finite) {
+            return Err(Damaged::new("vector does not fit the schema"));
+        }
+        if !document.attributes.is_sorted_by(|left, right| left.0 < right.0) {
+            return Err(Damaged::new("attributes out of order"));
+        }
+        for (attribute, value) in &document.attributes {
+            check_value(schema, *attribute, value)?;
+        }
+    }
+    changes.deletes.iter().try_for_each(|id| check_id(schema, id))
+}
+
+pub(crate) fn check_id(schema: &Schema, id: &Id) -> Result<(), Damaged> {
+    if type_of(&id.0) == schema.id { Ok(()) } else { Err(Damaged::new("id of the wrong type")) }
+}
+
+pub(crate) fn check_value(
+    schema: &Schema,
+    attribute: AttributeId,
+    value: &Value,
+) -> Result<(), Damaged> {
+    let fits = schema.attributes.get(usize::from(attribute.0)).is_some_and(|declared| {
+        let fits = |scalar: &Scalar| type_of(scalar) == declared.element;
+        declared.array == matches!(value, Value::Array(_)) && value.elements().iter().all(fits)
+    });
+    if fits { Ok(()) } else { Err(Damaged::new("attribute does not fit the schema")) }
+}
+
+pub(crate) fn all_finite(numbers: &[f32]) -> bool {
+    // No early exit, so that it vectorises.
+    numbers.iter().fold(true, |finite, number| finite & number.is_finite())
+}

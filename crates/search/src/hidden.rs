@@ -1,0 +1,102 @@
+//! The rows of a segment or chunk that newer writes have replaced or deleted.
+//!
+//! The bitmap is paged and copied on write, so a commit copies only the pages it touches and
+//! older snapshots keep their own view.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::bitmap;
+
+/// A kibibyte: small enough to copy for one row, and 122 pages for a million rows.
+const PAGE_WORDS: usize = 128;
+const PAGE_ROWS: u32 = PAGE_WORDS as u32 * 64;
+
+type Page = [u64; PAGE_WORDS];
+
+/// The rows of one segment that newer writes have replaced or deleted. Cheap to clone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Vec<u64>>", into = "Vec<Vec<u64>>")]
+pub struct Hidden {
+    pages: Arc<Vec<Option<Arc<Page>>>>,
+    count: u32,
+}
+
+impl Hidden {
+    /// How many rows are hidden.
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    pub(crate) fn contains(&self, row: u32) -> bool {
+        self.page((row / PAGE_ROWS) as usize)
+            .is_some_and(|page| bitmap::contains(page, row % PAGE_ROWS))
+    }
+
+    pub(crate) fn hide(&mut self, row: u32) {
+        if self.contains(row) {
+            return;
+        }
+        let index = (row / PAGE_ROWS) as usize;
+        let pages = Arc::make_mut(&mut self.pages);
+        if pages.len() <= index {
+            pages.resize(index + 1, None);
+        }
+        let page = pages[index].get_or_insert_with(|| Arc::new([0; PAGE_WORDS]));
+        bitmap::set(Arc::make_mut(page).as_mut_slice(), row % PAGE_ROWS);
+        self.count += 1;
+    }
+
+    /// Overwrites `words` with the live ones among `rows` rows, from `first_word` on.
+    pub(crate) fn fill_live(&self, rows: u32, first_word: usize, words: &mut [u64]) {
+        let whole_words = (rows as usize / 64).saturating_sub(first_word).min(words.len());
+        let (whole, rest) = words.split_at_mut(whole_words);
+        whole.fill(u64::MAX);
+        rest.fill(0);
+        if let (Some(last), true) = (rest.first_mut(), first_word <= rows as usize / 64) {
+            *last = (1 << (rows % 64)) - 1;
+        }
+        let mut done = 0;
+        while self.count > 0 && done < words.len() {
+            let (index, skip) =
+                ((first_word + done) / PAGE_WORDS, (first_word + done) % PAGE_WORDS);
+            if let Some(page) = self.page(index) {
+                bitmap::subtract(&mut words[done..], &page[skip..]);
+            }
+            done += PAGE_WORDS - skip;
+        }
+    }
+
+    /// The live ones among `rows` rows.
+    pub(crate) fn live(&self, rows: u32) -> Vec<u64> {
+        let mut words = vec![0; bitmap::words_for(rows)];
+        self.fill_live(rows, 0, &mut words);
+        words
+    }
+
+    fn page(&self, index: usize) -> Option<&Page> {
+        self.pages.get(index)?.as_deref()
+    }
+}
+
+impl From<Hidden> for Vec<Vec<u64>> {
+    fn from(hidden: Hidden) -> Self {
+        hidden.pages.iter().map(|page| page.as_deref().map_or(Vec::new(), Vec::from)).collect()
+    }
+}
+
+impl TryFrom<Vec<Vec<u64>>> for Hidden {
+    type Error = &'static str;
+
+    fn try_from(stored: Vec<Vec<u64>>) -> Result<Self, Self::Error> {
+        let mut count = 0u32;
+        let mut pages = Vec::new();
+        for words in stored {
+            count = count.checked_add(bitmap::count(&words)).ok_or("too many hidden rows")?;
+            let page = (!words.is_empty()).then(|| Page::try_from(words)).transpose();
+            pages.push(page.map_err(|_| "page of hidden rows of the wrong size")?.map(Arc::new));
+        }
+        Ok(Self { pages: Arc::new(pages), count })
+    }
+}

@@ -1,0 +1,192 @@
+//! Keys: scalars in the form that indexes store and compare.
+//!
+//! Two scalars of one type compare exactly as their keys do.
+
+use freshet_format::Damaged;
+use freshet_model::{Scalar, ScalarType};
+use serde::{Deserialize, Serialize};
+
+const SIGN: u64 = 1 << 63;
+
+/// A scalar's place in the order of its type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Key<'a> {
+    Number(u64),
+    Bytes(&'a [u8]),
+}
+
+impl<'a> Key<'a> {
+    pub fn of(scalar: &'a Scalar) -> Self {
+        match scalar {
+            Scalar::Bool(value) => Self::Number(u64::from(*value)),
+            Scalar::Int(value) | Scalar::Datetime(value) => Self::of_signed(*value),
+            Scalar::Uint(value) => Self::Number(*value),
+            Scalar::Float(value) => Self::of_float(value.0),
+            Scalar::String(text) => Self::Bytes(text.as_bytes()),
+            Scalar::Uuid(bytes) => Self::Bytes(bytes),
+        }
+    }
+
+    pub fn of_signed(value: i64) -> Self {
+        Self::Number(value.cast_unsigned() ^ SIGN)
+    }
+
+    pub fn of_float(value: f64) -> Self {
+        // Adding zero turns -0 into +0, which it equals.
+        let bits = (value + 0.0).to_bits();
+        Self::Number(if bits & SIGN == 0 { bits | SIGN } else { !bits })
+    }
+
+    pub fn to_owned(self) -> OwnedKey {
+        match self {
+            Self::Number(number) => OwnedKey::Number(number),
+            Self::Bytes(bytes) => OwnedKey::Bytes(bytes.into()),
+        }
+    }
+}
+
+/// The inverse of [`Key::of_signed`].
+pub(crate) fn signed_of(number: u64) -> i64 {
+    (number ^ SIGN).cast_signed()
+}
+
+/// The inverse of [`Key::of_float`].
+pub(crate) fn float_of(number: u64) -> f64 {
+    f64::from_bits(if number & SIGN == 0 { !number } else { number ^ SIGN })
+}
+
+pub(crate) fn type_of(scalar: &Scalar) -> ScalarType {
+    match scalar {
+        Scalar::Bool(_) => ScalarType::Bool,
+        Scalar::Int(_) => ScalarType::Int,
+        Scalar::Uint(_) => ScalarType::Uint,
+        Scalar::Float(_) => ScalarType::Float,
+        Scalar::String(_) => ScalarType::String,
+        Scalar::Uuid(_) => ScalarType::Uuid,
+        Scalar::Datetime(_) => ScalarType::Datetime,
+    }
+}
+
+/// A [`Key`] that borrows nothing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum OwnedKey {
+    Number(u64),
+    Bytes(Box<[u8]>),
+}
+
+impl OwnedKey {
+    pub fn as_key(&self) -> Key<'_> {
+        match self {
+            Self::Number(number) => Key::Number(*number),
+            Self::Bytes(bytes) => Key::Bytes(bytes),
+        }
+    }
+}
+
+/// A point between keys, at which an interval starts or ends.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cut {
+    Bottom,
+    At(OwnedKey, Side),
+    Top,
+}
+
+/// On which side of its key a cut lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Side {
+    Before,
+    After,
+}
+
+/// Ascending keys of one type, packed into flat arrays.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct KeyList {
+    numbers: Vec<u64>,
+    ends: Vec<u32>,
+    bytes: Vec<u8>,
+}
+
+impl KeyList {
+    pub fn push(&mut self, key: Key<'_>) {
+        match key {
+            Key::Number(number) => self.numbers.push(number),
+            Key::Bytes(bytes) => {
+                self.bytes.extend_from_slice(bytes);
+                self.ends.push(self.bytes.len() as u32);
+            }
+        }
+    }
+
+    pub fn view(&self) -> Keys<'_> {
+        if self.ends.is_empty() {
+            Keys::Numbers(&self.numbers)
+        } else {
+            Keys::Bytes { ends: &self.ends, bytes: &self.bytes }
+        }
+    }
+}
+
+/// Ascending keys, in a [`KeyList`] or in a block.
+#[derive(Clone, Copy)]
+pub(crate) enum Keys<'a> {
+    Numbers(&'a [u64]),
+    Bytes { ends: &'a [u32], bytes: &'a [u8] },
+}
+
+impl<'a> Keys<'a> {
+    pub fn len(self) -> usize {
+        match self {
+            Self::Numbers(numbers) => numbers.len(),
+            Self::Bytes { ends, .. } => ends.len(),
+        }
+    }
+
+    #[inline]
+    pub fn get(self, index: usize) -> Result<Key<'a>, Damaged> {
+        let key = match self {
+            Self::Numbers(numbers) => numbers.get(index).copied().map(Key::Number),
+            Self::Bytes { ends, bytes } => piece(ends, bytes, index).map(Key::Bytes),
+        };
+        key.ok_or_else(|| Damaged::new("key out of bounds"))
+    }
+
+    /// How many keys lie below the cut on `side` of `key`.
+    #[inline]
+    pub fn rank(self, key: Key<'_>, side: Side) -> Result<usize, Damaged> {
+        if let (Self::Numbers(numbers), Key::Number(sought)) = (self, key) {
+            return Ok(match side {
+                Side::Before => numbers.partition_point(|number| *number < sought),
+                Side::After => numbers.partition_point(|number| *number <= sought),
+            });
+        }
+        let (mut low, mut high) = (0, self.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            match (self.get(middle)?.cmp(&key), side) {
+                (std::cmp::Ordering::Less, _) => low = middle + 1,
+                (std::cmp::Ordering::Greater, _) => high = middle,
+                (_, Side::Before) => return Ok(middle),
+                (_, Side::After) => return Ok(middle + 1),
+            }
+        }
+        Ok(low)
+    }
+
+    /// How many keys lie below `cut`.
+    #[inline]
+    pub fn rank_of_cut(self, cut: &Cut) -> Result<usize, Damaged> {
+        match cut {
+            Cut::Bottom => Ok(0),
+            Cut::At(key, side) => self.rank(key.as_key(), *side),
+            Cut::Top => Ok(self.len()),
+        }
+    }
+}
+
+/// The piece at `index` of `bytes`, which are cut at `ends`.
+#[inline]
+pub(crate) fn piece<'a>(ends: &[u32], bytes: &'a [u8], index: usize) -> Option<&'a [u8]> {
+    let end = *ends.get(index)?;
+    let start = index.checked_sub(1).map_or(0, |previous| ends[previous]);
+    bytes.get(start as usize..end as usize)
+}

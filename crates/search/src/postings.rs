@@ -1,0 +1,41 @@
+//! One field's values turned inside out: for each distinct key, the rows that hold it.
+//!
+//! A tail chunk searches this form directly; a segment writes it out in pages.
+
+use std::ops::Range;
+
+use crate::key::{Key, KeyList};
+
+/// Distinct keys in ascending order. A key's place in that order is its *code*.
+pub(crate) struct Postings {
+    pub keys: KeyList,
+    /// Where each code's rows start in `rows`, and at the end how many there are.
+    pub starts: Vec<u32>,
+    pub rows: Vec<u32>,
+}
+
+impl Postings {
+    /// Inverts `(key, row)` pairs given in order of id, which each key's rows then keep.
+    pub fn new(mut pairs: Vec<(Key<'_>, u32)>) -> Self {
+        pairs.sort_by_key(|(key, _)| *key);
+        // An array may repeat an element.
+        pairs.dedup();
+        let mut keys = KeyList::default();
+        let mut starts = vec![0];
+        let mut end = 0;
+        for equal in pairs.chunk_by(|left, right| left.0 == right.0) {
+            keys.push(equal[0].0);
+            end += equal.len() as u32;
+            starts.push(end);
+        }
+        Self { keys, starts, rows: pairs.iter().map(|(_, row)| *row).collect() }
+    }
+
+    pub fn distinct(&self) -> usize {
+        self.starts.len() - 1
+    }
+
+    pub fn rows_of(&self, codes: Range<usize>) -> &[u32] {
+        &self.rows[self.starts[codes.start] as usize..self.starts[codes.end] as usize]
+    }
+}

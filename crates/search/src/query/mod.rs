@@ -1,0 +1,218 @@
+//! Query execution. A [`Search`] selects the matching rows of every part, then ranks or adds them.
+//!
+//! Every stage works on all segments before it stops for missing blocks, so the number of rounds
+//! does not grow with the number of segments.
+
+mod aggregate;
+mod nearest;
+mod ordered;
+mod rows;
+
+use std::time::Duration;
+
+use freshet_format::{Damaged, ReadError, Reader};
+use freshet_model::{
+    Aggregate, Answer, Field, Filter, Id, Output, Projection, Query, Ranking, ScalarType, Schema,
+};
+
+use self::aggregate::Aggregates;
+use self::nearest::ByDistance;
+use self::ordered::ByField;
+pub(crate) use self::rows::Place;
+use self::rows::{Page, Ranked};
+use crate::Snapshot;
+use crate::filter::{Matches, Prepared, Selection};
+use crate::key::Key;
+use crate::scan::Window;
+use crate::segment::Access;
+use crate::segment::row::StoredRow;
+use crate::snapshot::LiveSegment;
+
+/// Rough warm costs, in nanoseconds, for [`Search::cost`].
+const RETURNED_ROW_NANOS: u64 = 400;
+const DECODED_ROW_NANOS: u64 = 150;
+const WALKED_ROW_NANOS: u64 = 4;
+const TAIL_ROW_NANOS: u64 = 15;
+const CHUNK_NANOS: u64 = 300;
+const INTERVAL_NANOS: u64 = 100;
+
+/// One query in progress. It keeps its place between rounds, so a long scan pins few blocks.
+pub struct Search {
+    scope: Scope,
+    work: Work,
+}
+
+enum Work {
+    Nearest(Box<ByDistance>, Page),
+    Ordered(ByField, Page),
+    /// The ranking is done, and only the documents are left to read.
+    Ranked(Vec<Ranked>, Page),
+    Aggregates(Aggregates),
+    /// A vector ranking of a namespace without vectors.
+    Nothing,
+}
+
+/// The documents that a query is about.
+struct Scope {
+    snapshot: Snapshot,
+    filter: Option<Prepared>,
+    /// One for each segment.
+    selections: Vec<Selection>,
+    window: Window,
+}
+
+/// What a stage needs to work on one segment.
+struct SegmentScope<'a> {
+    schema: &'a Schema,
+    live: &'a LiveSegment,
+    filter: Option<&'a Prepared>,
+    selection: &'a mut Selection,
+    window: &'a mut Window,
+    reader: &'a Reader,
+}
+
+impl Scope {
+    fn segment<'a>(&'a mut self, index: usize, reader: &'a Reader) -> SegmentScope<'a> {
+        SegmentScope {
+            schema: self.snapshot.schema(),
+            live: &self.snapshot.live_segments()[index],
+            filter: self.filter.as_ref(),
+            selection: &mut self.selections[index],
+            window: &mut self.window,
+            reader,
+        }
+    }
+}
+
+impl SegmentScope<'_> {
+    fn matches(&mut self) -> Result<Matches<'_>, ReadError> {
+        self.selection.prepare(self.filter, self.schema, self.live, self.reader, self.window)?;
+        self.selection.matches(self.live)
+    }
+}
+
+impl Search {
+    /// Plans `query`.
+    pub fn new(snapshot: Snapshot, query: Query) -> Self {
+        let (schema, segments) = (snapshot.schema(), snapshot.live_segments().len());
+        let work = match query.output {
+            Output::Aggregates(aggregates) => {
+                Work::Aggregates(Aggregates::new(aggregates, segments))
+            }
+            Output::Rows { ranking, offset, limit, projection } => {
+                let page = Page { offset, limit, projection };
+                match (ranking, &schema.vector) {
+                    _ if limit == 0 => Work::Nothing,
+                    (Ranking::Nearest { .. }, None) => Work::Nothing,
+                    (Ranking::Nearest { vector, exact }, Some(attribute)) => {
+                        let search = ByDistance::new(attribute, vector, page.end(), exact);
+                        Work::Nearest(Box::new(search), page)
+                    }
+                    (Ranking::Field { field, descending }, _) => {
+                        Work::Ordered(ByField::new(field, descending, page.end(), segments), page)
+                    }
+                }
+            }
+        };
+        let scope = Scope {
+            filter: query.filter.map(|filter| Prepared::new(schema, filter)),
+            selections: (0..segments).map(|_| Selection::NEW).collect(),
+            window: Window::shared_by(segments),
+            snapshot,
+        };
+        Self { scope, work }
+    }
+
+    /// A rough forecast of the CPU time that it takes when warm, to choose a thread by.
+    pub fn cost(&self) -> Duration {
+        let Scope { snapshot, filter, .. } = &self.scope;
+        let segments = snapshot.live_segments().iter().map(|live| &live.segment);
+        let segment_rows: u64 = segments.clone().map(|segment| u64::from(segment.rows())).sum();
+        let tail_rows = snapshot.size().unindexed_rows;
+        let decoding = |field: Field| -> u64 {
+            let unindexed = segments.clone().filter(|it| matches!(it.access(field), Access::Rows));
+            unindexed.map(|segment| u64::from(segment.rows()) * DECODED_ROW_NANOS).sum()
+        };
+        let returning =
+            |page: &Page| snapshot.size().rows.min(page.end() as u64) * RETURNED_ROW_NANOS;
+        let filtering = filter.as_ref().map_or(0, |filter| {
+            let parts = (segments.len() + snapshot.tail().chunks().len()) as u64;
+            let scans = filter.attributes.iter().map(|id| decoding(Field::Attribute(*id)));
+            parts * (CHUNK_NANOS + filter.predicate.intervals() * INTERVAL_NANOS)
+                + segment_rows / 16
+                + scans.max().unwrap_or(0)
+        });
+        let reading = |field| decoding(field) + tail_rows * TAIL_ROW_NANOS;
+        let work = match &self.work {
+            Work::Nearest(search, page) => {
+                search.cost(segment_rows, tail_rows).as_nanos() as u64 + returning(page)
+            }
+            Work::Ordered(search, page) => reading(search.field()) + returning(page),
+            Work::Ranked(_, page) => returning(page),
+            Work::Aggregates(aggregates) => aggregates
+                .iter()
+                .map(|aggregate| match aggregate {
+                    Aggregate::Count => 0,
+                    Aggregate::Sum(field) => reading(field) + segment_rows * WALKED_ROW_NANOS,
+                })
+                .sum(),
+            Work::Nothing => 0,
+        };
+        Duration::from_nanos(filtering + work)
+    }
+
+    /// Goes on as far as the blocks in memory allow. Call it again after [`ReadError::Missing`].
+    pub fn run(&mut self, reader: &Reader) -> Result<Answer, ReadError> {
+        self.advance(reader).inspect_err(|_| self.scope.window.slide(reader))
+    }
+
+    fn advance(&mut self, reader: &Reader) -> Result<Answer, ReadError> {
+        let scope = &mut self.scope;
+        let (ranked, page) = match &mut self.work {
+            Work::Nothing => return Ok(Answer::Rows(Vec::new())),
+            Work::Aggregates(aggregates) => return aggregates.run(scope, reader),
+            Work::Ranked(ranked, page) => {
+                return page.read(ranked, &scope.snapshot, reader).map(Answer::Rows);
+            }
+            Work::Nearest(search, page) => (search.run(scope, reader)?, page),
+            Work::Ordered(search, page) => (search.run(scope, reader)?, page),
+        };
+        self.work = Work::Ranked(ranked, std::mem::take(page));
+        self.advance(reader)
+    }
+}
+
+/// The lowest `limit` ids that match. It keeps no place, so it lets go of no block.
+pub(crate) fn lowest_ids(
+    snapshot: &Snapshot,
+    filter: &Filter,
+    limit: usize,
+    reader: &Reader,
+) -> Result<Vec<Id>, ReadError> {
+    let ranking = Ranking::Field { field: Field::Id, descending: false };
+    let output = Output::Rows { ranking, offset: 0, limit, projection: Projection::default() };
+    let mut search = Search::new(snapshot.clone(), Query { filter: Some(filter.clone()), output });
+    search.scope.window = Window::UNBOUNDED;
+    Ok(match search.run(reader)? {
+        Answer::Rows(rows) => rows.into_iter().map(|row| row.document.id).collect(),
+        Answer::Aggregates(_) => unreachable!("the query asks for rows"),
+    })
+}
+
+fn type_of_field(schema: &Schema, field: Field) -> Option<ScalarType> {
+    match field {
+        Field::Id => Some(schema.id),
+        Field::Attribute(id) => schema.attributes.get(usize::from(id.0)).map(|it| it.element),
+    }
+}
+
+/// The key of the scalar `field` in `row`, unless it is null.
+fn key_in_row<'a>(
+    schema: &Schema,
+    row: StoredRow<'a>,
+    field: Field,
+) -> Result<Option<Key<'a>>, Damaged> {
+    let Field::Attribute(attribute) = field else { return row.id_key(schema).map(Some) };
+    let typed = row.cell(attribute)?.zip(type_of_field(schema, field));
+    typed.map(|(cell, expected)| cell.scalar()?.key(expected)).transpose()
+}

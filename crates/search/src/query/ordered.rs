@@ -1,0 +1,254 @@
+//! Ranking by a field. Each segment gives its own first rows, and those are merged with the tail's.
+//!
+//! A segment walks the field's column from the right end of the filter's interval until enough
+//! rows match, so a page of an export costs no more than its rows. If few rows match at all, or
+//! the field has no column, it reads the matches from the row store instead.
+
+use std::cmp::Ordering;
+use std::ops::{ControlFlow, Range};
+
+use freshet_format::{ReadError, Reader};
+use freshet_model::Field;
+
+use super::rows::{Place, Ranked};
+use super::{Scope, SegmentScope, key_in_row};
+use crate::filter::{Predicate, Selection};
+use crate::key::{Cut, Key, OwnedKey};
+use crate::scan::{RowScan, Walk};
+use crate::segment::Access;
+use crate::segment::column::Column;
+use crate::segment::dictionary::Finder;
+use crate::vector::{Candidates, Part};
+use crate::{Round, bitmap};
+
+/// Reading a row from the row store costs about as much as walking this many postings.
+pub(super) const POSTINGS_PER_ROW_READ: u64 = 32;
+/// Testing one row alone costs about as much as evaluating a filter on this many.
+const ROWS_PER_LONE_TEST: u32 = 512;
+
+#[derive(Clone, Copy)]
+struct Order {
+    field: Field,
+    descending: bool,
+    /// How many rows are wanted.
+    count: usize,
+}
+
+impl Order {
+    fn compare<T: Ord>(self, left: &T, right: &T) -> Ordering {
+        if self.descending { right.cmp(left) } else { left.cmp(right) }
+    }
+
+    /// Keeps, in no order, the first `count` of `items`: keys, each with an id and a place.
+    fn keep_first<K: Ord, I: Ord, P>(self, items: &mut Vec<(K, I, P)>) {
+        if items.len() > self.count {
+            items.select_nth_unstable_by(self.count, |left, right| {
+                self.compare(&left.0, &right.0).then_with(|| left.1.cmp(&right.1))
+            });
+            items.truncate(self.count);
+        }
+    }
+}
+
+pub(super) struct ByField {
+    order: Order,
+    segments: Vec<Leaders>,
+}
+
+/// The search for one segment's first rows.
+#[derive(Default)]
+struct Leaders {
+    /// What is left to do, last first; `None` until it is planned.
+    passes: Option<Vec<Pass>>,
+    /// Keys, with their ids where the order of finding does not settle ties, and rows.
+    found: Vec<(Option<OwnedKey>, Option<OwnedKey>, u32)>,
+    lone_tests: u32,
+    matches: Option<Vec<u64>>,
+}
+
+enum Pass {
+    /// Reads every match.
+    Rows(RowScan),
+    /// Walks the field's column.
+    Values(Walk),
+    /// Walks the column of ids for the rows in which the field is null, marked here.
+    Nulls(Walk, Option<Vec<u64>>),
+}
+
+impl ByField {
+    pub fn new(field: Field, descending: bool, count: usize, segments: usize) -> Self {
+        let segments = (0..segments).map(|_| Leaders::default()).collect();
+        Self { order: Order { field, descending, count }, segments }
+    }
+
+    pub fn field(&self) -> Field {
+        self.order.field
+    }
+
+    pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
+        let order = self.order;
+        let mut round = Round::default();
+        for (index, leaders) in self.segments.iter_mut().enumerate() {
+            round.attempt(leaders.run(order, &mut scope.segment(index, reader)))?;
+        }
+        round.finish()?;
+
+        let tail = scope.snapshot.tail();
+        let matches = tail.select(scope.filter.as_ref())?;
+        let mut in_tail = Vec::new();
+        for ((chunk, mask), index) in matches.by_chunk(tail).zip(0..) {
+            // A chunk's rows ascend by id, so only those at one end can lead an order by id.
+            let spare = (bitmap::count(mask) as usize).saturating_sub(order.count);
+            let (skip, take) = match order.field {
+                Field::Id => (if order.descending { spare } else { 0 }, order.count),
+                Field::Attribute(_) => (0, usize::MAX),
+            };
+            in_tail.extend(bitmap::ones(mask).skip(skip).take(take).map(|row| {
+                let document = &chunk.documents()[row as usize];
+                let key = document.field(order.field).and_then(<[_]>::first).map(Key::of);
+                (key, &document.id, Place { part: Part::Chunk(index), row })
+            }));
+        }
+        order.keep_first(&mut in_tail);
+
+        let mut all: Vec<_> = in_tail.into_iter().map(|(key, _, place)| (key, place)).collect();
+        for (leaders, segment) in self.segments.iter().zip(0..) {
+            all.extend(leaders.found.iter().map(|(key, _, row)| {
+                (key.as_ref().map(OwnedKey::as_key), Place::in_segment(segment, *row))
+            }));
+        }
+        all.sort_by(|left, right| order.compare(&left.0, &right.0));
+        let mut previous = None;
+        let ranked = all.into_iter().map(|(key, place)| Ranked {
+            place,
+            distance: None,
+            tied: previous.replace(key) == Some(key),
+        });
+        let needed = ranked.enumerate().take_while(|(index, it)| *index < order.count || it.tied);
+        Ok(needed.map(|(_, ranked)| ranked).collect())
+    }
+}
+
+impl Leaders {
+    fn run(&mut self, order: Order, scope: &mut SegmentScope<'_>) -> Result<(), ReadError> {
+        let mut passes = match self.passes.take() {
+            Some(passes) => passes,
+            None => plan(order, scope)?,
+        };
+        let mut outcome = Ok(());
+        while let (Some(pass), Ok(())) = (passes.last_mut(), &outcome) {
+            outcome = self.run_pass(pass, order, scope);
+            if outcome.is_ok() {
+                passes.truncate(if self.found.len() < order.count { passes.len() - 1 } else { 0 });
+            }
+        }
+        self.passes = Some(passes);
+        outcome
+    }
+
+    fn run_pass(
+        &mut self,
+        pass: &mut Pass,
+        order: Order,
+        scope: &mut SegmentScope<'_>,
+    ) -> Result<(), ReadError> {
+        let segment = &*scope.live.segment;
+        let (walk, column, nulls) = match (pass, segment.access(order.field)) {
+            (Pass::Rows(scan), _) => return self.read_rows(scan, order, scope),
+            (Pass::Values(walk), Access::Column(column)) => (walk, column, None),
+            (Pass::Values(_), _) => return Ok(()),
+            (Pass::Nulls(walk, Some(nulls)), _) => (walk, segment.ids(), Some(&*nulls)),
+            (Pass::Nulls(walk, unset), _) => {
+                let nulls = Selection::nulls(order.field, segment, scope.reader)?;
+                (walk, segment.ids(), Some(&*unset.insert(nulls)))
+            }
+        };
+        let matches = scope.selection.matches(scope.live)?;
+        walk.run(segment, column, scope.reader, scope.window, |key, row| {
+            if nulls.is_some_and(|nulls| !bitmap::contains(nulls, row)) {
+                return ControlFlow::Continue(());
+            }
+            if self.lone_tests == segment.rows() / ROWS_PER_LONE_TEST && !matches.is_trivial() {
+                self.matches = Some(matches.to_bitmap());
+            }
+            self.lone_tests = self.lone_tests.saturating_add(1);
+            let passes = match &self.matches {
+                Some(words) => bitmap::contains(words, row),
+                None => matches.contains(row),
+            };
+            if passes {
+                self.found.push((nulls.is_none().then(|| key.to_owned()), None, row));
+            }
+            if self.found.len() < order.count {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        })
+    }
+
+    fn read_rows(
+        &mut self,
+        scan: &mut RowScan,
+        order: Order,
+        scope: &mut SegmentScope<'_>,
+    ) -> Result<(), ReadError> {
+        scan.run(&scope.live.segment, scope.reader, scope.window, |row, stored| {
+            let key = key_in_row(scope.schema, stored, order.field)?.map(Key::to_owned);
+            self.found.push((key, Some(stored.id_key(scope.schema)?.to_owned()), row));
+            if self.found.len() / 4 > order.count {
+                order.keep_first(&mut self.found);
+            }
+            Ok(())
+        })?;
+        order.keep_first(&mut self.found);
+        Ok(())
+    }
+}
+
+/// The passes that find a segment's first rows, last first.
+fn plan(order: Order, scope: &mut SegmentScope<'_>) -> Result<Vec<Pass>, ReadError> {
+    let (live, filter) = (scope.live, scope.filter);
+    let blocks = live.segment.through(scope.reader);
+    let column = match live.segment.access(order.field) {
+        Access::Rows => return Ok(vec![Pass::Rows(RowScan::new(scope.matches()?.to_list()))]),
+        Access::Column(column) => Some(column),
+        Access::Null => None,
+    };
+    let test = filter.and_then(|filter| filter.predicate.required_test(order.field));
+    let hull = test.map_or(Cut::Bottom..Cut::Top, |test| hull(&test.intervals));
+    let span = column.map(|column| Finder::new(&column.dictionary, blocks).span(&hull)).transpose();
+
+    // If the interval is the whole filter, the walk is all the filtering that is needed.
+    let implied = filter.is_some_and(
+        |filter| matches!(&filter.predicate, Predicate::Test(only) if only.field == order.field && only.intervals.len() <= 1),
+    );
+    scope.filter = filter.filter(|_| !implied);
+    let matches = scope.matches()?;
+    let (span, estimate) = (span?, u64::from(matches.estimate()));
+
+    let rows = live.segment.rows();
+    let null_rows = rows - column.map_or(0, |column: &Column| column.present);
+    let null_rows = if test.is_none_or(|test| test.null) { null_rows } else { 0 };
+    let walkable = span.map_or(0, |span| span.postings().len() as u64) + u64::from(null_rows);
+    let per_match = if implied { u64::from(rows) } else { walkable } / estimate.max(1);
+    let expected = (order.count as u64).saturating_mul(per_match.max(1)).min(walkable);
+    if estimate == 0 || (!implied && estimate * POSTINGS_PER_ROW_READ < expected) {
+        return Ok(vec![Pass::Rows(RowScan::new(matches.to_list()))]);
+    }
+    let values = span.map(|span| Pass::Values(Walk::new(span, order.descending, expected)));
+    let nulls = (null_rows > 0).then(|| {
+        let expected = expected.saturating_mul(u64::from(rows / null_rows));
+        Pass::Nulls(Walk::new(live.segment.ids().dictionary.whole(), false, expected), None)
+    });
+    let passes = if order.descending { [nulls, values] } else { [values, nulls] };
+    Ok(passes.into_iter().flatten().collect())
+}
+
+/// The least interval that covers the ascending `intervals`.
+fn hull(intervals: &[Range<Cut>]) -> Range<Cut> {
+    match (intervals.first(), intervals.last()) {
+        (Some(first), Some(last)) => first.start.clone()..last.end.clone(),
+        _ => Cut::Bottom..Cut::Bottom,
+    }
+}

@@ -1,0 +1,170 @@
+//! Scans of a segment that keep their place, so that data larger than memory passes through a
+//! window: of the row store in order of row, and of a column in order of key.
+
+use std::ops::{ControlFlow, Range};
+
+use freshet_format::{Damaged, ReadError, Reader};
+
+use crate::key::Key;
+use crate::segment::column::Column;
+use crate::segment::dictionary::{PAGE_KEYS, Span};
+use crate::segment::row::StoredRow;
+use crate::segment::{Blocks, Segment, ensure};
+
+/// About how many bytes one query's scans ask for in a round.
+const WINDOW_BYTES: u64 = 32 << 20;
+/// The least that one segment's scan asks for, however many segments share the window.
+const LEAST_SHARE_BYTES: u64 = 1 << 20;
+/// What a posting and its key take in a column, roughly.
+const POSTING_BYTES: u64 = 16;
+
+/// Bounds what a query's scans keep pinned.
+pub(crate) struct Window {
+    share_bytes: u64,
+    consumed_bytes: u64,
+}
+
+impl Window {
+    /// For a caller that starts afresh in every round, and so must keep everything.
+    pub const UNBOUNDED: Self = Self { share_bytes: u64::MAX, consumed_bytes: 0 };
+
+    pub fn shared_by(segments: usize) -> Self {
+        let share_bytes = LEAST_SHARE_BYTES.max(WINDOW_BYTES / segments.max(1) as u64);
+        Self { share_bytes, consumed_bytes: 0 }
+    }
+
+    /// Between rounds, lets go of pinned blocks if scans have got through enough of them. Some
+    /// may have to be fetched again, but only after real progress, so the query still ends.
+    pub fn slide(&mut self, reader: &Reader) {
+        if self.consumed_bytes >= self.share_bytes / 2 {
+            self.consumed_bytes = 0;
+            reader.unpin_all();
+        }
+    }
+}
+
+/// Visits chosen rows of the row store.
+pub(crate) struct RowScan {
+    rows: Vec<u32>,
+    done: usize,
+}
+
+impl RowScan {
+    /// `rows` ascend.
+    pub fn new(rows: Vec<u32>) -> Self {
+        Self { rows, done: 0 }
+    }
+
+    pub fn run(
+        &mut self,
+        segment: &Segment,
+        reader: &Reader,
+        window: &mut Window,
+        mut visit: impl FnMut(u32, StoredRow<'_>) -> Result<(), Damaged>,
+    ) -> Result<(), ReadError> {
+        let (store, blocks) = (segment.store(), segment.through(reader));
+        while let Some((index, rows)) = self.block_at(segment, self.done) {
+            let block = blocks.get(store.blocks[index]).inspect_err(|_| {
+                let (mut next, mut wanted_bytes) = (self.done, 0);
+                while let Some((index, rows)) = self.block_at(segment, next) {
+                    blocks.want([store.blocks[index]]);
+                    next += rows.len();
+                    wanted_bytes += u64::from(store.blocks[index].payload_bytes);
+                    if wanted_bytes >= window.share_bytes {
+                        break;
+                    }
+                }
+            })?;
+            rows.iter().try_for_each(|row| visit(*row, store.row(index, &block, *row)?))?;
+            self.done += rows.len();
+            window.consumed_bytes += block.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// The block that holds the chosen row at `place`, and its chosen rows from that one on.
+    fn block_at(&self, segment: &Segment, place: usize) -> Option<(usize, &[u32])> {
+        let rest = &self.rows[place..];
+        let index = segment.store().block_of(*rest.first()?);
+        let end = segment.store().rows_of(index).end;
+        Some((index, &rest[..rest.iter().take_while(|row| **row < end).count()]))
+    }
+}
+
+/// Visits a column's postings in order of key, and within one key in ascending order of id.
+pub(crate) struct Walk {
+    span: Span,
+    /// The codes not yet finished.
+    codes: Range<u32>,
+    /// How many postings of the current code have been visited.
+    visited: u32,
+    descending: bool,
+    /// How many postings to ask for when a block is missing. It grows while the walk goes on.
+    ahead: u64,
+}
+
+impl Walk {
+    /// A walk over `span` that is expected to stop after about `expected` postings.
+    pub fn new(span: Span, descending: bool, expected: u64) -> Self {
+        let ahead = expected.saturating_mul(2).saturating_add(PAGE_KEYS as u64);
+        Self { span, codes: span.codes(), visited: 0, descending, ahead }
+    }
+
+    pub fn run(
+        &mut self,
+        segment: &Segment,
+        column: &Column,
+        reader: &Reader,
+        window: &mut Window,
+        mut visit: impl FnMut(Key<'_>, u32) -> ControlFlow<()>,
+    ) -> Result<(), ReadError> {
+        let (dictionary, blocks) = (&column.dictionary, segment.through(reader));
+        let mut postings = column.postings(segment.rows(), blocks);
+        while let Some(code) = self.current() {
+            let index = dictionary.page_of(code);
+            let block = blocks.get(dictionary.pages[index]).inspect_err(|_| {
+                let page = dictionary.span_of(index..index + 1).postings();
+                let from = if self.descending { page.end } else { page.start };
+                self.want_from(from, column, blocks, window);
+            })?;
+            let page = dictionary.page(index, &block)?;
+            while let Some(code) = self.current().filter(|code| page.span.codes().contains(code)) {
+                let place = (code - page.span.start.code) as usize;
+                let key = page.keys.get(place)?;
+                let all = page.position(place)?.posting..page.position(place + 1)?.posting;
+                ensure(!all.is_empty(), "key without postings")?;
+                while (self.visited as usize) < all.len() {
+                    let from = all.start + self.visited;
+                    let run = postings
+                        .next_run(from..all.end.min(from.saturating_add(PAGE_KEYS as u32)))
+                        .inspect_err(|_| self.want_from(from, column, blocks, window))?;
+                    if run.iter().try_for_each(|row| visit(key, *row)).is_break() {
+                        self.codes = 0..0;
+                        return Ok(());
+                    }
+                    self.visited += run.len() as u32;
+                    window.consumed_bytes += size_of_val(run) as u64;
+                }
+                self.visited = 0;
+                if self.descending { self.codes.end -= 1 } else { self.codes.start += 1 }
+            }
+            window.consumed_bytes += block.len() as u64;
+        }
+        Ok(())
+    }
+
+    fn current(&self) -> Option<u32> {
+        if self.descending { self.codes.clone().next_back() } else { self.codes.clone().next() }
+    }
+
+    fn want_from(&mut self, from: u32, column: &Column, blocks: Blocks<'_>, window: &Window) {
+        let ahead = self.ahead.min(window.share_bytes / POSTING_BYTES).min(u32::MAX.into()) as u32;
+        // Even a descending walk reads each key's postings forward.
+        let start = if self.descending { from.saturating_sub(ahead) } else { from };
+        let span = self.span.postings();
+        let postings = start.max(span.start)..from.saturating_add(ahead).min(span.end);
+        blocks.want(column.dictionary.pages_over(postings.clone()).iter().copied());
+        column.want_postings(postings, blocks);
+        self.ahead = self.ahead.saturating_mul(8);
+    }
+}

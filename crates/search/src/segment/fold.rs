@@ -1,0 +1,39 @@
+//! Folding: a run of log entries becomes one segment, in which the last write of each id wins.
+
+use freshet_format::{Damaged, ObjectId};
+use freshet_model::{Changes, Schema};
+
+use super::Built;
+use super::build::{Version, build};
+use super::row::{self, StoredRow};
+use crate::fit;
+use crate::key::Key;
+
+/// Folds consecutive entries' changes, oldest first, into a segment; `None` if nothing is left.
+/// Deterministic, given `object`. Tombstones may be dropped only if there is no older segment.
+pub fn fold(
+    object: ObjectId,
+    schema: &Schema,
+    changes: Vec<Changes>,
+    keep_tombstones: bool,
+) -> Result<Option<Built>, Damaged> {
+    let (mut bytes, mut ends) = (Vec::new(), vec![0]);
+    for entry in &changes {
+        fit::check_changes(schema, entry)?;
+        for document in &entry.upserts {
+            row::encode(document, &mut bytes);
+            ends.push(bytes.len());
+        }
+    }
+    let mut rows = ends.windows(2).map(|ends| StoredRow(&bytes[ends[0]..ends[1]]));
+    let mut versions = Vec::new();
+    for entry in &changes {
+        versions.extend(entry.upserts.iter().zip(&mut rows).map(|(document, row)| {
+            let vector = document.vector.as_ref().map_or(&[][..], |vector| &vector.0);
+            Version { id: Key::of(&document.id.0), document: Some((row, vector)) }
+        }));
+        let deletes = entry.deletes.iter();
+        versions.extend(deletes.map(|id| Version { id: Key::of(&id.0), document: None }));
+    }
+    build(object, schema, versions, keep_tombstones)
+}

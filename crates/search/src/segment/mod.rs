@@ -1,0 +1,253 @@
+//! Segments: immutable objects that hold documents, their indexes and tombstones.
+//!
+//! A segment is a run of blocks that ends with its directory. Rows are numbered in the order of
+//! their vectors' clusters. Opening checks the directory so thoroughly that no later use of it
+//! can go out of bounds; what blocks hold is checked as it is used. `docs/formats.md` has the layout.
+
+mod build;
+pub(crate) mod column;
+pub(crate) mod dictionary;
+mod fold;
+mod front;
+mod merge;
+pub(crate) mod row;
+pub(crate) mod slices;
+mod store;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use freshet_format::envelope::{self, Stored};
+use freshet_format::{Block, BlockRef, Damaged, ObjectId, ReadError, Reader};
+use freshet_model::{AttributeId, Field, Vector};
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable};
+
+use self::column::{Column, Shape};
+use self::dictionary::Dictionary;
+pub use self::fold::fold;
+pub use self::merge::merge;
+use self::store::RowStore;
+use crate::{Round, vector};
+
+/// What the head records of a segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentInfo {
+    /// The object's unique id.
+    pub object: ObjectId,
+    /// The object's size.
+    pub bytes: u64,
+    /// Documents, hidden ones included.
+    pub rows: u32,
+    /// Deleted ids that it hides in older segments.
+    pub tombstones: u32,
+    /// The object's last block, which says where the others are.
+    pub directory: BlockRef,
+    /// Whole-block ranges that a cold open fetches at once: the directory, and what opening and
+    /// the first step of a typical query need (ids, centroids, filter indexes, small codes).
+    pub front: Vec<Range<u64>>,
+}
+
+/// A finished segment, ready to be stored.
+pub struct Built {
+    /// For the head.
+    pub info: SegmentInfo,
+    /// The object.
+    pub bytes: Vec<u8>,
+}
+
+/// Where everything in a segment lies.
+#[derive(Debug, Serialize, Deserialize)]
+struct Directory {
+    rows: u32,
+    logical_bytes: u64,
+    store: RowStore,
+    ids: Column,
+    tombstones: Dictionary,
+    /// The attributes that some row holds, ascending. All others are null throughout.
+    attributes: Vec<(AttributeId, Vec<AttributeIndex>)>,
+    /// Taken out when the segment is opened.
+    vectors: Option<vector::Directory>,
+}
+
+/// One index of an attribute. A new kind is a new variant, and older segments stay readable.
+#[derive(Debug, Serialize, Deserialize)]
+enum AttributeIndex {
+    Column(Column),
+}
+
+impl Stored for Directory {
+    const MAGIC: [u8; 4] = *b"FSEG";
+    const VERSION: u16 = 1;
+}
+
+impl Directory {
+    fn check(&self, info: &SegmentInfo) -> Result<(), Damaged> {
+        self.store.check(self.rows)?;
+        self.tombstones.check()?;
+        self.ids.check(self.rows)?;
+        self.columns().try_for_each(|column| column.check(self.rows))?;
+        let sound = self.rows == info.rows
+            && self.tombstones.end().code == info.tombstones
+            && self.ids.dictionary.end().code == self.rows
+            && matches!(self.ids.shape, Shape::Scalar { .. })
+            && self.attributes.is_sorted_by(|left, right| left.0 < right.0);
+        ensure(sound, "directory does not describe this segment")
+    }
+
+    fn columns(&self) -> impl Iterator<Item = &Column> {
+        let indexes = self.attributes.iter().flat_map(|(_, indexes)| indexes);
+        indexes.map(|AttributeIndex::Column(column)| column)
+    }
+}
+
+/// How a segment can answer questions about one field.
+pub(crate) enum Access<'a> {
+    /// No row holds it.
+    Null,
+    Column(&'a Column),
+    /// It was not filterable when the segment was built, so only the row store has it.
+    Rows,
+}
+
+/// An open segment: its directory, and nothing that grows with its rows beyond that.
+pub struct Segment {
+    info: SegmentInfo,
+    directory: Directory,
+    vectors: Option<vector::Index>,
+}
+
+impl Segment {
+    /// Reads and checks the directory.
+    pub fn open(info: &SegmentInfo, reader: &Reader) -> Result<Arc<Self>, ReadError> {
+        ensure(info.directory.range().end == info.bytes, "directory is not the last block")?;
+        let mut directory: Directory = envelope::decode(&reader.get(info.object, info.directory)?)?;
+        directory.check(info)?;
+        // Rows take room, so a count that passes this cannot cause a huge allocation.
+        ensure(u64::from(info.rows) * 8 <= info.bytes, "more rows than the object can hold")?;
+        let open = |vectors| vector::Index::open(info.object, info.rows, vectors);
+        let vectors = directory.vectors.take().map(open).transpose()?;
+        let segment = Self { info: info.clone(), directory, vectors };
+        let mut blocks = segment.blocks();
+        blocks.sort_unstable();
+        let apart = blocks.is_sorted_by(|left, right| left.range().end <= right.offset);
+        ensure(apart && blocks.last() == Some(&info.directory), "blocks overlap or overrun")?;
+        Ok(Arc::new(segment))
+    }
+
+    /// What the head records of it.
+    pub fn info(&self) -> &SegmentInfo {
+        &self.info
+    }
+
+    /// Every block, those that queries need most first.
+    pub fn blocks(&self) -> Vec<BlockRef> {
+        let directory = &self.directory;
+        let mut blocks = vec![self.info.directory];
+        blocks.extend(self.vectors.iter().flat_map(vector::Index::code_blocks));
+        for column in directory.columns().chain([&directory.ids]) {
+            blocks.extend(column.lookup_blocks().chain(column.slice_blocks()));
+        }
+        blocks.extend(&directory.tombstones.pages);
+        blocks.extend(&directory.store.blocks);
+        blocks.extend(self.vectors.iter().flat_map(vector::Index::vector_blocks));
+        blocks
+    }
+
+    pub(crate) fn rows(&self) -> u32 {
+        self.info.rows
+    }
+
+    pub(crate) fn logical_bytes(&self) -> u64 {
+        self.directory.logical_bytes
+    }
+
+    pub(crate) fn store(&self) -> &RowStore {
+        &self.directory.store
+    }
+
+    pub(crate) fn ids(&self) -> &Column {
+        &self.directory.ids
+    }
+
+    pub(crate) fn tombstones(&self) -> &Dictionary {
+        &self.directory.tombstones
+    }
+
+    pub(crate) fn vectors(&self) -> Result<&vector::Index, Damaged> {
+        self.vectors.as_ref().ok_or_else(|| Damaged::new("segment has no vectors"))
+    }
+
+    pub(crate) fn vector(&self, row: u32, reader: &Reader) -> Result<Vector, ReadError> {
+        self.vectors()?.vector(row, reader)
+    }
+
+    pub(crate) fn access(&self, field: Field) -> Access<'_> {
+        let Field::Attribute(attribute) = field else { return Access::Column(self.ids()) };
+        let attributes = &self.directory.attributes;
+        match attributes.binary_search_by_key(&attribute, |(id, _)| *id) {
+            Err(_) => Access::Null,
+            Ok(index) => match attributes[index].1.first() {
+                Some(AttributeIndex::Column(column)) => Access::Column(column),
+                None => Access::Rows,
+            },
+        }
+    }
+
+    pub(crate) fn through<'a>(&self, reader: &'a Reader) -> Blocks<'a> {
+        Blocks { object: self.info.object, reader }
+    }
+}
+
+/// One segment's blocks, as a [`Reader`] has them.
+#[derive(Clone, Copy)]
+pub(crate) struct Blocks<'a> {
+    object: ObjectId,
+    reader: &'a Reader,
+}
+
+impl Blocks<'_> {
+    pub fn get(self, block: BlockRef) -> Result<Block, ReadError> {
+        self.reader.get(self.object, block)
+    }
+
+    /// All of `blocks`, or else a note of each that is missing.
+    pub fn get_all(self, blocks: &[BlockRef]) -> Result<Vec<Block>, ReadError> {
+        let mut round = Round::default();
+        let mut found = Vec::with_capacity(blocks.len());
+        for block in blocks {
+            found.extend(round.attempt(self.get(*block))?);
+        }
+        round.finish().map(|()| found)
+    }
+
+    pub fn want(self, blocks: impl IntoIterator<Item = BlockRef>) {
+        blocks.into_iter().for_each(|block| self.reader.want(self.object, block));
+    }
+}
+
+#[inline]
+pub(crate) fn ensure(sound: bool, fault: &'static str) -> Result<(), Damaged> {
+    if sound { Ok(()) } else { Err(Damaged::new(fault)) }
+}
+
+/// Splits `count` items off the front of `bytes`.
+#[inline]
+fn take_array<T: FromBytes + Immutable>(
+    bytes: &[u8],
+    count: usize,
+) -> Result<(&[T], &[u8]), Damaged> {
+    <[T]>::ref_from_prefix_with_elems(bytes, count).map_err(|_| Damaged::new("block too short"))
+}
+
+/// Checks that `pages` hold exactly `items` items, with all but the last page full.
+fn check_pages(
+    pages: &[BlockRef],
+    items: usize,
+    page_items: usize,
+    item_bytes: usize,
+) -> Result<(), Damaged> {
+    let expected = (0..items).step_by(page_items).map(|first| page_items.min(items - first));
+    let sizes = pages.iter().map(|page| page.payload_bytes as usize);
+    ensure(sizes.eq(expected.map(|items| items * item_bytes)), "pages of the wrong size")
+}

@@ -1,0 +1,191 @@
+//! The stored form of one document without its vector: its id, then a cell for each attribute.
+//!
+//! Cells carry their length, so reading the id or one attribute decodes nothing else.
+
+use freshet_format::Damaged;
+use freshet_model::{AttributeId, Document, Float, Id, Scalar, ScalarType, Schema, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::fit;
+use crate::key::Key;
+
+/// A [`Scalar`] that borrows its bytes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Element<'a> {
+    Bool(bool),
+    Int(i64),
+    Uint(u64),
+    Float(f64),
+    String(&'a str),
+    Uuid(&'a [u8]),
+    Datetime(i64),
+}
+
+impl<'a> Element<'a> {
+    fn of(scalar: &'a Scalar) -> Self {
+        match scalar {
+            Scalar::Bool(value) => Self::Bool(*value),
+            Scalar::Int(value) => Self::Int(*value),
+            Scalar::Uint(value) => Self::Uint(*value),
+            Scalar::Float(value) => Self::Float(value.0),
+            Scalar::String(text) => Self::String(text),
+            Scalar::Uuid(bytes) => Self::Uuid(bytes),
+            Scalar::Datetime(value) => Self::Datetime(*value),
+        }
+    }
+
+    fn to_scalar(self) -> Result<Scalar, Damaged> {
+        Ok(match self {
+            Self::Bool(value) => Scalar::Bool(value),
+            Self::Int(value) => Scalar::Int(value),
+            Self::Uint(value) => Scalar::Uint(value),
+            Self::Float(value) => Scalar::Float(Float(value)),
+            Self::String(text) => Scalar::String(text.into()),
+            Self::Uuid(bytes) => Scalar::Uuid(bytes.try_into().map_err(Damaged::new)?),
+            Self::Datetime(value) => Scalar::Datetime(value),
+        })
+    }
+
+    /// Its key, provided that it has the type `expected`.
+    pub fn key(self, expected: ScalarType) -> Result<Key<'a>, Damaged> {
+        match (self, expected) {
+            (Self::Bool(value), ScalarType::Bool) => Ok(Key::Number(value.into())),
+            (Self::Int(value), ScalarType::Int) | (Self::Datetime(value), ScalarType::Datetime) => {
+                Ok(Key::of_signed(value))
+            }
+            (Self::Uint(value), ScalarType::Uint) => Ok(Key::Number(value)),
+            (Self::Float(value), ScalarType::Float) => Ok(Key::of_float(value)),
+            (Self::String(text), ScalarType::String) => Ok(Key::Bytes(text.as_bytes())),
+            (Self::Uuid(bytes), ScalarType::Uuid) => Ok(Key::Bytes(bytes)),
+            _ => Err(Damaged::new("value of the wrong type")),
+        }
+    }
+
+    /// As [`Scalar::logical_bytes`].
+    pub fn logical_bytes(self) -> u64 {
+        match self {
+            Self::String(text) => 4 + text.len() as u64,
+            other => other.to_scalar().map_or(0, |scalar| scalar.logical_bytes()),
+        }
+    }
+}
+
+/// One attribute of one row.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Cell<'a> {
+    pub attribute: AttributeId,
+    pub array: bool,
+    elements: &'a [u8],
+}
+
+impl<'a> Cell<'a> {
+    pub fn elements(self) -> Items<'a, Element<'a>> {
+        Items::new(self.elements)
+    }
+
+    /// The one element of a cell that is not an array.
+    pub fn scalar(self) -> Result<Element<'a>, Damaged> {
+        match take(self.elements)? {
+            (element, []) if !self.array => Ok(element),
+            _ => Err(Damaged::new("several values in a scalar attribute")),
+        }
+    }
+
+    fn to_value(self) -> Result<Value, Damaged> {
+        if self.array {
+            let scalars = self.elements().map(|element| element?.to_scalar());
+            scalars.collect::<Result<_, _>>().map(Value::Array)
+        } else {
+            self.scalar()?.to_scalar().map(Value::Scalar)
+        }
+    }
+}
+
+/// Values stored end to end. It ends after the first error.
+#[derive(Clone)]
+pub(crate) struct Items<'a, T> {
+    rest: &'a [u8],
+    item: std::marker::PhantomData<T>,
+}
+
+impl<'a, T> Items<'a, T> {
+    fn new(rest: &'a [u8]) -> Self {
+        Self { rest, item: std::marker::PhantomData }
+    }
+}
+
+impl<'a, T: Deserialize<'a>> Iterator for Items<'a, T> {
+    type Item = Result<T, Damaged>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let bytes = std::mem::take(&mut self.rest);
+        (!bytes.is_empty()).then(|| {
+            let (item, rest) = take(bytes)?;
+            self.rest = rest;
+            Ok(item)
+        })
+    }
+}
+
+/// One row's bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct StoredRow<'a>(pub &'a [u8]);
+
+impl<'a> StoredRow<'a> {
+    /// The id, and the cells in ascending order of attribute.
+    pub fn split(self) -> Result<(Element<'a>, Items<'a, Cell<'a>>), Damaged> {
+        let (id, rest) = take(self.0)?;
+        Ok((id, Items::new(rest)))
+    }
+
+    pub fn id_key(self, schema: &Schema) -> Result<Key<'a>, Damaged> {
+        self.split()?.0.key(schema.id)
+    }
+
+    pub fn cell(self, attribute: AttributeId) -> Result<Option<Cell<'a>>, Damaged> {
+        let mut cells = self.split()?.1;
+        cells
+            .find(|cell| cell.as_ref().map_or(true, |cell| cell.attribute == attribute))
+            .transpose()
+    }
+
+    /// The document with only `attributes`, which ascend, and no vector.
+    pub fn decode(self, schema: &Schema, attributes: &[AttributeId]) -> Result<Document, Damaged> {
+        let (id, mut cells) = self.split()?;
+        let id = Id(id.to_scalar()?);
+        fit::check_id(schema, &id)?;
+        let mut document = Document { id, vector: None, attributes: Vec::new() };
+        let mut wanted = attributes;
+        while !wanted.is_empty() {
+            let Some(cell) = cells.next().transpose()? else { break };
+            wanted = &wanted[wanted.partition_point(|attribute| *attribute < cell.attribute)..];
+            if wanted.first() == Some(&cell.attribute) {
+                wanted = &wanted[1..];
+                let value = cell.to_value()?;
+                fit::check_value(schema, cell.attribute, &value)?;
+                document.attributes.push((cell.attribute, value));
+            }
+        }
+        Ok(document)
+    }
+}
+
+/// Appends the stored form of `document` to `out`.
+pub(crate) fn encode(document: &Document, out: &mut Vec<u8>) {
+    append(&Element::of(&document.id.0), out);
+    let mut elements = Vec::new();
+    for (attribute, value) in &document.attributes {
+        elements.clear();
+        value.elements().iter().for_each(|scalar| append(&Element::of(scalar), &mut elements));
+        let array = matches!(value, Value::Array(_));
+        append(&Cell { attribute: *attribute, array, elements: &elements }, out);
+    }
+}
+
+fn append(value: &impl Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("writing to memory succeeds");
+}
+
+fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Damaged> {
+    postcard::take_from_bytes(bytes).map_err(Damaged::new)
+}

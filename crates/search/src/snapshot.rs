@@ -1,0 +1,283 @@
+//! A snapshot: segments and exactly the log they lack, as one immutable value.
+//!
+//! Invariant: a row is hidden exactly when a newer segment or chunk holds, or held, a row or a
+//! tombstone with its id. So each id has at most one live row, and queries never compare ids to
+//! find it. Hidden rows are derived from ids, and are not stored anywhere.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::ops::Range;
+use std::sync::Arc;
+
+use freshet_format::{ReadError, Reader};
+use freshet_model::{AttributeId, Document, Filter, Id, Projection, Schema, Size, Vector};
+
+use crate::key::Key;
+use crate::query::{self, Place};
+use crate::segment::Segment;
+use crate::tail::{Chunk, Tail};
+use crate::{Hidden, Round, bitmap};
+
+/// A segment, and which of its rows newer writes hide.
+#[derive(Clone)]
+pub(crate) struct LiveSegment {
+    pub segment: Arc<Segment>,
+    pub hidden: Hidden,
+}
+
+impl LiveSegment {
+    fn new(segment: Arc<Segment>) -> Self {
+        Self { segment, hidden: Hidden::default() }
+    }
+
+    pub fn live_rows(&self) -> u32 {
+        self.segment.rows() - self.hidden.count()
+    }
+
+    fn hide<'a>(
+        &mut self,
+        ids: impl Iterator<Item = Key<'a>>,
+        reader: &Reader,
+    ) -> Result<(), ReadError> {
+        let blocks = self.segment.through(reader);
+        self.segment.ids().find_ids(ids, blocks, |_, row| self.hidden.hide(row))
+    }
+
+    /// Hides the rows whose ids `newer` holds or deletes.
+    fn hide_under(&mut self, newer: &Segment, reader: &Reader) -> Result<(), ReadError> {
+        let mut round = Round::default();
+        for dictionary in [&newer.ids().dictionary, newer.tombstones()] {
+            let pages = newer.through(reader).get_all(&dictionary.pages);
+            let Some(pages) = round.attempt(pages)? else {
+                self.segment.through(reader).want(self.segment.ids().lookup_blocks());
+                continue;
+            };
+            for (index, block) in pages.iter().enumerate() {
+                let keys = dictionary.page(index, block)?.keys;
+                let ids: Result<Vec<_>, _> = (0..keys.len()).map(|place| keys.get(place)).collect();
+                round.attempt(self.hide(ids?.into_iter(), reader))?;
+            }
+        }
+        round.finish()
+    }
+}
+
+/// Segments and exactly the log they lack, as one immutable value. Cheap to clone.
+#[derive(Clone)]
+pub struct Snapshot(Arc<Contents>);
+
+struct Contents {
+    schema: Arc<Schema>,
+    /// Oldest first.
+    segments: Vec<LiveSegment>,
+    tail: Tail,
+    size: Size,
+}
+
+impl Snapshot {
+    fn new(schema: Arc<Schema>, segments: Vec<LiveSegment>, tail: Tail) -> Self {
+        let mut size = tail.size();
+        for live in &segments {
+            let (rows, bytes) = (live.segment.rows(), live.segment.logical_bytes());
+            size.rows += u64::from(live.live_rows());
+            let live_bytes = crate::prorate(bytes, live.live_rows(), rows);
+            size.logical_bytes = size.logical_bytes.saturating_add(live_bytes);
+        }
+        Self(Arc::new(Contents { schema, segments, tail, size }))
+    }
+
+    /// Segments, oldest first, with an empty tail. Works out which rows newer segments hide.
+    pub fn open(
+        schema: Arc<Schema>,
+        segments: Vec<Arc<Segment>>,
+        reader: &Reader,
+    ) -> Result<Self, ReadError> {
+        let mut round = Round::default();
+        let mut live: Vec<LiveSegment> = Vec::new();
+        for newer in segments {
+            for older in &mut live {
+                round.attempt(older.hide_under(&newer, reader))?;
+            }
+            live.push(LiveSegment::new(newer));
+        }
+        round.finish()?;
+        Ok(Self::new(schema, live, Tail::default()))
+    }
+
+    /// With more entries in the tail (one chunk each, oldest first), under the schema after them.
+    pub fn append(
+        &self,
+        schema: Arc<Schema>,
+        chunks: &[Chunk],
+        reader: &Reader,
+    ) -> Result<Self, ReadError> {
+        let mut tail = self.0.tail.clone();
+        // An id that the tail already knew is already hidden in the segments.
+        let mut new_ids = Vec::new();
+        chunks.iter().for_each(|chunk| tail.push(chunk, &mut new_ids));
+        let ids = sorted_keys(new_ids);
+        let mut segments = self.0.segments.clone();
+        let mut round = Round::default();
+        for live in &mut segments {
+            round.attempt(live.hide(ids.iter().copied(), reader))?;
+        }
+        round.finish()?;
+        Ok(Self::new(schema, segments, tail))
+    }
+
+    /// With the tail's oldest `entries` replaced by the segment folded from them.
+    pub fn publish_fold(
+        &self,
+        entries: usize,
+        segment: Option<Arc<Segment>>,
+        reader: &Reader,
+    ) -> Result<Self, ReadError> {
+        let (tail, changed_again) = self.0.tail.without_oldest(entries);
+        let mut segments = self.0.segments.clone();
+        if let Some(mut live) = segment.map(LiveSegment::new) {
+            live.hide(sorted_keys(changed_again).into_iter(), reader)?;
+            segments.push(live);
+        }
+        Ok(Self::new(self.0.schema.clone(), segments, tail))
+    }
+
+    /// With the segments at `inputs` replaced by the one merged from them, perhaps long ago.
+    pub fn publish_merge(
+        &self,
+        inputs: Range<usize>,
+        segment: Option<Arc<Segment>>,
+        reader: &Reader,
+    ) -> Result<Self, ReadError> {
+        let mut merged = segment.map(LiveSegment::new);
+        if let Some(merged) = &mut merged {
+            let mut round = Round::default();
+            for newer in &self.0.segments[inputs.end..] {
+                round.attempt(merged.hide_under(&newer.segment, reader))?;
+            }
+            let changed = self.0.tail.chunks().iter().flat_map(|live| live.chunk.ids());
+            let ids = sorted_keys(changed.map(|(id, _)| id));
+            round.attempt(merged.hide(ids.into_iter(), reader))?;
+            round.finish()?;
+        }
+        let mut segments = self.0.segments.clone();
+        segments.splice(inputs, merged);
+        Ok(Self::new(self.0.schema.clone(), segments, self.0.tail.clone()))
+    }
+
+    /// The schema.
+    pub fn schema(&self) -> &Arc<Schema> {
+        &self.0.schema
+    }
+
+    /// Each segment, oldest first, with how many of its rows are hidden.
+    pub fn segments(&self) -> impl Iterator<Item = (&Arc<Segment>, u32)> {
+        self.0.segments.iter().map(|live| (&live.segment, live.hidden.count()))
+    }
+
+    /// The rows of the segment at `index` that newer segments or the tail hide.
+    pub fn hidden(&self, index: usize) -> Hidden {
+        self.0.segments[index].hidden.clone()
+    }
+
+    /// How much it holds. Constant time.
+    pub fn size(&self) -> Size {
+        self.0.size
+    }
+
+    /// The whole live document of each id.
+    pub fn documents(
+        &self,
+        ids: &[Id],
+        reader: &Reader,
+    ) -> Result<Vec<Option<Document>>, ReadError> {
+        let mut documents = vec![None; ids.len()];
+        let mut sought = Vec::new();
+        for (index, id) in ids.iter().enumerate() {
+            match self.0.tail.get(id) {
+                Some(document) => documents[index] = document.cloned(),
+                None => sought.push((Key::of(&id.0), index)),
+            }
+        }
+        sought.sort_unstable();
+        let mut round = Round::default();
+        let mut found = Vec::new();
+        for (live, segment) in self.0.segments.iter().zip(0..) {
+            let (keys, blocks) = (sought.iter().map(|(key, _)| *key), live.segment.through(reader));
+            round.attempt(live.segment.ids().find_ids(keys, blocks, |index, row| {
+                if !live.hidden.contains(row) {
+                    found.push((sought[index].1, Place::in_segment(segment, row)));
+                }
+            }))?;
+        }
+        let attributes = (0..=u16::MAX).take(self.0.schema.attributes.len()).map(AttributeId);
+        let whole = Projection { vector: true, attributes: attributes.collect() };
+        for (index, place) in found {
+            documents[index] = round.attempt(place.document(self, &whole, reader))?;
+        }
+        round.finish().map(|()| documents)
+    }
+
+    /// The ids of up to `limit` live documents that match: the lowest, in ascending order.
+    pub fn matching_ids(
+        &self,
+        filter: &Filter,
+        limit: usize,
+        reader: &Reader,
+    ) -> Result<Vec<Id>, ReadError> {
+        query::lowest_ids(self, filter, limit, reader)
+    }
+
+    /// The vectors of up to `count` live documents, chosen by `seed`.
+    pub fn sample_vectors(
+        &self,
+        count: usize,
+        seed: u64,
+        reader: &Reader,
+    ) -> Result<Vec<Vector>, ReadError> {
+        if self.0.schema.vector.is_none() {
+            return Ok(Vec::new());
+        }
+        let mut chosen = choose(count as u64, self.0.size.rows, seed).into_iter().peekable();
+        let mut ordinals = 0u64..;
+        let mut is_chosen = || ordinals.next().and_then(|it| chosen.next_if_eq(&it)).is_some();
+        let mut round = Round::default();
+        let mut vectors = Vec::new();
+        for LiveSegment { segment, hidden } in &self.0.segments {
+            for row in bitmap::ones(&hidden.live(segment.rows())).filter(|_| is_chosen()) {
+                vectors.extend(round.attempt(segment.vector(row, reader))?);
+            }
+        }
+        let live = self.0.tail.select(None)?;
+        let documents = live.documents(&self.0.tail).filter(|_| is_chosen());
+        vectors.extend(documents.filter_map(|document| document.vector.clone()));
+        round.finish().map(|()| vectors)
+    }
+
+    pub(crate) fn live_segments(&self) -> &[LiveSegment] {
+        &self.0.segments
+    }
+
+    pub(crate) fn tail(&self) -> &Tail {
+        &self.0.tail
+    }
+}
+
+/// In ascending order, ids that share a page of a dictionary are looked up together.
+fn sorted_keys<'a>(ids: impl IntoIterator<Item = &'a Id>) -> Vec<Key<'a>> {
+    let mut keys: Vec<_> = ids.into_iter().map(|id| Key::of(&id.0)).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
+
+/// Up to `count` distinct numbers below `total`, by Floyd's method.
+fn choose(count: u64, total: u64, seed: u64) -> BTreeSet<u64> {
+    let random = foldhash::quality::FixedState::with_seed(seed);
+    let mut chosen = BTreeSet::new();
+    for greatest in total.saturating_sub(count)..total {
+        if !chosen.insert(random.hash_one(greatest) % (greatest + 1)) {
+            chosen.insert(greatest);
+        }
+    }
+    chosen
+}

@@ -1,0 +1,103 @@
+//! A chunk: one log entry's changes, indexed once and then never changed.
+
+use std::sync::Arc;
+
+use freshet_format::Damaged;
+use freshet_model::{AttributeId, Changes, Document, Field, Id, Schema};
+
+use super::column::Columns;
+use crate::filter::Prepared;
+use crate::segment::ensure;
+use crate::vector::TailVectors;
+use crate::{bitmap, fit};
+
+/// One entry's changes, prepared for scanning. Built once, while the entry's PUT is in flight.
+#[derive(Clone)]
+pub struct Chunk(Arc<Contents>);
+
+struct Contents {
+    /// Ascending by id.
+    documents: Vec<Document>,
+    /// Ascending.
+    deletes: Vec<Id>,
+    vectors: Option<TailVectors>,
+    columns: Columns,
+    /// The attributes that were not filterable then, and so have no column. Ascending.
+    unindexed: Vec<AttributeId>,
+    document_bytes: u64,
+    delete_bytes: u64,
+}
+
+impl Chunk {
+    /// Encodes `changes`, or finds that they do not fit `schema`.
+    pub fn new(schema: &Schema, changes: Changes) -> Result<Self, Damaged> {
+        fit::check_changes(schema, &changes)?;
+        let Changes { upserts: mut documents, mut deletes } = changes;
+        documents.sort_unstable_by(|left, right| left.id.cmp(&right.id));
+        deletes.sort_unstable();
+        let distinct = documents.is_sorted_by(|left, right| left.id < right.id)
+            && deletes.is_sorted_by(|left, right| left < right)
+            && documents.iter().all(|document| deletes.binary_search(&document.id).is_err());
+        ensure(distinct, "an entry changes an id twice")?;
+
+        let vectors = documents.iter().filter_map(|document| document.vector.clone());
+        let vectors = schema.vector.as_ref().map(|it| TailVectors::new(it, vectors.collect()));
+        let unindexed = schema.attributes.iter().zip(0..=u16::MAX).filter(|(it, _)| !it.filterable);
+        let unindexed: Vec<_> = unindexed.map(|(_, index)| AttributeId(index)).collect();
+        let indexed = |field| match field {
+            Field::Id => true,
+            Field::Attribute(attribute) => unindexed.binary_search(&attribute).is_err(),
+        };
+        Ok(Self(Arc::new(Contents {
+            vectors: vectors.transpose()?,
+            columns: Columns::new(&documents, indexed),
+            document_bytes: documents.iter().map(Document::logical_bytes).sum(),
+            delete_bytes: deletes.iter().map(|id| id.0.logical_bytes()).sum(),
+            documents,
+            deletes,
+            unindexed,
+        })))
+    }
+
+    /// Its rows, ascending by id.
+    pub(crate) fn documents(&self) -> &[Document] {
+        &self.0.documents
+    }
+
+    pub(crate) fn rows(&self) -> u32 {
+        self.0.documents.len() as u32
+    }
+
+    /// Every id that it changes, with its row unless it is deleted.
+    pub(crate) fn ids(&self) -> impl Iterator<Item = (&Id, Option<u32>)> {
+        let upserts = self.0.documents.iter().zip(0..).map(|(it, row)| (&it.id, Some(row)));
+        upserts.chain(self.0.deletes.iter().map(|id| (id, None)))
+    }
+
+    pub(crate) fn vectors(&self) -> Result<&TailVectors, Damaged> {
+        self.0.vectors.as_ref().ok_or_else(|| Damaged::new("log entry has no vectors"))
+    }
+
+    pub(super) fn document_bytes(&self) -> u64 {
+        self.0.document_bytes
+    }
+
+    /// How many upserts and deletes it holds, and their size.
+    pub(super) fn backlog(&self) -> (u64, u64) {
+        let Contents { documents, deletes, document_bytes, delete_bytes, .. } = &*self.0;
+        ((documents.len() + deletes.len()) as u64, document_bytes + delete_bytes)
+    }
+
+    /// Clears from `mask` the rows that fail the filter.
+    pub(super) fn refine(&self, prepared: &Prepared, mask: &mut [u64]) -> Result<(), Damaged> {
+        if !self.0.unindexed.iter().any(|id| prepared.attributes.binary_search(id).is_ok()) {
+            return self.0.columns.refine(&prepared.predicate, mask);
+        }
+        let mut matched = vec![0; mask.len()];
+        bitmap::ones(mask)
+            .filter(|row| prepared.filter.matches(&self.0.documents[*row as usize]))
+            .for_each(|row| bitmap::set(&mut matched, row));
+        mask.copy_from_slice(&matched);
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! The index of one field in one chunk, and the evaluation of predicates over such indexes.
+
+use freshet_format::Damaged;
+use freshet_model::{Document, Field};
+use smallvec::{SmallVec, smallvec};
+
+use crate::bitmap;
+use crate::filter::{Predicate, Test};
+use crate::key::{Cut, Key, Side};
+use crate::postings::Postings;
+
+/// A set of a chunk's rows, on the stack for a chunk of ordinary size.
+type Mask = SmallVec<[u64; 16]>;
+
+/// A chunk's columns, ascending by field. A field that is null throughout has none.
+pub(super) struct Columns(Vec<(Field, Column)>);
+
+struct Column {
+    postings: Postings,
+    /// The rows in which the field is not null.
+    present: Vec<u64>,
+}
+
+impl Columns {
+    /// Indexes the id, and those attributes of `documents` that `indexed` accepts.
+    pub fn new(documents: &[Document], indexed: impl Fn(Field) -> bool) -> Self {
+        let mut cells = Vec::new();
+        for (document, row) in documents.iter().zip(0u32..) {
+            cells.push((Field::Id, row, std::slice::from_ref(&document.id.0)));
+            let attributes = document.attributes.iter();
+            cells.extend(
+                attributes.map(|(id, value)| (Field::Attribute(*id), row, value.elements())),
+            );
+        }
+        cells.retain(|(field, ..)| indexed(*field));
+        cells.sort_by_key(|(field, ..)| *field);
+        let columns = cells.chunk_by(|left, right| left.0 == right.0).map(|cells| {
+            let mut present = vec![0; bitmap::words_for(documents.len() as u32)];
+            let mut pairs = Vec::with_capacity(cells.len());
+            for (_, row, elements) in cells {
+                bitmap::set(&mut present, *row);
+                pairs.extend(elements.iter().map(|element| (Key::of(element), *row)));
+            }
+            (cells[0].0, Column { postings: Postings::new(pairs), present })
+        });
+        Self(columns.collect())
+    }
+
+    /// Clears from `mask` the rows that fail `predicate`.
+    pub fn refine(&self, predicate: &Predicate, mask: &mut [u64]) -> Result<(), Damaged> {
+        if bitmap::is_empty(mask) {
+            return Ok(());
+        }
+        match predicate {
+            Predicate::And(parts) => parts.iter().try_for_each(|part| self.refine(part, mask))?,
+            Predicate::Or(parts) => {
+                let mut unmatched = Mask::from_slice(mask);
+                parts.iter().try_for_each(|part| self.remove(part, &mut unmatched))?;
+                bitmap::subtract(mask, &unmatched);
+            }
+            Predicate::Not(inner) => self.remove(inner, mask)?,
+            Predicate::Test(test) => match self.0.binary_search_by_key(&test.field, |it| it.0) {
+                Ok(index) => self.0[index].1.refine(test, mask)?,
+                Err(_) if test.null => {}
+                Err(_) => mask.fill(0),
+            },
+        }
+        Ok(())
+    }
+
+    /// Clears the rows that pass.
+    fn remove(&self, predicate: &Predicate, mask: &mut [u64]) -> Result<(), Damaged> {
+        let mut matched = Mask::from_slice(mask);
+        self.refine(predicate, &mut matched)?;
+        bitmap::subtract(mask, &matched);
+        Ok(())
+    }
+}
+
+impl Column {
+    fn refine(&self, test: &Test, mask: &mut [u64]) -> Result<(), Damaged> {
+        let mut matched: Mask = smallvec![0; mask.len()];
+        let matched = matched.as_mut_slice();
+        if test.null {
+            matched.iter_mut().zip(&self.present).for_each(|(word, present)| *word = !present);
+        }
+        let keys = self.postings.keys.view();
+        let mut mark = |codes| {
+            self.postings.rows_of(codes).iter().for_each(|row| bitmap::set(matched, *row));
+        };
+        if test.intervals.len() <= keys.len() {
+            for interval in &test.intervals {
+                mark(keys.rank_of_cut(&interval.start)?..keys.rank_of_cut(&interval.end)?);
+            }
+        } else {
+            // A long list meets many small chunks: look the keys up in it instead.
+            for code in 0..keys.len() {
+                let key = keys.get(code)?;
+                let next = test.intervals.partition_point(|interval| is_below(&interval.end, key));
+                if test.intervals.get(next).is_some_and(|interval| is_below(&interval.start, key)) {
+                    mark(code..code + 1);
+                }
+            }
+        }
+        bitmap::intersect(mask, matched);
+        Ok(())
+    }
+}
+
+fn is_below(cut: &Cut, key: Key<'_>) -> bool {
+    match cut {
+        Cut::Bottom => true,
+        Cut::At(at, side) => (at.as_key(), *side) <= (key, Side::Before),
+        Cut::Top => false,
+    }
+}
