@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{AttributeId, Document, Filter, Id, Schema, Value};
+use crate::{AttributeId, Document, Field, Filter, Id, Operator, Schema, Value};
 
 /// One atomic write. Its parts take effect in the order of the fields, and no id appears twice
 /// among `upserts`, `patches` and `deletes`.
@@ -65,13 +65,40 @@ impl Patch {
     }
 }
 
-/// A filter whose operands may refer to the incoming row.
+/// A filter on the stored document whose operands may refer to the incoming row.
 #[derive(Clone, Debug)]
-pub struct Condition {}
+pub enum Condition {
+    /// True when empty.
+    And(Vec<Condition>),
+    /// False when empty.
+    Or(Vec<Condition>),
+    /// The exact complement.
+    Not(Box<Condition>),
+    /// A test of the stored document alone.
+    Stored(Filter),
+    /// A comparison with `$ref_new`.
+    Incoming {
+        /// In the stored document.
+        field: Field,
+        /// How the two are compared.
+        operator: Operator,
+        /// In the incoming row, with the same type of element as `field`.
+        source: Field,
+    },
+}
 
 impl Condition {
     /// Whether the write of `incoming` (none for a delete) over `stored` goes ahead.
-    pub fn holds(&self, _stored: &Document, _incoming: Option<&Document>) -> bool {
-        todo!()
+    pub fn holds(&self, stored: &Document, incoming: Option<&Document>) -> bool {
+        match self {
+            Self::And(parts) => parts.iter().all(|part| part.holds(stored, incoming)),
+            Self::Or(parts) => parts.iter().any(|part| part.holds(stored, incoming)),
+            Self::Not(part) => !part.holds(stored, incoming),
+            Self::Stored(filter) => filter.matches(stored),
+            Self::Incoming { field, operator, source } => {
+                let operand = incoming.and_then(|row| row.field(*source)).unwrap_or_default();
+                operator.filter(*field, operand.to_vec()).matches(stored)
+            }
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! A namespace's schema. It only grows: an attribute keeps its number and its type for ever.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 /// An attribute's place in [`Schema::attributes`].
@@ -28,6 +30,46 @@ pub enum ScalarType {
     Datetime,
 }
 
+impl ScalarType {
+    /// Every one.
+    pub const ALL: [Self; 7] =
+        [Self::Bool, Self::Int, Self::Uint, Self::Float, Self::String, Self::Uuid, Self::Datetime];
+
+    /// Its name in the API.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Bool => "bool",
+            Self::Int => "int",
+            Self::Uint => "uint",
+            Self::Float => "float",
+            Self::String => "string",
+            Self::Uuid => "uuid",
+            Self::Datetime => "datetime",
+        }
+    }
+}
+
+impl fmt::Display for ScalarType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+/// The type of a [`Value`](crate::Value).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ValueType {
+    /// The type of the value, or of its elements.
+    pub element: ScalarType,
+    /// Whether it is an array.
+    pub array: bool,
+}
+
+impl fmt::Display for ValueType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}", if self.array { "[]" } else { "" }, self.element)
+    }
+}
+
 /// An attribute other than the id and the vector.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attribute {
@@ -44,6 +86,13 @@ pub struct Attribute {
     pub full_text_search: Option<String>,
 }
 
+impl Attribute {
+    /// The type of its values.
+    pub fn value_type(&self) -> ValueType {
+        ValueType { element: self.element, array: self.array }
+    }
+}
+
 /// How distance is measured.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Metric {
@@ -51,6 +100,16 @@ pub enum Metric {
     Cosine,
     /// The sum of squared differences.
     EuclideanSquared,
+}
+
+impl Metric {
+    /// Its name in the API.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Cosine => "cosine_distance",
+            Self::EuclideanSquared => "euclidean_squared",
+        }
+    }
 }
 
 /// The precision to which a vector's elements are rounded when written.
@@ -83,4 +142,17 @@ pub struct Schema {
     pub vector: Option<VectorAttribute>,
     /// Indexed by [`AttributeId`].
     pub attributes: Vec<Attribute>,
+}
+
+impl Schema {
+    /// The attribute of that name, other than the id and the vector.
+    pub fn attribute(&self, name: &str) -> Option<(AttributeId, &Attribute)> {
+        let index = self.attributes.iter().position(|attribute| attribute.name == name)?;
+        Some((AttributeId(index as u16), &self.attributes[index]))
+    }
+
+    /// The vector attribute, if it has that name.
+    pub fn vector_named(&self, name: &str) -> Option<&VectorAttribute> {
+        self.vector.as_ref().filter(|vector| vector.name == name)
+    }
 }

@@ -1,0 +1,107 @@
+//! The API's comparison operators: what each takes, and what it means as a [`Filter`].
+//!
+//! Null ranks below every value, and each negated operator is the exact complement of its partner.
+
+use std::fmt;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use serde::Deserialize;
+
+use crate::{Field, Filter, Scalar};
+
+/// A comparison between a field and an operand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[allow(missing_docs, reason = "named as in the API")]
+pub enum Operator {
+    Eq,
+    NotEq,
+    In,
+    NotIn,
+    Lt,
+    Lte,
+    Gt,
+    Gte,
+    Contains,
+    NotContains,
+    ContainsAny,
+    NotContainsAny,
+    AnyLt,
+    AnyLte,
+    AnyGt,
+    AnyGte,
+}
+
+/// The shape of operand that an operator takes.
+pub(crate) enum Expects {
+    Null,
+    Scalar,
+    ScalarOrNull,
+    List,
+    ListOrScalar,
+}
+
+impl Operator {
+    /// Whether this applies to a field that is, or is not, an `array`.
+    pub(crate) fn suits(self, array: bool) -> bool {
+        match self {
+            Self::Eq | Self::NotEq | Self::In | Self::NotIn => true,
+            Self::Lt | Self::Lte | Self::Gt | Self::Gte => !array,
+            _ => array,
+        }
+    }
+
+    pub(crate) fn expects(self, array: bool) -> Expects {
+        match self {
+            Self::Eq | Self::NotEq if array => Expects::Null,
+            Self::Eq | Self::NotEq | Self::Lt | Self::Lte | Self::Gt | Self::Gte => {
+                Expects::ScalarOrNull
+            }
+            Self::In | Self::NotIn if array => Expects::ListOrScalar,
+            Self::In | Self::NotIn | Self::ContainsAny | Self::NotContainsAny => Expects::List,
+            _ => Expects::Scalar,
+        }
+    }
+
+    /// The comparison with an operand of the field's type, in which null is no elements.
+    pub(crate) fn filter(self, field: Field, mut operand: Vec<Scalar>) -> Filter {
+        let not = |filter| Filter::Not(Box::new(filter));
+        let null = Filter::IsNull(field);
+        match self {
+            Self::Eq if operand.is_empty() => null,
+            Self::Eq | Self::In | Self::Contains | Self::ContainsAny => {
+                operand.sort_unstable();
+                operand.dedup();
+                Filter::In(field, operand)
+            }
+            Self::NotEq => not(Self::Eq.filter(field, operand)),
+            Self::NotIn | Self::NotContains | Self::NotContainsAny => {
+                not(Self::In.filter(field, operand))
+            }
+            _ => match (self, operand.pop()) {
+                (Self::Lte, None) => null,
+                (Self::Gt, None) => not(null),
+                (Self::Gte, None) => Filter::And(Vec::new()),
+                (_, None) => Filter::Or(Vec::new()),
+                (Self::Lt | Self::Lte, Some(value)) if field != Field::Id => {
+                    Filter::Or(vec![null, self.range(field, value)])
+                }
+                (_, Some(value)) => self.range(field, value),
+            },
+        }
+    }
+
+    fn range(self, field: Field, value: Scalar) -> Filter {
+        match self {
+            Self::Lt | Self::AnyLt => Filter::Range(field, Unbounded, Excluded(value)),
+            Self::Lte | Self::AnyLte => Filter::Range(field, Unbounded, Included(value)),
+            Self::Gt | Self::AnyGt => Filter::Range(field, Excluded(value), Unbounded),
+            _ => Filter::Range(field, Included(value), Unbounded),
+        }
+    }
+}
+
+impl fmt::Display for Operator {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self, formatter)
+    }
+}

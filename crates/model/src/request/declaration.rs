@@ -1,0 +1,133 @@
+//! What a client says of an attribute in `schema`, and the checks that need no namespace.
+
+use std::fmt;
+
+use super::vector::check_dimensions;
+use super::{VECTOR, check_attribute_name, excerpt, unsupported};
+use crate::{Error, Metric, Precision, ScalarType, ValueType, VectorAttribute, refuse};
+
+/// One entry of `schema`. What it leaves out stays as it is, or for a new attribute is the default.
+#[derive(Clone, Debug, Default)]
+pub struct Declaration {
+    /// The attribute.
+    pub name: String,
+    /// Its type.
+    pub declared_type: Option<DeclaredType>,
+    /// Whether it may be filtered and ordered on.
+    pub filterable: Option<bool>,
+    /// Whether it is a vector to index.
+    pub ann: Option<bool>,
+    /// The metric, if `ann` was an object that gave one.
+    pub metric: Option<Metric>,
+    /// The setting as JSON text, or `Some(None)` to turn it off.
+    pub full_text_search: Option<Option<String>>,
+}
+
+/// A type as the API spells it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeclaredType {
+    /// Such as `uuid` or `[]string`.
+    Value(ValueType),
+    /// Such as `[768]f32`.
+    Vector(u32, Precision),
+}
+
+impl DeclaredType {
+    /// Reads the type of the attribute `name`.
+    pub fn parse(name: &str, text: &str) -> Result<Self, Error> {
+        let (array, element) = text.strip_prefix("[]").map_or((false, text), |rest| (true, rest));
+        if let Some(element) = ScalarType::ALL.into_iter().find(|each| each.name() == element) {
+            return Ok(Self::Value(ValueType { element, array }));
+        }
+        let vector = element.strip_prefix('[').and_then(|rest| rest.split_once(']'));
+        let vector = vector.filter(|(digits, _)| digits.bytes().all(|byte| byte.is_ascii_digit()));
+        let vector = vector.and_then(|(digits, element)| Some((digits.parse().ok()?, element)));
+        let (name, text) = (excerpt(name), excerpt(text));
+        match (array, vector, element) {
+            (false, Some((dimensions, "f32")), _) => Ok(Self::Vector(dimensions, Precision::F32)),
+            (false, Some((dimensions, "f16")), _) => Ok(Self::Vector(dimensions, Precision::F16)),
+            (true, Some(_), _) => Err(unsupported(&format!("multi-vector type `{text}`"))),
+            (_, Some((_, "i8")), _) | (_, _, "bytes") => {
+                Err(unsupported(&format!("type `{text}`")))
+            }
+            (_, _, "{}f16") => Err(unsupported("sparse vector type `{}f16`")),
+            _ => Err(Error::WrongShape(format!("attribute `{name}` has unknown type `{text}`"))),
+        }
+    }
+}
+
+impl From<&VectorAttribute> for DeclaredType {
+    fn from(vector: &VectorAttribute) -> Self {
+        Self::Vector(vector.dimensions, vector.precision)
+    }
+}
+
+impl fmt::Display for DeclaredType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Value(value_type) => value_type.fmt(formatter),
+            Self::Vector(dimensions, Precision::F32) => write!(formatter, "[{dimensions}]f32"),
+            Self::Vector(dimensions, Precision::F16) => write!(formatter, "[{dimensions}]f16"),
+        }
+    }
+}
+
+impl Declaration {
+    /// Whether this speaks of a vector.
+    pub(super) fn is_vector(&self) -> bool {
+        matches!(self.declared_type, Some(DeclaredType::Vector(..)))
+            || self.ann == Some(true)
+            || self.name == VECTOR
+    }
+
+    pub(super) fn full_text_setting(&self) -> Option<&str> {
+        self.full_text_search.as_ref()?.as_deref()
+    }
+
+    pub(super) fn check(&self) -> Result<(), Error> {
+        let name = &self.name;
+        check_attribute_name(name)?;
+        match name.as_str() {
+            "id" => self.check_id(),
+            _ if self.is_vector() => self.check_vector(),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_id(&self) -> Result<(), Error> {
+        use ScalarType::{String, Uint, Uuid};
+        match self.declared_type {
+            Some(DeclaredType::Value(ValueType {
+                element: Uint | String | Uuid,
+                array: false,
+            }))
+            | None => {}
+            Some(other) => refuse!("`id` must have type uint, string or uuid, not {other}"),
+        }
+        if self.filterable == Some(false) || self.is_vector() || self.full_text_setting().is_some()
+        {
+            refuse!("`id` is always filterable, and takes neither `ann` nor `full_text_search`");
+        }
+        Ok(())
+    }
+
+    fn check_vector(&self) -> Result<(), Error> {
+        let name = &self.name;
+        match self.declared_type {
+            Some(DeclaredType::Vector(dimensions, _)) => {
+                check_dimensions(name, dimensions as usize)?;
+            }
+            Some(other) => {
+                refuse!("`{name}` must have a vector type such as [768]f32, not {other}")
+            }
+            None => {}
+        }
+        if self.ann != Some(true) {
+            refuse!("vector attribute `{name}` must be declared with `\"ann\": true`");
+        }
+        if self.filterable == Some(true) || self.full_text_setting().is_some() {
+            refuse!("vector attribute `{name}` takes neither `filterable` nor `full_text_search`");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,184 @@
+//! The schema that a write leaves behind: the old one, plus what it declares, plus what its values
+//! imply. No attribute ever changes its number or its type, and a write that adds nothing gets the
+//! old `Arc` back.
+
+use std::sync::Arc;
+
+use super::limits::MAX_ATTRIBUTES;
+use super::table::Column;
+use super::{Declaration, DeclaredType, Literal, Operations, VECTOR, unsupported};
+use crate::{
+    Attribute, Error, Id, Metric, Precision, Scalar, ScalarType, Schema, ValueType,
+    VectorAttribute, refuse,
+};
+
+impl Operations {
+    /// The id and the vector, which a namespace's first write fixes. If the write does not
+    /// `create` the namespace, what it leaves unsaid does not matter.
+    pub(super) fn first_schema(&self, create: bool) -> Result<Schema, Error> {
+        let declared = self.declaration("id").and_then(|declaration| declaration.declared_type);
+        let id = match (declared, self.tables().flat_map(|table| &table.ids).next()) {
+            (Some(DeclaredType::Value(value_type)), _) => value_type.element,
+            (_, Some(Id(Scalar::String(_)))) => ScalarType::String,
+            (_, None) if create => {
+                refuse!("creating a namespace with no rows needs the type of `id` in `schema`")
+            }
+            _ => ScalarType::Uint,
+        };
+        Ok(Schema { id, vector: self.first_vector(create)?, attributes: Vec::new() })
+    }
+
+    fn first_vector(&self, create: bool) -> Result<Option<VectorAttribute>, Error> {
+        let declaration = self.declarations().find(|declaration| declaration.is_vector());
+        let name = declaration.map_or(VECTOR, |declaration| &declaration.name);
+        let column = self.upserts.as_ref().and_then(|upserts| upserts.find(name));
+        let first = column.map(Column::vectors).transpose()?.and_then(<[_]>::first);
+        let (dimensions, precision) = match (declaration.and_then(|it| it.declared_type), first) {
+            (Some(DeclaredType::Vector(dimensions, precision)), _) => (dimensions, precision),
+            (_, Some(vector)) => (vector.0.len() as u32, Precision::F32),
+            (_, None) => return Ok(None),
+        };
+        let metric = match self.metric.or(declaration.and_then(|declaration| declaration.metric)) {
+            Some(metric) => metric,
+            None if create => refuse!("the first write with vectors needs `distance_metric`"),
+            None => Metric::Cosine,
+        };
+        Ok(Some(VectorAttribute { name: name.into(), dimensions, precision, metric }))
+    }
+
+    /// `schema` with this write's declarations and inferences.
+    pub(super) fn extend_schema(&self, mut schema: Arc<Schema>) -> Result<Arc<Schema>, Error> {
+        if let Some(vector) = &schema.vector {
+            vector.check_metric(self.metric)?;
+        }
+        for declaration in self.declarations() {
+            self.declare(&mut schema, declaration)?;
+        }
+        for column in self.tables().flat_map(|table| &table.columns) {
+            let name = &*column.name;
+            if schema.vector_named(name).is_some() || schema.attribute(name).is_some() {
+                continue;
+            }
+            if name == VECTOR && column.values().next().is_some() {
+                return Err(another_vector(&schema, name));
+            }
+            if let Some(value_type) = self.infer(name) {
+                add_attribute(&mut schema, name, value_type)?;
+            }
+        }
+        Ok(schema)
+    }
+
+    fn declare(&self, schema: &mut Arc<Schema>, declaration: &Declaration) -> Result<(), Error> {
+        let name = declaration.name.as_str();
+        if name == "id" {
+            let id_type = ValueType { element: schema.id, array: false };
+            return check_same_type(declaration, DeclaredType::Value(id_type));
+        }
+        if let Some(vector) = schema.vector_named(name) {
+            vector.check_metric(declaration.metric)?;
+            check_same_type(declaration, vector.into())?;
+            if !declaration.is_vector() {
+                refuse!("vector attribute `{name}` must be declared with `\"ann\": true`");
+            }
+            return Ok(());
+        }
+        if declaration.is_vector() {
+            return Err(another_vector(schema, name));
+        }
+        let index = match (schema.attribute(name), declaration.declared_type) {
+            (Some((id, attribute)), _) => {
+                check_same_type(declaration, DeclaredType::Value(attribute.value_type()))?;
+                usize::from(id.0)
+            }
+            (None, Some(DeclaredType::Value(declared))) => add_attribute(schema, name, declared)?,
+            (None, _) => match self.infer(name) {
+                Some(inferred) => add_attribute(schema, name, inferred)?,
+                None => refuse!("new attribute `{name}` needs a `type` in `schema`"),
+            },
+        };
+        let attribute = with_options(&schema.attributes[index], declaration)?;
+        if attribute != schema.attributes[index] {
+            Arc::make_mut(schema).attributes[index] = attribute;
+        }
+        Ok(())
+    }
+
+    /// The type of the first value that suggests one, widened if a fraction follows integers.
+    fn infer(&self, name: &str) -> Option<ValueType> {
+        let columns = self.tables().filter_map(|table| table.find(name));
+        let mut types = columns.flat_map(Column::values).filter_map(Literal::inferred_type);
+        let first = types.next()?;
+        let widen =
+            first.element == ScalarType::Int && types.any(|it| it.element == ScalarType::Float);
+        Some(if widen { ValueType { element: ScalarType::Float, ..first } } else { first })
+    }
+
+    fn declarations(&self) -> impl Iterator<Item = &Declaration> {
+        self.schema.iter().flatten()
+    }
+
+    fn declaration(&self, name: &str) -> Option<&Declaration> {
+        self.declarations().find(|declaration| declaration.name == name)
+    }
+}
+
+impl VectorAttribute {
+    pub(super) fn check_metric(&self, metric: Option<Metric>) -> Result<(), Error> {
+        if metric.is_some_and(|metric| metric != self.metric) {
+            refuse!("`distance_metric` must be the namespace's, which is {}", self.metric.name());
+        }
+        Ok(())
+    }
+}
+
+fn with_options(attribute: &Attribute, declaration: &Declaration) -> Result<Attribute, Error> {
+    let searchable = declaration.full_text_setting().is_some();
+    if searchable && attribute.element != ScalarType::String {
+        refuse!("`full_text_search` needs text, but `{}` is not a string", attribute.name);
+    }
+    let newly_searchable = searchable && attribute.full_text_search.is_none();
+    let setting = declaration.full_text_search.as_ref().unwrap_or(&attribute.full_text_search);
+    Ok(Attribute {
+        name: attribute.name.clone(),
+        filterable: declaration.filterable.unwrap_or(attribute.filterable && !newly_searchable),
+        full_text_search: setting.clone(),
+        ..*attribute
+    })
+}
+
+fn check_same_type(declaration: &Declaration, current: DeclaredType) -> Result<(), Error> {
+    match declaration.declared_type {
+        Some(declared) if declared != current => {
+            refuse!("cannot change the type of `{}` from {current} to {declared}", declaration.name)
+        }
+        _ => Ok(()),
+    }
+}
+
+fn add_attribute(
+    schema: &mut Arc<Schema>,
+    name: &str,
+    ValueType { element, array }: ValueType,
+) -> Result<usize, Error> {
+    let index = schema.attributes.len();
+    if index >= MAX_ATTRIBUTES {
+        refuse!("cannot add `{name}`: a namespace may have at most {MAX_ATTRIBUTES} attributes");
+    }
+    let attribute =
+        Attribute { name: name.into(), element, array, filterable: true, full_text_search: None };
+    Arc::make_mut(schema).attributes.push(attribute);
+    Ok(index)
+}
+
+fn another_vector(schema: &Schema, name: &str) -> Error {
+    match &schema.vector {
+        Some(vector) => unsupported(&format!(
+            "having several vector attributes (`{name}` beside `{}`)",
+            vector.name
+        )),
+        None => Error::Invalid(format!(
+            "cannot add the vector `{name}`: a namespace has one only if its first write does"
+        )),
+    }
+}

@@ -1,0 +1,184 @@
+//! Values as a client wrote them, and their reading as the type that a schema gives them.
+//!
+//! Nothing is lost before the type is known: `1` and `1.0` stay apart, and an array of numbers
+//! keeps its digits, since rounding to `f64` first and to `f32` after can miss the nearest `f32`.
+
+use std::fmt;
+use std::sync::Arc;
+
+use jiff::SignedDuration;
+use jiff::civil::DateTime;
+use jiff::fmt::temporal::Pieces;
+
+use super::excerpt;
+use crate::{Float, Scalar, ScalarType, Value, ValueType, Vector};
+
+const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
+/// The years 0000 to 9999 in UTC, which are those that the reply's format can hold.
+const DATETIME_RANGE_MS: std::ops::Range<i64> = -62_167_219_200_000..253_402_300_800_000;
+
+/// A JSON value other than an object.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Literal {
+    /// `null`
+    Null,
+    /// `true` or `false`
+    Bool(bool),
+    /// An integer that is not negative.
+    Unsigned(u64),
+    /// A negative integer.
+    Negative(i64),
+    /// An integer that needs more than 64 bits.
+    Huge(f64),
+    /// A number with a fraction or an exponent.
+    Float(f64),
+    /// A string.
+    String(Arc<str>),
+    /// The text between the brackets of an array of one or more numbers.
+    Numbers(Box<str>),
+    /// Any other array, whose elements are not arrays.
+    List(Box<[Literal]>),
+    /// A value that was known to be a vector when it was read.
+    Vector(Vector),
+}
+
+impl Literal {
+    /// Reads the text of a JSON number.
+    pub fn number(text: &str) -> Self {
+        if let Ok(number) = text.parse() {
+            return Self::Unsigned(number);
+        }
+        match text.parse() {
+            Ok(0) => return Self::Unsigned(0),
+            Ok(number) => return Self::Negative(number),
+            Err(_) => {}
+        }
+        // No type takes a NaN, so text that is no number is refused with the rest.
+        let number = text.parse().unwrap_or(f64::NAN);
+        if text.contains(['.', 'e', 'E']) { Self::Float(number) } else { Self::Huge(number) }
+    }
+
+    /// The number of elements, if this is an array.
+    pub(super) fn array_length(&self) -> Option<usize> {
+        match self {
+            Self::Numbers(text) => Some(super::vector::count_numbers(text)),
+            Self::List(elements) => Some(elements.len()),
+            _ => None,
+        }
+    }
+
+    /// The type that this value suggests for a new attribute. Null and `[]` suggest none.
+    pub(super) fn inferred_type(&self) -> Option<ValueType> {
+        let (element, array) = match self {
+            Self::Null | Self::Vector(_) => return None,
+            Self::Bool(_) => (ScalarType::Bool, false),
+            Self::Unsigned(_) | Self::Negative(_) | Self::Huge(_) => (ScalarType::Int, false),
+            Self::Float(_) => (ScalarType::Float, false),
+            Self::String(_) => (ScalarType::String, false),
+            Self::Numbers(text) if text.contains(['.', 'e', 'E']) => (ScalarType::Float, true),
+            Self::Numbers(_) => (ScalarType::Int, true),
+            Self::List(elements) => (elements.iter().find_map(Self::inferred_type)?.element, true),
+        };
+        Some(ValueType { element, array })
+    }
+
+    /// This as a value of the type, if it fits.
+    pub(super) fn to_value(&self, value_type: ValueType) -> Option<Value> {
+        if value_type.array {
+            self.to_elements(value_type.element).map(|elements| Value::Array(elements.into()))
+        } else {
+            self.to_scalar(value_type.element).map(Value::Scalar)
+        }
+    }
+
+    /// This as an array of the type, if it fits.
+    pub(super) fn to_elements(&self, element: ScalarType) -> Option<Vec<Scalar>> {
+        match self {
+            Self::Numbers(text) => {
+                text.split(',').map(|text| Self::number(text.trim()).to_scalar(element)).collect()
+            }
+            Self::List(elements) => elements.iter().map(|each| each.to_scalar(element)).collect(),
+            _ => None,
+        }
+    }
+
+    /// This as a scalar of the type, if it fits.
+    pub(super) fn to_scalar(&self, scalar_type: ScalarType) -> Option<Scalar> {
+        Some(match (scalar_type, self) {
+            (ScalarType::Bool, Self::Bool(value)) => Scalar::Bool(*value),
+            (ScalarType::Uint, Self::Unsigned(number)) => Scalar::Uint(*number),
+            (ScalarType::Int, Self::Unsigned(number)) => Scalar::Int((*number).try_into().ok()?),
+            (ScalarType::Int, Self::Negative(number)) => Scalar::Int(*number),
+            (ScalarType::Float, Self::Unsigned(number)) => Scalar::Float(Float(*number as f64)),
+            (ScalarType::Float, Self::Negative(number)) => Scalar::Float(Float(*number as f64)),
+            (ScalarType::Float, Self::Float(number) | Self::Huge(number)) if number.is_finite() => {
+                Scalar::Float(Float(*number))
+            }
+            (ScalarType::String, Self::String(text)) => Scalar::String(text.clone()),
+            (ScalarType::Uuid, Self::String(text)) => Scalar::Uuid(parse_uuid(text)?),
+            (ScalarType::Datetime, Self::String(text)) => Scalar::Datetime(parse_datetime(text)?),
+            _ => return None,
+        })
+    }
+
+    /// About the size that this has once it is typed.
+    pub(super) fn logical_bytes(&self) -> u64 {
+        match self {
+            Self::Null | Self::Bool(_) => 1,
+            Self::Unsigned(_) | Self::Negative(_) | Self::Huge(_) | Self::Float(_) => 8,
+            Self::String(text) => 4 + text.len() as u64,
+            Self::Numbers(text) => 4 * super::vector::count_numbers(text) as u64,
+            Self::List(elements) => elements.iter().map(Self::logical_bytes).sum(),
+            Self::Vector(vector) => size_of_val(&*vector.0) as u64,
+        }
+    }
+}
+
+/// The value as an error quotes it: cut short if it is long.
+impl fmt::Display for Literal {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const QUOTED_ELEMENTS: usize = 4;
+        match self {
+            Self::Null => formatter.write_str("null"),
+            Self::Bool(value) => write!(formatter, "{value}"),
+            Self::Unsigned(number) => write!(formatter, "{number}"),
+            Self::Negative(number) => write!(formatter, "{number}"),
+            Self::Huge(number) | Self::Float(number) => write!(formatter, "{number:?}"),
+            Self::String(text) => write!(formatter, "'{}'", excerpt(text)),
+            Self::Numbers(text) => write!(formatter, "[{}]", excerpt(text)),
+            Self::List(elements) => {
+                let quoted: Vec<_> =
+                    elements.iter().take(QUOTED_ELEMENTS).map(Self::to_string).collect();
+                let more = if elements.len() > QUOTED_ELEMENTS { ", ..." } else { "" };
+                write!(formatter, "[{}{more}]", quoted.join(", "))
+            }
+            Self::Vector(_) => formatter.write_str("a vector"),
+        }
+    }
+}
+
+fn parse_uuid(text: &str) -> Option<[u8; 16]> {
+    // With hyphens or without, but not the braced and `urn:` forms that the library also reads.
+    let plain = matches!(text.len(), 32 | 36);
+    plain.then(|| uuid::Uuid::try_parse(text).ok())?.map(uuid::Uuid::into_bytes)
+}
+
+/// Goes through civil time, since the library's instants end a day before `9999-12-31`, which
+/// clients use for "never".
+fn parse_datetime(text: &str) -> Option<i64> {
+    let pieces = Pieces::parse(text).ok()?;
+    if pieces.time_zone_annotation().is_some() {
+        return None;
+    }
+    let local = pieces.date().to_datetime(pieces.time().unwrap_or_default());
+    let offset_ms = pieces.to_numeric_offset().map_or(0, |offset| offset.seconds()) * 1000;
+    let local_ms = local.duration_since(UNIX_EPOCH).as_nanos().div_euclid(1_000_000);
+    let milliseconds = i64::try_from(local_ms).ok()? - i64::from(offset_ms);
+    DATETIME_RANGE_MS.contains(&milliseconds).then_some(milliseconds)
+}
+
+/// Milliseconds since 1970 as the API writes them: `2024-03-02T00:00:00.000000000Z`.
+pub fn format_datetime(milliseconds: i64) -> impl fmt::Display {
+    let time = UNIX_EPOCH.saturating_add(SignedDuration::from_millis(milliseconds));
+    fmt::from_fn(move |formatter| write!(formatter, "{time:.9}Z"))
+}

@@ -1,0 +1,59 @@
+//! Requests as clients send them, and their binding to a schema.
+//!
+//! A request is checked twice. Whatever can be judged without a schema is judged when it is built,
+//! on the connection's thread. *Binding* does the rest, and for a write runs in the namespace's
+//! serial commit path, so it mostly hands out `Arc`s that were filled earlier.
+
+mod declaration;
+mod draft;
+mod expression;
+pub mod limits;
+mod literal;
+mod query;
+mod table;
+mod vector;
+mod write;
+
+pub use declaration::{Declaration, DeclaredType};
+pub use expression::{Expression, Operand};
+pub use literal::{Literal, format_datetime};
+pub use query::{
+    AggregateRequest, Attributes, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
+};
+pub use table::{ColumnIndex, Table};
+pub use vector::{vector_from_base64, vector_from_numbers};
+pub use write::{ByFilter, Operations, WriteRequest};
+
+use crate::Error;
+
+/// The attribute that is a vector without being declared as one.
+pub const VECTOR: &str = "vector";
+
+/// The refusal of a feature of turbopuffer's that is not built.
+pub fn unsupported(feature: &str) -> Error {
+    Error::Invalid(format!("{feature} is not supported"))
+}
+
+/// The start of a client's text, short enough to quote in an error.
+pub fn excerpt(text: &str) -> &str {
+    &text[..text.floor_char_boundary(limits::MAX_ATTRIBUTE_NAME_BYTES)]
+}
+
+/// Returns an [`Error::Invalid`] with a formatted message.
+#[macro_export]
+macro_rules! refuse {
+    ($($message:tt)+) => {
+        return Err($crate::Error::Invalid(format!($($message)+)))
+    };
+}
+
+fn check_attribute_name(name: &str) -> Result<(), Error> {
+    let limit = limits::MAX_ATTRIBUTE_NAME_BYTES;
+    if !(1..=limit).contains(&name.len()) {
+        refuse!("attribute name `{}` must be 1 to {limit} bytes long", excerpt(name));
+    }
+    if name.starts_with('$') {
+        refuse!("attribute name `{name}` must not start with `$`");
+    }
+    Ok(())
+}

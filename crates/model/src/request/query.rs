@@ -1,0 +1,200 @@
+//! Queries as clients send them, and their binding.
+
+use super::expression::{filterable_field, find_field};
+use super::{Expression, excerpt};
+use crate::{
+    Aggregate, AttributeId, Error, Filter, Metric, Output, Projection, Query, Ranking, ScalarType,
+    Schema, ValueType, Vector, refuse,
+};
+
+/// One query or several, not yet bound.
+#[derive(Clone, Debug)]
+pub struct QueryRequest(pub Vec<Subquery>);
+
+/// One query, not yet bound.
+#[derive(Clone, Debug)]
+pub struct Subquery {
+    /// `filters`
+    pub filter: Option<Expression>,
+    /// The metric that the client takes the namespace to have.
+    pub metric: Option<Metric>,
+    /// What to return.
+    pub output: OutputRequest,
+}
+
+/// An [`Output`] that names its attributes.
+#[derive(Clone, Debug)]
+pub enum OutputRequest {
+    /// Documents in order.
+    Rows {
+        /// The order.
+        rank_by: RankBy,
+        /// How many to skip.
+        offset: usize,
+        /// How many to return after those.
+        limit: usize,
+        /// Which parts of each.
+        attributes: Attributes,
+    },
+    /// Labelled numbers.
+    Aggregates(Vec<(String, AggregateRequest)>),
+}
+
+/// A [`Ranking`] that names its attribute.
+#[derive(Clone, Debug)]
+pub enum RankBy {
+    /// By ascending distance.
+    Nearest {
+        /// The vector attribute.
+        name: String,
+        /// From this.
+        vector: Vector,
+        /// kNN rather than ANN.
+        exact: bool,
+    },
+    /// By a scalar field.
+    Field {
+        /// The field.
+        name: String,
+        /// Highest first.
+        descending: bool,
+    },
+}
+
+/// A [`Projection`] that names its attributes.
+#[derive(Clone, Debug)]
+pub enum Attributes {
+    /// These, which must be in the schema.
+    Only(Vec<String>),
+    /// All but these, which need not be.
+    Except(Vec<String>),
+}
+
+/// An [`Aggregate`] that names its attribute.
+#[derive(Clone, Debug)]
+pub enum AggregateRequest {
+    /// How many documents match.
+    Count,
+    /// The sum of this attribute.
+    Sum(String),
+}
+
+/// A request to measure recall, not yet bound.
+#[derive(Clone, Debug)]
+pub struct RecallRequest {
+    /// How many stored vectors to use as queries.
+    pub samples: usize,
+    /// How many rows each query asks for.
+    pub top_k: usize,
+    /// `filters`
+    pub filter: Option<Expression>,
+}
+
+impl QueryRequest {
+    /// Checks every query against `schema`.
+    pub fn bind(&self, schema: &Schema) -> Result<Vec<Query>, Error> {
+        self.0.iter().map(|subquery| subquery.bind(schema)).collect()
+    }
+}
+
+impl RecallRequest {
+    /// Checks that the namespace has vectors, and gives the filter.
+    pub fn bind(&self, schema: &Schema) -> Result<Option<Filter>, Error> {
+        if schema.vector.is_none() {
+            refuse!("recall cannot be measured in a namespace without vectors");
+        }
+        self.filter.as_ref().map(|filter| filter.bind(schema)).transpose()
+    }
+}
+
+impl Subquery {
+    fn bind(&self, schema: &Schema) -> Result<Query, Error> {
+        match (&schema.vector, self.metric) {
+            (Some(vector), metric) => vector.check_metric(metric)?,
+            (None, Some(_)) => refuse!("`distance_metric`: the namespace has no vectors"),
+            (None, None) => {}
+        }
+        let output = match &self.output {
+            OutputRequest::Rows { rank_by, offset, limit, attributes } => Output::Rows {
+                ranking: rank_by.bind(schema)?,
+                offset: *offset,
+                limit: *limit,
+                projection: attributes.bind(schema)?,
+            },
+            OutputRequest::Aggregates(aggregates) => Output::Aggregates(
+                aggregates
+                    .iter()
+                    .map(|(label, aggregate)| Ok((label.clone(), aggregate.bind(schema)?)))
+                    .collect::<Result<_, Error>>()?,
+            ),
+        };
+        let filter = self.filter.as_ref().map(|filter| filter.bind(schema)).transpose()?;
+        Ok(Query { filter, output })
+    }
+}
+
+impl RankBy {
+    fn bind(&self, schema: &Schema) -> Result<Ranking, Error> {
+        match self {
+            Self::Nearest { name, vector, exact } => {
+                let Some(attribute) = schema.vector_named(name) else {
+                    let problem = find_field(schema, name).err().unwrap_or("not a vector");
+                    refuse!("cannot rank by distance on `{}`: {problem}", excerpt(name));
+                };
+                attribute.check(vector)?;
+                Ok(Ranking::Nearest { vector: vector.clone(), exact: *exact })
+            }
+            Self::Field { name, descending } => match filterable_field(schema, name) {
+                Ok((_, ValueType { array: true, .. })) => {
+                    refuse!("cannot rank by `{name}`: an array has no order")
+                }
+                Ok((field, _)) => Ok(Ranking::Field { field, descending: *descending }),
+                Err(problem) => refuse!("cannot rank by `{}`: {problem}", excerpt(name)),
+            },
+        }
+    }
+}
+
+impl Attributes {
+    fn bind(&self, schema: &Schema) -> Result<Projection, Error> {
+        let (Self::Only(names) | Self::Except(names)) = self;
+        let mut named = Projection::default();
+        for name in names.iter().filter(|name| *name != "id") {
+            match schema.attribute(name) {
+                Some((id, _)) => named.attributes.push(id),
+                None if schema.vector_named(name).is_some() => named.vector = true,
+                None if matches!(self, Self::Except(_)) => {}
+                None => refuse!(
+                    "cannot include `{}` in `include_attributes`: attribute not found in schema",
+                    excerpt(name)
+                ),
+            }
+        }
+        named.attributes.sort_unstable();
+        named.attributes.dedup();
+        if matches!(self, Self::Only(_)) {
+            return Ok(named);
+        }
+        let all = (0..schema.attributes.len() as u16).map(AttributeId);
+        Ok(Projection {
+            vector: schema.vector.is_some() && !named.vector,
+            attributes: all.filter(|id| named.attributes.binary_search(id).is_err()).collect(),
+        })
+    }
+}
+
+impl AggregateRequest {
+    fn bind(&self, schema: &Schema) -> Result<Aggregate, Error> {
+        use ScalarType::{Float, Int, Uint};
+        let Self::Sum(name) = self else {
+            return Ok(Aggregate::Count);
+        };
+        match find_field(schema, name) {
+            Ok((field, ValueType { element: Int | Uint | Float, array: false })) => {
+                Ok(Aggregate::Sum(field))
+            }
+            Ok((_, other)) => refuse!("cannot sum `{name}`: its type, {other}, is not a number"),
+            Err(problem) => refuse!("cannot sum `{}`: {problem}", excerpt(name)),
+        }
+    }
+}

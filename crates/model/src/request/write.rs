@@ -1,0 +1,228 @@
+//! Writes. Binding one either refuses all of it or gives a [`Batch`] that no rule can refuse later,
+//! other than the row limit of a by-filter operation.
+
+use std::sync::Arc;
+
+use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
+use super::table::{check_distinct, check_value_count};
+use super::{Declaration, Expression, Literal, Table, VECTOR};
+use crate::{
+    Affected, AttributeId, Batch, Document, Error, Metric, Name, Patch, ScalarType, Schema,
+    Selection, Value, WriteOutcome, refuse,
+};
+
+/// The parts of a write, as the client gave them.
+#[derive(Clone, Debug, Default)]
+pub struct Operations {
+    /// `schema`
+    pub schema: Option<Vec<Declaration>>,
+    /// `distance_metric`
+    pub metric: Option<Metric>,
+    /// Whether a missing namespace is created (`true`) or an error (`false`). Left out, it is
+    /// created by upserts.
+    pub create_namespace: Option<bool>,
+    /// `delete_by_filter`
+    pub delete_by_filter: Option<ByFilter>,
+    /// `patch_by_filter`. The table has the patch as its row 0, and no ids.
+    pub patch_by_filter: Option<(ByFilter, Table)>,
+    /// `upsert_rows` and `upsert_columns`
+    pub upserts: Option<Table>,
+    /// `patch_rows` and `patch_columns`
+    pub patches: Option<Table>,
+    /// `deletes`. The table has only ids.
+    pub deletes: Option<Table>,
+    /// `upsert_condition`
+    pub upsert_condition: Option<Expression>,
+    /// `patch_condition`
+    pub patch_condition: Option<Expression>,
+    /// `delete_condition`
+    pub delete_condition: Option<Expression>,
+    /// `return_affected_ids`
+    pub return_affected_ids: bool,
+}
+
+/// The documents that a by-filter operation asks for.
+#[derive(Clone, Debug)]
+pub struct ByFilter {
+    /// Which.
+    pub filter: Expression,
+    /// Whether to do a part if there are too many.
+    pub allow_partial: bool,
+}
+
+/// A write or a schema update that has passed every check that needs no schema.
+#[derive(Clone, Debug)]
+pub struct WriteRequest(Operations);
+
+impl WriteRequest {
+    /// Checks the parts, and does the work that [`Self::bind`] need not repeat.
+    pub fn new(operations: Operations) -> Result<Self, Error> {
+        if operations.tables().next().is_none()
+            && operations.delete_by_filter.is_none()
+            && operations.schema.is_none()
+            && operations.create_namespace.is_none()
+        {
+            refuse!("the write is empty: give it upserts, patches, deletes or a schema");
+        }
+        operations.schema.iter().flatten().try_for_each(Declaration::check)?;
+        check_distinct(operations.tables().flat_map(|table| &table.ids))?;
+        operations.upserts.iter().for_each(Table::prepare_vectors);
+        Ok(Self(operations))
+    }
+
+    /// Checks the write against `schema` (`None`: the namespace does not exist) and infers what it
+    /// adds. `Ok(None)` means that it neither creates the namespace nor fails: the reply is then
+    /// [`Self::empty_outcome`]. Borrowed, because a write is bound again if its owner changes.
+    pub fn bind(&self, name: &Name, schema: Option<&Arc<Schema>>) -> Result<Option<Batch>, Error> {
+        let operations = &self.0;
+        let has_upserts = operations.upserts.as_ref().is_some_and(|table| table.rows() > 0);
+        let exists_after = schema.is_some() || operations.create_namespace.unwrap_or(has_upserts);
+        let schema = match schema {
+            Some(schema) => schema.clone(),
+            None if operations.create_namespace == Some(false) => {
+                return Err(Error::NotFound(name.to_string()));
+            }
+            None => Arc::new(operations.first_schema(exists_after)?),
+        };
+        let mut batch = operations.bind_rows(operations.extend_schema(schema)?)?;
+        if !exists_after {
+            // Its filters name attributes of a namespace that is not there, which is no error.
+            return Ok(None);
+        }
+        operations.bind_filters(&mut batch)?;
+        Ok(Some(batch))
+    }
+
+    /// Zero rows for each kind of operation that the request uses, and `None` for the others.
+    pub fn empty_outcome(&self) -> WriteOutcome {
+        let Operations { upserts, patches, deletes, patch_by_filter, delete_by_filter, .. } =
+            &self.0;
+        WriteOutcome {
+            upserted: upserts.is_some().then(Affected::default),
+            patched: (patches.is_some() || patch_by_filter.is_some()).then(Affected::default),
+            deleted: (deletes.is_some() || delete_by_filter.is_some()).then(Affected::default),
+            ..WriteOutcome::default()
+        }
+    }
+
+    /// Roughly the size of the rows that the request holds.
+    pub fn logical_bytes(&self) -> u64 {
+        self.0.tables().map(|table| table.logical_bytes).sum()
+    }
+}
+
+impl Operations {
+    pub(super) fn tables(&self) -> impl Iterator<Item = &Table> {
+        let by_filter = self.patch_by_filter.iter().map(|(_, patch)| patch);
+        self.upserts.iter().chain(&self.patches).chain(by_filter).chain(&self.deletes)
+    }
+
+    fn bind_rows(&self, schema: Arc<Schema>) -> Result<Batch, Error> {
+        let none = Table::default();
+        let patch_table = self.patches.as_ref().unwrap_or(&none);
+        let patch_ids = patch_table.typed_ids(schema.id)?;
+        let patches = bind_patches(patch_table, patch_ids.len(), &schema)?;
+        let upserts = bind_upserts(self.upserts.as_ref().unwrap_or(&none), &schema)?;
+        let deletes = self.deletes.as_ref().unwrap_or(&none).typed_ids(schema.id)?;
+        if schema.id == ScalarType::Uuid {
+            // Two different strings can be one uuid.
+            let upsert_ids = upserts.iter().map(|document| &document.id);
+            check_distinct(upsert_ids.chain(&patch_ids).chain(&deletes))?;
+        }
+        Ok(Batch {
+            schema,
+            delete_by_filter: None,
+            patch_by_filter: None,
+            upserts,
+            patches: patch_ids.into_iter().zip(patches).collect(),
+            deletes,
+            upsert_condition: None,
+            patch_condition: None,
+            delete_condition: None,
+            return_affected_ids: self.return_affected_ids,
+        })
+    }
+
+    fn bind_filters(&self, batch: &mut Batch) -> Result<(), Error> {
+        let schema = &*batch.schema;
+        if let Some(by_filter) = &self.delete_by_filter {
+            batch.delete_by_filter = Some(by_filter.bind(schema, MAX_DELETE_BY_FILTER_ROWS)?);
+        }
+        if let Some((by_filter, table)) = &self.patch_by_filter {
+            let selection = by_filter.bind(schema, MAX_PATCH_BY_FILTER_ROWS)?;
+            let patch = bind_patches(table, 1, schema)?.pop().unwrap_or_default();
+            batch.patch_by_filter = Some((selection, patch));
+        }
+        let condition = |expression: &Option<Expression>| {
+            expression.as_ref().map(|expression| expression.bind_condition(schema)).transpose()
+        };
+        batch.upsert_condition = condition(&self.upsert_condition)?;
+        batch.patch_condition = condition(&self.patch_condition)?;
+        batch.delete_condition = condition(&self.delete_condition)?;
+        Ok(())
+    }
+}
+
+impl ByFilter {
+    fn bind(&self, schema: &Schema, row_limit: usize) -> Result<Selection, Error> {
+        let filter = self.filter.bind(schema)?;
+        Ok(Selection { filter, row_limit, allow_partial: self.allow_partial })
+    }
+}
+
+fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> {
+    let blank = |id| Document { id, vector: None, attributes: Vec::new() };
+    let mut documents: Vec<_> = table.typed_ids(schema.id)?.into_iter().map(blank).collect();
+    if let Some(attribute) = &schema.vector {
+        let column = table.find(&attribute.name);
+        let vectors = column.map(|column| column.vectors()).transpose()?.unwrap_or_default();
+        if vectors.len() != documents.len() {
+            refuse!("every upserted row must have the vector `{}`", attribute.name);
+        }
+        for (document, vector) in documents.iter_mut().zip(vectors) {
+            document.vector = Some(attribute.stored(vector)?);
+        }
+    }
+    for_each_cell(table, schema, |row, attribute, value| {
+        documents[row].attributes.extend(value.map(|value| (attribute, value)));
+    })?;
+    Ok(documents)
+}
+
+fn bind_patches(table: &Table, rows: usize, schema: &Schema) -> Result<Vec<Patch>, Error> {
+    let vector = schema.vector.as_ref().map_or(VECTOR, |vector| &vector.name);
+    if table.find(vector).is_some() {
+        refuse!("a patch cannot change the vector `{vector}`: upsert the whole document");
+    }
+    let mut patches = vec![Patch::default(); rows];
+    for_each_cell(table, schema, |row, attribute, value| patches[row].0.push((attribute, value)))?;
+    Ok(patches)
+}
+
+/// Gives `visit` each cell with its row, in ascending order of attribute. A column that is not in
+/// the schema is the vector, or has only nulls and empty arrays, which cannot be stored untyped.
+fn for_each_cell(
+    table: &Table,
+    schema: &Schema,
+    mut visit: impl FnMut(usize, AttributeId, Option<Value>),
+) -> Result<(), Error> {
+    let columns = table.columns.iter();
+    let mut columns: Vec<_> =
+        columns.filter_map(|column| Some((schema.attribute(&column.name)?, column))).collect();
+    columns.sort_unstable_by_key(|((id, _), _)| *id);
+    let arrays = columns.iter().filter(|((_, attribute), _)| attribute.array);
+    let arrays = arrays.flat_map(|(_, column)| column.values());
+    check_value_count(arrays.filter_map(Literal::array_length).sum())?;
+
+    for ((id, attribute), column) in columns {
+        let (name, value_type) = (&attribute.name, attribute.value_type());
+        for (row, literal) in &column.cells {
+            let value = literal.to_value(value_type);
+            if value.is_none() && !matches!(literal, Literal::Null) {
+                refuse!("attribute `{name}` has type {value_type}, but row {row} has {literal}");
+            }
+            visit(*row, id, value);
+        }
+    }
+    Ok(())
+}
