@@ -1,0 +1,270 @@
+//! The few things that the parsers need beyond what serde derives.
+//!
+//! Values whose type only a schema can give are taken as [`RawValue`]s. Skipping over one takes no
+//! stack however deep it is, and leaves its digits as the client wrote them.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::marker::PhantomData;
+
+use freshet_model::request::limits::MAX_ARRAY_ELEMENTS;
+use freshet_model::request::{
+    Literal, excerpt, unsupported, vector_from_base64, vector_from_numbers,
+};
+use freshet_model::{Error, Vector, refuse};
+use serde::de::{self, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+
+/// serde's errors carry only text, so one that stands for [`Error::Invalid`] starts with this.
+const BROKEN_RULE: &str = "broken rule: ";
+/// serde quotes what it did not expect, which may be most of the body.
+const MAX_MESSAGE_BYTES: usize = 1024;
+
+/// Parses a request's body, which must be an object.
+pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Error> {
+    let text = str::from_utf8(body).map_err(not_json)?;
+    match parse_text::<Object<T>>(text) {
+        Ok(Object(parsed)) => Ok(parsed),
+        // The first fault may be one of shape, in a body that further on is not JSON at all.
+        Err(error) => {
+            Err(serde_json::from_str::<IgnoredAny>(text).map_or_else(not_json, |_| error))
+        }
+    }
+}
+
+/// Parses a part of the body that was put aside. `field` names it in errors.
+pub fn parse_part<'a, T: Deserialize<'a>>(field: &str, raw: &'a RawValue) -> Result<T, Error> {
+    parse_text(raw.get()).map_err(|error| match error {
+        Error::WrongShape(message) => Error::WrongShape(format!("{}: {message}", excerpt(field))),
+        other => Error::Invalid(format!("{}: {other}", excerpt(field))),
+    })
+}
+
+fn parse_text<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, Error> {
+    let error = match serde_json::from_str(text) {
+        Ok(parsed) => return Ok(parsed),
+        Err(error) if error.is_data() => error.to_string(),
+        Err(error) => return Err(not_json(error)),
+    };
+    // Tracking the path allocates for every key, so only a request that has failed pays for it.
+    let mut again = serde_json::Deserializer::from_str(text);
+    let path = match serde_path_to_error::deserialize::<_, T>(&mut again) {
+        Err(error) if error.path().iter().len() > 0 => format!("{}: ", error.path()),
+        _ => String::new(),
+    };
+    Err(match error.strip_prefix(BROKEN_RULE) {
+        Some(rule) => Error::Invalid(format!("{}{}", shorten(&path), shorten(rule))),
+        None => Error::WrongShape(format!("{}{}", shorten(&path), shorten(&error))),
+    })
+}
+
+fn shorten(message: &str) -> &str {
+    &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)]
+}
+
+fn not_json(error: impl fmt::Display) -> Error {
+    Error::Invalid(format!("the body is not valid JSON: {error}"))
+}
+
+/// Carries `error` out through serde.
+pub fn abort<E: de::Error>(error: Error) -> E {
+    match error {
+        Error::WrongShape(message) => E::custom(message),
+        other => E::custom(format_args!("{BROKEN_RULE}{other}")),
+    }
+}
+
+/// A field that is not built. Leaving it out, or giving `null`, is not using it.
+pub type Later = Option<IgnoredAny>;
+
+/// Refuses the first of the fields that is used.
+pub fn refuse_later<const N: usize>(fields: [(&str, Later); N]) -> Result<(), Error> {
+    match fields.iter().find(|(_, value)| value.is_some()) {
+        Some((name, _)) => Err(unsupported(&format!("`{name}`"))),
+        None => Ok(()),
+    }
+}
+
+/// A string, borrowed from the body unless it has escapes.
+#[derive(Deserialize)]
+#[serde(transparent)]
+pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
+
+/// A struct that must be written as an object. Derived code would also take an array.
+pub struct Object<T>(pub T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::deserialize(OnlyMap(deserializer)).map(Self)
+    }
+}
+
+struct OnlyMap<D>(D);
+
+impl<'de, D: Deserializer<'de>> Deserializer<'de> for OnlyMap<D> {
+    type Error = D::Error;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        self.0.deserialize_map(visitor)
+    }
+
+    serde::forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 u8 u16 u32 u64 f32 f64 char str string bytes byte_buf option unit
+        unit_struct newtype_struct seq tuple tuple_struct map struct enum identifier ignored_any
+    }
+}
+
+/// An array of at most `LIMIT` elements.
+pub struct Elements<T, const LIMIT: usize>(pub Vec<T>);
+
+impl<'de, T: Deserialize<'de>, const LIMIT: usize> Deserialize<'de> for Elements<T, LIMIT> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut elements = Vec::new();
+        deserializer
+            .deserialize_seq(EachElement::new(|element| push(&mut elements, element, LIMIT)))?;
+        Ok(Self(elements))
+    }
+}
+
+/// An object of at most `LIMIT` members, in the client's order, with no name twice.
+pub struct Members<T, const LIMIT: usize>(pub Vec<(String, T)>);
+
+impl<'de, T: Deserialize<'de>, const LIMIT: usize> Deserialize<'de> for Members<T, LIMIT> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut members: Vec<(String, T)> = Vec::new();
+        deserializer.deserialize_map(EachMember::new(|name: &str, value| {
+            if members.iter().any(|(earlier, _)| earlier == name) {
+                refuse!("`{}` is given twice", excerpt(name));
+            }
+            push(&mut members, (name.into(), value), LIMIT)
+        }))?;
+        Ok(Self(members))
+    }
+}
+
+fn push<T>(entries: &mut Vec<T>, entry: T, limit: usize) -> Result<(), Error> {
+    if entries.len() == limit {
+        refuse!("at most {limit} entries are allowed");
+    }
+    entries.push(entry);
+    Ok(())
+}
+
+/// Visits an array, handing on each element as it is read.
+pub struct EachElement<T, F>(F, PhantomData<T>);
+
+impl<T, F: FnMut(T) -> Result<(), Error>> EachElement<T, F> {
+    pub fn new(each: F) -> Self {
+        Self(each, PhantomData)
+    }
+}
+
+impl<'de, T: Deserialize<'de>, F: FnMut(T) -> Result<(), Error>> Visitor<'de>
+    for EachElement<T, F>
+{
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a sequence")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut elements: A) -> Result<(), A::Error> {
+        while let Some(element) = elements.next_element()? {
+            self.0(element).map_err(abort)?;
+        }
+        Ok(())
+    }
+}
+
+/// Visits an object, handing on each member as it is read.
+pub struct EachMember<T, F>(F, PhantomData<T>);
+
+impl<T, F: FnMut(&str, T) -> Result<(), Error>> EachMember<T, F> {
+    pub fn new(each: F) -> Self {
+        Self(each, PhantomData)
+    }
+}
+
+impl<'de, T, F> Visitor<'de> for EachMember<T, F>
+where
+    T: Deserialize<'de>,
+    F: FnMut(&str, T) -> Result<(), Error>,
+{
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut members: A) -> Result<(), A::Error> {
+        while let Some((Text(name), value)) = members.next_entry()? {
+            self.0(&name, value).map_err(abort)?;
+        }
+        Ok(())
+    }
+}
+
+/// The text of `raw`, if it is a string.
+pub fn as_text(raw: &RawValue) -> Option<Cow<'_, str>> {
+    let quoted = raw.get().strip_prefix('"')?.strip_suffix('"')?;
+    if quoted.contains('\\') { serde_json::from_str(raw.get()).ok() } else { Some(quoted.into()) }
+}
+
+/// What is between the brackets of `raw`, if it is an array.
+pub fn inside_array(raw: &RawValue) -> Option<&str> {
+    raw.get().strip_prefix('[')?.strip_suffix(']')
+}
+
+/// Whether `raw` is an object.
+pub fn is_object(raw: &RawValue) -> bool {
+    raw.get().starts_with('{')
+}
+
+/// Reads the value of the attribute `name`, or an operand to compare it with.
+pub fn literal(name: &str, raw: &RawValue) -> Result<Literal, Error> {
+    let Some(inside) = inside_array(raw).map(str::trim_ascii) else {
+        return scalar(name, raw);
+    };
+    // Well-formed JSON made of only these bytes is numbers with commas between them.
+    let numeric = |byte| matches!(byte, 0..=b' ' | b'+'..=b'9' | b'e' | b'E');
+    if !inside.is_empty() && inside.bytes().all(numeric) {
+        return Ok(Literal::Numbers(inside.into()));
+    }
+    let Elements::<&RawValue, MAX_ARRAY_ELEMENTS>(elements) = parse_part(name, raw)?;
+    let elements = elements.into_iter().map(|element| scalar(name, element));
+    Ok(Literal::List(elements.collect::<Result<_, _>>()?))
+}
+
+fn scalar(name: &str, raw: &RawValue) -> Result<Literal, Error> {
+    Ok(match raw.get().bytes().next() {
+        Some(b'n') => Literal::Null,
+        Some(b't') => Literal::Bool(true),
+        Some(b'f') => Literal::Bool(false),
+        Some(b'"') => match as_text(raw) {
+            Some(text) => Literal::String(text.into()),
+            None => refuse!("`{}` has a string that is not valid Unicode", excerpt(name)),
+        },
+        Some(b'{') => refuse!("`{}` cannot be or hold an object: values are flat", excerpt(name)),
+        Some(b'[') => {
+            let feature = format!("an array of arrays, or multi-vector, in `{}`", excerpt(name));
+            return Err(unsupported(&feature));
+        }
+        _ => Literal::number(raw.get()),
+    })
+}
+
+/// Reads a value that must be a vector, for the attribute `name`.
+pub fn vector(name: &str, raw: &RawValue) -> Result<Vector, Error> {
+    let name = excerpt(name);
+    if let Some(numbers) = inside_array(raw) {
+        if numbers.trim_ascii_start().starts_with('[') {
+            return Err(unsupported(&format!("a multi-vector in `{name}`")));
+        }
+        return vector_from_numbers(name, numbers);
+    }
+    match as_text(raw) {
+        Some(base64) => vector_from_base64(name, &base64),
+        None => refuse!("vector `{name}` must be an array of numbers or a base64 string"),
+    }
+}

@@ -1,0 +1,297 @@
+//! The bodies of queries, multi-queries and recall measurements.
+
+use freshet_model::request::limits::{
+    MAX_AGGREGATES, MAX_ATTRIBUTES, MAX_QUERY_ROWS, MAX_RECALL_SAMPLES, MAX_SUBQUERIES,
+};
+use freshet_model::request::{
+    AggregateRequest, Attributes, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
+    excerpt, unsupported,
+};
+use freshet_model::{Error, Metric, Operator, refuse};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::filter::optional_filter;
+use crate::json::{
+    self, Elements, Later, Members, Object, as_text, inside_array, is_object, parse_body,
+    parse_part, refuse_later,
+};
+use crate::schema::DistanceMetric;
+
+const DEFAULT_RECALL_SAMPLES: u64 = 25;
+const DEFAULT_RECALL_TOP_K: u64 = 10;
+/// Enough for any ranking that is built, and to name those that are not.
+const MAX_RANK_BY_PARTS: usize = 64;
+const SCORE_FUNCTIONS: [&str; 7] =
+    ["Sum", "Max", "Product", "Saturate", "Decay", "Dist", "Attribute"];
+
+/// Names may repeat, and those to exclude need not exist.
+type Names = Elements<String, { 4 * MAX_ATTRIBUTES }>;
+
+/// How a query's reply is to be written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReplyOptions {
+    /// Vectors as base64 rather than as numbers.
+    pub base64_vectors: bool,
+    /// The request had `queries`, so the reply has `results`.
+    pub multi: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, bound(deserialize = "'de: 'a"))]
+struct QueryBody<'a> {
+    rank_by: Option<Elements<&'a RawValue, MAX_RANK_BY_PARTS>>,
+    top_k: Option<u64>,
+    limit: Option<&'a RawValue>,
+    offset: Option<u64>,
+    filters: Option<&'a RawValue>,
+    include_attributes: Option<&'a RawValue>,
+    exclude_attributes: Option<Names>,
+    distance_metric: Option<DistanceMetric>,
+    aggregate_by: Option<Members<Elements<String, 2>, MAX_AGGREGATES>>,
+    vector_encoding: Option<VectorEncoding>,
+    consistency: Option<Object<Consistency>>,
+    /// Put aside rather than parsed in place, so that nesting them cannot recurse.
+    queries: Option<Elements<&'a RawValue, MAX_SUBQUERIES>>,
+    group_by: Later,
+    compute_attributes: Later,
+    rerank_by: Later,
+}
+
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum VectorEncoding {
+    Float,
+    Base64,
+}
+
+/// Checked and then dropped, since every query is served as `strong`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Consistency {
+    level: Option<Level>,
+    max_staleness_seconds: Option<u64>,
+}
+
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Level {
+    Strong,
+    Eventual,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Limit {
+    total: Option<u64>,
+    per: Later,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RecallBody<'a> {
+    num: Option<u64>,
+    top_k: Option<u64>,
+    #[serde(borrow)]
+    filters: Option<&'a RawValue>,
+    rank_by: Later,
+    include_ground_truth: Option<bool>,
+}
+
+/// Parses the body of a query or a multi-query.
+pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
+    let mut query: QueryBody = parse_body(body)?;
+    if let Some(Object(Consistency { level, max_staleness_seconds })) = query.consistency.take()
+        && max_staleness_seconds.is_some()
+        && level != Some(Level::Eventual)
+    {
+        refuse!("`max_staleness_seconds` is only for the `eventual` level of `consistency`");
+    }
+    let base64_vectors = query.vector_encoding.take() == Some(VectorEncoding::Base64);
+    let options = ReplyOptions { base64_vectors, multi: query.queries.is_some() };
+    let Some(Elements(queries)) = query.queries.take() else {
+        return Ok((QueryRequest(vec![query.into_subquery()?]), options));
+    };
+    query.refuse_later()?;
+    if let Some(field) = query.first_field() {
+        refuse!("`{field}` cannot stand beside `queries`: put it in each query");
+    }
+    if queries.is_empty() {
+        refuse!("`queries` must hold 1 to {MAX_SUBQUERIES} queries");
+    }
+    let parse = |raw| parse_part::<Object<QueryBody>>("queries", raw)?.0.into_subquery();
+    Ok((QueryRequest(queries.into_iter().map(parse).collect::<Result<_, _>>()?), options))
+}
+
+/// Parses the body, which may be empty, of a request to measure recall.
+pub fn parse_recall(body: &[u8]) -> Result<RecallRequest, Error> {
+    let recall: RecallBody =
+        if body.is_empty() { RecallBody::default() } else { parse_body(body)? };
+    refuse_later([("rank_by", recall.rank_by)])?;
+    if recall.include_ground_truth == Some(true) {
+        return Err(unsupported("`include_ground_truth`"));
+    }
+    Ok(RecallRequest {
+        samples: count("num", recall.num.unwrap_or(DEFAULT_RECALL_SAMPLES), MAX_RECALL_SAMPLES)?,
+        top_k: count("top_k", recall.top_k.unwrap_or(DEFAULT_RECALL_TOP_K), MAX_QUERY_ROWS)?,
+        filter: optional_filter("filters", recall.filters)?,
+    })
+}
+
+/// A number from 1 to `most`.
+pub fn count(field: &str, value: u64, most: usize) -> Result<usize, Error> {
+    match usize::try_from(value) {
+        Ok(value) if (1..=most).contains(&value) => Ok(value),
+        _ => refuse!("`{field}` must be from 1 to {most}, not {value}"),
+    }
+}
+
+impl QueryBody<'_> {
+    fn refuse_later(&self) -> Result<(), Error> {
+        refuse_later([
+            ("group_by", self.group_by),
+            ("compute_attributes", self.compute_attributes),
+            ("rerank_by", self.rerank_by),
+        ])
+    }
+
+    /// The first field given of those that only a query for rows has.
+    fn first_row_field(&self) -> Option<&'static str> {
+        first_given([
+            ("rank_by", self.rank_by.is_some()),
+            ("offset", self.offset.is_some()),
+            ("include_attributes", self.include_attributes.is_some()),
+            ("exclude_attributes", self.exclude_attributes.is_some()),
+        ])
+    }
+
+    /// The first field given of those that belong to a single query.
+    fn first_field(&self) -> Option<&'static str> {
+        self.first_row_field().or(first_given([
+            ("top_k", self.top_k.is_some()),
+            ("limit", self.limit.is_some()),
+            ("filters", self.filters.is_some()),
+            ("distance_metric", self.distance_metric.is_some()),
+            ("aggregate_by", self.aggregate_by.is_some()),
+        ]))
+    }
+
+    fn into_subquery(mut self) -> Result<Subquery, Error> {
+        self.refuse_later()?;
+        if let Some(field) = first_given([
+            ("queries", self.queries.is_some()),
+            ("consistency", self.consistency.is_some()),
+            ("vector_encoding", self.vector_encoding.is_some()),
+        ]) {
+            refuse!("`{field}` belongs to the whole request, not to one of its `queries`");
+        }
+        let filter = optional_filter("filters", self.filters)?;
+        let metric = self.distance_metric.map(Metric::from);
+        let limit = self.row_limit()?;
+        let output = match (self.aggregate_by.take(), self.first_row_field()) {
+            (Some(_), Some(field)) => refuse!("`aggregate_by` cannot be used with `{field}`"),
+            (Some(Members(aggregates)), None) => parse_aggregates(aggregates)?,
+            (None, _) => self.into_rows(limit)?,
+        };
+        Ok(Subquery { filter, metric, output })
+    }
+
+    fn row_limit(&self) -> Result<Option<usize>, Error> {
+        let (field, limit) = match (self.top_k, self.limit) {
+            (Some(_), Some(_)) => refuse!("`top_k` and `limit` mean the same: give only one"),
+            (None, Some(raw)) if is_object(raw) => {
+                let Limit { total, per } = parse_part("limit", raw)?;
+                refuse_later([("limit.per", per)])?;
+                ("limit.total", total.unwrap_or(0))
+            }
+            (None, Some(raw)) => ("limit", parse_part("limit", raw)?),
+            (Some(top_k), None) => ("top_k", top_k),
+            (None, None) => return Ok(None),
+        };
+        count(field, limit, MAX_QUERY_ROWS).map(Some)
+    }
+
+    fn into_rows(self, limit: Option<usize>) -> Result<OutputRequest, Error> {
+        let rank_by = match &self.rank_by {
+            Some(Elements(parts)) => parse_rank_by(parts)?,
+            None => RankBy::Field { name: "id".into(), descending: false },
+        };
+        let Some(limit) = limit else {
+            refuse!("a query needs `top_k` or `limit`, unless it has `aggregate_by`");
+        };
+        let offset = match usize::try_from(self.offset.unwrap_or(0)) {
+            Ok(offset) if offset <= MAX_QUERY_ROWS - limit => offset,
+            _ => refuse!("`offset` plus the limit may be at most {MAX_QUERY_ROWS}"),
+        };
+        let attributes = match (self.include_attributes, self.exclude_attributes) {
+            (Some(_), Some(_)) => {
+                refuse!("`include_attributes` cannot be used with `exclude_attributes`")
+            }
+            (Some(raw), None) => match raw.get() {
+                "true" => Attributes::Except(Vec::new()),
+                "false" => Attributes::Only(Vec::new()),
+                _ => Attributes::Only(parse_part::<Names>("include_attributes", raw)?.0),
+            },
+            (None, Some(Elements(names))) => Attributes::Except(names),
+            (None, None) => Attributes::Only(Vec::new()),
+        };
+        Ok(OutputRequest::Rows { rank_by, offset, limit, attributes })
+    }
+}
+
+fn first_given<const N: usize>(fields: [(&'static str, bool); N]) -> Option<&'static str> {
+    fields.into_iter().find_map(|(name, given)| given.then_some(name))
+}
+
+fn parse_rank_by(parts: &[&RawValue]) -> Result<RankBy, Error> {
+    let text = |index: usize| parts.get(index).and_then(|part| as_text(part));
+    let (first, second) = (text(0), text(1));
+    let feature = match (first.as_deref(), second.as_deref(), parts) {
+        (Some(name), Some(order @ ("asc" | "desc")), [_, _]) => {
+            return Ok(RankBy::Field { name: name.into(), descending: order == "desc" });
+        }
+        (Some(_), Some("ANN" | "kNN"), [_, _, vector]) if is_embed(vector) => "`Embed`".into(),
+        (Some(name), Some(method @ ("ANN" | "kNN")), [_, _, vector]) => {
+            let vector = json::vector(name, vector)?;
+            return Ok(RankBy::Nearest { name: name.into(), vector, exact: method == "kNN" });
+        }
+        (Some(_), Some(method @ ("BM25" | "SparseKNN")), _) => format!("`{method}`"),
+        (Some(function), _, _) if SCORE_FUNCTIONS.contains(&function) => {
+            format!("a score expression (`{function}`)")
+        }
+        (Some(_), _, [_, operator, _]) if parse_part::<Operator>("", operator).is_ok() => {
+            "a score expression (a filter)".into()
+        }
+        (None, _, [key, ..]) if inside_array(key).is_some() => "several sort keys".into(),
+        _ => {
+            return Err(Error::WrongShape(
+                "rank_by: expected [attribute, \"ANN\" or \"kNN\", vector] or \
+                 [attribute, \"asc\" or \"desc\"]"
+                    .into(),
+            ));
+        }
+    };
+    Err(unsupported(&format!("`rank_by` with {feature}")))
+}
+
+fn is_embed(vector: &RawValue) -> bool {
+    inside_array(vector).is_some_and(|inside| inside.trim_ascii_start().starts_with("\"Embed\""))
+}
+
+fn parse_aggregates(entries: Vec<(String, Elements<String, 2>)>) -> Result<OutputRequest, Error> {
+    if entries.is_empty() {
+        refuse!("`aggregate_by` must hold 1 to {MAX_AGGREGATES} aggregates");
+    }
+    let parse = |(label, Elements(parts)): (String, Elements<String, 2>)| {
+        let parts: Vec<_> = parts.iter().map(String::as_str).collect();
+        match parts[..] {
+            ["Count"] | ["Count", "id"] => Ok((label, AggregateRequest::Count)),
+            ["Sum", name] => Ok((label, AggregateRequest::Sum(name.into()))),
+            _ => Err(Error::WrongShape(format!(
+                "aggregate_by.{}: expected [\"Count\"], [\"Count\", \"id\"] or [\"Sum\", attribute]",
+                excerpt(&label)
+            ))),
+        }
+    };
+    entries.into_iter().map(parse).collect::<Result<_, _>>().map(OutputRequest::Aggregates)
+}

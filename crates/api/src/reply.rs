@@ -1,0 +1,277 @@
+//! Replies. Those to queries and writes go straight into one buffer; the rare ones are built as
+//! trees first. Every number written is finite, since JSON has no other kind.
+
+use std::fmt::Display;
+use std::io::Write as _;
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use freshet_model::request::format_datetime;
+use freshet_model::{
+    Answer, Metadata, NamePage, Number, QueryOutcome, Recall, Row, Scalar, Schema, Value, Vector,
+    WriteOutcome,
+};
+use serde::Serialize;
+use serde_json::json;
+use zerocopy::IntoBytes;
+
+use crate::ReplyOptions;
+use crate::schema::{describe, summarise};
+
+/// Enough for a reply's fixed fields.
+const FIXED_BYTES: usize = 384;
+/// Enough for a row's punctuation, id and distance.
+const ROW_BYTES: usize = 48;
+
+/// How long a query took.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Timing {
+    /// In the namespace.
+    pub execution: Duration,
+    /// From the request's arrival.
+    pub total: Duration,
+}
+
+/// The reply to a write or a copy.
+pub fn render_write(outcome: &WriteOutcome, total: Duration) -> Vec<u8> {
+    let kinds = [
+        ("rows_upserted", "upserted_ids", &outcome.upserted),
+        ("rows_patched", "patched_ids", &outcome.patched),
+        ("rows_deleted", "deleted_ids", &outcome.deleted),
+    ];
+    let mut out = Buffer(Vec::with_capacity(FIXED_BYTES));
+    out.text(r#"{"status":"OK","message":"documents committed successfully""#);
+    let mut rows_affected = 0;
+    for (count_name, ids_name, affected) in kinds {
+        let Some(affected) = affected else { continue };
+        rows_affected += affected.rows;
+        out.member(count_name).json(&affected.rows);
+        if !affected.ids.is_empty() {
+            out.member(ids_name).array(&affected.ids, |out, id| out.scalar(&id.0));
+        }
+    }
+    out.member("rows_affected").json(&rows_affected);
+    if outcome.rows_remaining {
+        out.member("rows_remaining").json(&true);
+    }
+    out.text(r#","billing":{"billable_logical_bytes_written":"#).json(&outcome.logical_bytes);
+    out.text(r#"},"performance":{"server_total_ms":"#).json(&whole_ms(total));
+    out.text("}}");
+    out.0
+}
+
+/// The reply to a query.
+pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timing) -> Vec<u8> {
+    let rows = outcome.answers.iter().flat_map(|answer| match answer {
+        Answer::Rows(rows) => rows.as_slice(),
+        Answer::Aggregates(_) => &[],
+    });
+    let returned_bytes: u64 = rows.clone().map(|row| row.document.logical_bytes()).sum();
+    let capacity = FIXED_BYTES + rows.count() * ROW_BYTES + returned_bytes as usize * 3 / 2;
+    let mut out = Buffer(Vec::with_capacity(capacity));
+    out.text("{");
+    if options.multi {
+        out.text(r#""results":"#).array(&outcome.answers, |out, answer| {
+            out.text("{").answer(answer, &outcome.schema, options);
+            out.text("}");
+        });
+    } else if let Some(answer) = outcome.answers.first() {
+        out.answer(answer, &outcome.schema, options);
+    }
+    let (size, ratio) = (outcome.size, outcome.cache_hit_ratio);
+    out.text(r#","billing":{"billable_logical_bytes_queried":"#).json(&size.logical_bytes);
+    out.text(r#","billable_logical_bytes_returned":"#).json(&returned_bytes);
+    out.text(r#"},"performance":{"approx_namespace_size":"#).json(&size.rows);
+    out.text(r#","exhaustive_search_count":"#).json(&size.unindexed_rows);
+    out.text(r#","query_execution_ms":"#).json(&whole_ms(timing.execution));
+    out.text(r#","server_total_ms":"#).json(&whole_ms(timing.total));
+    out.text(r#","cache_hit_ratio":"#).json(&ratio);
+    out.text(r#","cache_temperature":"#).json(temperature(ratio));
+    out.text("}}");
+    out.0
+}
+
+/// The reply to a request for metadata.
+pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
+    let Metadata { schema, size, up_to_date, created_at, updated_at } = metadata;
+    let index = if *up_to_date {
+        json!({"status": "up-to-date"})
+    } else {
+        json!({
+            "status": "updating",
+            "unindexed_bytes": size.unindexed_bytes,
+            "unindexed_rows": size.unindexed_rows,
+        })
+    };
+    let updated_at = format_datetime(*updated_at).to_string();
+    render(&json!({
+        "schema": summarise(schema),
+        "approx_row_count": size.rows,
+        "approx_logical_bytes": size.logical_bytes,
+        "created_at": format_datetime(*created_at).to_string(),
+        "updated_at": updated_at,
+        "last_write_at": updated_at,
+        "encryption": {"mode": "default"},
+        "index": index,
+    }))
+}
+
+/// The reply to reading or updating a schema.
+pub fn render_schema(schema: &Schema) -> Vec<u8> {
+    render(&describe(schema).into())
+}
+
+/// The reply to a listing.
+pub fn render_list(page: &NamePage) -> Vec<u8> {
+    let namespaces: Vec<_> = page.names.iter().map(|name| json!({"id": name})).collect();
+    let mut reply = json!({"namespaces": namespaces});
+    if let Some(last) = page.names.last().filter(|_| page.more) {
+        reply["next_cursor"] = last.as_str().into();
+    }
+    render(&reply)
+}
+
+/// The reply to a warm hint.
+pub fn render_warm() -> Vec<u8> {
+    render(&json!({"status": "ACCEPTED", "message": "cache warm hint accepted"}))
+}
+
+/// The reply to a request to measure recall.
+pub fn render_recall(recall: &Recall) -> Vec<u8> {
+    render(&json!({
+        "avg_recall": recall.recall,
+        "avg_ann_count": recall.ann_rows,
+        "avg_exhaustive_count": recall.exact_rows,
+    }))
+}
+
+/// The reply to deleting a namespace.
+pub fn render_delete() -> Vec<u8> {
+    render(&json!({"status": "OK"}))
+}
+
+/// The body of every reply that is not a success.
+pub fn render_error(message: &dyn Display) -> Vec<u8> {
+    let mut out = Buffer(Vec::new());
+    out.text(r#"{"status":"error","error":"#).json(&message.to_string());
+    out.text("}");
+    out.0
+}
+
+fn render(reply: &serde_json::Value) -> Vec<u8> {
+    reply.to_string().into_bytes()
+}
+
+fn whole_ms(duration: Duration) -> u128 {
+    duration.as_nanos().div_ceil(1_000_000).max(1)
+}
+
+fn temperature(cache_hit_ratio: f64) -> &'static str {
+    match cache_hit_ratio {
+        0.99.. => "hot",
+        0.5.. => "warm",
+        _ => "cold",
+    }
+}
+
+struct Buffer(Vec<u8>);
+
+impl Buffer {
+    fn text(&mut self, json: &str) -> &mut Self {
+        self.0.extend_from_slice(json.as_bytes());
+        self
+    }
+
+    fn json<T: Serialize + ?Sized>(&mut self, value: &T) {
+        serde_json::to_writer(&mut self.0, value).expect("numbers and strings always serialise");
+    }
+
+    /// For text that has nothing to escape.
+    fn quoted(&mut self, value: impl Display) {
+        write!(self.0, "\"{value}\"").expect("a vector takes every write");
+    }
+
+    /// Starts a member that is not its object's first.
+    fn member(&mut self, name: &str) -> &mut Self {
+        self.text(",").json(name);
+        self.text(":")
+    }
+
+    fn separated<T>(&mut self, items: &[T], mut write: impl FnMut(&mut Self, &T)) {
+        for (index, item) in items.iter().enumerate() {
+            if index > 0 {
+                self.text(",");
+            }
+            write(self, item);
+        }
+    }
+
+    fn array<T>(&mut self, elements: &[T], write: impl FnMut(&mut Self, &T)) {
+        self.text("[").separated(elements, write);
+        self.text("]");
+    }
+
+    fn answer(&mut self, answer: &Answer, schema: &Schema, options: ReplyOptions) {
+        match answer {
+            Answer::Rows(rows) => {
+                self.text(r#""rows":"#).array(rows, |out, row| out.row(row, schema, options));
+            }
+            Answer::Aggregates(aggregates) => {
+                self.text(r#""aggregations":{"#).separated(aggregates, |out, (label, number)| {
+                    out.json(label);
+                    out.text(":").number(*number);
+                });
+                self.text("}");
+            }
+        }
+    }
+
+    fn number(&mut self, number: Number) {
+        match number {
+            Number::Integer(integer) => self.json(&integer),
+            // Unlike `clamp`, this leaves no NaN.
+            Number::Float(float) => self.json(&f64::MIN.max(float.min(f64::MAX))),
+        }
+    }
+
+    fn row(&mut self, Row { document, distance }: &Row, schema: &Schema, options: ReplyOptions) {
+        self.text(r#"{"id":"#).scalar(&document.id.0);
+        if let Some(distance) = distance {
+            self.text(r#","$dist":"#).json(&distance.min(f32::MAX));
+        }
+        if let (Some(vector), Some(attribute)) = (&document.vector, &schema.vector) {
+            self.member(&attribute.name).vector(vector, options);
+        }
+        for (id, value) in &document.attributes {
+            let Some(attribute) = schema.attributes.get(usize::from(id.0)) else { continue };
+            match value {
+                Value::Scalar(scalar) => self.member(&attribute.name).scalar(scalar),
+                Value::Array(elements) => {
+                    self.member(&attribute.name).array(elements, Self::scalar)
+                }
+            }
+        }
+        self.text("}");
+    }
+
+    fn vector(&mut self, Vector(elements): &Vector, options: ReplyOptions) {
+        if options.base64_vectors {
+            self.quoted(STANDARD.encode(elements.as_bytes()));
+        } else {
+            self.json(&**elements);
+        }
+    }
+
+    fn scalar(&mut self, scalar: &Scalar) {
+        match scalar {
+            Scalar::Bool(value) => self.json(value),
+            Scalar::Int(number) => self.json(number),
+            Scalar::Uint(number) => self.json(number),
+            Scalar::Float(number) => self.json(&number.0),
+            Scalar::String(text) => self.json(&**text),
+            Scalar::Uuid(bytes) => self.quoted(uuid::Uuid::from_bytes(*bytes)),
+            Scalar::Datetime(milliseconds) => self.quoted(format_datetime(*milliseconds)),
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Rows, columns and lists of ids, each streamed straight into a [`Table`].
+
+use std::fmt;
+
+use freshet_model::request::{Literal, Table, VECTOR};
+use freshet_model::{Error, refuse};
+use serde::de::{DeserializeSeed, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+
+use crate::json::{self, EachElement, EachMember, Text, abort};
+
+/// `[{"id": 1, "a": "x"}, ...]`
+#[derive(Default)]
+pub struct Rows(pub Table);
+
+/// `{"id": [1, ...], "a": ["x", ...]}`
+#[derive(Default)]
+pub struct Columns(pub Table);
+
+/// `[1, ...]`
+pub struct Ids(pub Table);
+
+/// `{"a": "x"}`, as row 0 of a table with no ids.
+pub struct Patch(pub Table);
+
+fn cell(name: &str, raw: &RawValue) -> Result<Literal, Error> {
+    if name == VECTOR && raw.get() != "null" {
+        return json::vector(name, raw).map(Literal::Vector);
+    }
+    json::literal(name, raw)
+}
+
+fn set_cell(table: &mut Table, row: usize, name: &str, raw: &RawValue) -> Result<(), Error> {
+    let column = table.column(name)?;
+    table.set(column, row, cell(name, raw)?)
+}
+
+fn push_id(table: &mut Table, raw: &RawValue) -> Result<(), Error> {
+    table.push_id(json::literal("id", raw)?)
+}
+
+impl<'de> Deserialize<'de> for Rows {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Rows {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a sequence")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut rows: A) -> Result<Self, A::Error> {
+        while rows.next_element_seed(NextRow(&mut self.0))?.is_some() {}
+        Ok(self)
+    }
+}
+
+struct NextRow<'a>(&'a mut Table);
+
+impl<'de> DeserializeSeed<'de> for NextRow<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        let (row, table) = (self.0.rows(), self.0);
+        deserializer.deserialize_map(EachMember::new(|name: &str, raw| match name {
+            "id" => push_id(table, raw),
+            _ => set_cell(table, row, name, raw),
+        }))?;
+        if table.rows() != row + 1 {
+            return Err(abort(Error::Invalid("every row must have exactly one `id`".into())));
+        }
+        Ok(())
+    }
+}
+
+impl<'de> Deserialize<'de> for Columns {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Columns {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a map")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut columns: A) -> Result<Self, A::Error> {
+        let (mut first_length, mut id_columns) = (None, 0);
+        while let Some(Text(name)) = columns.next_key()? {
+            id_columns += usize::from(name == "id");
+            let column = NextColumn { table: &mut self.0, name: &name };
+            let Some(length) = columns.next_value_seed(column)? else { continue };
+            let expected = *first_length.get_or_insert(length);
+            if length != expected {
+                return Err(abort(Error::Invalid(format!(
+                    "column `{name}` has {length} values, but those before it have {expected}"
+                ))));
+            }
+        }
+        if id_columns != 1 || self.0.rows() != first_length.unwrap_or(0) {
+            return Err(abort(Error::Invalid("there must be exactly one `id` column".into())));
+        }
+        Ok(self)
+    }
+}
+
+/// Gives the column's length, or `None` for `null`, which clients send for a column they lack.
+struct NextColumn<'a> {
+    table: &'a mut Table,
+    name: &'a str,
+}
+
+impl<'de> DeserializeSeed<'de> for NextColumn<'_> {
+    type Value = Option<usize>;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
+        deserializer.deserialize_option(self)
+    }
+}
+
+impl<'de> Visitor<'de> for NextColumn<'_> {
+    type Value = Option<usize>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a sequence")
+    }
+
+    fn visit_none<E: serde::de::Error>(self) -> Result<Self::Value, E> {
+        if self.name == "id" {
+            return Err(E::invalid_type(serde::de::Unexpected::Unit, &self));
+        }
+        Ok(None)
+    }
+
+    fn visit_some<D: Deserializer<'de>>(self, deserializer: D) -> Result<Self::Value, D::Error> {
+        let Self { table, name } = self;
+        let column = (name != "id").then(|| table.column(name)).transpose().map_err(abort)?;
+        let mut length = 0;
+        deserializer.deserialize_seq(EachElement::new(|raw| {
+            length += 1;
+            match column {
+                Some(column) => table.set(column, length - 1, cell(name, raw)?),
+                None => push_id(table, raw),
+            }
+        }))?;
+        Ok(Some(length))
+    }
+}
+
+impl<'de> Deserialize<'de> for Ids {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut table = Table::default();
+        deserializer.deserialize_seq(EachElement::new(|raw| push_id(&mut table, raw)))?;
+        Ok(Self(table))
+    }
+}
+
+impl<'de> Deserialize<'de> for Patch {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut table = Table::default();
+        deserializer.deserialize_map(EachMember::new(|name: &str, raw| match name {
+            "id" => refuse!("a patch by filter cannot change `id`"),
+            _ => set_cell(&mut table, 0, name, raw),
+        }))?;
+        Ok(Self(table))
+    }
+}

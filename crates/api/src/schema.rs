@@ -1,0 +1,147 @@
+//! The `schema` of a write, and a schema as replies show it.
+
+use freshet_model::request::limits::{MAX_ATTRIBUTES, MAX_FULL_TEXT_SEARCH_BYTES};
+use freshet_model::request::{Declaration, DeclaredType, excerpt, unsupported};
+use freshet_model::{Error, Metric, Schema, refuse};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Map, Value, json};
+
+use crate::json::{Members, Object, as_text, is_object, parse_part};
+
+/// Room for the id and the vector too.
+pub type SchemaBody<'a> = Members<&'a RawValue, { MAX_ATTRIBUTES + 2 }>;
+
+/// A metric as the API spells it. [`Metric`] keeps its own names, which stored objects may hold.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DistanceMetric {
+    CosineDistance,
+    EuclideanSquared,
+}
+
+impl From<DistanceMetric> for Metric {
+    fn from(metric: DistanceMetric) -> Self {
+        match metric {
+            DistanceMetric::CosineDistance => Self::Cosine,
+            DistanceMetric::EuclideanSquared => Self::EuclideanSquared,
+        }
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields, bound(deserialize = "'de: 'a"))]
+struct AttributeSchema<'a> {
+    #[serde(rename = "type")]
+    type_name: Option<String>,
+    filterable: Option<bool>,
+    ann: Option<&'a RawValue>,
+    full_text_search: Option<&'a RawValue>,
+    regex: Option<&'a RawValue>,
+    glob: Option<&'a RawValue>,
+    fuzzy: Option<&'a RawValue>,
+    embed: Option<&'a RawValue>,
+    sparse_knn: Option<&'a RawValue>,
+    drop: Option<&'a RawValue>,
+}
+
+/// The form that metadata shows, so that a schema can be read from one namespace and given to
+/// another.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Ann {
+    distance_metric: Option<DistanceMetric>,
+    late_interaction: Option<bool>,
+}
+
+pub fn declarations(Members(entries): SchemaBody<'_>) -> Result<Vec<Declaration>, Error> {
+    entries.into_iter().map(|(name, raw)| declaration(name, raw)).collect()
+}
+
+fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
+    let field = format!("schema.{}", excerpt(&name));
+    let entry = match as_text(raw) {
+        Some(text) => AttributeSchema { type_name: Some(text.into()), ..Default::default() },
+        None => parse_part::<Object<AttributeSchema>>(&field, raw)?.0,
+    };
+    entry.refuse_later_options()?;
+    let declared_type =
+        entry.type_name.map(|text| DeclaredType::parse(&name, &text)).transpose()?;
+    let (ann, metric) = match entry.ann {
+        Some(raw) if is_object(raw) => {
+            let ann: Ann = parse_part(&field, raw)?;
+            if ann.late_interaction == Some(true) {
+                return Err(unsupported("the schema option `late_interaction`"));
+            }
+            (Some(true), ann.distance_metric.map(Metric::from))
+        }
+        Some(raw) => (Some(parse_part(&field, raw)?), None),
+        None => (None, None),
+    };
+    let full_text_search =
+        entry.full_text_search.map(|raw| full_text_setting(&field, raw)).transpose()?;
+    let filterable = entry.filterable;
+    Ok(Declaration { name, declared_type, filterable, ann, metric, full_text_search })
+}
+
+impl AttributeSchema<'_> {
+    fn refuse_later_options(&self) -> Result<(), Error> {
+        let options = [
+            ("regex", self.regex),
+            ("glob", self.glob),
+            ("fuzzy", self.fuzzy),
+            ("embed", self.embed),
+            ("sparse_knn", self.sparse_knn),
+            ("drop", self.drop),
+        ];
+        match options.iter().find(|(_, value)| value.is_some_and(|value| value.get() != "false")) {
+            Some((name, _)) => Err(unsupported(&format!("the schema option `{name}`"))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The setting in one canonical form, so that repeating it leaves the schema as it is.
+fn full_text_setting(field: &str, raw: &RawValue) -> Result<Option<String>, Error> {
+    if raw.get().len() > MAX_FULL_TEXT_SEARCH_BYTES {
+        refuse!("{field}: `full_text_search` may be at most {MAX_FULL_TEXT_SEARCH_BYTES} bytes");
+    }
+    match parse_part(field, raw)? {
+        Value::Bool(false) => Ok(None),
+        setting @ (Value::Bool(true) | Value::Object(_)) => Ok(Some(setting.to_string())),
+        _ => Err(Error::WrongShape(format!(
+            "{field}: `full_text_search` must be a boolean or an object"
+        ))),
+    }
+}
+
+/// The schema as its own endpoint shows it.
+pub fn describe(schema: &Schema) -> Map<String, Value> {
+    let entry = |type_name: String, filterable: Option<bool>, setting: Option<Value>| json!({"type": type_name, "filterable": filterable, "full_text_search": setting});
+    let mut entries = Map::new();
+    entries.insert("id".into(), entry(schema.id.to_string(), None, None));
+    if let Some(vector) = &schema.vector {
+        let mut described = entry(DeclaredType::from(vector).to_string(), None, None);
+        described["ann"] = true.into();
+        entries.insert(vector.name.clone(), described);
+    }
+    for attribute in &schema.attributes {
+        let setting = attribute.full_text_search.as_ref().and_then(|text| text.parse().ok());
+        let type_name = attribute.value_type().to_string();
+        entries
+            .insert(attribute.name.clone(), entry(type_name, Some(attribute.filterable), setting));
+    }
+    entries
+}
+
+/// The schema as metadata shows it.
+pub fn summarise(schema: &Schema) -> Map<String, Value> {
+    let mut entries = describe(schema);
+    for entry in entries.values_mut().filter_map(Value::as_object_mut) {
+        entry.retain(|_, value| !value.is_null());
+    }
+    if let Some(vector) = &schema.vector {
+        entries[&vector.name]["ann"] = json!({"distance_metric": vector.metric.name()});
+    }
+    entries
+}

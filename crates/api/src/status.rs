@@ -1,0 +1,30 @@
+//! The one mapping from a kind of error to what HTTP says of it.
+
+use std::time::Duration;
+
+use freshet_model::Error;
+
+/// About as long as a takeover lasts, so that the SDKs' few retries outlive one.
+const UNAVAILABLE_WAIT: Duration = Duration::from_secs(1);
+
+/// The HTTP status for an error. After a 4xx nothing was applied.
+pub fn status(error: &Error) -> u16 {
+    match error {
+        Error::Invalid(_) => 400,
+        Error::NotFound(_) => 404,
+        Error::TooLarge(_) => 413,
+        Error::WrongShape(_) => 422,
+        Error::Overloaded { .. } => 429,
+        Error::Damaged(_) => 500,
+        Error::Unavailable(_) | Error::Unsettled(_) => 503,
+    }
+}
+
+/// How long the client should wait before sending the request again, if it should.
+pub fn retry_after(error: &Error) -> Option<Duration> {
+    match error {
+        Error::Overloaded { retry_after, .. } => Some(*retry_after),
+        Error::Unavailable(_) | Error::Unsettled(_) => Some(UNAVAILABLE_WAIT),
+        _ => None,
+    }
+}
