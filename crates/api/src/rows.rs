@@ -103,7 +103,7 @@ impl<'de> Visitor<'de> for Columns {
                 ))));
             }
         }
-        if id_columns != 1 || self.0.rows() != first_length.unwrap_or(0) {
+        if id_columns != 1 {
             return Err(abort(Error::Invalid("there must be exactly one `id` column".into())));
         }
         Ok(self)

@@ -64,6 +64,8 @@ impl Operations {
             }
             if let Some(value_type) = self.infer(name) {
                 add_attribute(&mut schema, name, value_type)?;
+            } else if column.values().any(|value| value.array_length() != Some(0)) {
+                refuse!("attribute `{name}` must be a scalar or an array without nulls");
             }
         }
         Ok(schema)

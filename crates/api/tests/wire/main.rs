@@ -1,0 +1,10 @@
+//! Requests and the replies they should get, from JSON through binding and back to JSON.
+
+mod filters;
+mod fixture;
+mod fuzz;
+mod queries;
+mod replies;
+mod schemas;
+mod values;
+mod writes;

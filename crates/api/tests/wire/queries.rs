@@ -1,0 +1,139 @@
+//! Queries, recall measurements and listings.
+
+use freshet_api::{ListRequest, ReplyOptions, parse_list, parse_query, parse_recall};
+use freshet_model::{Aggregate, Field, Output, Projection, Ranking, Vector};
+
+use crate::fixture::{LIBRARY, Namespace, assert_refusals};
+
+fn output(body: &str) -> Output {
+    Namespace::with(LIBRARY).query(body).expect("a valid query").remove(0).output
+}
+
+#[test]
+fn the_limit_has_three_spellings_and_the_default_order_is_by_id() {
+    let ranking = Ranking::Field { field: Field::Id, descending: false };
+    let expected =
+        Output::Rows { ranking, offset: 9_995, limit: 5, projection: Projection::default() };
+    for limit in [r#""top_k": 5"#, r#""limit": 5"#, r#""limit": {"total": 5}, "filters": null"#] {
+        assert_eq!(output(&format!(r#"{{{limit}, "offset": 9995}}"#)), expected);
+    }
+}
+
+#[test]
+fn a_query_vector_is_numbers_or_base64() {
+    for (rank_by, exact) in [(r#""ANN", [1, 0.5]"#, false), (r#""kNN", "AACAPwAAAD8=""#, true)] {
+        let expected = Ranking::Nearest { vector: Vector([1.0, 0.5].into()), exact };
+        let output = output(&format!(r#"{{"top_k": 1, "rank_by": ["vector", {rank_by}]}}"#));
+        assert!(matches!(output, Output::Rows { ranking, .. } if ranking == expected));
+    }
+}
+
+#[test]
+fn attributes_are_included_or_excluded_by_name() {
+    let namespace = Namespace::with(
+        r#"{"distance_metric": "cosine_distance", "upsert_rows": [{"id": 1, "vector": [1], "a": 1, "b": 2}]}"#,
+    );
+    for (field, vector, attributes) in [
+        (r#""include_attributes": true"#, true, vec![0, 1]),
+        (r#""include_attributes": false"#, false, vec![]),
+        (r#""include_attributes": ["b", "id", "a", "b"]"#, false, vec![0, 1]),
+        (r#""include_attributes": ["vector"]"#, true, vec![]),
+        (r#""exclude_attributes": ["vector", "a", "unknown"]"#, false, vec![1]),
+    ] {
+        let query = namespace.query(format!(r#"{{"top_k": 1, {field}}}"#)).unwrap().remove(0);
+        let Output::Rows { projection, .. } = query.output else { panic!("{field}") };
+        let ids: Vec<_> = projection.attributes.iter().map(|id| id.0).collect();
+        assert_eq!((projection.vector, ids), (vector, attributes), "{field}");
+    }
+}
+
+#[test]
+fn a_multi_query_keeps_its_order_and_its_options() {
+    let body = r#"{"queries": [{"aggregate_by": {"z": ["Count", "id"], "a": ["Sum", "id"]}}, {"top_k": 1}],
+        "vector_encoding": "base64", "consistency": {"level": "eventual", "max_staleness_seconds": 5}}"#;
+    let (request, options) = parse_query(body.as_bytes()).unwrap();
+    assert_eq!((request.0.len(), options), (2, ReplyOptions { base64_vectors: true, multi: true }));
+    let aggregates = vec![("z".into(), Aggregate::Count), ("a".into(), Aggregate::Sum(Field::Id))];
+    assert_eq!(output(body), Output::Aggregates(aggregates));
+}
+
+#[test]
+fn bad_queries_are_refused() {
+    let table = r#"
+        400 | needs `top_k` or `limit` | {}
+        400 | from 1 to 10000 | {"top_k": 0}
+        400 | from 1 to 10000 | {"limit": {"total": 10001}}
+        400 | give only one | {"top_k": 1, "limit": 1}
+        400 | at most 10000 | {"top_k": 2, "offset": 9999}
+        400 | at most 10000 | {"top_k": 2, "offset": 18446744073709551615}
+        422 | top_k: invalid value | {"top_k": -1}
+        422 | limit: invalid type | {"limit": "1"}
+        422 | unknown field `vector` | {"top_k": 1, "vector": [1, 1]}
+        422 | invalid type: string "eventual", expected struct Consistency | {"top_k": 1, "consistency": "eventual"}
+        422 | unknown variant `weak`, expected `strong` or `eventual` | {"top_k": 1, "consistency": {"level": "weak"}}
+        422 | unknown variant `hex` | {"top_k": 1, "vector_encoding": "hex"}
+        400 | only for the `eventual` | {"top_k": 1, "consistency": {"level": "strong", "max_staleness_seconds": 1}}
+        400 | the namespace's | {"top_k": 1, "distance_metric": "euclidean_squared"}
+        400 | must have 2 dimensions | {"top_k": 1, "rank_by": ["vector", "ANN", [1]]}
+        400 | finite | {"top_k": 1, "rank_by": ["vector", "ANN", [1, null]]}
+        400 | not a vector | {"top_k": 1, "rank_by": ["year", "ANN", [1, 1]]}
+        400 | attribute not found | {"top_k": 1, "rank_by": ["nope", "asc"]}
+        400 | not filterable | {"top_k": 1, "rank_by": ["body", "asc"]}
+        400 | array | {"top_k": 1, "rank_by": ["tags", "desc"]}
+        400 | vector | {"top_k": 1, "rank_by": ["vector", "desc"]}
+        422 | rank_by: expected | {"top_k": 1, "rank_by": ["year", "up"]}
+        400 | attribute not found | {"top_k": 1, "include_attributes": ["nope"]}
+        400 | exclude_attributes | {"top_k": 1, "include_attributes": true, "exclude_attributes": []}
+        400 | with `rank_by` | {"aggregate_by": {"n": ["Count"]}, "rank_by": ["id", "asc"]}
+        400 | with `include_attributes` | {"aggregate_by": {"n": ["Count"]}, "include_attributes": true}
+        400 | not a number | {"aggregate_by": {"n": ["Sum", "pages"]}}
+        400 | 1 to 8 | {"aggregate_by": {}}
+        400 | at most 8 | {"aggregate_by": {"1":[],"2":[],"3":[],"4":[],"5":[],"6":[],"7":[],"8":[],"9":[]}}
+        422 | aggregate_by.n | {"aggregate_by": {"n": ["Count", "year"]}}
+        400 | 1 to 16 | {"queries": []}
+        400 | at most 16 | {"queries": [{},{},{},{},{},{},{},{},{},{},{},{},{},{},{},{},{}]}
+        400 | `top_k` cannot stand beside | {"queries": [{"top_k": 1}], "top_k": 1}
+        400 | belongs to the whole request | {"queries": [{"queries": [{"top_k": 1}]}]}
+        400 | attribute not found | {"queries": [{"top_k": 1}, {"top_k": 1, "rank_by": ["nope", "asc"]}]}
+        400 | `BM25` is not supported | {"top_k": 1, "rank_by": ["body", "BM25", "text"]}
+        400 | `SparseKNN` is not supported | {"top_k": 1, "rank_by": ["v", "SparseKNN", {"a": 1}]}
+        400 | `Embed` is not supported | {"top_k": 1, "rank_by": ["vector", "ANN", ["Embed", "text"]]}
+        400 | score expression | {"top_k": 1, "rank_by": ["Sum", [["body", "BM25", "text"]]]}
+        400 | score expression | {"top_k": 1, "rank_by": ["year", "Eq", 1]}
+        400 | several sort keys | {"top_k": 1, "rank_by": [["year", "asc"], ["id", "desc"]]}
+        400 | `limit.per` is not supported | {"limit": {"total": 1, "per": {}}}
+        400 | `group_by` is not supported | {"aggregate_by": {"n": ["Count"]}, "group_by": ["year"]}
+        400 | `compute_attributes` is not supported | {"top_k": 1, "compute_attributes": {}}
+        400 | `rerank_by` is not supported | {"queries": [{"top_k": 1}], "limit": 1, "rerank_by": ["RRF"]}"#;
+    let library = Namespace::with(LIBRARY);
+    assert_refusals(table, |body| library.query(body));
+}
+
+#[test]
+fn recall_has_defaults_and_needs_vectors() {
+    for body in ["", "{}"] {
+        let request = parse_recall(body.as_bytes()).unwrap();
+        assert_eq!((request.samples, request.top_k), (25, 10));
+    }
+    let table = r#"
+        400 | without vectors | {}
+        400 | `num` must be | {"num": 0}
+        400 | `rank_by` is not supported | {"rank_by": ["vector", "ANN", [1]]}
+        400 | `include_ground_truth` is not supported | {"include_ground_truth": true}"#;
+    let plain = Namespace::with(r#"{"upsert_rows": [{"id": 1}]}"#);
+    assert_refusals(table, |body| parse_recall(body.as_bytes())?.bind(plain.schema()));
+}
+
+#[test]
+fn list_parameters_are_decoded_and_checked() {
+    let default = ListRequest { prefix: String::new(), after: None, limit: 100 };
+    assert_eq!(parse_list("cursor=&stainless_overload=x"), Ok(default));
+    let given = ListRequest { prefix: "a-".into(), after: Some("a-1".into()), limit: 1000 };
+    assert_eq!(parse_list("prefix=a%2D&cursor=a-1&page_size=1000"), Ok(given));
+    let table = "
+        400 | page_size | page_size=0
+        400 | page_size | page_size=1001
+        400 | page_size | page_size=ten
+        400 | cursor | cursor=a%2Fb";
+    assert_refusals(table, parse_list);
+}

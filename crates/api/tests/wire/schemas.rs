@@ -1,0 +1,105 @@
+//! Inference, declarations and updates.
+
+use std::sync::Arc;
+
+use freshet_api::parse_schema_update;
+use freshet_model::{Error, Name};
+use serde_json::json;
+
+use crate::fixture::{LIBRARY, Namespace, assert_refusals};
+
+#[test]
+fn types_are_inferred_from_the_whole_request() {
+    let namespace = Namespace::with(
+        r#"{"upsert_rows": [{"id": "a", "n": 1, "f": 1, "e": 1, "l": [], "never": null, "empty": []},
+                            {"id": "b", "n": -2, "f": 1.0, "l": [1], "s": "2024-01-01"}],
+            "patch_rows": [{"id": "c", "e": 1e3, "l": [0.5], "b": [true]}]}"#,
+    );
+    let described = namespace.described();
+    let types = described.as_object().unwrap().iter();
+    let types: Vec<_> = types.map(|(name, entry)| format!("{name} {}", entry["type"])).collect();
+    assert_eq!(
+        types.join(", ").replace('"', ""),
+        "b []bool, e float, f float, id string, l []float, n int, s string"
+    );
+    assert!(namespace.rows().starts_with(r#"[{"id":"a","n":1,"f":1.0,"e":1.0,"l":[]},"#));
+}
+
+#[test]
+fn a_write_that_adds_nothing_keeps_the_same_schema() {
+    let mut namespace = Namespace::with(LIBRARY);
+    let before = namespace.schema().clone();
+    assert!(Arc::ptr_eq(&before, &namespace.write(LIBRARY).schema));
+    let repeated = json!({"schema": namespace.described()}).to_string();
+    assert!(Arc::ptr_eq(&before, &namespace.write(&repeated).schema));
+}
+
+#[test]
+fn options_change_in_place_and_those_left_out_stay() {
+    let mut namespace = Namespace::with(LIBRARY);
+    let text = json!({"type": "string", "filterable": false, "full_text_search": true});
+    assert_eq!(namespace.described()["body"], text);
+
+    namespace.write(r#"{"schema": {"year": {"filterable": false}, "body": {"filterable": true}}}"#);
+    namespace.write(r#"{"schema": {"year": "int", "title": {"full_text_search": {"k1": 1.5}}}}"#);
+    let described = namespace.described();
+    assert_eq!(described["year"]["filterable"], false);
+    assert_eq!(described["body"]["filterable"], true);
+    assert_eq!(described["body"]["full_text_search"], true);
+    assert_eq!(described["title"]["filterable"], false);
+    assert_eq!(described["title"]["full_text_search"], json!({"k1": 1.5}));
+}
+
+#[test]
+fn a_schema_update_needs_its_namespace() {
+    let request = parse_schema_update(br#"{"new": "uuid"}"#).unwrap();
+    let name = Name::new("test").unwrap();
+    assert_eq!(request.bind(&name, None).unwrap_err(), Error::NotFound("test".into()));
+    let batch = request.bind(&name, Some(Namespace::with(LIBRARY).schema())).unwrap().unwrap();
+    assert!(batch.schema.attribute("new").is_some());
+}
+
+#[test]
+fn bad_declarations_are_refused() {
+    let table = r#"
+        400 | type of `year` from int to float | "year": "float"
+        400 | type of `id` | "id": "string"
+        400 | uint, string or uuid | "id": "int"
+        400 | `id` is always filterable | "id": {"filterable": false}
+        400 | type of `vector` | "vector": {"type": "[3]f32", "ann": true}
+        400 | type of `vector` | "vector": {"type": "[2]f16", "ann": true}
+        400 | "ann": true | "vector": "[2]f32"
+        400 | "ann": true | "vector": {"type": "[2]f32", "ann": false}
+        400 | distance_metric | "vector": {"ann": {"distance_metric": "euclidean_squared"}}
+        400 | vector type | "vector": "string"
+        400 | vector type | "new": {"type": "string", "ann": true}
+        400 | dimensions | "new": {"type": "[0]f32", "ann": true}
+        400 | several vector attributes | "new": {"type": "[2]f32", "ann": true}
+        400 | needs a `type` | "new": {"filterable": false}
+        400 | not a string | "year": {"full_text_search": true}
+        400 | must not start with `$` | "$new": "int"
+        400 | given twice | "new": "int", "new": "int"
+        400 | `[2]i8` is not supported | "new": {"type": "[2]i8", "ann": true}
+        400 | `[][2]f32` is not supported | "new": "[][2]f32"
+        400 | `{}f16` is not supported | "new": "{}f16"
+        400 | `bytes` is not supported | "new": "bytes"
+        400 | `regex` is not supported | "title": {"type": "string", "regex": true}
+        400 | `embed` is not supported | "title": {"type": "string", "embed": "model"}
+        400 | `drop` is not supported | "title": {"drop": true}
+        422 | unknown type `text` | "new": "text"
+        422 | unknown field `indexed` | "new": {"type": "int", "indexed": true}
+        422 | schema.new | "new": 5
+        422 | boolean or an object | "title": {"full_text_search": "yes"}"#;
+    let library = Namespace::with(LIBRARY);
+    assert_refusals(table, |entries| library.bind(format!(r#"{{"schema": {{{entries}}}}}"#)));
+}
+
+#[test]
+fn a_namespace_holds_1024_attributes_and_no_more() {
+    let attributes: String = (0..1024).map(|index| format!(r#","a{index}":1"#)).collect();
+    let full = Namespace::with(&format!(
+        r#"{{"distance_metric":"cosine_distance","upsert_rows":[{{"id":1,"vector":[1]{attributes}}}]}}"#
+    ));
+    let table = r#"400 | at most 1024 attributes | {"patch_rows": [{"id": 1, "more": 1}]}"#;
+    assert_refusals(table, |body| full.bind(body));
+}
