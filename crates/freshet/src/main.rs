@@ -31,6 +31,8 @@ enum Command {
     },
     /// Serve a local stand-in for S3, with injectable faults.
     Emulator(emulator::Arguments),
+    /// Measure a cluster under open-loop load, checking every answer.
+    Bench(Box<freshet_bench::Arguments>),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -40,6 +42,7 @@ fn main() -> anyhow::Result<()> {
     match command {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Emulator(arguments) => emulator::run(arguments),
+        Command::Bench(arguments) => freshet_bench::run(*arguments),
         Command::Node { .. } => todo!(),
     }
 }

@@ -1,0 +1,140 @@
+//! The command line.
+
+use std::path::PathBuf;
+
+use freshet_local::Latency;
+
+use crate::client::wire::Encoding;
+use crate::data::metric::Metric;
+use crate::scenarios::Scenario;
+use crate::target::Shard;
+
+/// What `freshet bench` is asked to do. A size or rate that is not given is the scenario's.
+#[derive(clap::Args)]
+pub struct Arguments {
+    pub(crate) scenario: Scenario,
+    /// For `merge`: the report.json of each shard.
+    pub(crate) reports: Vec<PathBuf>,
+    /// Only those of the scenario's runs whose name contains this.
+    #[arg(long)]
+    pub(crate) only: Option<String>,
+    /// Where report.json and the plots go [default: target/bench/SCENARIO].
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    pub(crate) data: DataArguments,
+    #[command(flatten)]
+    pub(crate) load: LoadArguments,
+    #[command(flatten)]
+    pub(crate) cluster: ClusterArguments,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Data")]
+pub struct DataArguments {
+    /// Multiplies the scenario's namespaces, rows and rates.
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
+    #[arg(long)]
+    pub namespaces: Option<usize>,
+    /// In all namespaces together.
+    #[arg(long)]
+    pub rows: Option<u64>,
+    /// The rows of the largest namespace, which is also the busiest.
+    #[arg(long)]
+    pub largest: Option<u64>,
+    #[arg(long, value_parser = clap::value_parser!(u16).range(8..=10_752))]
+    pub dimensions: Option<u16>,
+    #[arg(long, default_value = "cosine")]
+    pub metric: Metric,
+    /// Gaussian noise in place of generated topics.
+    #[arg(long, conflicts_with = "vectors")]
+    pub gaussian: bool,
+    /// A .npy file of f16 or f32 rows in place of generated topics.
+    #[arg(long, value_name = "FILE")]
+    pub vectors: Option<PathBuf>,
+    /// A .npy file of held-out queries.
+    #[arg(long, value_name = "FILE", requires = "vectors")]
+    pub queries: Option<PathBuf>,
+    /// A CSV file with a header and a line for each row. The `correlated` filters use its first column.
+    #[arg(long, value_name = "FILE", requires = "vectors")]
+    pub attributes: Option<PathBuf>,
+    /// Fixes the rows that are loaded [default: random]. Queries and arrival times are always new.
+    #[arg(long)]
+    pub seed: Option<u32>,
+    /// Keeps the record of what was written, and a local cluster's data, so that the next command
+    /// given this folder skips loading.
+    #[arg(long, value_name = "DIR")]
+    pub keep: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Load")]
+pub struct LoadArguments {
+    /// The measured length of each run.
+    #[arg(long)]
+    pub seconds: Option<f64>,
+    /// Seconds of load before each run, checked but not measured.
+    #[arg(long, default_value_t = 5.0)]
+    pub warm_up: f64,
+    /// Queries a second, over all namespaces.
+    #[arg(long)]
+    pub query_rate: Option<f64>,
+    /// Batches a second into the largest namespace.
+    #[arg(long)]
+    pub write_rate: Option<f64>,
+    /// The mean size of those batches.
+    #[arg(long, default_value_t = 2.5)]
+    pub rows_per_batch: f64,
+    #[arg(long, default_value_t = 10)]
+    pub top_k: usize,
+    /// How vectors are written in requests.
+    #[arg(long, default_value = "base64")]
+    pub encoding: Encoding,
+    /// For `overload`: the queries a second that the cluster can serve [default: found by a sweep].
+    #[arg(long)]
+    pub capacity: Option<f64>,
+    /// Threads that offer load [default: by the rates].
+    #[arg(long)]
+    pub threads: Option<usize>,
+    /// Offer only this generator's part of the load, as INDEX/COUNT. `merge` adds the reports up.
+    #[arg(long, default_value = "0/1", requires = "urls")]
+    pub shard: Shard,
+    /// Once the data is loaded, wait for this Unix time, so that shards run together.
+    #[arg(long)]
+    pub start_at: Option<u64>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterArguments {
+    /// The nodes of a running cluster, with commas between [default: start a local cluster].
+    #[arg(long, value_delimiter = ',')]
+    pub urls: Vec<String>,
+    /// The key of that cluster.
+    #[arg(long, env = "FRESHET_API_KEY", default_value = "", hide_env_values = true)]
+    pub api_key: String,
+    /// The `freshet` program that a local cluster runs [default: this one].
+    #[arg(long, value_name = "PATH", conflicts_with = "urls")]
+    pub binary: Option<PathBuf>,
+    #[arg(long, conflicts_with = "urls")]
+    pub nodes: Option<usize>,
+    #[arg(long, conflicts_with = "urls")]
+    pub indexers: Option<usize>,
+    /// Of each bucket request, as MIN-MAX in milliseconds.
+    #[arg(long, default_value_t = Latency::REFERENCE)]
+    pub latency: Latency,
+    /// Further arguments for each local node, such as "--lease 0".
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    pub node_flags: String,
+    /// Further arguments for each local indexer.
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    pub indexer_flags: String,
+}
+
+impl Arguments {
+    pub(crate) fn output_directory(&self) -> PathBuf {
+        let name = clap::ValueEnum::to_possible_value(&self.scenario).unwrap_or_default();
+        self.out.clone().unwrap_or_else(|| PathBuf::from("target/bench").join(name.get_name()))
+    }
+}

@@ -1,0 +1,125 @@
+//! Requests as bytes and answers as values. It shares no code with the server's side of the API.
+
+use std::fmt::Arguments;
+use std::io::Write;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use serde::Deserialize;
+
+use crate::check::ledger::Change;
+use crate::check::{Hit, Query, Wrong};
+use crate::data::filter::Filter;
+use crate::data::metric::Metric;
+use crate::data::{Dataset, RowKey};
+
+/// Room for a request's head, or for all of a row or query but its vector.
+const OVERHEAD_BYTES: usize = 320;
+
+/// How vectors are written in JSON.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Encoding {
+    Base64,
+    Numbers,
+}
+
+/// What every request of a run has in common.
+pub struct Wire {
+    pub api_key: String,
+    /// Namespace `n` is named this and then `n`.
+    pub prefix: String,
+    pub metric: Metric,
+    pub encoding: Encoding,
+}
+
+impl Wire {
+    pub fn name(&self, namespace: usize) -> String {
+        format!("{}{namespace}", self.prefix)
+    }
+
+    pub fn query(&self, query: &Query) -> Vec<u8> {
+        let mut body = Vec::with_capacity(OVERHEAD_BYTES + 6 * query.vector.len());
+        body.extend_from_slice(br#"{"include_attributes":["version"],"rank_by":["vector","ANN","#);
+        self.put_vector(&mut body, &query.vector);
+        put(&mut body, format_args!(r#"],"top_k":{}"#, query.top_k));
+        if !matches!(query.filter, Filter::All) {
+            put(&mut body, format_args!(r#","filters":{}"#, query.filter));
+        }
+        body.push(b'}');
+        self.request("POST", query.namespace, "/query", &body)
+    }
+
+    pub fn write(&self, data: &Dataset, namespace: usize, changes: &[Change]) -> Vec<u8> {
+        let mut body = Vec::with_capacity(changes.len() * (OVERHEAD_BYTES + 6 * data.dimensions()));
+        put(&mut body, format_args!(r#"{{"distance_metric":"{}""#, self.metric.wire_name()));
+        let mut vector = Vec::new();
+        let mut opening = r#","upsert_rows":["#;
+        for &Change { id, version, .. } in changes.iter().filter(|change| !change.deletes) {
+            let key = RowKey { namespace, id, version };
+            put(&mut body, format_args!(r#"{opening}{{"id":{id},"version":{version},"#));
+            put(&mut body, format_args!(r#"{},"vector":"#, data.attributes(key)));
+            data.vector(key, &mut vector);
+            self.put_vector(&mut body, &vector);
+            body.push(b'}');
+            opening = ",";
+        }
+        if !vector.is_empty() {
+            body.push(b']');
+        }
+        let deletes: Vec<u32> = changes.iter().filter(|it| it.deletes).map(|it| it.id).collect();
+        if !deletes.is_empty() {
+            put(&mut body, format_args!(r#","deletes":{deletes:?}"#));
+        }
+        body.push(b'}');
+        self.request("POST", namespace, "", &body)
+    }
+
+    pub fn metadata(&self, namespace: usize) -> Vec<u8> {
+        self.request("GET", namespace, "/metadata", &[])
+    }
+
+    fn request(&self, method: &str, namespace: usize, suffix: &str, body: &[u8]) -> Vec<u8> {
+        let Self { api_key, prefix, .. } = self;
+        let mut request = Vec::with_capacity(OVERHEAD_BYTES + body.len());
+        let head = format_args!(
+            "{method} /v2/namespaces/{prefix}{namespace}{suffix} HTTP/1.1\r\nHost: freshet\r\n\
+             Authorization: Bearer {api_key}\r\nContent-Type: application/json\r\n\
+             Content-Length: {}\r\n\r\n",
+            body.len()
+        );
+        put(&mut request, head);
+        request.extend_from_slice(body);
+        request
+    }
+
+    fn put_vector(&self, body: &mut Vec<u8>, vector: &[f32]) {
+        match self.encoding {
+            Encoding::Numbers => {
+                serde_json::to_writer(body, vector).expect("a Vec takes any bytes")
+            }
+            Encoding::Base64 => {
+                let bytes: Vec<[u8; 4]> = vector.iter().map(|value| value.to_le_bytes()).collect();
+                put(body, format_args!(r#""{}""#, STANDARD.encode(bytes.as_flattened())));
+            }
+        }
+    }
+}
+
+fn put(body: &mut Vec<u8>, text: Arguments) {
+    body.write_fmt(text).expect("a Vec takes any bytes");
+}
+
+pub fn parse_hits(body: &[u8]) -> Result<Vec<Hit>, Wrong> {
+    #[derive(Deserialize)]
+    struct Answer {
+        rows: Vec<Hit>,
+    }
+    let answer = serde_json::from_slice::<Answer>(body);
+    answer.map(|answer| answer.rows).map_err(|error| Wrong::Unreadable(error.to_string()))
+}
+
+/// The bytes that a metadata reply says are not indexed yet; `None` once it is up to date.
+pub fn parse_backlog(body: &[u8]) -> serde_json::Result<Option<u64>> {
+    let index = &serde_json::from_slice::<serde_json::Value>(body)?["index"];
+    Ok((index["status"] != "up-to-date").then(|| index["unindexed_bytes"].as_u64().unwrap_or(0)))
+}

@@ -1,0 +1,245 @@
+//! The rows and query vectors of a benchmark.
+//!
+//! A row is a pure function of the seed and its [`RowKey`], so the checker recomputes any row
+//! it is shown and stores none.
+
+pub mod attributes;
+mod file;
+pub mod filter;
+mod generated;
+pub mod layout;
+pub mod metric;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::StandardNormal;
+use serde::{Deserialize, Serialize};
+
+use attributes::Attributes;
+use file::FileVectors;
+use filter::FarTopics;
+use generated::Topics;
+
+/// Every vector belongs to one of this many regions of the space, named by a `u8`.
+pub const TOPICS: usize = 256;
+
+/// How far a query strays from the vector it is derived from, as a share of that vector's length.
+const QUERY_JITTER: f32 = 0.02;
+
+/// Where vectors come from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    /// Overlapping topics of low intrinsic dimension, which drift as ids grow.
+    Generated { dimensions: usize },
+    /// Independent Gaussian coordinates: the worst case for any index.
+    Gaussian { dimensions: usize },
+    /// The rows of a `.npy` file, with held-out queries and a CSV of attributes if there are any.
+    File { vectors: PathBuf, queries: Option<PathBuf>, attributes: Option<PathBuf> },
+}
+
+impl Source {
+    /// How many rows the file has, if the vectors come from one.
+    pub fn file_rows(&self) -> Result<Option<u32>> {
+        let Self::File { vectors, .. } = self else { return Ok(None) };
+        Ok(Some(file::Matrix::read(vectors)?.count() as u32))
+    }
+}
+
+/// Names one version of one row.
+#[derive(Clone, Copy, Debug)]
+pub struct RowKey {
+    pub namespace: usize,
+    pub id: u32,
+    pub version: u32,
+}
+
+enum Vectors {
+    Generated(Topics),
+    Gaussian { dimensions: usize },
+    File(FileVectors),
+}
+
+/// All the rows that a seed and a source define.
+pub struct Dataset {
+    seed: u64,
+    vectors: Vectors,
+    /// The rows each namespace is loaded with: ids from 0, at version 0.
+    sizes: Vec<u32>,
+    noise: Noise,
+    far_topics: FarTopics,
+}
+
+impl Dataset {
+    pub fn new(source: &Source, sizes: Vec<u32>, seed: u64) -> Result<Self> {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let vectors = match source {
+            Source::Generated { dimensions } => {
+                Vectors::Generated(Topics::new(*dimensions, &mut rng))
+            }
+            Source::Gaussian { dimensions } => Vectors::Gaussian { dimensions: *dimensions },
+            Source::File { vectors, queries, attributes } => Vectors::File(FileVectors::read(
+                vectors,
+                queries.as_deref(),
+                attributes.as_deref(),
+            )?),
+        };
+        let far_topics = FarTopics::new(&match &vectors {
+            Vectors::Generated(topics) => topics.centres().to_vec(),
+            Vectors::Gaussian { .. } => generated::orthants(),
+            Vectors::File(file) => file.centres().to_vec(),
+        });
+        Ok(Self { seed, vectors, sizes, noise: Noise::new(&mut rng), far_topics })
+    }
+
+    pub fn dimensions(&self) -> usize {
+        match &self.vectors {
+            Vectors::Generated(topics) => topics.centres()[0].len(),
+            Vectors::Gaussian { dimensions } => *dimensions,
+            Vectors::File(file) => file.centres()[0].len(),
+        }
+    }
+
+    pub fn sizes(&self) -> &[u32] {
+        &self.sizes
+    }
+
+    pub fn attributes(&self, key: RowKey) -> Attributes {
+        let mut draws = self.draws(key);
+        let topic = self.topic(key, &mut draws);
+        let source = match &self.vectors {
+            Vectors::File(file) => file.source(file.row_for(key)),
+            _ => u32::from(topic / 8),
+        };
+        Attributes::draw(topic, source, &mut draws)
+    }
+
+    /// Replaces `vector` with the row's.
+    pub fn vector(&self, key: RowKey, vector: &mut Vec<f32>) {
+        let mut draws = self.draws(key);
+        let topic = self.topic(key, &mut draws);
+        let mut draws = draws.fork();
+        vector.clear();
+        match &self.vectors {
+            Vectors::Generated(topics) => topics.vector(topic, &self.noise, &mut draws, vector),
+            Vectors::Gaussian { dimensions } => {
+                generated::gaussian(topic, *dimensions, &mut draws, vector);
+            }
+            Vectors::File(file) => {
+                let row = file.row_for(key);
+                vector.extend_from_slice(file.vector(row));
+                // A file row that serves twice must not be an exact duplicate.
+                if key.version > 0 || key.id as usize != row {
+                    self.noise.jitter(vector, file::REUSE_JITTER, &mut draws);
+                }
+            }
+        }
+    }
+
+    /// A vector that no row and no earlier query has, and its topic.
+    pub fn query(&self, namespace: usize, rng: &mut SmallRng) -> (Vec<f32>, u8) {
+        if let Vectors::File(file) = &self.vectors
+            && let Some((held_out, topic)) = file.held_out_query(rng)
+        {
+            let mut vector = held_out.to_vec();
+            self.noise.jitter(&mut vector, QUERY_JITTER, &mut Draws(rng.random()));
+            return (vector, topic);
+        }
+        // A version that no run reaches, so it is distributed as the rows are without being one.
+        let version = rng.random_range(1 << 30..u32::MAX);
+        let key = RowKey { namespace, id: self.any_id(namespace, rng), version };
+        (self.query_near(key, rng), self.attributes(key).topic)
+    }
+
+    /// A new vector very close to the row's.
+    pub fn query_near(&self, key: RowKey, rng: &mut SmallRng) -> Vec<f32> {
+        let mut vector = Vec::with_capacity(self.dimensions());
+        self.vector(key, &mut vector);
+        self.noise.jitter(&mut vector, QUERY_JITTER, &mut Draws(rng.random()));
+        vector
+    }
+
+    fn any_id(&self, namespace: usize, rng: &mut SmallRng) -> u32 {
+        rng.random_range(0..self.sizes[namespace].max(1))
+    }
+
+    fn draws(&self, key: RowKey) -> Draws {
+        let row = u64::from(key.id) << 32 | u64::from(key.version);
+        Draws(mix(mix(self.seed.wrapping_add(key.namespace as u64)) ^ row))
+    }
+
+    fn topic(&self, key: RowKey, draws: &mut Draws) -> u8 {
+        match &self.vectors {
+            Vectors::Generated(_) => {
+                generated::drifting_topic(key.id, self.sizes[key.namespace], draws)
+            }
+            Vectors::Gaussian { .. } => draws.next() as u8,
+            Vectors::File(file) => file.topic(file.row_for(key)),
+        }
+    }
+}
+
+/// SplitMix64: a stream of random bits that costs nothing to seed, as every row needs its own.
+struct Draws(u64);
+
+impl Draws {
+    fn next(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        mix(self.0)
+    }
+
+    /// A stream unrelated to what this one would have gone on to give.
+    fn fork(self) -> Self {
+        Self(mix(!self.0))
+    }
+}
+
+fn mix(bits: u64) -> u64 {
+    let bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits ^ (bits >> 31)
+}
+
+/// Gaussian numbers drawn once. Windows of them stand in for fresh noise at a fraction of its cost.
+struct Noise(Vec<f32>);
+
+impl Noise {
+    const OFFSETS: usize = 1 << 14;
+    /// No namespace has more dimensions than this.
+    const LONGEST_WINDOW: usize = 10_752;
+
+    fn new(rng: &mut SmallRng) -> Self {
+        Self(normals(Self::OFFSETS + Self::LONGEST_WINDOW, 1.0, rng))
+    }
+
+    fn window(&self, draws: &mut Draws) -> &[f32] {
+        &self.0[draws.next() as usize % Self::OFFSETS..]
+    }
+
+    /// Adds noise of about the given length: two windows at a random angle, so that it never repeats.
+    fn add(&self, vector: &mut [f32], length: f32, draws: &mut Draws) {
+        let scale = length / (vector.len() as f32).sqrt();
+        let share = (draws.next() >> 40) as f32 / (1 << 24) as f32;
+        add_scaled(vector, self.window(draws), scale * share.sqrt());
+        add_scaled(vector, self.window(draws), scale * (1.0 - share).sqrt());
+    }
+
+    fn jitter(&self, vector: &mut [f32], share_of_length: f32, draws: &mut Draws) {
+        self.add(vector, share_of_length * metric::dot(vector, vector).sqrt(), draws);
+    }
+}
+
+fn normals(count: usize, scale: f32, rng: &mut SmallRng) -> Vec<f32> {
+    (0..count).map(|_| scale * rng.sample::<f32, _>(StandardNormal)).collect()
+}
+
+fn add_scaled(sum: &mut [f32], term: &[f32], scale: f32) {
+    for (sum, term) in sum.iter_mut().zip(term) {
+        *sum += scale * term;
+    }
+}
+
+#[cfg(test)]
+mod tests;

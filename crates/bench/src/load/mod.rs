@@ -1,0 +1,141 @@
+//! Open-loop load: requests start on a Poisson schedule whether or not earlier ones have ended,
+//! and a request's latency runs from the time it was due.
+
+mod alarm;
+pub mod bulk;
+pub mod observations;
+mod popularity;
+mod worker;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::JoinHandle;
+
+use anyhow::{Result, anyhow};
+use tokio::sync::Semaphore;
+
+use crate::check::ledger::Mix;
+use crate::clock::{self, Micros};
+use crate::target::Target;
+use observations::Observations;
+pub use popularity::Popularity;
+use worker::Worker;
+
+/// Requests in flight, and so connections, in all and for one namespace. The second keeps a
+/// stalled namespace from using up the first. Time spent waiting for either counts as latency.
+const MAX_IN_FLIGHT: usize = 12_000;
+const MAX_QUERIES_PER_NAMESPACE: usize = 2_000;
+const MAX_WRITES_PER_NAMESPACE: usize = 4_000;
+
+/// What one thread is given when the number of threads is not: about a third of what it can do.
+const ROWS_AND_QUERIES_PER_THREAD: f64 = 8_000.0;
+
+/// Requests of one kind, arriving at a steady mean rate.
+pub struct Stream {
+    pub name: &'static str,
+    /// Requests a second, over all shards.
+    pub rate: f64,
+    pub popularity: Popularity,
+    pub work: Work,
+}
+
+#[derive(Clone, Copy)]
+pub enum Work {
+    /// Each with a filter from a class chosen evenly.
+    Queries { top_k: usize },
+    /// Batch sizes are uniform from one row to twice the mean.
+    Writes { mean_rows: f64, mix: Mix },
+}
+
+/// What the threads of one run share.
+struct Shared {
+    target: Arc<Target>,
+    streams: Vec<Stream>,
+    threads: usize,
+    /// Requests due before this are checked but not measured.
+    measured_from: Micros,
+    ends_at: AtomicU64,
+    connections: Semaphore,
+    /// For each namespace: its queries, then its writes.
+    in_flight: Vec<[Semaphore; 2]>,
+    progress: [AtomicU64; 2],
+}
+
+/// A load that is being offered.
+pub struct Running {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<Result<Observations>>>,
+}
+
+impl Running {
+    pub fn start(
+        target: Arc<Target>,
+        streams: Vec<Stream>,
+        threads: Option<usize>,
+        warm_up: Micros,
+    ) -> Result<Self> {
+        let threads = threads.unwrap_or_else(|| default_threads(&streams, &target)).max(1);
+        let limits = [MAX_QUERIES_PER_NAMESPACE, MAX_WRITES_PER_NAMESPACE];
+        let shared = Arc::new(Shared {
+            in_flight: target.ledgers.iter().map(|_| limits.map(Semaphore::new)).collect(),
+            target,
+            streams,
+            threads,
+            measured_from: clock::now() + warm_up,
+            ends_at: AtomicU64::new(Micros::MAX),
+            connections: Semaphore::new(MAX_IN_FLIGHT),
+            progress: Default::default(),
+        });
+        let spawn = |_| {
+            let shared = shared.clone();
+            std::thread::Builder::new().name("load".into()).spawn(|| Worker::run(shared))
+        };
+        let threads = (0..threads).map(spawn).collect::<Result<_, _>>()?;
+        Ok(Self { shared, threads })
+    }
+
+    pub fn measured_from(&self) -> Micros {
+        self.shared.measured_from
+    }
+
+    /// Requests answered and missed since the last call.
+    pub fn take_progress(&self) -> [u64; 2] {
+        self.shared.progress.each_ref().map(|count| count.swap(0, Ordering::Relaxed))
+    }
+
+    /// Offers nothing more from now on, and returns that time.
+    pub fn stop(&self) -> Micros {
+        let now = clock::now();
+        self.shared.ends_at.fetch_min(now, Ordering::Relaxed).min(now)
+    }
+
+    /// Stops, and blocks until every request has ended.
+    pub fn finish(mut self) -> Result<Observations> {
+        let mut all = Observations {
+            span: self.measured_from()..self.stop(),
+            streams: self.shared.streams.iter().map(|stream| (stream.name, stream.work)).collect(),
+            ..Observations::default()
+        };
+        for thread in self.threads.drain(..) {
+            all.absorb(thread.join().map_err(|_| anyhow!("a load thread panicked"))??);
+        }
+        Ok(all)
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+fn default_threads(streams: &[Stream], target: &Target) -> usize {
+    let cost = |stream: &Stream| match stream.work {
+        Work::Queries { top_k } => stream.rate * (top_k as f64 / 20.0).max(1.0),
+        Work::Writes { mean_rows, .. } => stream.rate * (mean_rows / 10.0).max(1.0),
+    };
+    let width = (target.data.dimensions() as f64 / 256.0).max(1.0);
+    let total = streams.iter().map(cost).sum::<f64>() * width / target.shard.count as f64;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    ((total / ROWS_AND_QUERIES_PER_THREAD).ceil() as usize).min(cores)
+}

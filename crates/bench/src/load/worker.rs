@@ -1,0 +1,277 @@
+//! One thread of load: its share of the schedule, its own connections, and a task for each request.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Exp1;
+use tokio::task::JoinSet;
+
+use super::alarm::Alarm;
+use super::observations::{Observations, Outcome, Purpose, Record, Stratum};
+use super::{MAX_IN_FLIGHT, Shared, Work};
+use crate::check::ledger::{Batch, Change, Fate, Mix, Window};
+use crate::check::{Answered, Query, Wrong};
+use crate::client::http::{Failure, Pool};
+use crate::client::wire::parse_hits;
+use crate::clock::{self, MILLISECOND, Micros, SECOND};
+use crate::data::RowKey;
+use crate::data::filter::{CLASSES, Filter};
+
+/// A request not answered this long after it was due is abandoned.
+pub const TIMEOUT: Micros = 10 * SECOND;
+/// Requests due within this of each other share a wake-up.
+const SHORTEST_SLEEP: Micros = 100;
+/// The schedule is looked at this often at least, to notice its end.
+const LONGEST_SLEEP: Micros = 50 * MILLISECOND;
+/// Each stream of writes is followed by at most this many probes a second, beyond the load asked for.
+const PROBES_PER_SECOND: f64 = 100.0;
+const PROBE_TOP_K: usize = 10;
+/// An unfiltered probe must find its row only this long after the write was sent. Later the row may
+/// have been indexed, and the search for it is no longer promised to be exact.
+const SURELY_UNINDEXED: Micros = 400 * MILLISECOND;
+/// Answers kept for measuring recall, in each stratum.
+const SAMPLE_SIZE: usize = 200;
+/// A description of a miss quotes this much of the reply.
+const QUOTED_BYTES: usize = 160;
+
+pub(super) struct Worker {
+    shared: Arc<Shared>,
+    pool: Pool,
+    observations: Mutex<Observations>,
+}
+
+/// A request that has come due.
+struct Arrival {
+    due: Micros,
+    stream: usize,
+    namespace: usize,
+    node: SocketAddr,
+    rng: SmallRng,
+}
+
+/// Why a request was not answered.
+struct Miss {
+    outcome: Outcome,
+    description: String,
+    had_no_effect: bool,
+}
+
+impl Worker {
+    pub fn run(shared: Arc<Shared>) -> Result<Observations> {
+        let pool = Pool::new(MAX_IN_FLIGHT / 2 / shared.threads / shared.target.nodes.count());
+        let worker = Arc::new(Self { shared, pool, observations: Mutex::default() });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(worker.follow_schedule())?;
+        Ok(std::mem::take(&mut worker.observations.lock()))
+    }
+
+    async fn follow_schedule(self: &Arc<Self>) -> Result<()> {
+        let Shared { streams, threads, ends_at, .. } = &*self.shared;
+        let mean_gap =
+            *threads as f64 * SECOND as f64 / streams.iter().map(|it| it.rate).sum::<f64>();
+        // Never seeded: a server that remembered answers must gain nothing in a second run.
+        let mut rng = SmallRng::from_rng(&mut rand::rng());
+        let (alarm, mut tasks, start) = (Alarm::new()?, JoinSet::new(), clock::now());
+        let mut due = start as f64 + mean_gap * rng.sample::<f64, _>(Exp1);
+        while (due as Micros).min(clock::now()) < ends_at.load(Ordering::Relaxed) {
+            let now = clock::now();
+            while due as Micros <= now {
+                if let Some(arrival) = self.arrival(due as Micros, start, &mut rng) {
+                    tasks.spawn(self.clone().serve(arrival));
+                }
+                due += mean_gap * rng.sample::<f64, _>(Exp1);
+            }
+            alarm.sleep((due as Micros - now).clamp(SHORTEST_SLEEP, LONGEST_SLEEP)).await?;
+            while let Some(ended) = tasks.try_join_next() {
+                ended?;
+            }
+        }
+        tasks.join_all().await;
+        Ok(())
+    }
+
+    /// Every shard draws the whole load, and keeps what falls on its own namespaces.
+    fn arrival(&self, due: Micros, start: Micros, rng: &mut SmallRng) -> Option<Arrival> {
+        let Shared { streams, target, .. } = &*self.shared;
+        let mut point = rng.random::<f64>() * streams.iter().map(|it| it.rate).sum::<f64>();
+        let stream = streams.iter().position(|stream| {
+            point -= stream.rate;
+            point < 0.0
+        })?;
+        let namespace = streams[stream].popularity.choose(clock::seconds(due - start), rng)?;
+        target.shard.owns(namespace).then(|| {
+            let node = target.nodes.choose(None, rng);
+            Arrival { due, stream, namespace, node, rng: SmallRng::from_rng(rng) }
+        })
+    }
+
+    async fn serve(self: Arc<Self>, mut arrival: Arrival) {
+        match self.shared.streams[arrival.stream].work {
+            Work::Queries { top_k } => self.scheduled_query(&mut arrival, top_k).await,
+            Work::Writes { mean_rows, mix } => self.write(&mut arrival, mean_rows, mix).await,
+        }
+    }
+
+    async fn scheduled_query(&self, arrival: &mut Arrival, top_k: usize) {
+        let (data, namespace) = (&self.shared.target.data, arrival.namespace);
+        let class = arrival.rng.random_range(0..CLASSES.len() as u8);
+        let (vector, topic) = data.query(namespace, &mut arrival.rng);
+        let filter = CLASSES[usize::from(class)].draw(data, namespace, topic, &mut arrival.rng);
+        let query = Query { namespace, vector, filter, top_k };
+        let answer = self.query(arrival, Purpose::Query { class }, query).await;
+        if let Some(answer) = answer.filter(|_| arrival.due >= self.shared.measured_from) {
+            let mut observations = self.observations.lock();
+            let sample = observations.samples.entry(Stratum { class, is_hot: namespace == 0 });
+            let size = SAMPLE_SIZE.div_ceil(self.shared.threads);
+            sample.or_default().offer(answer, size, &mut arrival.rng);
+        }
+    }
+
+    /// Sends a query, records it, and returns its answer if that is right.
+    async fn query(&self, arrival: &Arrival, purpose: Purpose, query: Query) -> Option<Answered> {
+        let target = &self.shared.target;
+        let request = target.wire.query(&query);
+        let (record, window, reply) = self.exchange(arrival, purpose, &request).await;
+        let body = reply.map_err(|miss| self.record(record, Some(miss))).ok()?;
+        let checked = parse_hits(&body).and_then(|hits| {
+            let answer = Answered { query, window, hits };
+            answer.check_rows(&target.data, target.wire.metric)?;
+            answer.check_history(&target.data, &target.ledgers[arrival.namespace].read())?;
+            Ok(answer)
+        });
+        self.record(record, checked.as_ref().err().map(|wrong| self.note_wrong(arrival, wrong)));
+        checked.ok()
+    }
+
+    async fn write(&self, arrival: &mut Arrival, mean_rows: f64, mix: Mix) {
+        let target = &self.shared.target;
+        let ledger = &target.ledgers[arrival.namespace];
+        let rows = arrival.rng.random_range(1..=((2.0 * mean_rows).round() as u16).max(2) - 1);
+        let batch = ledger.write().begin(rows.into(), mix, clock::now(), &mut arrival.rng);
+        let request = target.wire.write(&target.data, arrival.namespace, &batch.changes);
+        let (record, window, reply) =
+            self.exchange(arrival, Purpose::Write { rows }, &request).await;
+        let fate = match &reply {
+            Ok(_) => Fate::Acknowledged(window.answered),
+            Err(miss) if miss.had_no_effect => Fate::Refused,
+            Err(_) => Fate::Unknown,
+        };
+        ledger.write().settle(&batch, fate);
+        self.record(record, reply.err());
+        let probed_share = PROBES_PER_SECOND / self.shared.streams[arrival.stream].rate;
+        if fate != Fate::Unknown && arrival.rng.random::<f64>() < probed_share {
+            self.probe(arrival, &batch, fate, window.sent).await;
+        }
+    }
+
+    /// Looks through another node for a batch that was just acknowledged, or just refused: either by
+    /// its ids, which shows all of it exactly, or by an ordinary search for one of its vectors.
+    async fn probe(&self, arrival: &mut Arrival, batch: &Batch, fate: Fate, write_sent: Micros) {
+        let (target, namespace) = (&self.shared.target, arrival.namespace);
+        let Some(&Change { id, version, deletes }) = batch.changes.choose(&mut arrival.rng) else {
+            return;
+        };
+        arrival.due = clock::now();
+        arrival.node = target.nodes.choose(Some(arrival.node), &mut arrival.rng);
+        let is_search = !deletes && fate != Fate::Refused && arrival.rng.random();
+        let ids = batch.changes.iter().map(|change| change.id);
+        let (filter, top_k) = match is_search {
+            true => (Filter::All, PROBE_TOP_K),
+            false => (Filter::Ids(ids.collect()), batch.changes.len() + 1),
+        };
+        let vector = target.data.query_near(RowKey { namespace, id, version }, &mut arrival.rng);
+        let query = Query { namespace, vector, filter, top_k };
+        if let Some(answer) = self.query(arrival, Purpose::Probe, query).await
+            && answer.window.answered < write_sent + SURELY_UNINDEXED
+            && let Err(wrong) = answer.check_aim(&target.ledgers[namespace].read(), id, version)
+        {
+            self.note_wrong(arrival, &wrong);
+        }
+    }
+
+    /// Sends a request and waits for the body of a 200.
+    async fn exchange(
+        &self,
+        arrival: &Arrival,
+        purpose: Purpose,
+        request: &[u8],
+    ) -> (Record, Window, Result<Vec<u8>, Miss>) {
+        let ready = clock::now();
+        let mut sent = None;
+        let send = async {
+            let is_write = matches!(purpose, Purpose::Write { .. });
+            let _turn =
+                self.shared.in_flight[arrival.namespace][usize::from(is_write)].acquire().await;
+            let _connection = self.shared.connections.acquire().await;
+            sent = Some(clock::now());
+            self.pool.send(arrival.node, request).await
+        };
+        let reply = tokio::time::timeout_at(clock::instant(arrival.due + TIMEOUT), send).await;
+        let window = Window { sent: sent.unwrap_or(ready), answered: clock::now() };
+        let miss =
+            |outcome, description, had_no_effect| Miss { outcome, description, had_no_effect };
+        let body = match reply {
+            Ok(Ok(reply)) if reply.status == 200 => Ok(reply.body),
+            Ok(Ok(reply)) if reply.status == 404 => {
+                Err(self.note_wrong(arrival, &Wrong::NamespaceMissing))
+            }
+            Ok(Ok(reply)) => Err(Miss::of_status(reply.status, &reply.body)),
+            Ok(Err(Failure::NotSent(error))) => Err(miss(Outcome::Failed, error.to_string(), true)),
+            Ok(Err(Failure::Lost(error))) => Err(miss(Outcome::Failed, error.to_string(), false)),
+            Err(_) => Err(miss(Outcome::TimedOut, "timed out".into(), sent.is_none())),
+        };
+        let record = Record {
+            due: arrival.due,
+            latency: (window.answered - arrival.due) as u32,
+            lateness: (ready - arrival.due) as u32,
+            namespace: arrival.namespace as u32,
+            port: arrival.node.port(),
+            stream: arrival.stream as u8,
+            purpose,
+            outcome: Outcome::Answered,
+        };
+        (record, window, body)
+    }
+
+    fn note_wrong(&self, arrival: &Arrival, wrong: &Wrong) -> Miss {
+        let name = self.shared.target.wire.name(arrival.namespace);
+        let description = format!("{wrong} in {name} through {}", arrival.node);
+        self.observations.lock().wrong_answers.add(description, 1);
+        Miss { outcome: Outcome::Failed, description: "wrong answer".into(), had_no_effect: false }
+    }
+
+    fn record(&self, mut record: Record, miss: Option<Miss>) {
+        self.shared.progress[usize::from(miss.is_some())].fetch_add(1, Ordering::Relaxed);
+        if record.due < self.shared.measured_from {
+            return;
+        }
+        let mut observations = self.observations.lock();
+        if let Some(miss) = miss {
+            record.outcome = miss.outcome;
+            observations.misses.add(miss.description, 1);
+        }
+        observations.records.push(record);
+    }
+}
+
+impl Miss {
+    fn of_status(status: u16, body: &[u8]) -> Self {
+        let outcome = match status {
+            429 => Outcome::Refused,
+            503 => Outcome::Unavailable,
+            _ => Outcome::Failed,
+        };
+        // Without its numbers, one cause has one description.
+        let mut quoted =
+            String::from_utf8_lossy(&body[..body.len().min(QUOTED_BYTES)]).into_owned();
+        quoted.retain(|character| !character.is_ascii_digit());
+        let had_no_effect = (400..500).contains(&status);
+        Self { outcome, description: format!("{status} {quoted}"), had_no_effect }
+    }
+}

@@ -1,0 +1,132 @@
+//! The sizes and rates of a scenario, and the traffic that most scenarios share.
+
+use crate::arguments::Arguments;
+use crate::check::ledger::Mix;
+use crate::data::layout;
+use crate::load::{Popularity, Stream, Work};
+
+/// Of the rows written under load, the rest being inserts.
+const MIX: Mix = Mix { overwrites: 0.3, deletes: 0.1 };
+
+/// The other namespaces together get this share of the hot one's batches, in larger batches.
+const OTHER_WRITE_SHARE: f64 = 0.025;
+const OTHER_ROWS_PER_BATCH: f64 = 10.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Plan {
+    pub nodes: usize,
+    pub indexers: usize,
+    /// Flags that the scenario needs on every node.
+    pub node_flags: &'static str,
+    pub namespaces: usize,
+    pub rows: u64,
+    /// The rows of the hot namespace.
+    pub largest: u64,
+    pub dimensions: usize,
+    /// Queries a second, over all namespaces.
+    pub query_rate: f64,
+    pub top_k: usize,
+    /// Batches a second into the hot namespace.
+    pub write_rate: f64,
+    pub rows_per_batch: f64,
+    pub seconds: f64,
+    pub warm_up_seconds: f64,
+}
+
+impl Plan {
+    pub const HEADLINE: Self = Self {
+        nodes: 4,
+        indexers: 2,
+        node_flags: "",
+        namespaces: 1_000,
+        rows: 5_000_000,
+        largest: 1_000_000,
+        dimensions: 128,
+        query_rate: 20_000.0,
+        top_k: 10,
+        write_rate: 4_000.0,
+        rows_per_batch: 2.5,
+        seconds: 60.0,
+        warm_up_seconds: 5.0,
+    };
+
+    /// The headline's writes and 2,000 queries a second, all to one namespace.
+    pub fn one_namespace(rows: u64) -> Self {
+        Self { namespaces: 1, rows, largest: rows, query_rate: 2_000.0, ..Self::HEADLINE }
+    }
+
+    /// With this share of the rows and rates.
+    pub fn scaled(self, share: f64) -> Self {
+        Self {
+            rows: (self.rows as f64 * share) as u64,
+            largest: (self.largest as f64 * share) as u64,
+            query_rate: self.query_rate * share,
+            write_rate: self.write_rate * share,
+            ..self
+        }
+    }
+
+    /// With whatever the command line says in place of the scenario's own values.
+    pub fn adjusted(self, arguments: &Arguments) -> Self {
+        let Arguments { data, load, cluster, .. } = arguments;
+        let plan = self.scaled(data.scale);
+        let namespaces = (plan.namespaces as f64 * data.scale).ceil() as usize;
+        let rows = data.rows.unwrap_or(plan.rows);
+        let namespaces = data.namespaces.unwrap_or(namespaces).max(1);
+        let largest_share =
+            if namespaces == 1 { 1.0 } else { self.largest as f64 / self.rows as f64 };
+        Self {
+            nodes: cluster.nodes.unwrap_or(plan.nodes),
+            indexers: cluster.indexers.unwrap_or(plan.indexers),
+            namespaces,
+            rows,
+            largest: data.largest.unwrap_or((rows as f64 * largest_share).round() as u64),
+            dimensions: data.dimensions.map_or(plan.dimensions, usize::from),
+            query_rate: load.query_rate.unwrap_or(plan.query_rate),
+            top_k: load.top_k,
+            write_rate: load.write_rate.unwrap_or(plan.write_rate),
+            rows_per_batch: load.rows_per_batch,
+            seconds: load.seconds.unwrap_or(plan.seconds),
+            warm_up_seconds: load.warm_up,
+            ..plan
+        }
+    }
+
+    pub fn sizes(&self) -> Vec<u32> {
+        layout::heavy_tailed(self.namespaces, self.rows, self.largest)
+    }
+
+    /// Queries by Zipf's law, heavy writes to the hot namespace, and some to the others.
+    pub fn traffic(&self) -> Vec<Stream> {
+        let hot_rate = self.query_rate * Popularity::hottest_share(self.namespaces);
+        self.traffic_with(hot_rate, self.query_rate - hot_rate)
+    }
+
+    /// The same with these rates of queries to the hot namespace and to the others.
+    pub fn traffic_with(&self, hot_rate: f64, other_rate: f64) -> Vec<Stream> {
+        let others = || Popularity::zipf(1..self.namespaces);
+        let mut streams = vec![
+            self.queries("hot queries", hot_rate, Popularity::only(0)),
+            self.queries("other queries", other_rate, others()),
+            Stream {
+                name: "hot writes",
+                rate: self.write_rate,
+                popularity: Popularity::only(0),
+                work: Work::Writes { mean_rows: self.rows_per_batch, mix: MIX },
+            },
+            self.other_writes(others()),
+        ];
+        streams.retain(|stream| self.namespaces > 1 || stream.name.starts_with("hot"));
+        streams.retain(|stream| stream.rate > 0.0);
+        streams
+    }
+
+    pub fn queries(&self, name: &'static str, rate: f64, popularity: Popularity) -> Stream {
+        Stream { name, rate, popularity, work: Work::Queries { top_k: self.top_k } }
+    }
+
+    pub fn other_writes(&self, popularity: Popularity) -> Stream {
+        let work = Work::Writes { mean_rows: OTHER_ROWS_PER_BATCH, mix: MIX };
+        Stream { name: "other writes", rate: self.write_rate * OTHER_WRITE_SHARE, popularity, work }
+    }
+}

@@ -1,0 +1,248 @@
+//! Results: summed up from observations, merged across shards, and written as JSON, plots and text.
+
+mod plot;
+mod summary;
+pub mod tally;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::check::Answered;
+use crate::check::recall::recalls;
+use crate::clock::{self, SECOND};
+use crate::data::filter::CLASSES;
+use crate::load::Work;
+use crate::load::observations::{Descriptions, Observations, Purpose, Record, Stratum};
+use crate::target::Target;
+use tally::{Histogram, Tally};
+
+/// Named numbers, in the order they are shown. A quantile that fell among misses has no value.
+pub type Figures = Vec<(String, Option<f64>)>;
+
+/// All that one command measured.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Report {
+    pub plan: String,
+    /// Of each family of namespaces that was loaded.
+    pub seeds: Vec<u32>,
+    pub runs: Vec<Run>,
+    /// What concerns no single run.
+    pub figures: Figures,
+}
+
+/// One stretch of load.
+#[derive(Serialize, Deserialize)]
+pub struct Run {
+    pub name: String,
+    pub seconds: f64,
+    pub series: Vec<Series>,
+    pub classes: Vec<Class>,
+    /// How late the generator itself was in sending.
+    pub lateness: Histogram,
+    pub misses: Descriptions,
+    pub wrong_answers: Descriptions,
+    pub figures: Figures,
+}
+
+/// A set of requests, in all and by the second in which each was due.
+#[derive(Serialize, Deserialize)]
+pub struct Series {
+    pub name: String,
+    /// Derived from `total`, for those who read the JSON.
+    quantiles_ms: BTreeMap<String, Option<f64>>,
+    pub total: Tally,
+    pub by_second: Vec<Tally>,
+}
+
+/// The queries with one class of filter.
+#[derive(Serialize, Deserialize)]
+pub struct Class {
+    pub name: String,
+    pub queries: Tally,
+    /// Apart, because most other namespaces are small enough to be searched exactly.
+    pub hot_recall: Mean,
+    pub other_recall: Mean,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Mean {
+    pub mean: f64,
+    pub samples: u64,
+}
+
+impl Mean {
+    fn absorb(&mut self, other: Self) {
+        self.samples += other.samples;
+        self.mean += (other.mean - self.mean) * other.samples as f64 / self.samples.max(1) as f64;
+    }
+
+    pub fn value(self) -> Option<f64> {
+        (self.samples > 0).then_some(self.mean)
+    }
+}
+
+impl Series {
+    pub fn new(name: &str, seen: &Observations, includes: impl Fn(&Record) -> bool) -> Self {
+        let seconds = (seen.span.end - seen.span.start).div_ceil(SECOND);
+        let mut by_second = vec![Tally::default(); seconds as usize];
+        for record in seen.records.iter().filter(|record| includes(record)) {
+            by_second[((record.due - seen.span.start) / SECOND) as usize].add(record);
+        }
+        let (name, total) = (name.to_owned(), Tally::default());
+        let mut series = Self { name, quantiles_ms: BTreeMap::new(), total, by_second: Vec::new() };
+        series.absorb(&by_second);
+        series
+    }
+
+    fn absorb(&mut self, by_second: &[Tally]) {
+        self.by_second.resize(self.by_second.len().max(by_second.len()), Tally::default());
+        for (own, other) in self.by_second.iter_mut().zip(by_second) {
+            own.absorb(other);
+            self.total.absorb(other);
+        }
+        let quantile =
+            |(name, quantile): (&str, f64)| (name.into(), self.total.quantile_ms(quantile));
+        self.quantiles_ms = summary::QUANTILES.map(quantile).into();
+    }
+}
+
+impl Run {
+    /// Sums up a run, and computes the recall of its samples by brute force.
+    pub fn new(name: &str, seen: &Observations, target: &Target) -> Self {
+        let mut series = Vec::new();
+        let is_queries = |(_, work): &&(_, Work)| matches!(work, Work::Queries { .. });
+        if seen.streams.iter().filter(is_queries).count() > 1 {
+            series.push(Series::new("all queries", seen, Record::is_query));
+        }
+        for (index, (name, _)) in seen.streams.iter().enumerate() {
+            series.push(Series::new(name, seen, |record| {
+                usize::from(record.stream) == index && record.purpose != Purpose::Probe
+            }));
+        }
+        series.push(Series::new("freshness probes", seen, |it| it.purpose == Purpose::Probe));
+        let mut lateness = Histogram::default();
+        seen.records.iter().for_each(|record| lateness.add(record.lateness));
+        Self {
+            name: name.to_owned(),
+            seconds: clock::seconds(seen.span.end - seen.span.start),
+            series,
+            classes: classes(seen, target),
+            lateness,
+            misses: seen.misses.clone(),
+            wrong_answers: seen.wrong_answers.clone(),
+            figures: Vec::new(),
+        }
+    }
+
+    pub fn note(&mut self, name: impl Into<String>, value: impl Into<Option<f64>>) {
+        self.figures.push((name.into(), value.into()));
+    }
+
+    /// Every scheduled query.
+    pub fn queries(&self) -> Tally {
+        let mut all = Tally::default();
+        self.classes.iter().for_each(|class| all.absorb(&class.queries));
+        all
+    }
+
+    /// The class with the lowest mean of the given recall, and that mean.
+    pub fn lowest_recall(&self, recall: fn(&Class) -> Mean) -> Option<(&Class, f64)> {
+        let sampled = self.classes.iter().filter_map(|class| Some((class, recall(class).value()?)));
+        sampled.min_by(|a, b| a.1.total_cmp(&b.1))
+    }
+
+    pub fn per_second(&self, count: u64) -> f64 {
+        count as f64 / self.seconds
+    }
+
+    /// Adds another shard's part of the same run. Figures cannot be added, and are dropped.
+    pub fn absorb(&mut self, other: Self) {
+        for (own, other) in self.series.iter_mut().zip(&other.series) {
+            own.absorb(&other.by_second);
+        }
+        for (own, other) in self.classes.iter_mut().zip(&other.classes) {
+            own.queries.absorb(&other.queries);
+            own.hot_recall.absorb(other.hot_recall);
+            own.other_recall.absorb(other.other_recall);
+        }
+        self.lateness.absorb(&other.lateness);
+        self.misses.absorb(other.misses);
+        self.wrong_answers.absorb(other.wrong_answers);
+        self.figures.clear();
+    }
+}
+
+fn classes(seen: &Observations, target: &Target) -> Vec<Class> {
+    let class = |name: &str| Class {
+        name: name.to_owned(),
+        queries: Tally::default(),
+        hot_recall: Mean::default(),
+        other_recall: Mean::default(),
+    };
+    let mut classes: Vec<Class> = CLASSES.iter().map(|it| class(it.name)).collect();
+    for record in &seen.records {
+        if let Purpose::Query { class } = record.purpose {
+            classes[usize::from(class)].queries.add(record);
+        }
+    }
+    for (stratum, mean) in sampled_recalls(seen, target) {
+        let class = &mut classes[usize::from(stratum.class)];
+        let recall = if stratum.is_hot { &mut class.hot_recall } else { &mut class.other_recall };
+        recall.absorb(Mean { mean, samples: 1 });
+    }
+    classes
+}
+
+fn sampled_recalls(seen: &Observations, target: &Target) -> Vec<(Stratum, f64)> {
+    let mut by_namespace: BTreeMap<usize, (Vec<Stratum>, Vec<&Answered>)> = BTreeMap::new();
+    for (stratum, sample) in &seen.samples {
+        for answer in &sample.answers {
+            by_namespace.entry(answer.query.namespace).or_default().extend([(*stratum, answer)]);
+        }
+    }
+    let judge = |(namespace, (strata, answers)): (usize, (Vec<Stratum>, Vec<&Answered>))| {
+        let ledger = target.ledgers[namespace].read();
+        let recalls = recalls(&target.data, target.wire.metric, &ledger, &answers);
+        strata.into_iter().zip(recalls).filter_map(|(stratum, recall)| Some((stratum, recall?)))
+    };
+    by_namespace.into_par_iter().flat_map_iter(judge).collect()
+}
+
+impl Report {
+    pub fn read(path: &Path) -> Result<Self> {
+        let bytes = fs::read(path).with_context(|| format!("reading {}", path.display()))?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    pub fn note(&mut self, name: impl Into<String>, value: impl Into<Option<f64>>) {
+        self.figures.push((name.into(), value.into()));
+    }
+
+    /// Adds another shard's report of the same command.
+    pub fn absorb(&mut self, other: Self) -> Result<()> {
+        let names =
+            |report: &Self| report.runs.iter().map(|run| run.name.clone()).collect::<Vec<_>>();
+        ensure!(names(self) == names(&other), "the reports are of different runs");
+        self.runs.iter_mut().zip(other.runs).for_each(|(own, other)| own.absorb(other));
+        self.seeds.extend(other.seeds);
+        self.figures.clear();
+        Ok(())
+    }
+
+    /// Writes the JSON and the plots, prints the summary, and fails if any answer was wrong.
+    pub fn publish(&self, directory: &Path) -> Result<()> {
+        fs::create_dir_all(directory)?;
+        fs::write(directory.join("report.json"), serde_json::to_vec(self)?)?;
+        plot::draw_all(self, directory)?;
+        eprintln!("wrote report.json and plots to {}", directory.display());
+        print!("{self}");
+        let wrong: u64 = self.runs.iter().map(|run| run.wrong_answers.total()).sum();
+        ensure!(wrong == 0, "{wrong} wrong answers");
+        Ok(())
+    }
+}

@@ -1,0 +1,223 @@
+//! Nodes and the bucket failing, coming and going under load.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use freshet_local::{EVERYONE, Faults, LocalCluster, Process};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::client::nodes::resolve;
+use crate::clock::{self, Micros, SECOND};
+use crate::load::bulk::Bulk;
+use crate::load::observations::{Outcome, Record};
+use crate::plan::Plan;
+use crate::report::Series;
+use crate::session::{Measured, Session};
+use crate::target::Target;
+
+/// Each run shows this much ordinary service before anything happens.
+const LEAD_IN: Duration = Duration::from_secs(3);
+/// A load balancer stops sending to a node this long before it is stopped in good order.
+const DRAIN: Duration = Duration::from_secs(1);
+/// The pause after each node of a rolling restart is back.
+const ROLLING_PAUSE: Duration = Duration::from_secs(3);
+const OUTAGE: Duration = Duration::from_secs(30);
+/// After an outage, service is full once no request misses or takes longer than this.
+const SLOW: Micros = SECOND;
+
+#[derive(Clone, Copy)]
+enum Fault {
+    Kill,
+    Pause,
+    CutOffFromBucket,
+}
+
+/// Who failed, and when.
+struct Failure {
+    time: Micros,
+    ports: BTreeSet<u16>,
+    namespaces: BTreeSet<u32>,
+}
+
+pub fn many_nodes_plan() -> Plan {
+    let node_flags = "--threads 2 --cache-memory 268435456";
+    Plan { nodes: 64, node_flags, seconds: 25.0, ..Plan::HEADLINE.scaled(0.2) }
+}
+
+pub async fn failover(session: &mut Session) -> Result<()> {
+    let (cluster, target) = (session.cluster()?, session.populate().await?);
+    let faults = [("kill", Fault::Kill), ("pause", Fault::Pause), ("cut", Fault::CutOffFromBucket)];
+    for (name, fault) in faults {
+        if !session.wants(name) {
+            continue;
+        }
+        let event = fail(&cluster, &target, fault, |node, owners| owners[0] == node.name());
+        describe(session.measure_during(name, &target, session.plan.traffic(), event).await?);
+        cluster.set_faults(&Faults::default()).await?;
+        for node in cluster.nodes() {
+            node.resume();
+            bring_back(&node, &target).await?;
+        }
+        Bulk::new(target.clone()).await_indexing().await?;
+    }
+    Ok(())
+}
+
+pub async fn many_nodes(session: &mut Session) -> Result<()> {
+    let (cluster, target) = (session.cluster()?, session.populate().await?);
+    let quarter: Vec<_> = cluster.nodes().into_iter().step_by(4).collect();
+    let is_victim =
+        |node: &Process, _: &[String]| quarter.iter().any(|it| it.name() == node.name());
+    let event = fail(&cluster, &target, Fault::Kill, is_victim);
+    describe(
+        session.measure_during("quarter killed", &target, session.plan.traffic(), event).await?,
+    );
+    Ok(())
+}
+
+pub async fn handover(session: &mut Session) -> Result<()> {
+    let (cluster, target, plan) = (session.cluster()?, session.populate().await?, session.plan);
+    if session.wants("join") {
+        let join = async {
+            sleep(LEAD_IN).await;
+            bring_back(&*cluster.add_node(&[]).await?, &target).await
+        };
+        session.measure_during("join", &target, plan.traffic(), join).await?;
+    }
+    if session.wants("stop") {
+        let hot_owner = Bulk::new(target.clone()).owner(0).await?;
+        let node = cluster.nodes().into_iter().find(|node| node.name() == hot_owner);
+        let node = node.context("the hot namespace's owner is not a local node")?;
+        let stop = async {
+            sleep(LEAD_IN).await;
+            stop_gracefully(&node, &target).await
+        };
+        let stopped = session.measure_during("stop", &target, plan.traffic(), stop).await?;
+        stopped.run.note("seconds to stop", stopped.event);
+    }
+    if session.wants("rolling restart") {
+        let roll = async {
+            for node in cluster.nodes().iter().filter(|node| node.pid().is_some()) {
+                sleep(ROLLING_PAUSE).await;
+                stop_gracefully(node, &target).await?;
+                bring_back(node, &target).await?;
+            }
+            sleep(ROLLING_PAUSE).await;
+            Ok(())
+        };
+        session.measure_during("rolling restart", &target, plan.traffic(), roll).await?;
+    }
+    Ok(())
+}
+
+pub async fn outage(session: &mut Session) -> Result<()> {
+    let (cluster, target) = (session.cluster()?, session.populate().await?);
+    let event = async {
+        sleep(LEAD_IN).await;
+        cluster.set_faults(&Faults::cut(&[EVERYONE])).await?;
+        sleep(OUTAGE).await;
+        cluster.set_faults(&Faults::default()).await.map(|()| clock::now())
+    };
+    let Measured { run, seen, event: healed } =
+        session.measure_during("outage", &target, session.plan.traffic(), event).await?;
+    let is_bad = |it: &&Record| it.outcome != Outcome::Answered || Micros::from(it.latency) > SLOW;
+    let last_bad = seen.records.iter().filter(is_bad).map(|record| record.due).max();
+    run.note(
+        "seconds to full service",
+        clock::seconds(last_bad.unwrap_or(0).saturating_sub(healed)),
+    );
+    for (name, outcome) in [("failures", Outcome::Failed), ("timeouts", Outcome::TimedOut)] {
+        run.note(
+            name,
+            seen.records.iter().filter(|record| record.outcome == outcome).count() as f64,
+        );
+    }
+    Ok(())
+}
+
+/// Strikes the nodes chosen by `is_victim`, which is shown each namespace's owner, and sends them
+/// no further requests.
+async fn fail(
+    cluster: &LocalCluster,
+    target: &Arc<Target>,
+    fault: Fault,
+    is_victim: impl Fn(&Process, &[String]) -> bool,
+) -> Result<Failure> {
+    sleep(LEAD_IN).await;
+    let owners = Bulk::new(target.clone()).owners().await?;
+    let victims: Vec<_> = cluster.nodes().into_iter().filter(|it| is_victim(it, &owners)).collect();
+    let names: Vec<&str> = victims.iter().map(|victim| victim.name()).collect();
+    let is_lost = |namespace: &u32| names.contains(&owners[*namespace as usize].as_str());
+    let namespaces = (0..owners.len() as u32).filter(is_lost).collect();
+    let mut ports = BTreeSet::new();
+    for victim in &victims {
+        let address = resolve(&victim.url())?;
+        target.nodes.remove(address);
+        ports.insert(address.port());
+    }
+    let time = clock::now();
+    match fault {
+        Fault::Kill => drop(join_all(victims.iter().map(|victim| victim.kill())).await),
+        Fault::Pause => victims.iter().for_each(|victim| victim.pause()),
+        Fault::CutOffFromBucket => cluster.set_faults(&Faults::cut(&names)).await?,
+    }
+    Ok(Failure { time, ports, namespaces })
+}
+
+/// Adds what the failure did to requests sent through the surviving nodes.
+fn describe(Measured { run, seen, event: failure }: Measured<Failure>) {
+    let via_survivor = |record: &Record| !failure.ports.contains(&record.port);
+    let is_lost = |record: &Record| failure.namespaces.contains(&record.namespace);
+    for (name, lost) in [("victim's queries", true), ("survivors' queries", false)] {
+        let includes = |it: &Record| it.is_query() && via_survivor(it) && is_lost(it) == lost;
+        run.series.push(Series::new(name, &seen, includes));
+    }
+    let missed =
+        |it: &&Record| it.is_query() && via_survivor(it) && it.outcome != Outcome::Answered;
+    run.note("queries missed through survivors", seen.records.iter().filter(missed).count() as f64);
+    for (kind, is_kind) in
+        [("query", Record::is_query as fn(&Record) -> bool), ("write", Record::is_write)]
+    {
+        let after = |it: &&Record| it.due > failure.time && is_lost(it) && is_kind(it);
+        let gap = longest_gap(seen.records.iter().filter(after), seen.span.end);
+        run.note(format!("longest seconds a namespace served no {kind}"), clock::seconds(gap));
+    }
+}
+
+/// The longest that any namespace went from being asked to its next success.
+fn longest_gap<'a>(records: impl Iterator<Item = &'a Record>, end: Micros) -> Micros {
+    let mut by_namespace: BTreeMap<u32, Vec<&Record>> = BTreeMap::new();
+    records.for_each(|record| by_namespace.entry(record.namespace).or_default().push(record));
+    let mut longest = 0;
+    for records in by_namespace.values_mut() {
+        records.sort_by_key(|record| std::cmp::Reverse(record.due));
+        let mut next_success = Micros::MAX;
+        for record in records {
+            let ended = record.due + Micros::from(record.latency);
+            if record.outcome == Outcome::Answered {
+                next_success = next_success.min(ended);
+            }
+            longest = longest.max(next_success.min(end.max(ended)) - record.due);
+        }
+    }
+    longest
+}
+
+/// Returns how many seconds the node took to exit.
+async fn stop_gracefully(node: &Process, target: &Target) -> Result<f64> {
+    target.nodes.remove(resolve(&node.url())?);
+    sleep(DRAIN).await;
+    let signalled = clock::now();
+    node.terminate().await;
+    Ok(clock::seconds(clock::now() - signalled))
+}
+
+/// Starts the node if need be, and sends it requests once it is ready.
+async fn bring_back(node: &Process, target: &Target) -> Result<()> {
+    node.start().await?;
+    target.nodes.add(resolve(&node.url())?);
+    Ok(())
+}

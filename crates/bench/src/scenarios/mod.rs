@@ -1,0 +1,104 @@
+//! The benchmarks: for each, its sizes and the story it tells.
+
+mod capacity;
+mod cold;
+mod faults;
+mod ingestion;
+mod recall;
+
+use anyhow::{Result, bail};
+
+use crate::plan::Plan;
+use crate::session::Session;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Scenario {
+    /// 20,000 filtered queries a second over 1,000 namespaces, while the largest takes 4,000 batches.
+    Headline,
+    /// The headline at 768 dimensions, with a quarter of the rows and rates.
+    #[value(name = "headline-768")]
+    Headline768,
+    /// One 768-d namespace taking 4,000 batches and 2,000 queries a second.
+    #[value(name = "hot-768")]
+    Hot768,
+    /// 4,000 batches a second into one namespace.
+    Writes,
+    /// Recall at 10 and at 100, by data, metric and filter, before and after half the rows change.
+    Recall,
+    /// Full write load while the indexers are paused, and the draining afterwards.
+    StalledIndexers,
+    /// The headline, then the same with twelve times the rows offered to the hot namespace.
+    Surge,
+    /// The highest rate of headline queries whose p99 stays under 150 ms.
+    Sweep,
+    /// Queries at twice that rate: spread as usual, then mostly from one tenant.
+    Overload,
+    /// The first query to released namespaces of up to 10,000 rows.
+    ColdSmall,
+    /// The first query to released namespaces of a million rows.
+    ColdLarge,
+    /// The first query to each of the headline's namespaces after all nodes were killed and wiped.
+    ColdMix,
+    /// The busiest node is killed, paused, and cut off from the bucket, under the headline load.
+    Failover,
+    /// A join, a graceful stop and a rolling restart under the headline load.
+    Handover,
+    /// The bucket is unreachable for 30 seconds under the headline load.
+    Outage,
+    /// 60,000 namespaces, of which a shifting 3,000 are active.
+    ManyNamespaces,
+    /// One namespace of ten million rows.
+    LargeNamespace,
+    /// 64 nodes, of which a quarter are killed at once.
+    ManyNodes,
+    /// No benchmark: adds up the reports of several shards.
+    Merge,
+}
+
+impl Scenario {
+    pub fn plan(self) -> Plan {
+        let headline = Plan::HEADLINE;
+        match self {
+            Self::Headline | Self::Merge => headline,
+            Self::Headline768 => Plan { dimensions: 768, ..headline.scaled(0.25) },
+            Self::Hot768 => Plan { dimensions: 768, ..Plan::one_namespace(250_000) },
+            Self::Writes => Plan { query_rate: 0.0, seconds: 30.0, ..Plan::one_namespace(10_000) },
+            Self::Recall => recall::plan(),
+            Self::StalledIndexers => Plan { seconds: 90.0, ..Plan::one_namespace(200_000) },
+            Self::Surge | Self::Handover => Plan { seconds: 30.0, ..headline },
+            Self::Sweep | Self::Overload => Plan { seconds: 10.0, ..headline },
+            Self::ColdSmall => cold::released_plan(200, 10_000, 800_000, 20.0),
+            Self::ColdLarge => cold::released_plan(4, 1_000_000, 4_000_000, 1.0),
+            Self::ColdMix => Plan { query_rate: 40.0, ..headline },
+            Self::Failover => Plan { seconds: 20.0, ..headline },
+            Self::Outage => Plan { seconds: 50.0, ..headline },
+            Self::ManyNamespaces => cold::many_namespaces_plan(),
+            Self::LargeNamespace => Plan { query_rate: 500.0, ..Plan::one_namespace(10_000_000) },
+            Self::ManyNodes => faults::many_nodes_plan(),
+        }
+    }
+
+    pub async fn play(self, session: &mut Session) -> Result<()> {
+        match self {
+            Self::Headline
+            | Self::Headline768
+            | Self::Hot768
+            | Self::Writes
+            | Self::LargeNamespace => ingestion::steady(session).await,
+            Self::Recall => recall::matrix(session).await,
+            Self::StalledIndexers => ingestion::stalled_indexers(session).await,
+            Self::Surge => ingestion::surge(session).await,
+            Self::Sweep => capacity::sweep(session).await,
+            Self::Overload => capacity::overload(session).await,
+            Self::ColdSmall => cold::released(session, 1).await,
+            Self::ColdLarge => cold::released(session, cold::LARGE_ROUNDS).await,
+            Self::ColdMix => cold::after_a_crash(session).await,
+            Self::Failover => faults::failover(session).await,
+            Self::Handover => faults::handover(session).await,
+            Self::Outage => faults::outage(session).await,
+            Self::ManyNamespaces => cold::many_namespaces(session).await,
+            Self::ManyNodes => faults::many_nodes(session).await,
+            Self::Merge => bail!("merging needs no cluster"),
+        }
+    }
+}
