@@ -1,0 +1,193 @@
+//! The cache on virtual time: round trips, sharing, limits, and disks that lie.
+
+use std::collections::BTreeMap;
+use std::iter::repeat_n;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_bucket::{Cache, Disk, FetchError};
+use freshet_format::{BlockKey, BlockRef};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use crate::scripted::{Fate, ROUND_TRIP, Scripted, ms, take};
+use crate::segment::{MIB, Segment};
+
+#[derive(Default)]
+struct MapDisk(Mutex<BTreeMap<BlockKey, Bytes>>);
+
+#[async_trait]
+impl Disk for MapDisk {
+    fn writable_bytes(&self) -> u64 {
+        1 << 30
+    }
+
+    fn may_hold(&self, key: BlockKey) -> bool {
+        self.0.lock().contains_key(&key)
+    }
+
+    async fn read(&self, keys: Vec<BlockKey>) -> Vec<Option<Bytes>> {
+        keys.iter().map(|key| self.0.lock().get(key).cloned()).collect()
+    }
+
+    async fn write(&self, blocks: Vec<(BlockKey, Bytes)>) {
+        self.0.lock().extend(blocks);
+    }
+}
+
+fn cache(memory_bytes: u64, disk: Option<Arc<dyn Disk>>) -> (Arc<Scripted>, Cache) {
+    let (store, bucket) = Scripted::new();
+    let cache = Cache::new(store.host.clone(), bucket, memory_bytes, disk);
+    (store, cache)
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_hundred_scattered_blocks_take_one_round_trip_and_then_none() {
+    let (store, cache) = cache(16 * MIB, None);
+    let segment = Segment::plant(&store, "a", 1, repeat_n(3000, 10_000)).await;
+    let scattered: Vec<_> = segment.blocks.iter().copied().step_by(20).collect();
+    assert_eq!(store.timed(segment.fetch(&cache, &scattered)).await, (500, ROUND_TRIP));
+    assert_eq!(store.timed(segment.fetch(&cache, &scattered)).await, (0, ms(0)));
+    assert_eq!(segment.in_memory(&cache), 500);
+    cache.forget(segment.object, &segment.blocks);
+    assert_eq!(cache.resident_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neighbours_are_read_together() {
+    let (store, cache) = cache(16 * MIB, None);
+    let segment = Segment::plant(&store, "a", 1, [100, 0, 5000, 100, 1 << 20, 100]).await;
+    segment.fetch(&cache, &[0, 1, 3, 5].map(|index| segment.blocks[index])).await;
+    assert_eq!(take(&store.gets), 2);
+    assert!(take(&store.bytes_read) < 6000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_range_takes_one_round_trip_shared_by_all_who_ask() {
+    let (store, cache) = cache(128 * MIB, None);
+    let segment = Segment::plant(&store, "a", 1, repeat_n(100_000, 300)).await;
+    let (_, took) = store.timed(join_all((0..4).map(|_| segment.fetch_range(&cache)))).await;
+    assert!(took < ROUND_TRIP + ms(25));
+    assert_eq!(take(&store.bytes_read), segment.bytes);
+    assert_eq!(segment.fetch_range(&cache).await, 0);
+    cache.forget(segment.object, &segment.blocks[200..201]);
+    assert_eq!(segment.fetch_range(&cache).await, 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_fetches_read_each_block_once_and_survive_the_first_callers_leaving() {
+    let (store, cache) = cache(16 * MIB, None);
+    let segment = Segment::plant(&store, "a", 1, repeat_n(1000, 30)).await;
+    let leaver = store.host.timeout(ms(50), segment.fetch(&cache, &segment.blocks[..20]));
+    let (left, _) = tokio::join!(biased; leaver, segment.fetch(&cache, &segment.blocks[10..]));
+    assert!(left.is_err());
+    assert_eq!((take(&store.bytes_read), segment.in_memory(&cache)), (segment.bytes, 30));
+}
+
+#[tokio::test(start_paused = true)]
+async fn bytes_in_flight_are_bounded_and_loads_that_nobody_awaits_never_start() {
+    let (store, cache) = cache(16 * MIB, None);
+    let segment = Segment::plant(&store, "a", 1, repeat_n(1 << 20, 100)).await;
+    assert!(store.host.timeout(ms(100), segment.fetch(&cache, &segment.blocks)).await.is_err());
+    store.host.sleep(ms(5000)).await;
+    assert!((16 * MIB..=32 * MIB).contains(&take(&store.bytes_read)));
+    segment.fetch(&cache, &segment.blocks).await;
+    assert!(cache.resident_bytes() <= 16 * MIB);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_larger_than_the_whole_cache_is_still_served() {
+    let (store, cache) = cache(16 * MIB, None);
+    let segment = Segment::plant(&store, "a", 1, [40 << 20]).await;
+    assert_eq!((segment.scan(&cache).await, cache.resident_bytes()), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn failures_are_told_apart_and_not_remembered() {
+    let (store, cache) = cache(16 * MIB, None);
+    let segment = Segment::plant(&store, "a", 1, [100, 100]).await;
+    let fetch =
+        async |key, blocks: &[BlockRef]| cache.fetch(key, segment.object, blocks).await.err();
+    let mut bytes = store.holds("a").unwrap().to_vec();
+    store.plant("truncated", bytes[..150].to_vec()).await;
+    bytes[50] ^= 1;
+    store.plant("flipped", bytes).await;
+    assert!(matches!(fetch("absent", &segment.blocks).await, Some(FetchError::Gone(_))));
+    assert!(matches!(fetch("truncated", &segment.blocks).await, Some(FetchError::Damaged(_))));
+    assert!(matches!(fetch("flipped", &segment.blocks).await, Some(FetchError::Damaged(_))));
+    let overlapping =
+        [BlockRef { offset: 0, payload_bytes: 200 }, BlockRef { offset: 1, payload_bytes: 1 }];
+    assert!(matches!(fetch("a", &overlapping).await, Some(FetchError::Damaged(_))));
+    store.weather(|_| Fate::Hangs);
+    assert!(matches!(fetch("a", &segment.blocks).await, Some(FetchError::Unreachable(_))));
+    store.weather(|_| Fate::Takes(ROUND_TRIP));
+    assert_eq!(segment.scan(&cache).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_contents_under_an_old_key_are_never_served_from_the_old_blocks() {
+    let (store, cache) = cache(16 * MIB, Some(Arc::new(MapDisk::default())));
+    Segment::plant(&store, "a", 1, repeat_n(1000, 10)).await.warm(&cache).await;
+    let recreated = Segment::plant(&store, "a", 2, repeat_n(1000, 10)).await;
+    assert_eq!(recreated.scan(&cache).await, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_lies_costs_only_a_read_and_is_put_right() {
+    let disk = Arc::new(MapDisk::default());
+    let (store, cache) = cache(16 * MIB, Some(disk.clone()));
+    let segment = Segment::plant(&store, "a", 1, repeat_n(1000, 10)).await;
+    let key = |index: usize| segment.blocks[index].key(segment.object);
+    segment.warm(&cache).await;
+    let sound = disk.0.lock()[&key(0)].clone();
+    let lies = [sound.clone(), sound.slice(..500), Bytes::new(), vec![0; 1008].into()];
+    disk.0.lock().extend([2, 3, 5, 9].map(key).into_iter().zip(lies));
+    for from_bucket in [4, 0] {
+        cache.forget(segment.object, &segment.blocks);
+        assert_eq!(segment.scan(&cache).await, from_bucket);
+        cache.close().await;
+    }
+    cache.forget(segment.object, &segment.blocks[3..]);
+    assert_eq!(segment.fetch_range(&cache).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_scan_nor_warming_evicts_the_blocks_in_use() {
+    let (store, cache) = cache(32 * MIB, Some(Arc::new(MapDisk::default())));
+    let hot = Segment::plant(&store, "hot", 1, repeat_n(50_000, 200)).await;
+    let scanned = Segment::plant(&store, "scanned", 2, repeat_n(50_000, 2000)).await;
+    let warmed = Segment::plant(&store, "warmed", 3, repeat_n(50_000, 2000)).await;
+    hot.scan(&cache).await;
+    assert_eq!(hot.in_memory(&cache), 200);
+    warmed.warm(&cache).await;
+    scanned.scan(&cache).await;
+    assert_eq!(hot.in_memory(&cache), 200);
+    assert!(warmed.in_memory(&cache) > 100 && cache.resident_bytes() <= 32 * MIB);
+    assert_eq!(warmed.scan(&cache).await, 0, "what did not fit in memory is on disk");
+}
+
+#[tokio::test(start_paused = true)]
+async fn warming_is_quick_holds_up_no_query_and_is_not_repeated() {
+    let (store, cache) = cache(1024 * MIB, None);
+    let segment = Segment::plant(&store, "a", 1, repeat_n(100_000, 3000)).await;
+    let query = async {
+        store.host.sleep(ms(10)).await;
+        store.timed(segment.fetch(&cache, &segment.blocks[2999..])).await
+    };
+    let (((), warming), (_, query)) = tokio::join!(store.timed(segment.warm(&cache)), query);
+    println!("warmed {} bytes in {warming:?}", segment.bytes);
+    assert!(warming < ms(1000) && query <= ROUND_TRIP + ms(1));
+    assert_eq!(take(&store.bytes_read), segment.bytes);
+    segment.warm(&cache).await;
+    assert_eq!((take(&store.bytes_read), segment.in_memory(&cache)), (0, 3000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn warming_reads_no_more_than_it_can_keep() {
+    let (store, cache) = cache(32 * MIB, None);
+    let segment = Segment::plant(&store, "a", 1, repeat_n(100_000, 2000)).await;
+    segment.warm(&cache).await;
+    assert!(take(&store.bytes_read) <= 32 * MIB);
+    assert_eq!(segment.fetch(&cache, &segment.blocks[..100]).await, 0, "the most useful are kept");
+}

@@ -1,0 +1,145 @@
+//! The cache on real disks: restarted, damaged, overfull and unusable.
+
+use std::fs::{self, File};
+use std::iter::repeat_n;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use freshet_bucket::{Bucket, Cache};
+use freshet_host::Host;
+use tempfile::TempDir;
+
+use crate::scripted::{Fate, Scripted, ms};
+use crate::segment::{MIB, Segment};
+
+struct Machine {
+    store: Arc<Scripted>,
+    bucket: Bucket,
+    directory: TempDir,
+}
+
+impl Machine {
+    fn new() -> Self {
+        let (store, bucket) = Scripted::on(Host::system(2));
+        store.weather(|_| Fate::Takes(ms(0)));
+        Self { store, bucket, directory: TempDir::new().unwrap() }
+    }
+
+    async fn start_in(&self, directory: &Path, disk_bytes: u64) -> Cache {
+        Cache::open(self.store.host.clone(), self.bucket.clone(), 16 * MIB, directory, disk_bytes)
+            .await
+    }
+
+    /// Starts a cache once the last one, whose tasks may linger, has let go of the directory.
+    async fn start(&self, disk_bytes: u64) -> Cache {
+        File::create(self.directory.path().join("lock")).unwrap().lock().unwrap();
+        self.start_in(self.directory.path(), disk_bytes).await
+    }
+
+    fn file(&self) -> PathBuf {
+        self.directory.path().join("blocks")
+    }
+
+    /// About 70 MB, four times the memory, in blocks of every size, on the disk of a stopped cache.
+    async fn warmed(&self) -> Segment {
+        let awkward = [0, 1, 4096, (512 << 10) - 137, (512 << 10) - 136, 1 << 20, 20 << 20];
+        let sizes = awkward.into_iter().chain((0..1000).map(|index| 100 + index * 97));
+        let segment = Segment::plant(&self.store, "a", 1, sizes).await;
+        segment.warm(&self.start(256 * MIB).await).await;
+        segment
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_burst_of_blocks_of_any_size_reaches_the_disk_whole_and_survives_a_restart() {
+    let machine = Machine::new();
+    let segment = machine.warmed().await;
+    assert_eq!(segment.scan(&machine.start(256 * MIB).await).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_query_fetched_is_on_disk_after_closing() {
+    let machine = Machine::new();
+    let segment = Segment::plant(&machine.store, "a", 1, repeat_n(30_000, 200)).await;
+    let cache = machine.start(64 * MIB).await;
+    assert_eq!(segment.fetch_range(&cache).await, 200);
+    cache.close().await;
+    drop(cache);
+    assert_eq!(segment.scan(&machine.start(64 * MIB).await).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_disk_costs_only_reads_from_the_bucket() {
+    let scatter =
+        |file: &File| (0..700).for_each(|step| file.write_all_at(b"????", step * 100_003).unwrap());
+    let page_starts = |file: &File| {
+        (0..6000).for_each(|step| file.write_all_at(&[0xff; 8], step * 3 * 4096).unwrap())
+    };
+    let truncate = |file: &File| file.set_len(10 * MIB + 17).unwrap();
+    let damages: [&dyn Fn(&File); 3] = [&scatter, &page_starts, &truncate];
+    for (damage, while_running) in
+        damages.into_iter().flat_map(|damage| [(damage, false), (damage, true)])
+    {
+        let machine = Machine::new();
+        let segment = machine.warmed().await;
+        let running = if while_running { Some(machine.start(256 * MIB).await) } else { None };
+        damage(&File::options().write(true).open(machine.file()).unwrap());
+        let cache = match running {
+            Some(cache) => cache,
+            None => machine.start(256 * MIB).await,
+        };
+        assert!(segment.scan(&cache).await > 0, "the damage must have been met");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_written_under_another_limit_is_harmless_and_shrinks_to_the_new_one() {
+    let machine = Machine::new();
+    let segment = machine.warmed().await;
+    segment.scan(&machine.start(32 * MIB).await).await;
+    assert!(fs::metadata(machine.file()).unwrap().len() <= 32 * MIB);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_cache_stays_within_its_limit_and_keeps_the_newest() {
+    let machine = Machine::new();
+    let cache = machine.start(32 * MIB).await;
+    let mut segments = Vec::new();
+    for id in 0..10 {
+        let segment =
+            Segment::plant(&machine.store, &id.to_string(), id, repeat_n(50_000, 200)).await;
+        segment.warm(&cache).await;
+        cache.forget(segment.object, &segment.blocks);
+        segments.push(segment);
+    }
+    assert_eq!(segments[9].scan(&cache).await, 0);
+    assert_eq!(segments[0].scan(&cache).await, 200);
+    assert!(fs::metadata(machine.file()).unwrap().len() <= 32 * MIB);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_device_with_no_space_left_costs_only_reads_from_the_bucket() {
+    let machine = Machine::new();
+    std::os::unix::fs::symlink("/dev/full", machine.file()).unwrap();
+    let segment = machine.warmed().await;
+    assert!(segment.scan(&machine.start(256 * MIB).await).await > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_a_usable_directory_or_a_limit_the_cache_runs_on_memory_alone() {
+    let machine = Machine::new();
+    let root = machine.directory.path();
+    let segment = Segment::plant(&machine.store, "a", 1, repeat_n(1000, 10)).await;
+    let holder = machine.start(32 * MIB).await;
+    segment.warm(&holder).await;
+    // In use by another cache, under a file, and turned off.
+    for (directory, limit) in
+        [(root.into(), 32 * MIB), (root.join("lock/below"), 32 * MIB), (root.join("off"), 0)]
+    {
+        let cache = machine.start_in(&directory, limit).await;
+        assert_eq!((segment.scan(&cache).await, segment.scan(&cache).await), (10, 0));
+    }
+    assert!(!root.join("off").exists());
+}

@@ -1,0 +1,195 @@
+//! A store in memory whose requests each meet the fate that a test gives them.
+
+use std::collections::VecDeque;
+use std::future::pending;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Listed, MemoryStore, Object, Precondition, Store, StoreError, Tag};
+use freshet_host::Host;
+use parking_lot::Mutex;
+
+pub const ROUND_TRIP: Duration = ms(150);
+const BYTES_PER_SECOND: f64 = (95 << 20) as f64;
+
+pub const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+#[derive(Clone, Copy)]
+pub enum Fate {
+    /// Applied half-way through this time, and answered at its end.
+    Takes(Duration),
+    /// Applied at once, and answered after this time.
+    SlowReply(Duration),
+    /// Applied, but the client gets an error.
+    ReplyLost,
+    /// The client gets an error, and the PUT is applied after this time.
+    AppliedLate(Duration),
+    /// A 409: refused, whatever the key holds.
+    Conflict,
+    /// Applied without regard to its precondition.
+    Unconditional,
+    Fails,
+    Hangs,
+}
+
+type Weather = Box<dyn Fn(&Host) -> Fate + Send>;
+
+pub struct Scripted {
+    pub host: Host,
+    pub objects: Arc<MemoryStore>,
+    pub gets: AtomicU64,
+    pub puts: AtomicU64,
+    pub bytes_read: AtomicU64,
+    next_puts: Mutex<VecDeque<Fate>>,
+    weather: Mutex<Weather>,
+}
+
+impl Scripted {
+    pub fn on(host: Host) -> (Arc<Self>, Bucket) {
+        let store = Arc::new(Self {
+            host: host.clone(),
+            objects: Arc::default(),
+            gets: 0.into(),
+            puts: 0.into(),
+            bytes_read: 0.into(),
+            next_puts: Mutex::default(),
+            weather: Mutex::new(Box::new(|_| Fate::Takes(ROUND_TRIP))),
+        });
+        (store.clone(), Bucket::new(host, store))
+    }
+
+    pub fn new() -> (Arc<Self>, Bucket) {
+        Self::on(Host::virtual_time(1))
+    }
+
+    pub fn next_puts(&self, fates: impl IntoIterator<Item = Fate>) {
+        self.next_puts.lock().extend(fates);
+    }
+
+    /// Decides the fate of every other request.
+    pub fn weather(&self, fate: impl Fn(&Host) -> Fate + Send + 'static) {
+        *self.weather.lock() = Box::new(fate);
+    }
+
+    /// Another client's write, made at once.
+    pub async fn plant(&self, key: &str, body: impl Into<Bytes>) -> Tag {
+        self.objects.put(key, body.into(), Precondition::None).await.unwrap()
+    }
+
+    pub fn holds(&self, key: &str) -> Option<Bytes> {
+        self.objects.contents().remove(key)
+    }
+
+    /// What `future` gives, and how long it took.
+    pub async fn timed<T>(&self, future: impl Future<Output = T>) -> (T, Duration) {
+        let start = self.host.now();
+        (future.await, self.host.now() - start)
+    }
+
+    async fn meet<T>(
+        &self,
+        fate: Option<Fate>,
+        apply: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        let fate = fate.unwrap_or_else(|| self.weather.lock()(&self.host));
+        let (before, after) = match fate {
+            Fate::Takes(time) => (time / 2, time / 2),
+            Fate::SlowReply(time) => (Duration::ZERO, time),
+            _ => (ROUND_TRIP / 2, ROUND_TRIP / 2),
+        };
+        self.host.sleep(before).await;
+        let failure = || Err(StoreError::Failed("scripted".into()));
+        let reply = match fate {
+            Fate::Takes(_) | Fate::SlowReply(_) | Fate::Unconditional => apply.await,
+            Fate::ReplyLost => apply.await.map_or_else(|_| failure(), |_| failure()),
+            Fate::AppliedLate(_) | Fate::Fails => failure(),
+            Fate::Conflict => Err(StoreError::Refused),
+            Fate::Hangs => pending().await,
+        };
+        self.host.sleep(after).await;
+        reply
+    }
+
+    async fn transfer(&self, bytes: usize) {
+        self.host.sleep(ms((bytes as f64 / BYTES_PER_SECOND * 1000.0) as u64)).await;
+    }
+
+    async fn read(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        size: &AtomicU64,
+    ) -> Result<Option<Object>, StoreError> {
+        self.gets.fetch_add(1, Ordering::Relaxed);
+        let found = self.meet(None, self.objects.get(key, range)).await?;
+        let bytes = found.as_ref().map_or(0, |object| object.body.len());
+        size.store(bytes as u64, Ordering::Relaxed);
+        self.bytes_read.fetch_add(bytes as u64, Ordering::Relaxed);
+        self.transfer(bytes).await;
+        Ok(found)
+    }
+}
+
+/// A counter's value since it was last taken.
+pub fn take(counter: &AtomicU64) -> u64 {
+    counter.swap(0, Ordering::Relaxed)
+}
+
+#[async_trait]
+impl Store for Scripted {
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>, StoreError> {
+        self.read(key, range, &AtomicU64::new(0)).await
+    }
+
+    async fn get_announcing(
+        &self,
+        key: &str,
+        size: &AtomicU64,
+    ) -> Result<Option<Object>, StoreError> {
+        self.read(key, None, size).await
+    }
+
+    async fn put(&self, key: &str, body: Bytes, mut when: Precondition) -> Result<Tag, StoreError> {
+        self.puts.fetch_add(1, Ordering::Relaxed);
+        let scripted = self.next_puts.lock().pop_front();
+        let fate = scripted.unwrap_or_else(|| self.weather.lock()(&self.host));
+        if let Fate::Unconditional = fate {
+            when = Precondition::None;
+        }
+        self.transfer(body.len()).await;
+        let (objects, key) = (self.objects.clone(), key.to_owned());
+        let apply = async move { objects.put(&key, body, when).await };
+        if let Fate::AppliedLate(delay) = fate {
+            let delay = self.host.sleep(delay);
+            self.host.detach(async move {
+                delay.await;
+                let _ = apply.await;
+            });
+            return self.meet(Some(fate), pending()).await;
+        }
+        self.meet(Some(fate), apply).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.meet(None, self.objects.delete(keys)).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Listed>, StoreError> {
+        self.meet(None, self.objects.list(prefix, after, limit)).await
+    }
+}
