@@ -25,6 +25,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(600);
 /// A call that cannot even start within this time fails.
 const LONGEST_QUEUEING: Duration = Duration::from_secs(10);
 
+pub(crate) const NO_REPLY: &str = "no reply in time";
+
 /// Calls that are alike in cost and urgency.
 pub(crate) struct Kind {
     name: &'static str,
@@ -50,6 +52,14 @@ impl Kind {
     }
 }
 
+struct Attempt<'a, T> {
+    reply: BoxFuture<'a, Result<T, StoreError>>,
+    /// Where its latency is counted from. A hedge counts from the attempt it backs up, or slow
+    /// calls would go unseen and the threshold sink. A retry counts afresh, or an outage would
+    /// pass for slowness and delay the recovery from it.
+    since: Instant,
+}
+
 /// One call in progress. Dropping it abandons its attempts, which may still be applied.
 pub(crate) struct Attempts<'a, T, Make> {
     host: &'a Host,
@@ -59,7 +69,7 @@ pub(crate) struct Attempts<'a, T, Make> {
     /// Makes an attempt, told whether an earlier one may have been applied.
     make: Make,
     /// Oldest first.
-    outstanding: Vec<BoxFuture<'a, Result<T, StoreError>>>,
+    outstanding: Vec<Attempt<'a, T>>,
     started: Instant,
     last_sent: Instant,
     hedges_denied: u32,
@@ -101,7 +111,7 @@ where
             doubt: None,
             _permit: permit,
         };
-        attempts.send_another("first");
+        attempts.send_another("first", started);
         Ok(attempts)
     }
 
@@ -114,8 +124,8 @@ where
             }
             let wake = self.next_due(patience).min(self.started + patience.limit);
             match self.host.until(wake, self.next_ended()).await {
-                Ok(Ok(output)) => return Ok(self.note_answer(Some(output))),
-                Ok(Err(StoreError::Refused)) => return Ok(self.note_answer(None)),
+                Ok(Ok(output)) => return Ok(Some(output)),
+                Ok(Err(StoreError::Refused)) => return Ok(None),
                 Ok(Err(StoreError::Failed(_))) => self.back_off(),
                 Err(_) => self.send_if_due()?,
             }
@@ -160,18 +170,18 @@ where
             return Ok(());
         }
         if self.retry_at.is_some() {
-            self.send_another("retry");
+            self.send_another("retry", now);
         } else if now - self.last_sent >= patience.hanging {
-            self.send_another("hang");
+            self.send_another("hang", now);
         } else if self.kind.pace.lock().take_hedge(self.hedges_denied > 0) {
-            self.send_another("hedge");
+            self.send_another("hedge", self.outstanding.last().map_or(now, |slow| slow.since));
         } else {
             self.hedges_denied += 1;
         }
         Ok(())
     }
 
-    fn send_another(&mut self, cause: &'static str) {
+    fn send_another(&mut self, cause: &'static str, since: Instant) {
         if self.outstanding.len() == MOST_OUTSTANDING {
             // The oldest stays: if the bucket is merely slow, it is the nearest to its end.
             drop(self.outstanding.remove(1));
@@ -180,7 +190,7 @@ where
         counter!("freshet_bucket_requests_total", "kind" => self.kind.name, "cause" => cause)
             .increment(1);
         let in_doubt = !self.all_refused();
-        self.outstanding.push((self.make)(in_doubt));
+        self.outstanding.push(Attempt { reply: (self.make)(in_doubt), since });
         (self.last_sent, self.retry_at, self.hedges_denied) = (self.host.now(), None, 0);
     }
 
@@ -195,35 +205,32 @@ where
     async fn next_ended(&mut self) -> Result<T, StoreError> {
         let (index, result) = poll_fn(|context| {
             let mut attempts = self.outstanding.iter_mut().enumerate();
-            let ended = attempts.find_map(|(index, attempt)| match attempt.poll_unpin(context) {
-                Poll::Ready(result) => Some((index, result)),
-                Poll::Pending => None,
-            });
+            let ended =
+                attempts.find_map(|(index, attempt)| match attempt.reply.poll_unpin(context) {
+                    Poll::Ready(result) => Some((index, result)),
+                    Poll::Pending => None,
+                });
             ended.map_or(Poll::Pending, Poll::Ready)
         })
         .await;
-        drop(self.outstanding.remove(index));
+        let since = self.outstanding.remove(index).since;
         if let Err(StoreError::Failed(reason)) = &result {
             counter!("freshet_bucket_request_errors_total", "kind" => self.kind.name).increment(1);
             self.doubt = Some(reason.clone());
+        } else if !std::mem::replace(&mut self.answered, true) {
+            self.note_first_answer(since);
         }
         result
     }
 
-    fn note_answer(&mut self, answer: Option<T>) -> Option<T> {
-        if !std::mem::replace(&mut self.answered, true) {
-            let (bytes, latency) =
-                (self.bytes.load(Ordering::Relaxed), self.host.now() - self.started);
-            self.kind.pace.lock().record(bytes, latency);
-            histogram!("freshet_bucket_call_seconds", "kind" => self.kind.name)
-                .record(latency.as_secs_f64());
-            counter!("freshet_bucket_bytes_total", "kind" => self.kind.name).increment(bytes);
-        }
-        answer
+    fn note_first_answer(&self, since: Instant) {
+        let (bytes, now) = (self.bytes.load(Ordering::Relaxed), self.host.now());
+        self.kind.pace.lock().record(bytes, now - since);
+        histogram!("freshet_bucket_call_seconds", "kind" => self.kind.name)
+            .record((now - self.started).as_secs_f64());
+        counter!("freshet_bucket_bytes_total", "kind" => self.kind.name).increment(bytes);
     }
 }
-
-const NO_REPLY: &str = "no reply in time";
 
 fn give_up(kind: &Kind, reason: &str) -> Unreachable {
     counter!("freshet_bucket_calls_failed_total", "kind" => kind.name).increment(1);

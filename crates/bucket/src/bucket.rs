@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 
-use crate::attempts::{Attempts, Kind};
+use crate::attempts::{Attempts, Kind, NO_REPLY};
 use crate::{Listed, Object, Precondition, Store, StoreError};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
@@ -75,12 +75,10 @@ impl Bucket {
         counter!("freshet_bucket_requests_total", "kind" => "get_once", "cause" => "first")
             .increment(1);
         let reply = self.host.timeout(SINGLE_REQUEST_LIMIT, self.store.get(key, None)).await;
-        reply.unwrap_or_else(|_| Err(StoreError::Failed("no reply in time".into()))).map_err(
-            |error| {
-                counter!("freshet_bucket_calls_failed_total", "kind" => "get_once").increment(1);
-                Unreachable(error.to_string())
-            },
-        )
+        reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into()))).map_err(|error| {
+            counter!("freshet_bucket_calls_failed_total", "kind" => "get_once").increment(1);
+            Unreachable(error.to_string())
+        })
     }
 
     /// Part of an immutable object, cut short at its end. Hedged; a large range is read as

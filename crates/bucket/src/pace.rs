@@ -88,8 +88,7 @@ impl Pace {
         }
     }
 
-    /// Notes that the bucket answered a call after `latency`, counted from its first attempt:
-    /// counting from a winning hedge would hide the slow calls and drag the threshold down.
+    /// Notes that the bucket answered a call after `latency`.
     pub(crate) fn record(&mut self, bytes: u64, latency: Duration) {
         let latency = latency.saturating_sub(transfer(bytes, USUAL_BYTES_PER_SECOND));
         self.classes[size_class(bytes)].record(latency);
@@ -107,7 +106,7 @@ impl Pace {
         Patience {
             slow: threshold + transfer(bytes, USUAL_BYTES_PER_SECOND),
             hanging: hanging + slowest_transfer,
-            limit: hanging * HANGS_PER_CALL + slowest_transfer * 3,
+            limit: self.least_hanging * HANGS_PER_CALL + slowest_transfer * 3,
         }
     }
 

@@ -20,6 +20,7 @@ use object_store::{
     UpdateVersion,
 };
 
+use crate::attempts::NO_REPLY;
 use crate::{Listed, Object, Precondition, Store, StoreError, Tag};
 
 /// S3 closes a connection idle for about 20 s. A PUT that meets that close is of unknown outcome.
@@ -224,7 +225,7 @@ impl Upload {
     async fn put_part(&self, index: usize, body: &Bytes) -> Result<PartId, StoreError> {
         let start = index * UPLOAD_PART_BYTES;
         let part = body.slice(start..body.len().min(start + UPLOAD_PART_BYTES));
-        let mut failure = failed("no reply in time");
+        let mut failure = failed(NO_REPLY);
         for limit in UPLOAD_PART_LIMITS {
             let put = self.client.put_part(&self.path, &self.id, index, part.clone().into());
             match tokio::time::timeout(limit, put).await {

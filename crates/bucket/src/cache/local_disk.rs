@@ -1,4 +1,4 @@
-//! The real cache disk: one sparse file, kept by foyer, on threads of its own.
+//! The real cache disk: a directory of equal regions, kept by foyer, on threads of its own.
 //!
 //! foyer silently drops what overflows its write buffer, so blocks are cut into small pieces and
 //! let in no faster than they are flushed. A disk that fails or stalls is left alone for a while.
@@ -14,8 +14,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use foyer::{
-    Age, BlockEngineConfig, DeviceBuilder, FileDeviceBuilder, HybridCache, HybridCacheBuilder,
-    Load, RecoverMode, Spawner,
+    Age, BlockEngineConfig, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCacheBuilder, Load,
+    RecoverMode, Spawner,
 };
 use freshet_format::BlockKey;
 use freshet_host::{Host, Instant};
@@ -31,7 +31,12 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 const PAGE_BYTES: usize = 4096;
 /// Space is reused a region at a time, and a few regions are always empty or being filled.
 const LEAST_REGIONS: u64 = 16;
-const REGION_BYTES: std::ops::RangeInclusive<u64> = 1 << 20..=16 << 20;
+/// Each is a file that stays open.
+const MOST_REGIONS: u64 = 512;
+const LEAST_REGION_BYTES: u64 = 1 << 20;
+const USUAL_REGION_BYTES: u64 = 16 << 20;
+/// foyer's offsets within a region have 32 bits.
+const MOST_REGION_BYTES: u64 = 2 << 30;
 const WORKER_THREADS: usize = 4;
 /// Reads and writes that the device may have queued.
 const IO_THREADS: usize = 32;
@@ -70,11 +75,8 @@ impl LocalDisk {
         std::fs::create_dir_all(directory)?;
         let lock = File::create(directory.join("lock"))?;
         lock.try_lock().map_err(|_| io::Error::other("another process is using the directory"))?;
-        let file = directory.join("blocks");
-        let capacity_bytes = limit_bytes.min(usable_bytes(directory, &file)?);
-        if capacity_bytes < LEAST_REGIONS * REGION_BYTES.start() {
-            return Err(io::Error::other("less than 16 MiB of space"));
-        }
+        let layout = Layout::prepare(directory.join("regions"), limit_bytes, buffer_bytes)?;
+        let capacity_bytes = layout.capacity_bytes;
         let threads = Spawner::from(
             tokio::runtime::Builder::new_multi_thread()
                 .thread_name("disk-cache")
@@ -84,7 +86,6 @@ impl LocalDisk {
                 .build()?,
         );
         let engine = Arc::new(OnceLock::new());
-        let layout = Layout { file, capacity_bytes, buffer_bytes };
         let recovery = threads.spawn(layout.recover(threads.clone(), engine.clone()));
         let _ = host.timeout(LONGEST_START, recovery).await;
         Ok(Arc::new(Self {
@@ -182,13 +183,40 @@ impl Disk for LocalDisk {
 }
 
 struct Layout {
-    file: PathBuf,
+    directory: PathBuf,
+    region_bytes: u64,
     capacity_bytes: u64,
     buffer_bytes: u64,
 }
 
 impl Layout {
-    /// Opens the file with its old contents or, failing that, without them.
+    /// Fits the cache to its limit and to the free space, of which it leaves a twentieth, and
+    /// deletes the regions of a larger one.
+    fn prepare(directory: PathBuf, limit_bytes: u64, buffer_bytes: u64) -> io::Result<Self> {
+        std::fs::create_dir_all(&directory)?;
+        let mut files: Vec<_> = directory.read_dir()?.flatten().map(|file| file.path()).collect();
+        let held: u64 =
+            files.iter().flat_map(|file| file.metadata()).map(|file| file.blocks() * 512).sum();
+        let volume = rustix::fs::statvfs(&directory)?;
+        let usable_bytes = (held + volume.f_bavail * volume.f_frsize) / 20 * 19;
+        let capacity_bytes = limit_bytes.min(usable_bytes).min(MOST_REGIONS * MOST_REGION_BYTES);
+        if capacity_bytes < LEAST_REGIONS * LEAST_REGION_BYTES {
+            return Err(io::Error::other("less than 16 MiB of space"));
+        }
+        // A power of two, so that the size holds across restarts while the free space drifts.
+        let region_bytes = USUAL_REGION_BYTES
+            .min(1 << (capacity_bytes / LEAST_REGIONS).ilog2())
+            .max(capacity_bytes.div_ceil(MOST_REGIONS).next_power_of_two());
+        // Their names are their numbers, padded with zeros.
+        files.sort();
+        files
+            .iter()
+            .skip((capacity_bytes / region_bytes) as usize)
+            .try_for_each(std::fs::remove_file)?;
+        Ok(Self { directory, region_bytes, capacity_bytes, buffer_bytes })
+    }
+
+    /// Opens the regions with their old contents or, failing that, without them.
     async fn recover(self, threads: Spawner, engine: Arc<OnceLock<Engine>>) {
         let layout = Arc::new(self);
         for mode in [RecoverMode::Quiet, RecoverMode::None] {
@@ -203,13 +231,11 @@ impl Layout {
     }
 
     async fn build(self: Arc<Self>, threads: Spawner, mode: RecoverMode) -> foyer::Result<Engine> {
-        let region_bytes =
-            (self.capacity_bytes / LEAST_REGIONS).clamp(*REGION_BYTES.start(), *REGION_BYTES.end());
-        let device = FileDeviceBuilder::new(&self.file)
+        let device = FsDeviceBuilder::new(&self.directory)
             .with_capacity(self.capacity_bytes as usize)
             .build()?;
         let config = BlockEngineConfig::new(device)
-            .with_block_size(1 << region_bytes.ilog2())
+            .with_block_size(self.region_bytes as usize)
             .with_recover_concurrency(IO_THREADS)
             .with_buffer_pool_size(self.buffer_bytes as usize)
             .with_submit_queue_size_threshold(self.buffer_bytes as usize);
@@ -222,13 +248,6 @@ impl Layout {
             .build()
             .await
     }
-}
-
-/// What the file may grow to, leaving a twentieth of the free space to others.
-fn usable_bytes(directory: &Path, file: &Path) -> io::Result<u64> {
-    let volume = rustix::fs::statvfs(directory)?;
-    let held = file.metadata().map_or(0, |metadata| metadata.blocks() * 512);
-    Ok(held + volume.f_bavail * volume.f_frsize / 20 * 19)
 }
 
 async fn read_block(engine: &Engine, buffer: &Arc<Budget>, key: BlockKey) -> Option<Bytes> {

@@ -3,12 +3,15 @@
 use std::fs::{self, File};
 use std::iter::repeat_n;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 
 use freshet_bucket::{Bucket, Cache};
 use freshet_host::Host;
+use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 use tempfile::TempDir;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::scripted::{Fate, Scripted, ms};
 use crate::segment::{MIB, Segment};
@@ -37,8 +40,13 @@ impl Machine {
         self.start_in(self.directory.path(), disk_bytes).await
     }
 
-    fn file(&self) -> PathBuf {
-        self.directory.path().join("blocks")
+    fn regions(&self) -> impl Iterator<Item = File> {
+        let files = fs::read_dir(self.directory.path().join("regions")).unwrap();
+        files.map(|file| File::options().write(true).open(file.unwrap().path()).unwrap())
+    }
+
+    fn disk_bytes(&self) -> u64 {
+        self.regions().map(|region| region.metadata().unwrap().len()).sum()
     }
 
     /// About 70 MB, four times the memory, in blocks of every size, on the disk of a stopped cache.
@@ -72,9 +80,9 @@ async fn what_a_query_fetched_is_on_disk_after_closing() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_disk_costs_only_reads_from_the_bucket() {
     let scatter =
-        |file: &File| (0..700).for_each(|step| file.write_all_at(b"????", step * 100_003).unwrap());
+        |file: &File| (0..160).for_each(|step| file.write_all_at(b"????", step * 100_003).unwrap());
     let page_starts = |file: &File| {
-        (0..6000).for_each(|step| file.write_all_at(&[0xff; 8], step * 3 * 4096).unwrap())
+        (0..1300).for_each(|step| file.write_all_at(&[0xff; 8], step * 3 * 4096).unwrap())
     };
     let truncate = |file: &File| file.set_len(10 * MIB + 17).unwrap();
     let damages: [&dyn Fn(&File); 3] = [&scatter, &page_starts, &truncate];
@@ -84,7 +92,7 @@ async fn a_damaged_disk_costs_only_reads_from_the_bucket() {
         let machine = Machine::new();
         let segment = machine.warmed().await;
         let running = if while_running { Some(machine.start(256 * MIB).await) } else { None };
-        damage(&File::options().write(true).open(machine.file()).unwrap());
+        machine.regions().for_each(|region| damage(&region));
         let cache = match running {
             Some(cache) => cache,
             None => machine.start(256 * MIB).await,
@@ -98,7 +106,7 @@ async fn a_disk_written_under_another_limit_is_harmless_and_shrinks_to_the_new_o
     let machine = Machine::new();
     let segment = machine.warmed().await;
     segment.scan(&machine.start(32 * MIB).await).await;
-    assert!(fs::metadata(machine.file()).unwrap().len() <= 32 * MIB);
+    assert!(machine.disk_bytes() <= 32 * MIB);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -115,16 +123,27 @@ async fn a_full_cache_stays_within_its_limit_and_keeps_the_newest() {
     }
     assert_eq!(segments[9].scan(&cache).await, 0);
     assert_eq!(segments[0].scan(&cache).await, 200);
-    assert!(fs::metadata(machine.file()).unwrap().len() <= 32 * MIB);
+    assert!(machine.disk_bytes() <= 32 * MIB);
 }
 
-#[cfg(target_os = "linux")]
+/// Writes are made to fail by a limit on file sizes. That binds a whole process, so the test runs
+/// itself again in one of its own.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_device_with_no_space_left_costs_only_reads_from_the_bucket() {
+async fn a_disk_that_runs_out_of_space_costs_only_reads_from_the_bucket() {
+    const ALONE: &str = "FRESHET_TEST_ALONE";
+    if std::env::var_os(ALONE).is_none() {
+        let mut alone = Command::new(std::env::current_exe().unwrap());
+        let output = alone.arg("runs_out_of_space").env(ALONE, "1").output().unwrap();
+        return assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+    }
     let machine = Machine::new();
-    std::os::unix::fs::symlink("/dev/full", machine.file()).unwrap();
-    let segment = machine.warmed().await;
-    assert!(segment.scan(&machine.start(256 * MIB).await).await > 0);
+    let segment = Segment::plant(&machine.store, "a", 1, repeat_n(50_000, 1400)).await;
+    let cache = machine.start(256 * MIB).await;
+    let _not_fatal = signal(SignalKind::from_raw(Signal::XFSZ.as_raw())).unwrap();
+    setrlimit(Resource::Fsize, Rlimit { current: Some(4 * MIB), maximum: Some(4 * MIB) }).unwrap();
+    segment.warm(&cache).await;
+    assert!(segment.scan(&cache).await > 0, "writes must have failed");
+    cache.close().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

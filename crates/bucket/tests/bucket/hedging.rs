@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Created, Store};
 use freshet_host::Host;
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join_all, select};
 
 use crate::scripted::{Fate, ROUND_TRIP, Scripted, ms, take};
 
@@ -62,6 +63,10 @@ async fn hedging_cuts_the_tail_of_a_log_for_few_more_puts() {
         let bare =
             async |_| store.put("bare", Bytes::new(), freshet_bucket::Precondition::None).await;
         let unhedged = write_latencies(&paced(&store, CALLS, gap, bare).await, gap);
+        let twice =
+            async |number| select(Box::pin(bare(number)), Box::pin(bare(number))).map(drop).await;
+        let doubled = write_latencies(&paced(&store, CALLS, gap, twice).await, gap);
+        println!("a PUT every {gap:?}, each sent twice: p99 {:?}", quantile(&doubled, 0.99));
         take(&store.puts);
         let first = gap.subsec_millis() * CALLS;
         let puts =
@@ -71,7 +76,9 @@ async fn hedging_cuts_the_tail_of_a_log_for_few_more_puts() {
         let [before, after] =
             [&unhedged, &hedged].map(|times| [0.5, 0.99, 0.999].map(|q| quantile(times, q)));
         println!("a PUT every {gap:?}: {before:?} -> {after:?}, extra PUTs {extra:.3}");
-        assert!(extra < 0.05 && after[1] < ms(400) && before[1] > ms(700));
+        // The wait for the next PUT, the threshold, and the hedge's own round trip.
+        assert!(after[1] <= gap + ms(200) + ms(200) + ms(20));
+        assert!(extra < 0.05 && before[1] > ms(700));
     }
 }
 
