@@ -125,6 +125,7 @@ fn size_class(bytes: u64) -> usize {
     SIZE_CLASSES.partition_point(|&end| end < bytes)
 }
 
+/// In whole milliseconds, as timers are.
 fn transfer(bytes: u64, bytes_per_second: f64) -> Duration {
-    Duration::from_secs_f64(bytes as f64 / bytes_per_second)
+    Duration::from_millis((bytes as f64 / bytes_per_second * 1000.0) as u64)
 }

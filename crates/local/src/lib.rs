@@ -11,9 +11,11 @@ mod cluster;
 mod identity;
 mod launch;
 mod process;
+mod seaweed;
 
 pub use client::{Client, Reply};
 pub use cluster::{BUCKET_NAME, ExternalBucket, LocalCluster, Options};
 pub use freshet_emulator::{EVERYONE, Faults, KeyKind, Latency, Profile, Stats, Traffic};
 pub use launch::die_with_launcher;
 pub use process::{Process, Usage};
+pub use seaweed::Seaweed;

@@ -1,1 +1,206 @@
-//! x
+//! What Freshet assumes of a store, checked alike on every store we can run.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_bucket::{
+    Bucket, Created, MemoryStore, Precondition, S3Store, Store, StoreError, Swapped,
+};
+use freshet_emulator::{Config, Emulator, Faults, Latency, Profile};
+use freshet_host::Host;
+use freshet_local::{ExternalBucket, Seaweed};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tempfile::TempDir;
+
+/// SeaweedFS takes a second to settle a race of four.
+const RACERS: usize = 2;
+const RACES: usize = 30;
+
+fn s3(bucket: &ExternalBucket, prefix: &str) -> Arc<dyn Store> {
+    let settings = [
+        ("AWS_ENDPOINT_URL", &bucket.endpoint),
+        ("AWS_ACCESS_KEY_ID", &bucket.access_key),
+        ("AWS_SECRET_ACCESS_KEY", &bucket.secret_key),
+    ];
+    S3Store::with_settings(&format!("{}{prefix}", bucket.location), settings).unwrap()
+}
+
+async fn emulator(data: &TempDir) -> (Emulator, ExternalBucket) {
+    let emulator = Emulator::start(Config::new(data.path())).await.unwrap();
+    let [location, access_key, secret_key] = ["s3://bucket", "tests", "any"].map(String::from);
+    let bucket = ExternalBucket { location, endpoint: emulator.url(), access_key, secret_key };
+    (emulator, bucket)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_store_in_memory_keeps_the_contract() {
+    keeps_the_contract(Arc::new(MemoryStore::new())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_emulator_keeps_the_contract() {
+    let data = TempDir::new().unwrap();
+    let (_emulator, bucket) = emulator(&data).await;
+    keeps_the_contract(s3(&bucket, "")).await;
+    keeps_the_contract(s3(&bucket, "/under/a-prefix")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn seaweedfs_keeps_the_contract() {
+    let data = TempDir::new().unwrap();
+    let Some(server) = Seaweed::start(data.path()).await.unwrap() else { return };
+    keeps_the_contract(s3(&server.bucket(), "/under/a-prefix")).await;
+    let no_bucket = s3(&server.bucket(), "-absent").get("key", None).await;
+    assert!(no_bucket.is_err(), "a missing bucket must not pass for an empty one");
+}
+
+/// The client library's own retries would turn each of these successes into a refusal.
+#[tokio::test(flavor = "multi_thread")]
+async fn over_real_sockets_a_lone_writer_is_never_told_that_it_lost() {
+    let data = TempDir::new().unwrap();
+    let (emulator, bucket) = emulator(&data).await;
+    let store = s3(&bucket, "");
+    let inject = |all| emulator.set_faults(Faults { all, ..Faults::default() });
+    inject(Profile { dropped_reply_share: 1.0, ..Profile::default() });
+    let reply = store.put("lost", "body".into(), Precondition::Absent).await;
+    assert!(matches!(reply, Err(StoreError::Failed(_))));
+
+    inject(Profile {
+        unavailable_share: 0.1,
+        conflict_share: 0.2,
+        dropped_reply_share: 0.2,
+        late_put_share: 0.2,
+        late_put_ms: Some(Latency::between(0, 100)),
+        ..Profile::default()
+    });
+    let bucket = Bucket::new(Host::system(1), store);
+    let mut tag = None;
+    for revision in 0..60 {
+        tag = Some(loop {
+            match bucket.swap("head", tag.as_ref(), revision.to_string().into()).await {
+                Swapped::Saved(tag) => break tag,
+                Swapped::NotSaved => panic!("fenced by nobody at revision {revision}"),
+                Swapped::Unknown(_) => {}
+            }
+        });
+    }
+    inject(Profile::default());
+    assert_eq!(bucket.get("head").await.unwrap().unwrap().body, "59");
+}
+
+async fn keeps_the_contract(store: Arc<dyn Store>) {
+    let bucket = Bucket::new(Host::system(2), store.clone());
+    bucket.probe().await.unwrap();
+    conditions_are_honoured(&*store).await;
+    a_tag_repeats_only_if_the_body_does(&*store).await;
+    a_race_has_one_winner(&bucket).await;
+    objects_of_any_size_are_read_whole_and_by_range(&bucket).await;
+    listings_take_any_prefix_and_resume_after_any_key(&bucket).await;
+    many_keys_are_listed_and_deleted(&bucket).await;
+}
+
+async fn conditions_are_honoured(store: &dyn Store) {
+    let put = async |key, body: &'static str, when| store.put(key, body.into(), when).await;
+    let refused = |reply| matches!(reply, Err(StoreError::Refused));
+    assert!(store.get("conditions", None).await.unwrap().is_none());
+    let first = put("conditions", "1", Precondition::Absent).await.unwrap();
+    assert!(refused(put("conditions", "2", Precondition::Absent).await));
+    let second = put("conditions", "3", Precondition::Matches(first.clone())).await.unwrap();
+    assert!(refused(put("conditions", "4", Precondition::Matches(first.clone())).await));
+    assert!(refused(put("absent", "5", Precondition::Matches(first)).await));
+    let found = store.get("conditions", None).await.unwrap().unwrap();
+    assert_eq!((found.body, found.tag), ("3".into(), second));
+    assert!(store.get("absent", Some(0..1)).await.unwrap().is_none());
+}
+
+/// Why swapped bodies must be unique. A stand-in whose tags never repeat would hide the mistake.
+async fn a_tag_repeats_only_if_the_body_does(store: &dyn Store) {
+    let put = async |body: &'static str| {
+        store.put("tags", body.into(), Precondition::None).await.unwrap()
+    };
+    let (a, b, a_again, a_revised) =
+        (put("A 1").await, put("B 2").await, put("A 1").await, put("A 3").await);
+    assert!(a == a_again && a != b && a != a_revised);
+    let stale = store.put("tags", "C".into(), Precondition::Matches(a)).await;
+    assert!(matches!(stale, Err(StoreError::Refused)));
+}
+
+async fn a_race_has_one_winner(bucket: &Bucket) {
+    for race in 0..RACES {
+        let key = format!("races/{race}");
+        let body = |stage: &str, racer: usize| Bytes::from(format!("{stage} {racer}"));
+        let created =
+            join_all((0..RACERS).map(|racer| bucket.create(&key, body("created", racer)))).await;
+        let stored = bucket.get(&key).await.unwrap().unwrap();
+        for (racer, outcome) in created.into_iter().enumerate() {
+            match outcome {
+                Created::Ours(_) => assert_eq!(stored.body, body("created", racer)),
+                Created::Theirs(theirs) => {
+                    assert!(theirs.body == stored.body && theirs.body != body("created", racer))
+                }
+                Created::Unknown(error) => panic!("{error}"),
+            }
+        }
+        let swap = |racer| bucket.swap(&key, Some(&stored.tag), body("swapped", racer));
+        let swapped = join_all((0..RACERS).map(swap)).await;
+        let stored = bucket.get(&key).await.unwrap().unwrap();
+        assert!(stored.body.starts_with(b"swapped"));
+        for (racer, outcome) in swapped.into_iter().enumerate() {
+            assert_eq!(matches!(outcome, Swapped::Saved(_)), stored.body == body("swapped", racer));
+        }
+    }
+}
+
+async fn objects_of_any_size_are_read_whole_and_by_range(bucket: &Bucket) {
+    for size in [0, 1000, (33 << 20) + 5] {
+        let key = format!("sizes/{size}");
+        let body: Bytes = (0..size).map(|index: u64| (index % 251) as u8).collect();
+        bucket.put(&key, body.clone()).await.unwrap();
+        assert!(bucket.get(&key).await.unwrap().unwrap().body == body);
+        for range in [size / 7..size / 2, size.saturating_sub(10)..size * 2] {
+            let expected = body.slice(range.start as usize..range.end.min(size) as usize);
+            assert!(bucket.get_range(&key, range).await.unwrap().unwrap() == expected);
+        }
+    }
+}
+
+async fn listings_take_any_prefix_and_resume_after_any_key(bucket: &Bucket) {
+    let keys = [
+        "heads/A",
+        "heads/a",
+        "heads/a-b",
+        "heads/a.b",
+        "heads/a_b",
+        "heads/ab",
+        "heads/b",
+        "headstone",
+    ];
+    for key in keys {
+        bucket.put(key, key.into()).await.unwrap();
+    }
+    let list = async |prefix, after, limit| {
+        let listed = bucket.list(prefix, after, limit).await.unwrap();
+        assert!(listed.iter().all(|line| line.bytes == line.key.len() as u64));
+        listed.into_iter().map(|line| line.key).collect::<Vec<_>>()
+    };
+    assert_eq!(list("heads/", None, 100).await, keys[..7]);
+    assert_eq!(list("heads/a", None, 100).await, keys[1..6]);
+    assert_eq!(list("heads/", Some("heads/a"), 2).await, keys[2..4]);
+    assert_eq!(list("heads/", Some("heads/aa"), 100).await, keys[5..7]);
+    assert_eq!(list("heads/b", Some("heads/a"), 100).await, keys[6..7]);
+    assert_eq!(list("heads/", Some("heads/b"), 100).await, [""; 0]);
+    assert_eq!(list("nothing/", None, 100).await, [""; 0]);
+}
+
+async fn many_keys_are_listed_and_deleted(bucket: &Bucket) {
+    let mut keys: Vec<_> = (0..1100).map(|slot| format!("log/{}/{slot:04}", slot / 600)).collect();
+    let put = async |key| bucket.put(key, "entry".into()).await.unwrap();
+    stream::iter(keys.iter().map(String::as_str)).for_each_concurrent(16, put).await;
+    let first = bucket.list("log/", None, 1000).await.unwrap();
+    let second = bucket.list("log/", Some(&first[999].key), 1000).await.unwrap();
+    assert!(first.iter().chain(&second).map(|line| &line.key).eq(&keys));
+    keys.push("log/never-written".into());
+    bucket.delete(&keys).await.unwrap();
+    assert_eq!(bucket.list("log/", None, 1000).await.unwrap(), []);
+}

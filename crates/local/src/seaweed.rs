@@ -1,0 +1,102 @@
+//! SeaweedFS on loopback: an S3 server that we did not write, for tests to check against.
+
+use std::fs::File;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+
+use crate::launch::launch;
+use crate::{BUCKET_NAME, Client, ExternalBucket};
+
+/// Names the `weed` program. `scripts/test` installs it and sets this.
+const PROGRAM: &str = "FRESHET_TEST_WEED";
+const LONGEST_START: Duration = Duration::from_secs(90);
+const SERVICES: [&str; 4] = ["master", "volume", "filer", "s3"];
+/// Nothing leaves loopback, and nothing listens on a fixed port.
+const FLAGS: &str = "server -s3 -ip=127.0.0.1 -ip.bind=127.0.0.1 -master.telemetry=false \
+    -s3.port.iceberg=0 -s3.port.lance=0 -master.volumeSizeLimitMB=256 -volume.max=32";
+
+/// A running server. Dropping it kills it.
+pub struct Seaweed {
+    child: Child,
+    bucket: ExternalBucket,
+}
+
+impl Seaweed {
+    /// Starts a server that keeps its files in `data`, and waits until it stores objects.
+    /// `None` if the program is not installed.
+    pub async fn start(data: &Path) -> Result<Option<Self>> {
+        let Some(program) = std::env::var_os(PROGRAM) else {
+            eprintln!("skipping SeaweedFS: {PROGRAM} is not set");
+            return Ok(None);
+        };
+        let (access_key, secret_key) = ("freshet".to_owned(), "not-a-secret".to_owned());
+        let credentials = [json!({"accessKey": access_key, "secretKey": secret_key})];
+        let identity = json!({"name": "tests", "credentials": credentials, "actions": ["Admin"]});
+        std::fs::write(data.join("keys.json"), json!({"identities": [identity]}).to_string())?;
+
+        let mut command = Command::new(program);
+        command
+            .current_dir(data)
+            .args(FLAGS.split_whitespace())
+            .args(["-dir=.", "-s3.config=keys.json"]);
+        command.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
+        let [_, _, filer, s3] = choose_ports(&mut command)?;
+        let log = File::create(data.join("log"))?;
+        command.stdout(log.try_clone()?).stderr(log);
+        let location = format!("s3://{BUCKET_NAME}");
+        let bucket = ExternalBucket { location, endpoint: s3, access_key, secret_key };
+        let mut server = Self { child: launch(command)?, bucket };
+
+        let deadline = Instant::now() + LONGEST_START;
+        while !server.is_ready(&filer).await {
+            let alive = server.child.try_wait()?.is_none() && Instant::now() < deadline;
+            ensure!(
+                alive,
+                "SeaweedFS did not start:\n{}",
+                std::fs::read_to_string(data.join("log"))?
+            );
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        Ok(Some(server))
+    }
+
+    /// Where its bucket is, and the keys to it.
+    pub fn bucket(&self) -> ExternalBucket {
+        self.bucket.clone()
+    }
+
+    /// Storing a file through the filer, which asks for no signature, also makes the bucket.
+    async fn is_ready(&self, filer: &str) -> bool {
+        let path = format!("/buckets/{BUCKET_NAME}/ready");
+        let stored = Client::new(filer).send("PUT", &path, vec![0; 1 << 16]).await;
+        stored.is_ok_and(|reply| reply.status < 300)
+            && Client::new(&self.bucket.endpoint).get("/").await.is_ok()
+    }
+}
+
+impl Drop for Seaweed {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// Gives each service two free ports, and returns the services' URLs.
+fn choose_ports(command: &mut Command) -> Result<[String; SERVICES.len()]> {
+    // All are held until the end, so that none is chosen twice.
+    let mut held = Vec::new();
+    let mut urls: [String; SERVICES.len()] = Default::default();
+    for (service, url) in SERVICES.iter().zip(&mut urls) {
+        let (http, grpc) = (TcpListener::bind("127.0.0.1:0")?, TcpListener::bind("127.0.0.1:0")?);
+        command.arg(format!("-{service}.port={}", http.local_addr()?.port()));
+        command.arg(format!("-{service}.port.grpc={}", grpc.local_addr()?.port()));
+        *url = format!("http://{}", http.local_addr()?);
+        held.extend([http, grpc]);
+    }
+    Ok(urls)
+}
