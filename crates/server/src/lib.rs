@@ -1,1 +1,30 @@
 //! The HTTP server, keys, the router and the peer transport.
+//!
+//! A [`Node`] turns a request into a response and touches no socket, so it also runs under
+//! simulation. A request passes through these modules in order:
+//!
+//! 1. `endpoint` and `keys`: what is asked, and whether the caller may ask it;
+//! 2. `router`: finds the namespace's owner and sends it the unparsed body, as a `forward` message;
+//! 3. `owner`: parses the body, calls the namespace and renders the `reply`.
+//!
+//! [`net`] puts a node or an indexer on a real port.
+
+mod endpoint;
+mod forward;
+mod gzip;
+mod indexer;
+mod keys;
+mod limits;
+mod listing;
+mod meters;
+pub mod net;
+mod node;
+mod owner;
+mod reply;
+mod router;
+mod status;
+
+pub use indexer::IndexerNode;
+pub use keys::{Access, Grant, KeyError, Keys};
+pub use limits::Limits;
+pub use node::{Node, NodeSettings, Parts};

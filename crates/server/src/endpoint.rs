@@ -1,0 +1,112 @@
+//! What a method and a path ask for, and the access that it takes.
+
+use freshet_model::Name;
+use http::{Method, StatusCode};
+use percent_encoding::percent_decode_str;
+use serde::{Deserialize, Serialize};
+
+use crate::keys::Access;
+use crate::reply::Reply;
+
+/// Something done by a namespace's owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Operation {
+    Query,
+    /// A batch or a copy: only the body tells which.
+    Write,
+    Delete,
+    UpdateSchema,
+    Schema,
+    Metadata,
+    Warm,
+    Recall,
+}
+
+impl Operation {
+    /// Whether doing it twice, or late, could do harm.
+    pub(crate) fn changes_state(self) -> bool {
+        matches!(self, Self::Write | Self::Delete | Self::UpdateSchema)
+    }
+
+    pub(crate) fn label(self) -> &'static str {
+        match self {
+            Self::Query => "query",
+            Self::Write => "write",
+            Self::Delete => "delete",
+            Self::UpdateSchema => "update_schema",
+            Self::Schema => "schema",
+            Self::Metadata => "metadata",
+            Self::Warm => "warm",
+            Self::Recall => "recall",
+        }
+    }
+}
+
+/// Something that needs a key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Endpoint {
+    Namespace(Name, Operation),
+    List,
+    Status,
+}
+
+impl Endpoint {
+    pub(crate) fn parse(method: &Method, path: &str) -> Result<Self, Reply> {
+        let Some((version, rest)) = path.split_once("/namespaces/") else {
+            return match (path, method.as_str()) {
+                ("/v1/namespaces", "GET") => Ok(Self::List),
+                ("/admin/status", "GET") => Ok(Self::Status),
+                ("/v1/namespaces" | "/admin/status", _) => Err(wrong_method()),
+                _ => Err(no_such_path()),
+            };
+        };
+        let (name, action) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
+        let operation = operation(version, action, method)?;
+        let name = Name::new(&percent_decode_str(name).decode_utf8_lossy())?;
+        Ok(Self::Namespace(name, operation))
+    }
+
+    pub(crate) fn access(&self) -> Access {
+        match self {
+            Self::Namespace(_, operation) if operation.changes_state() => Access::Write,
+            Self::Namespace(..) | Self::List => Access::Read,
+            Self::Status => Access::Admin,
+        }
+    }
+
+    pub(crate) fn label(&self) -> &'static str {
+        match self {
+            Self::Namespace(_, operation) => operation.label(),
+            Self::List => "list",
+            Self::Status => "status",
+        }
+    }
+}
+
+fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, Reply> {
+    let unsupported = |feature| Err(freshet_api::unsupported(feature).into());
+    let (allowed, operation) = match (version, action, method.as_str()) {
+        ("/v2", "/query", _) => (Method::POST, Operation::Query),
+        ("/v2", "", "DELETE") => (Method::DELETE, Operation::Delete),
+        ("/v2", "", _) => (Method::POST, Operation::Write),
+        ("/v1" | "/v2", "/metadata", "PATCH") => return unsupported("updating metadata"),
+        ("/v1" | "/v2", "/metadata", _) => (Method::GET, Operation::Metadata),
+        ("/v1", "/schema", "POST") => (Method::POST, Operation::UpdateSchema),
+        ("/v1", "/schema", _) => (Method::GET, Operation::Schema),
+        ("/v1", "/hint_cache_warm", _) => (Method::GET, Operation::Warm),
+        ("/v1", "/_debug/recall", _) => (Method::POST, Operation::Recall),
+        ("/v1", "/_debug/warm_cache" | "/_debug/purge_cache", _)
+        | ("/v2", "/explain_query" | "/async", _) => return unsupported(&action[1..]),
+        ("/v1", _, _) if action.starts_with("/operations/") => return unsupported("operations"),
+        _ => return Err(no_such_path()),
+    };
+    if *method == allowed { Ok(operation) } else { Err(wrong_method()) }
+}
+
+pub(crate) fn no_such_path() -> Reply {
+    Reply::refusal(StatusCode::NOT_FOUND, "no such path")
+}
+
+fn wrong_method() -> Reply {
+    Reply::refusal(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
+}

@@ -1,0 +1,127 @@
+//! What routers and owners say to each other: a few encoded fields, then a body left as it is.
+//!
+//! The peer transport's version covers this layout.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_cluster::Incarnation;
+use freshet_model::{Error, Name};
+use freshet_namespace::Failure;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::endpoint::Operation;
+use crate::keys::{Grant, Tenant};
+use crate::reply::Reply;
+
+/// Room for the encoded fields of a usual message.
+const FIELDS_BYTES: usize = 128;
+
+/// A client's request to one namespace, already authorised.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub(crate) id: u64,
+    pub(crate) name: Name,
+    pub(crate) operation: Operation,
+    pub(crate) tenant: Tenant,
+    /// For a write, which may turn out to be a copy whose source has to be checked too.
+    pub(crate) grant: Option<Arc<Grant>>,
+    pub(crate) idempotency_key: Option<u128>,
+    pub(crate) gzipped: bool,
+    pub(crate) accepts_gzip: bool,
+    #[serde(skip)]
+    pub(crate) body: Bytes,
+}
+
+/// What differs from one attempt at a request to the next. Nodes share no clock, so times are spans.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub(crate) may_claim: bool,
+    pub(crate) waited: Duration,
+    pub(crate) time_left: Duration,
+}
+
+/// The body of a `Service::Forward` call.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Answered with an [`Outcome`].
+    Request(Request, Attempt),
+    /// Answered with the node's report for the cluster's status.
+    Report,
+}
+
+/// How an attempt ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    /// The client's answer, good or bad.
+    Replied(Reply),
+    /// Nothing was done. Ask this owner, or with `None` the node that placement prefers.
+    Elsewhere(Option<Incarnation>),
+    /// Nothing was done.
+    Unavailable(String),
+    /// It may have been done.
+    Unsettled(String),
+}
+
+impl From<Error> for Outcome {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Unavailable(reason) => Self::Unavailable(reason),
+            Error::Unsettled(reason) => Self::Unsettled(reason),
+            error => Self::Replied(error.into()),
+        }
+    }
+}
+
+impl From<Failure> for Outcome {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Elsewhere(owner) => Self::Elsewhere(owner),
+            Failure::Error(error) => error.into(),
+        }
+    }
+}
+
+/// A value that crosses between nodes.
+pub(crate) trait Wire: Serialize + DeserializeOwned {
+    /// The bytes that follow the encoded fields.
+    fn body(&mut self) -> Option<&mut Bytes> {
+        None
+    }
+
+    fn encode(mut self) -> Bytes {
+        let body = self.body().map(std::mem::take).unwrap_or_default();
+        let bytes = Vec::with_capacity(FIELDS_BYTES + body.len());
+        let mut bytes = postcard::to_extend(&self, bytes).expect("messages serialise");
+        bytes.extend_from_slice(&body);
+        bytes.into()
+    }
+
+    fn decode(bytes: &Bytes) -> Option<Self> {
+        let (mut value, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        if let Some(body) = value.body() {
+            *body = bytes.slice_ref(rest);
+        }
+        Some(value)
+    }
+}
+
+impl Wire for Message {
+    fn body(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Self::Request(request, _) => Some(&mut request.body),
+            Self::Report => None,
+        }
+    }
+}
+
+impl Wire for Outcome {
+    fn body(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Self::Replied(reply) => Some(&mut reply.body),
+            _ => None,
+        }
+    }
+}

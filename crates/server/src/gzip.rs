@@ -1,0 +1,81 @@
+//! Compressed bodies. Inflating stops at the size limit, however small the input.
+
+use std::io::{Read, Write};
+
+use flate2::Compression;
+use flate2::bufread::MultiGzDecoder;
+use flate2::write::GzEncoder;
+use freshet_model::Error;
+use http::HeaderMap;
+use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
+
+use crate::limits::Reservation;
+
+/// Smaller replies are not worth compressing.
+pub(crate) const LEAST_BYTES: usize = 1024;
+/// How much is inflated between checks of the limits.
+const STEP_BYTES: u64 = 1 << 20;
+
+/// Whether the request's body is gzipped.
+pub(crate) fn is_used(headers: &HeaderMap) -> Result<bool, Error> {
+    match headers.get(CONTENT_ENCODING).map(|value| value.as_bytes()) {
+        None => Ok(false),
+        Some(coding) if coding.eq_ignore_ascii_case(b"identity") => Ok(false),
+        Some(coding) if coding.eq_ignore_ascii_case(b"gzip") => Ok(true),
+        Some(_) => Err(Error::Invalid("Content-Encoding must be gzip or identity".into())),
+    }
+}
+
+/// Whether the client takes a gzipped reply.
+pub(crate) fn is_accepted(headers: &HeaderMap) -> bool {
+    let lists = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|value| value.to_str().ok());
+    lists.flat_map(|list| list.split(',')).any(|entry| {
+        let (coding, weight) = entry.split_once(';').unwrap_or((entry, ""));
+        let weight = weight.trim().strip_prefix("q=").and_then(|q| q.parse::<f32>().ok());
+        coding.trim().eq_ignore_ascii_case("gzip") && weight != Some(0.0)
+    })
+}
+
+pub(crate) fn inflate(body: &[u8], reservation: &mut Reservation) -> Result<Vec<u8>, Error> {
+    let mut decoder = MultiGzDecoder::new(body);
+    let mut inflated = Vec::new();
+    loop {
+        let read = (&mut decoder).take(STEP_BYTES).read_to_end(&mut inflated);
+        let read = read.map_err(|error| Error::Invalid(format!("invalid gzip body: {error}")))?;
+        reservation.grow_to(inflated.len())?;
+        if (read as u64) < STEP_BYTES {
+            return Ok(inflated);
+        }
+    }
+}
+
+pub(crate) fn deflate(body: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::with_capacity(body.len() / 2), Compression::fast());
+    encoder.write_all(body).and_then(|()| encoder.finish()).expect("writing to memory succeeds")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::keys::Tenant;
+    use crate::limits::{BodyMemory, Limits};
+
+    #[test]
+    fn inflating_stops_at_the_limit() {
+        let memory = BodyMemory::new(Limits { max_body_bytes: 3 << 20, ..Limits::default() });
+        let inflate = |body: &[u8]| inflate(body, &mut memory.reserve(Tenant(0)));
+        let largest = vec![b' '; 3 << 20];
+        assert_eq!(inflate(&deflate(&largest)).unwrap(), largest);
+        assert!(matches!(inflate(&deflate(&vec![0; (3 << 20) + 1])), Err(Error::TooLarge(_))));
+        assert!(matches!(inflate(&deflate(&largest)[..100]), Err(Error::Invalid(_))));
+    }
+
+    #[test]
+    fn a_weight_of_zero_declines_gzip() {
+        let accepts = |value: &str| {
+            is_accepted(&HeaderMap::from_iter([(ACCEPT_ENCODING, value.parse().unwrap())]))
+        };
+        assert!(accepts("gzip") && accepts("br, GZIP;q=0.5"));
+        assert!(!accepts("identity") && !accepts("gzip; q=0.0, br"));
+    }
+}

@@ -1,0 +1,55 @@
+//! An indexer process, without its sockets: a member of the cluster that runs owners' jobs.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_bucket::Bucket;
+use freshet_cluster::{Callee, Cluster, ClusterConfig, Incarnation, JoinError, Service, Transport};
+use freshet_host::Host;
+use freshet_namespace::Indexer;
+
+/// A running indexer. Cheap to clone.
+#[derive(Clone)]
+pub struct IndexerNode {
+    cluster: Cluster,
+    indexer: Indexer,
+}
+
+impl IndexerNode {
+    /// Joins the cluster. `memory_bytes` bounds the inputs of the jobs that run at once.
+    pub async fn start(
+        host: Host,
+        bucket: Bucket,
+        transport: Arc<dyn Transport>,
+        config: ClusterConfig,
+        memory_bytes: u64,
+    ) -> Result<Self, JoinError> {
+        let cluster = Cluster::join(host.clone(), bucket.clone(), transport, config).await?;
+        Ok(Self { cluster, indexer: Indexer::new(host, bucket, memory_bytes) })
+    }
+
+    /// Its membership.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Leaves the cluster. Owners send the jobs that it had begun to another indexer.
+    pub async fn stop(&self) {
+        self.cluster.leave().await;
+    }
+}
+
+#[async_trait]
+impl Callee for IndexerNode {
+    async fn answer(&self, to: Incarnation, service: Service, body: Bytes) -> Option<Bytes> {
+        if self.cluster.view().me != Some(to) {
+            return None;
+        }
+        match service {
+            Service::Cluster => Some(self.cluster.handle(body).await),
+            Service::Job => Some(self.indexer.handle(body).await),
+            Service::Forward | Service::Namespace => None,
+        }
+    }
+}

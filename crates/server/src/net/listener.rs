@@ -1,0 +1,183 @@
+//! Accepts connections, knows how long each may have waited, and closes the port gracefully.
+
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use freshet_cluster::{Callee, Cluster};
+use freshet_host::{Host, Instant, Task};
+use socket2::{Domain, Socket, Type};
+use tokio::io::unix::AsyncFd;
+use tokio::net::TcpStream;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::{sleep, timeout};
+
+use super::connection::{self, Sweep};
+use super::peer::Called;
+use super::site::{Process, Site};
+use super::tls::Tls;
+use crate::{IndexerNode, Keys, Node};
+
+const ACCEPT_BACKLOG: i32 = 8192;
+/// How often an idle port looks at its queue, and a full one for room.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// When the port is full, a connection idle for this long makes room.
+const CROWDED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Before idle connections are closed, requests already on their way get this long to arrive.
+const CLOSING_NOTICE: Duration = Duration::from_millis(500);
+const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How a port behaves.
+pub struct ServerSettings {
+    /// With it, the port speaks only TLS.
+    pub tls: Option<Tls>,
+    /// Who may read the metrics.
+    pub keys: Keys,
+    /// The most connections from clients. Peers' do not count.
+    pub max_connections: u32,
+    /// The metrics, as Prometheus text.
+    pub render_metrics: Box<dyn Fn() -> String + Send + Sync>,
+}
+
+/// An open port. It answers probes at once, and the rest once it has a node or an indexer.
+pub struct Server {
+    address: SocketAddr,
+    port: Arc<Port>,
+    accepting: Task<()>,
+}
+
+struct Port {
+    site: Arc<Site>,
+    places: Arc<Semaphore>,
+    sweeps: watch::Sender<Sweep>,
+}
+
+impl Server {
+    /// Starts listening.
+    pub fn bind(host: Host, address: SocketAddr, settings: ServerSettings) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(ACCEPT_BACKLOG)?;
+        let listener = AsyncFd::new(TcpListener::from(socket))?;
+        let address = listener.get_ref().local_addr()?;
+        let places = Arc::new(Semaphore::new(settings.max_connections as usize));
+        let (process, closing) = (OnceLock::new(), AtomicBool::new(false));
+        let site = Arc::new(Site { host: host.clone(), settings, process, closing });
+        let port = Arc::new(Port { site, places, sweeps: watch::Sender::default() });
+        Ok(Self { address, accepting: host.spawn(port.clone().accept(listener)), port })
+    }
+
+    /// Where it listens.
+    pub fn url(&self) -> String {
+        let scheme = if self.port.site.settings.tls.is_some() { "https" } else { "http" };
+        format!("{scheme}://{}", self.address)
+    }
+
+    /// Serves `node` until `stop` completes, then stops it without failing a request in hand.
+    pub async fn run_node(self, node: Node, stop: impl Future<Output = ()>) {
+        let (called, probed) = (self.called(node.cluster(), node.clone()), node.clone());
+        let is_ready = Box::new(move || probed.is_ready());
+        self.attach(Process { called, is_ready, node: Some(node.clone()) });
+        stop.await;
+        node.hand_over().await;
+        self.close().await;
+        node.leave().await;
+    }
+
+    /// Serves `indexer` until `stop` completes, then stops it.
+    pub async fn run_indexer(self, indexer: IndexerNode, stop: impl Future<Output = ()>) {
+        let cluster = indexer.cluster().clone();
+        let called = self.called(&cluster, indexer.clone());
+        self.attach(Process { called, is_ready: Box::new(move || cluster.is_ready()), node: None });
+        stop.await;
+        indexer.stop().await;
+    }
+
+    pub(super) fn attach(&self, process: Process) {
+        self.port.site.process.get_or_init(|| process);
+    }
+
+    fn called(&self, cluster: &Cluster, callee: impl Callee) -> Called {
+        let cluster = cluster.clone();
+        Called {
+            host: self.port.site.host.clone(),
+            secret: cluster.view().roster.secret.clone(),
+            callee: Arc::new(callee),
+            last_woke: Arc::new(move || cluster.last_woke()),
+        }
+    }
+
+    /// Sees the clients out. Peers' links stay up.
+    async fn close(self) {
+        let Self { port, accepting, .. } = self;
+        drop(accepting);
+        port.site.closing.store(true, Relaxed);
+        sleep(CLOSING_NOTICE).await;
+        port.sweeps.send_modify(|sweep| sweep.opened_before = port.site.host.now());
+        let all = port.places.acquire_many(port.site.settings.max_connections);
+        if timeout(LAST_REPLIES_TIMEOUT, all).await.is_err() {
+            tracing::warn!("some clients were still connected when the port closed");
+        }
+    }
+}
+
+impl Port {
+    async fn accept(self: Arc<Self>, listener: AsyncFd<TcpListener>) {
+        let host = &self.site.host;
+        // A connection waits in the kernel's queue while the process is paused. All that is known
+        // of its age is that it came after the queue was last found empty.
+        let mut found_empty = host.now();
+        loop {
+            self.sweep_after_pause();
+            let Ok(place) = self.places.clone().try_acquire_owned() else {
+                self.make_room().await;
+                continue;
+            };
+            let now = host.now();
+            match listener.get_ref().accept().and_then(|(socket, _)| adopt(socket)) {
+                Ok(socket) => {
+                    let (site, sweeps) = (self.site.clone(), self.sweeps.subscribe());
+                    tokio::spawn(connection::serve(site, socket, found_empty, sweeps, place));
+                    tokio::task::consume_budget().await;
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    found_empty = now;
+                    drop(place);
+                    if let Ok(Ok(mut readable)) = timeout(POLL_INTERVAL, listener.readable()).await {
+                        readable.clear_ready();
+                    }
+                }
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!(%error, "could not accept a connection");
+                    self.make_room().await;
+                }
+            }
+        }
+    }
+
+    /// Connections from before a pause can start no write, so clients should not keep them.
+    fn sweep_after_pause(&self) {
+        let woke = self.site.last_woke();
+        if self.sweeps.borrow().opened_before < woke && self.site.host.now() - woke > CLOSING_NOTICE {
+            self.sweeps.send_modify(|sweep| sweep.opened_before = woke);
+        }
+    }
+
+    async fn make_room(&self) {
+        metrics::counter!("freshet_connection_limit_reached_total").increment(1);
+        let uptime = self.site.host.now() - Instant::default();
+        let idle_before = Instant::after_boot(uptime.saturating_sub(CROWDED_IDLE_TIMEOUT));
+        self.sweeps.send_modify(|sweep| sweep.idle_before = idle_before);
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn adopt(socket: std::net::TcpStream) -> io::Result<TcpStream> {
+    socket.set_nonblocking(true)?;
+    TcpStream::from_std(socket)
+}

@@ -1,0 +1,41 @@
+//! Real sockets: one port that serves clients over HTTP/1.1, and peers once they have upgraded.
+#![allow(clippy::disallowed_methods, reason = "sockets never run under simulation")]
+
+mod body;
+mod connection;
+mod listener;
+mod peer;
+mod site;
+mod tls;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub use listener::{Server, ServerSettings};
+pub use peer::Peers;
+pub use tls::{Tls, TlsError};
+
+/// A connection, encrypted or not.
+struct Stream {
+    io: Box<dyn Io>,
+    /// Known only to the two ends of one TLS session. Zero without TLS.
+    binding: Binding,
+}
+
+type Binding = [u8; 32];
+
+trait Io: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Io for T {}
+
+impl Stream {
+    fn plain(io: impl Io + 'static) -> Self {
+        Self { io: Box::new(io), binding: Binding::default() }
+    }
+}
+
+fn tune(socket: &tokio::net::TcpStream) -> std::io::Result<()> {
+    // Bytes that the kernel holds unsent cannot be overtaken by a more urgent frame.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(128 << 10)?;
+    socket.set_nodelay(true)
+}

@@ -1,0 +1,144 @@
+//! The called end of a link: runs each call in its own task, for as long as the caller waits.
+
+use std::io;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use freshet_cluster::{Callee, Secret, Service};
+use freshet_host::{Host, Instant};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use hyper::upgrade::OnUpgrade;
+use parking_lot::Mutex;
+use tokio::io::AsyncRead;
+use tokio::task::AbortHandle;
+
+use super::frame::{CallId, Inbox, Kind, Message, Outbox, microseconds};
+use super::handshake;
+use crate::net::{Binding, Io};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A client's request that was held up for longer is declined: its router may have given up, and
+/// its client have sent it again. A router that still waits simply sends it once more.
+const LONGEST_TRANSIT: Duration = Duration::from_secs(2);
+/// A live caller closes an idle link well before this.
+const LONGEST_SILENCE: Duration = Duration::from_secs(120);
+
+/// The process that links lead to.
+#[derive(Clone)]
+pub(in crate::net) struct Called {
+    pub(in crate::net) host: Host,
+    pub(in crate::net) secret: Secret,
+    pub(in crate::net) callee: Arc<dyn Callee>,
+    /// When it last woke from a long pause.
+    pub(in crate::net) last_woke: Arc<dyn Fn() -> Instant + Send + Sync>,
+}
+
+/// Checks who is calling. If it is a peer, gives the future that serves its link.
+pub(in crate::net) async fn accept(
+    upgrade: OnUpgrade,
+    binding: Binding,
+    called: Called,
+) -> Option<BoxFuture<'static, ()>> {
+    let handshake = handshake::accept(upgrade, binding, &called.secret);
+    let Ok(Ok(io)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await else {
+        metrics::counter!("freshet_peer_handshakes_failed_total").increment(1);
+        return None;
+    };
+    let outbox = Outbox::new(called.host.clone());
+    let link = Link { called, outbox, running: Mutex::default(), heard: AtomicBool::new(false) };
+    Some(Arc::new(link).serve(io).boxed())
+}
+
+struct Link {
+    called: Called,
+    outbox: Outbox,
+    running: Mutex<HashMap<CallId, AbortHandle>>,
+    heard: AtomicBool,
+}
+
+impl Link {
+    async fn serve(self: Arc<Self>, io: Box<dyn Io>) {
+        let (reading, writing) = tokio::io::split(io);
+        tokio::select! {
+            biased;
+            _ = self.read(reading) => {}
+            _ = self.outbox.write(writing) => {}
+            () = self.fall_silent() => {}
+        }
+        let running = std::mem::take(&mut *self.running.lock());
+        running.into_values().for_each(|task| task.abort());
+    }
+
+    async fn fall_silent(&self) {
+        loop {
+            tokio::time::sleep(LONGEST_SILENCE).await;
+            if !self.heard.swap(false, Relaxed) {
+                return;
+            }
+        }
+    }
+
+    async fn read(self: &Arc<Self>, io: impl AsyncRead + Unpin) -> io::Result<()> {
+        let mut inbox = Inbox::new(io);
+        // Unfinished messages of which some frame was late.
+        let mut late = HashSet::default();
+        loop {
+            let frame = inbox.next().await?;
+            self.heard.store(true, Relaxed);
+            if self.is_late(frame.stamp) {
+                late.insert(frame.call);
+            }
+            let Some(message) = frame.message else { continue };
+            let (call, late) = (message.call, late.remove(&message.call));
+            match message.kind {
+                Kind::Call(Service::Forward) if late => {
+                    metrics::counter!("freshet_peer_late_calls_total").increment(1);
+                    self.send(Kind::Declined, call, Bytes::new());
+                }
+                Kind::Call(service) => self.start(service, message),
+                Kind::Ping => self.send(Kind::Reply, call, Bytes::new()),
+                Kind::Cancel => self.cancel(call),
+                Kind::Reply | Kind::Declined | Kind::Failed => {
+                    return Err(io::Error::other("a caller sent a reply"));
+                }
+            }
+        }
+    }
+
+    fn is_late(&self, stamp: i64) -> bool {
+        let transit = microseconds(self.called.host.now()).saturating_sub(stamp);
+        transit > LONGEST_TRANSIT.as_micros() as i64 || stamp < microseconds((self.called.last_woke)())
+    }
+
+    fn start(self: &Arc<Self>, service: Service, Message { call, to, body, .. }: Message) {
+        let link = self.clone();
+        let run = async move {
+            let answer = AssertUnwindSafe(link.called.callee.answer(to, service, body));
+            let (kind, body) = match answer.catch_unwind().await {
+                Ok(Some(reply)) => (Kind::Reply, reply),
+                Ok(None) => (Kind::Declined, Bytes::new()),
+                Err(_) => (Kind::Failed, Bytes::new()),
+            };
+            link.running.lock().remove(&call);
+            link.send(kind, call, body);
+        };
+        // Locked first, so that the task cannot remove its entry before it is there.
+        let mut running = self.running.lock();
+        running.insert(call, tokio::spawn(run).abort_handle());
+    }
+
+    /// A reply already queued is still sent whole, since the caller may hold its beginning.
+    fn cancel(&self, call: CallId) {
+        let task = self.running.lock().remove(&call);
+        task.inspect(AbortHandle::abort);
+    }
+
+    fn send(&self, kind: Kind, call: CallId, body: Bytes) {
+        self.outbox.push(Message::new(kind, call, body), self.called.host.now());
+    }
+}

@@ -1,0 +1,214 @@
+//! The calling end of links: opens them on demand, matches replies to calls, gives up on silence.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use foldhash::HashMap;
+use freshet_cluster::{CallError, Member, Secret, Service, Transport};
+use freshet_host::{Host, Instant};
+use parking_lot::{Mutex, RwLock};
+use tokio::io::AsyncRead;
+use tokio::sync::oneshot;
+
+use super::frame::{CallId, FRAME_BYTES, Inbox, Kind, Message, Outbox, microseconds};
+use super::handshake;
+
+/// A link unheard for longer is pinged before it carries a call. If it has died unnoticed, the
+/// ping is lost rather than a write, whose outcome would then be unknown.
+const TRUSTED_QUIET: Duration = Duration::from_millis(500);
+/// Silence is counted in checks rather than read off the clock, so our own pause is not silence.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A link that owes an answer, and ignores pings for this many checks, is reset.
+const MOST_SILENT_CHECKS: u32 = 4;
+/// A link unused for this many checks is closed.
+const MOST_IDLE_CHECKS: u32 = 60;
+/// Nobody waits for the reply to a ping with this number.
+const HEARTBEAT: CallId = CallId(0);
+
+/// Each peer gets up to one link for each of these, so that none queues behind another.
+#[derive(Clone, Copy)]
+enum Traffic {
+    Membership,
+    Small,
+    Large,
+}
+
+type Links = RwLock<HashMap<String, Arc<Link>>>;
+
+/// The [`Transport`] over real sockets.
+pub struct Peers {
+    host: Host,
+    /// For each kind of traffic, by address.
+    links: [Arc<Links>; 3],
+}
+
+impl Peers {
+    /// A transport with no links yet.
+    pub fn new(host: Host) -> Self {
+        Self { host, links: Default::default() }
+    }
+
+    /// The link to `address`, and whether it has only now been opened.
+    fn link(&self, traffic: Traffic, address: &str, secret: &Secret) -> (Arc<Link>, bool) {
+        let links = &self.links[traffic as usize];
+        if let Some(link) = links.read().get(address) {
+            return (link.clone(), false);
+        }
+        let open = || {
+            let link = Arc::new(Link { outbox: Outbox::new(self.host.clone()), state: Mutex::default() });
+            tokio::spawn(link.clone().run(address.to_owned(), secret.clone(), links.clone()));
+            link
+        };
+        (links.write().entry(address.to_owned()).or_insert_with(open).clone(), true)
+    }
+}
+
+#[async_trait]
+impl Transport for Peers {
+    async fn call(
+        &self,
+        to: &Member,
+        secret: &Secret,
+        service: Service,
+        body: Bytes,
+    ) -> Result<Bytes, CallError> {
+        let began = self.host.now();
+        let traffic = match service {
+            Service::Cluster => Traffic::Membership,
+            _ if body.len() <= FRAME_BYTES => Traffic::Small,
+            _ => Traffic::Large,
+        };
+        let link = loop {
+            let (link, new) = self.link(traffic, &to.address, secret);
+            if link.state.lock().heard.is_some_and(|heard| began - heard <= TRUSTED_QUIET) {
+                break link;
+            }
+            match link.exchange(Message::new(Kind::Ping, HEARTBEAT, Bytes::new()), began).await {
+                Ok(_) => break link,
+                // A link that once worked says nothing about the peer by having died.
+                Err(_) if !new && link.state.lock().heard.is_some() => {}
+                Err(CallError::NotDelivered(reason) | CallError::NoReply(reason)) => {
+                    return Err(CallError::NotDelivered(reason));
+                }
+            }
+        };
+        let call = Message { kind: Kind::Call(service), call: HEARTBEAT, to: to.incarnation, body };
+        link.exchange(call, began).await
+    }
+}
+
+struct Link {
+    outbox: Outbox,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    last_call: u64,
+    waiting: HashMap<CallId, oneshot::Sender<Result<Bytes, CallError>>>,
+    heard: Option<Instant>,
+    /// Something was sent after the last frame came, even if nobody waits for it any more.
+    owed: bool,
+    /// Why the link ended.
+    ended: Option<String>,
+}
+
+/// Cancels a call whose future is dropped.
+struct HangUp<'a>(&'a Link, CallId);
+
+impl Drop for HangUp<'_> {
+    fn drop(&mut self) {
+        let Self(Link { outbox, state }, call) = *self;
+        if state.lock().waiting.remove(&call).is_some() {
+            outbox.withdraw(call);
+            outbox.push(Message::new(Kind::Cancel, call, Bytes::new()), outbox.host.now());
+        }
+    }
+}
+
+impl Link {
+    /// Numbers `message`, sends it and waits for its reply.
+    async fn exchange(&self, mut message: Message, began: Instant) -> Result<Bytes, CallError> {
+        let (sender, reply) = oneshot::channel();
+        let _hang_up = {
+            let mut state = self.state.lock();
+            if let Some(reason) = &state.ended {
+                return Err(CallError::NotDelivered(reason.clone()));
+            }
+            state.last_call += 1;
+            state.owed = true;
+            let call = CallId(state.last_call);
+            state.waiting.insert(call, sender);
+            message.call = call;
+            self.outbox.push(message, began);
+            HangUp(self, call)
+        };
+        reply.await.unwrap_or_else(|_| Err(CallError::NoReply("the process is ending".into())))
+    }
+
+    async fn run(self: Arc<Self>, address: String, secret: Secret, links: Arc<Links>) {
+        let carry = async {
+            let (reading, writing) = tokio::io::split(handshake::connect(&address, &secret).await?);
+            tokio::try_join!(self.read(reading), self.outbox.write(writing)).map(drop)
+        };
+        let ended = tokio::select! {
+            biased;
+            ended = carry => ended,
+            ended = self.watch() => ended,
+        };
+        let reason = ended.map_or_else(|error| format!("{address}: {error}"), |()| "idle".into());
+        tracing::debug!(reason, "link ended");
+        links.write().remove(&address);
+        let mut state = self.state.lock();
+        for (call, waiter) in state.waiting.drain() {
+            let unsent = self.outbox.withdraw(call);
+            let error = if unsent { CallError::NotDelivered } else { CallError::NoReply };
+            let _ = waiter.send(Err(error(reason.clone())));
+        }
+        state.ended = Some(reason);
+    }
+
+    async fn read(&self, io: impl AsyncRead + Unpin) -> io::Result<()> {
+        let mut inbox = Inbox::new(io);
+        loop {
+            let frame = inbox.next().await?;
+            let now = self.outbox.host.now();
+            let offset = frame.stamp - microseconds(now);
+            self.outbox.clock_offset.store(offset, std::sync::atomic::Ordering::Relaxed);
+            let mut state = self.state.lock();
+            (state.heard, state.owed) = (Some(now), false);
+            let Some(message) = frame.message else { continue };
+            let Some(waiter) = state.waiting.remove(&message.call) else { continue };
+            drop(state);
+            let _ = waiter.send(match message.kind {
+                Kind::Reply => Ok(message.body),
+                Kind::Declined => Err(CallError::NotDelivered("the peer declined the call".into())),
+                _ => Err(CallError::NoReply("the call failed at the peer".into())),
+            });
+        }
+    }
+
+    /// Ends when the link has been idle, or fails when it has been silent, for too long.
+    async fn watch(&self) -> io::Result<()> {
+        let (mut silent, mut idle, mut last_heard) = (0, 0, None);
+        while idle < MOST_IDLE_CHECKS {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            let state = self.state.lock();
+            if state.heard != last_heard {
+                (silent, idle, last_heard) = (0, 0, state.heard);
+            } else if !state.owed && state.waiting.is_empty() {
+                idle += 1;
+            } else if silent + 1 < MOST_SILENT_CHECKS {
+                silent += 1;
+                let ping = Message::new(Kind::Ping, HEARTBEAT, Bytes::new());
+                self.outbox.push(ping, self.outbox.host.now());
+            } else {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! What the port answers: probes and metrics in every process, the API in a node.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use freshet_host::{Host, Instant};
+use freshet_model::Error;
+use http::header::{CONNECTION, CONTENT_TYPE};
+use http::request::Parts as Head;
+use http::{HeaderValue, Method, Request, Response};
+use hyper::body::Incoming;
+
+use super::connection::Connection;
+use super::listener::ServerSettings;
+use super::{body, peer};
+use crate::endpoint::no_such_path;
+use crate::keys::Access;
+use crate::node::{Node, refuse};
+use crate::reply::Reply;
+
+/// What all of a port's connections share.
+pub(super) struct Site {
+    pub(super) host: Host,
+    pub(super) settings: ServerSettings,
+    /// Unset until the process has joined the cluster.
+    pub(super) process: OnceLock<Process>,
+    /// Clients are to go elsewhere.
+    pub(super) closing: AtomicBool,
+}
+
+pub(super) struct Process {
+    pub(super) called: peer::Called,
+    pub(super) is_ready: Box<dyn Fn() -> bool + Send + Sync>,
+    /// `None` in an indexer.
+    pub(super) node: Option<Node>,
+}
+
+impl Site {
+    pub(super) fn last_woke(&self) -> Instant {
+        self.process.get().map(|process| (process.called.last_woke)()).unwrap_or_default()
+    }
+
+    pub(super) async fn answer(
+        &self,
+        request: Request<Incoming>,
+        connection: &Connection,
+    ) -> Response<Bytes> {
+        let (head, mut body) = request.into_parts();
+        let mut response = match self.answer_at_once(&head) {
+            Some(response) => response,
+            None if head.uri.path() == peer::PATH => return self.upgrade(head, connection),
+            None => self.answer_api(&head, &mut body, connection).await.unwrap_or_else(refuse),
+        };
+        body::discard(body);
+        let spent = response.status().is_server_error() && connection.opened < self.last_woke();
+        if spent || self.closing.load(Relaxed) {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
+    fn answer_at_once(&self, head: &Head) -> Option<Response<Bytes>> {
+        if head.method != Method::GET && head.method != Method::HEAD {
+            return None;
+        }
+        let ok = Reply::ok(&br#"{"status":"OK"}"#[..]);
+        let reply = match head.uri.path() {
+            "/livez" => ok,
+            "/readyz" if self.is_ready() => ok,
+            "/readyz" => not_ready(),
+            "/openapi.json" => Reply::ok(freshet_api::openapi()),
+            "/metrics" => return Some(self.metrics(head).unwrap_or_else(refuse)),
+            _ => return None,
+        };
+        Some(reply.into_response())
+    }
+
+    fn is_ready(&self) -> bool {
+        self.process.get().is_some_and(|process| (process.is_ready)())
+    }
+
+    fn metrics(&self, head: &Head) -> Result<Response<Bytes>, Reply> {
+        let grant = self.settings.keys.authenticate(&head.headers).ok_or_else(Reply::unauthorized)?;
+        if grant.access < Access::Admin {
+            return Err(Reply::forbidden());
+        }
+        let mut response = Response::new((self.settings.render_metrics)().into());
+        let text = HeaderValue::from_static("text/plain; version=0.0.4");
+        response.headers_mut().insert(CONTENT_TYPE, text);
+        Ok(response)
+    }
+
+    fn upgrade(&self, head: Head, connection: &Connection) -> Response<Bytes> {
+        let Some(process) = self.process.get() else { return not_ready().into_response() };
+        peer::switch_protocols(head, |upgrade| connection.become_peer(upgrade, process.called.clone()))
+    }
+
+    async fn answer_api(
+        &self,
+        head: &Head,
+        body: &mut Incoming,
+        connection: &Connection,
+    ) -> Result<Response<Bytes>, Reply> {
+        let process = self.process.get().ok_or_else(not_ready)?;
+        let node = process.node.as_ref().ok_or_else(no_such_path)?;
+        let authorized = node.authorize(head)?;
+        connection.trust();
+        let mut memory = node.reserve_body(&authorized);
+        let body = body::read(body, &mut memory).await?;
+        if authorized.changes_state() {
+            // Lets hyper look at the socket again: the client may have hung up already.
+            tokio::task::yield_now().await;
+        }
+        Ok(node.serve(authorized, head, body, connection.opened).await)
+    }
+}
+
+fn not_ready() -> Reply {
+    Error::Unavailable("this process is not ready".into()).into()
+}

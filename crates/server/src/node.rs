@@ -1,0 +1,323 @@
+//! A node, without its sockets: everything between a request and its response.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Cache};
+use freshet_cluster::{Callee, Cluster, ClusterConfig, Incarnation, JoinError, Service, Transport};
+use freshet_host::{Host, Instant};
+use freshet_model::{Error, Name};
+use freshet_namespace::{Namespaces, Settings};
+use http::request::Parts as Head;
+use http::{HeaderName, Response};
+use sha2::{Digest, Sha256};
+
+use crate::endpoint::{Endpoint, Operation};
+use crate::forward::{Message, Request, Wire};
+use crate::keys::{Grant, Keys};
+use crate::limits::{BodyMemory, Limits, Reservation};
+use crate::meters::{self, Meter};
+use crate::owner::{Owner, compress};
+use crate::reply::Reply;
+use crate::router::{Arrival, Router};
+use crate::status::{self, Report, Traffic};
+use crate::{gzip, listing};
+
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
+
+/// How long a node that owns nothing goes on routing, so that peers and load balancers notice.
+const LINGER: Duration = Duration::from_secs(1);
+/// How long a stopping node waits for the requests that it holds.
+const LAST_REQUESTS_TIMEOUT: Duration = Duration::from_secs(15);
+const LAST_REQUESTS_POLL: Duration = Duration::from_millis(20);
+/// An outage fails thousands of requests a second. One in each such interval is logged as a warning.
+const WARNING_INTERVAL_MS: u64 = 100;
+
+/// What a node reaches the world through.
+pub struct Parts {
+    /// Time, randomness, tasks and threads.
+    pub host: Host,
+    /// The only durable state.
+    pub bucket: Bucket,
+    /// Blocks of segments.
+    pub cache: Cache,
+    /// Calls to peers.
+    pub transport: Arc<dyn Transport>,
+}
+
+/// How a node behaves.
+pub struct NodeSettings {
+    /// Its place in the cluster.
+    pub cluster: ClusterConfig,
+    /// How it runs the namespaces that it owns.
+    pub namespaces: Settings,
+    /// Who may call it.
+    pub keys: Keys,
+    /// What callers may use.
+    pub limits: Limits,
+}
+
+/// A running node. Cheap to clone.
+#[derive(Clone)]
+pub struct Node(Arc<Shared>);
+
+struct Shared {
+    router: Router,
+    keys: Keys,
+    queries: Meter,
+    writes: Meter,
+    /// Clients' requests and those that peers forwarded.
+    in_flight: AtomicUsize,
+    stopping: AtomicBool,
+    next_warning_ms: AtomicU64,
+}
+
+/// A request whose key allows it, and whose body is therefore worth reading.
+pub(crate) struct Authorized {
+    endpoint: Endpoint,
+    grant: Arc<Grant>,
+}
+
+impl Authorized {
+    pub(crate) fn changes_state(&self) -> bool {
+        matches!(self.endpoint, Endpoint::Namespace(_, operation) if operation.changes_state())
+    }
+}
+
+impl Node {
+    /// Joins the cluster and starts taking namespaces.
+    pub async fn start(parts: Parts, settings: NodeSettings) -> Result<Self, JoinError> {
+        let Parts { host, bucket, cache, transport } = parts;
+        let cluster = Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
+        let namespaces =
+            Namespaces::start(host.clone(), bucket, cache, cluster.clone(), settings.namespaces);
+        let body_memory = BodyMemory::new(settings.limits);
+        Ok(Self(Arc::new(Shared {
+            router: Router::new(Owner { host, cluster, namespaces, body_memory }),
+            keys: settings.keys,
+            queries: Meter::new(Operation::Query.label()),
+            writes: Meter::new(Operation::Write.label()),
+            in_flight: AtomicUsize::new(0),
+            stopping: AtomicBool::new(false),
+            next_warning_ms: AtomicU64::new(0),
+        })))
+    }
+
+    /// Its membership.
+    pub fn cluster(&self) -> &Cluster {
+        &self.owner().cluster
+    }
+
+    /// The namespaces that it owns.
+    pub fn namespaces(&self) -> &Namespaces {
+        &self.owner().namespaces
+    }
+
+    /// Whether clients should be sent here.
+    pub fn is_ready(&self) -> bool {
+        !self.0.stopping.load(Relaxed) && self.cluster().is_ready()
+    }
+
+    /// Answers a client. Dropping the future is the client hanging up.
+    pub async fn handle(&self, request: http::Request<Bytes>) -> Response<Bytes> {
+        let (head, body) = request.into_parts();
+        match self.authorize(&head) {
+            Ok(authorized) => self.serve(authorized, &head, body, self.owner().host.now()).await,
+            Err(refusal) => refuse(refusal),
+        }
+    }
+
+    /// Hands every namespace over, finishes the requests in hand and leaves the cluster.
+    pub async fn stop(&self) {
+        self.hand_over().await;
+        self.leave().await;
+    }
+
+    /// The first half of stopping, after which the node only routes.
+    pub(crate) async fn hand_over(&self) {
+        self.0.stopping.store(true, Relaxed);
+        self.cluster().set_weight(0).await;
+        self.namespaces().drain().await;
+        self.owner().host.sleep(LINGER).await;
+    }
+
+    /// The second half. Peers give up on their calls to a node once it is out of the roster.
+    pub(crate) async fn leave(&self) {
+        let host = &self.owner().host;
+        let deadline = host.now() + LAST_REQUESTS_TIMEOUT;
+        while self.0.in_flight.load(Relaxed) > 0 && host.now() < deadline {
+            host.sleep(LAST_REQUESTS_POLL).await;
+        }
+        self.cluster().leave().await;
+    }
+
+    /// Checks all that can be checked before the body is read, the key first.
+    pub(crate) fn authorize(&self, head: &Head) -> Result<Authorized, Reply> {
+        let grant = self.0.keys.authenticate(&head.headers).ok_or_else(Reply::unauthorized)?;
+        let endpoint = Endpoint::parse(&head.method, head.uri.path())?;
+        let foreign = matches!(&endpoint, Endpoint::Namespace(name, _) if !grant.covers(name));
+        if foreign || grant.access < endpoint.access() {
+            return Err(Reply::forbidden());
+        }
+        Ok(Authorized { endpoint, grant })
+    }
+
+    pub(crate) fn reserve_body(&self, authorized: &Authorized) -> Reservation {
+        self.owner().body_memory.reserve(authorized.grant.tenant)
+    }
+
+    /// Answers a request that came on a connection opened no earlier than `connected`.
+    pub(crate) async fn serve(
+        &self,
+        authorized: Authorized,
+        head: &Head,
+        body: Bytes,
+        connected: Instant,
+    ) -> Response<Bytes> {
+        let _in_flight = InFlight::new(&self.0.in_flight);
+        let host = &self.owner().host;
+        let (id, received) = (host.random(), host.now());
+        let Authorized { endpoint, grant } = &authorized;
+        let reply = match endpoint {
+            Endpoint::Namespace(name, operation) => {
+                match describe(id, name, *operation, grant, head, body) {
+                    Ok(request) => {
+                        self.0.router.route(&request, Arrival { connected, received }).await
+                    }
+                    Err(error) => error.into(),
+                }
+            }
+            Endpoint::List => Box::pin(self.list(grant, head)).await.unwrap_or_else(Reply::from),
+            Endpoint::Status => Reply::ok(Box::pin(status::gather(host, self.cluster())).await),
+        };
+        self.account(id, &authorized, &reply, received);
+        let mut response = reply.into_response();
+        response.headers_mut().insert(REQUEST_ID, id.into());
+        response
+    }
+
+    async fn list(&self, grant: &Grant, head: &Head) -> Result<Reply, Error> {
+        let request = freshet_api::parse_list(head.uri.query().unwrap_or(""))?;
+        let page = listing::list(self.namespaces(), grant, &request).await?;
+        let reply = Reply::ok(freshet_api::render_list(&page));
+        Ok(compress(&self.owner().host, reply, gzip::is_accepted(&head.headers)).await)
+    }
+
+    fn account(&self, request: u64, authorized: &Authorized, reply: &Reply, received: Instant) {
+        let now = self.owner().host.now();
+        let (status, took) = (reply.status, now - received);
+        let operation = authorized.endpoint.label();
+        match authorized.endpoint {
+            Endpoint::Namespace(_, Operation::Query) => self.0.queries.record(status, took, now),
+            Endpoint::Namespace(_, Operation::Write) => self.0.writes.record(status, took, now),
+            _ => meters::record(operation, status, took),
+        }
+        let key = authorized.grant.name.as_str();
+        let namespace = match &authorized.endpoint {
+            Endpoint::Namespace(name, _) => Some(name.as_str()),
+            Endpoint::List | Endpoint::Status => None,
+        };
+        if status >= 500 && self.may_warn(now) {
+            let error = String::from_utf8_lossy(&reply.body);
+            tracing::warn!(request, key, operation, namespace, status, ?took, %error, "request failed");
+        } else {
+            tracing::debug!(request, key, operation, namespace, status, ?took, "request answered");
+        }
+    }
+
+    fn may_warn(&self, now: Instant) -> bool {
+        let now_ms = (now - Instant::default()).as_millis() as u64;
+        let claim = |next_ms| (now_ms >= next_ms).then_some(now_ms + WARNING_INTERVAL_MS);
+        self.0.next_warning_ms.fetch_update(Relaxed, Relaxed, claim).is_ok()
+    }
+
+    async fn answer_router(&self, body: Bytes) -> Option<Bytes> {
+        let now = self.owner().host.now();
+        let Message::Request(request, attempt) = Message::decode(&body)? else {
+            return Some(self.report(now).encode());
+        };
+        let _in_flight = InFlight::new(&self.0.in_flight);
+        Some(self.owner().attempt(&request, attempt, now).await.encode())
+    }
+
+    fn report(&self, now: Instant) -> Report {
+        let traffic = Traffic {
+            ready: self.is_ready(),
+            requests_in_flight: self.0.in_flight.load(Relaxed),
+            queries: self.0.queries.recent(now),
+            writes: self.0.writes.recent(now),
+        };
+        Report::new(traffic, self.namespaces().status())
+    }
+
+    fn owner(&self) -> &Owner {
+        &self.0.router.owner
+    }
+}
+
+#[async_trait]
+impl Callee for Node {
+    async fn answer(&self, to: Incarnation, service: Service, body: Bytes) -> Option<Bytes> {
+        if self.cluster().view().me != Some(to) {
+            return None;
+        }
+        match service {
+            Service::Forward => self.answer_router(body).await,
+            Service::Cluster => Some(Box::pin(self.cluster().handle(body)).await),
+            Service::Namespace => Some(Box::pin(self.namespaces().handle(body)).await),
+            Service::Job => None,
+        }
+    }
+}
+
+/// The response to a request that was turned away before it was served.
+pub(crate) fn refuse(refusal: Reply) -> Response<Bytes> {
+    meters::record("rejected", refusal.status, Duration::ZERO);
+    refusal.into_response()
+}
+
+/// All that an owner needs to know of a request.
+fn describe(
+    id: u64,
+    name: &Name,
+    operation: Operation,
+    grant: &Arc<Grant>,
+    head: &Head,
+    body: Bytes,
+) -> Result<Request, Error> {
+    let idempotency_key = head.headers.get(IDEMPOTENCY_KEY).filter(|key| !key.is_empty());
+    Ok(Request {
+        id,
+        name: name.clone(),
+        operation,
+        tenant: grant.tenant,
+        grant: (operation == Operation::Write).then(|| grant.clone()),
+        idempotency_key: idempotency_key.map(|key| {
+            let digest = Sha256::digest(key.as_bytes());
+            u128::from_le_bytes(std::array::from_fn(|index| digest[index]))
+        }),
+        gzipped: gzip::is_used(&head.headers)? && !body.is_empty(),
+        accepts_gzip: gzip::is_accepted(&head.headers),
+        body,
+    })
+}
+
+/// Counts one request for as long as it lives.
+struct InFlight<'a>(&'a AtomicUsize);
+
+impl<'a> InFlight<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for InFlight<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}

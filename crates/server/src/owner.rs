@@ -1,0 +1,177 @@
+//! One attempt at a request on the node thought to own its namespace: parse, call, render.
+
+use std::sync::Arc;
+
+use freshet_api as api;
+use freshet_cluster::Cluster;
+use freshet_host::{Host, Instant};
+use freshet_model::{Answer, Error, QueryOutcome};
+use freshet_namespace::{Call, Failure, IdempotencyKey, Namespaces};
+
+use crate::endpoint::Operation;
+use crate::forward::{Attempt, Outcome, Request};
+use crate::gzip;
+use crate::limits::{BodyMemory, Reservation, SMALL_BODY_BYTES, sized};
+use crate::reply::Reply;
+
+pub(crate) struct Owner {
+    pub(crate) host: Host,
+    pub(crate) cluster: Cluster,
+    pub(crate) namespaces: Namespaces,
+    pub(crate) body_memory: Arc<BodyMemory>,
+}
+
+/// A request, and where it stands in this process.
+struct Work<'a> {
+    request: &'a Request,
+    call: Call,
+    attempt: Attempt,
+    began: Instant,
+}
+
+impl Work<'_> {
+    fn key(&self) -> Option<IdempotencyKey> {
+        self.request.idempotency_key.map(IdempotencyKey)
+    }
+}
+
+impl Owner {
+    /// `arrived` is the earliest that this process can have held the request.
+    pub(crate) async fn attempt(
+        &self,
+        request: &Request,
+        attempt: Attempt,
+        arrived: Instant,
+    ) -> Outcome {
+        let began = self.host.now();
+        let call = Call {
+            name: request.name.clone(),
+            arrived,
+            deadline: began + attempt.time_left,
+            may_claim: attempt.may_claim,
+        };
+        let work = Work { request, call, attempt, began };
+        // Boxed, the rarer operations do not swell the future that every query moves about.
+        let reply = match request.operation {
+            Operation::Query => self.query(&work).await,
+            Operation::Write => Box::pin(self.write(&work)).await,
+            _ => Box::pin(self.manage(&work)).await,
+        };
+        match reply {
+            Ok(reply) => Outcome::Replied(compress(&self.host, reply, request.accepts_gzip).await),
+            Err(failure) => failure.into(),
+        }
+    }
+
+    async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+        let ((query, options), _memory) = self.parse(work, api::parse_query).await?;
+        let outcome = self.namespaces.query(&work.call, &query).await?;
+        let execution = self.host.now() - work.began;
+        let timing = api::Timing { execution, total: work.attempt.waited + execution };
+        let size = rendered_bytes(&outcome);
+        let render = move || api::render_query(&outcome, options, timing);
+        Ok(Reply::ok(sized(&self.host, size, render).await))
+    }
+
+    async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+        let (write, _memory) = self.parse(work, api::parse_write).await?;
+        self.check_awake(work)?;
+        let outcome = match write {
+            api::Write::Batch(batch) => self.namespaces.write(&work.call, batch, work.key()).await?,
+            api::Write::Copy(source) => {
+                if !work.request.grant.as_ref().is_some_and(|grant| grant.covers(&source)) {
+                    return Ok(Reply::forbidden());
+                }
+                Box::pin(self.namespaces.copy(&work.call, &source, work.key())).await?
+            }
+        };
+        let total = work.attempt.waited + (self.host.now() - work.began);
+        let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
+        let ids: usize = kinds.into_iter().flatten().map(|affected| affected.ids.len()).sum();
+        let render = move || api::render_write(&outcome, total);
+        Ok(Reply::ok(sized(&self.host, ids * VALUE_BYTES, render).await))
+    }
+
+    async fn manage(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+        let (namespaces, call) = (&self.namespaces, &work.call);
+        let body = match work.request.operation {
+            Operation::Delete => {
+                self.check_awake(work)?;
+                namespaces.delete(call, work.key()).await?;
+                api::render_delete()
+            }
+            Operation::UpdateSchema => {
+                let (update, _memory) = self.parse(work, api::parse_schema_update).await?;
+                self.check_awake(work)?;
+                namespaces.write(call, Arc::new(update), work.key()).await?;
+                // The update is done, so no failure from here on may say that nothing was.
+                let unread = |_| Error::Unsettled("the new schema could not be read back".into());
+                let metadata = namespaces.metadata(call).await.map_err(unread);
+                api::render_schema(&metadata.map_err(Failure::Error)?.schema)
+            }
+            Operation::Schema => api::render_schema(&namespaces.metadata(call).await?.schema),
+            Operation::Metadata => api::render_metadata(&namespaces.metadata(call).await?),
+            Operation::Warm => namespaces.warm(call).await.map(|()| api::render_warm())?,
+            Operation::Recall => {
+                let (request, _memory) = self.parse(work, api::parse_recall).await?;
+                api::render_recall(&namespaces.recall(call, &request).await?)
+            }
+            Operation::Query | Operation::Write => unreachable!("`attempt` does these itself"),
+        };
+        Ok(Reply::ok(body))
+    }
+
+    /// The parsed body, and the memory that stands for it while it is in use.
+    async fn parse<T: Send + 'static>(
+        &self,
+        work: &Work<'_>,
+        parser: fn(&[u8]) -> Result<T, Error>,
+    ) -> Result<(T, Reservation), Failure> {
+        let (body, gzipped) = (work.request.body.clone(), work.request.gzipped);
+        let mut memory = self.body_memory.reserve(work.request.tenant);
+        // A small gzipped body can inflate a thousandfold.
+        let size = if gzipped { SMALL_BODY_BYTES + 1 } else { body.len() };
+        let parse = move || {
+            let parsed = if gzipped {
+                parser(&gzip::inflate(&body, &mut memory)?)
+            } else {
+                memory.grow_to(body.len()).and_then(|()| parser(&body))
+            };
+            Ok((parsed?, memory))
+        };
+        sized(&self.host, size, parse).await.map_err(Failure::Error)
+    }
+
+    /// A write held across a pause may have been resent elsewhere since, and then overwritten.
+    fn check_awake(&self, work: &Work<'_>) -> Result<(), Failure> {
+        if work.call.arrived < self.cluster.last_woke() {
+            return Err(Failure::Error(held_across_pause()));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn held_across_pause() -> Error {
+    Error::Unavailable("this node was paused while it held the request; send it again".into())
+}
+
+pub(crate) async fn compress(host: &Host, reply: Reply, accepts_gzip: bool) -> Reply {
+    if !accepts_gzip || reply.body.len() <= gzip::LEAST_BYTES {
+        return reply;
+    }
+    let size = reply.body.len();
+    let deflate = move || Reply { gzipped: true, body: gzip::deflate(&reply.body).into(), ..reply };
+    sized(host, size, deflate).await
+}
+
+/// About what an id or a number takes in JSON.
+const VALUE_BYTES: usize = 12;
+
+fn rendered_bytes(outcome: &QueryOutcome) -> usize {
+    let rows = outcome.answers.iter().flat_map(|answer| match answer {
+        Answer::Rows(rows) => rows.as_slice(),
+        Answer::Aggregates(_) => &[],
+    });
+    // A number's text is about three times as long as its four bytes.
+    rows.map(|row| VALUE_BYTES + 3 * row.document.logical_bytes() as usize).sum()
+}

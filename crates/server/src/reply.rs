@@ -1,0 +1,71 @@
+//! A finished answer to a client, in a form that an owner can send to a router.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_model::Error;
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::{HeaderName, HeaderValue, Response, StatusCode};
+use serde::{Deserialize, Serialize};
+
+/// The SDKs prefer this to `Retry-After`, which counts whole seconds.
+const RETRY_AFTER_MS: HeaderName = HeaderName::from_static("retry-after-ms");
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub(crate) status: u16,
+    pub(crate) retry_after: Option<Duration>,
+    pub(crate) gzipped: bool,
+    /// JSON. Between nodes it follows the encoded fields, so that reading it takes no copy.
+    #[serde(skip)]
+    pub(crate) body: Bytes,
+}
+
+impl Reply {
+    pub(crate) fn ok(body: impl Into<Bytes>) -> Self {
+        Self { status: 200, retry_after: None, gzipped: false, body: body.into() }
+    }
+
+    pub(crate) fn refusal(status: StatusCode, message: &str) -> Self {
+        Self { status: status.as_u16(), ..Self::ok(freshet_api::render_error(&message)) }
+    }
+
+    pub(crate) fn unauthorized() -> Self {
+        Self::refusal(StatusCode::UNAUTHORIZED, "the API key is missing or wrong")
+    }
+
+    /// The same whether or not the namespace exists.
+    pub(crate) fn forbidden() -> Self {
+        Self::refusal(StatusCode::FORBIDDEN, "this API key does not allow that")
+    }
+
+    pub(crate) fn into_response(self) -> Response<Bytes> {
+        let mut response = Response::new(self.body);
+        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::BAD_GATEWAY);
+        *response.status_mut() = status;
+        let headers = response.headers_mut();
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if self.gzipped {
+            headers.insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+        }
+        if let Some(wait) = self.retry_after {
+            let milliseconds = (wait.as_millis() as u64).max(1);
+            headers.insert(RETRY_AFTER, milliseconds.div_ceil(1000).into());
+            headers.insert(RETRY_AFTER_MS, milliseconds.into());
+        }
+        if status == StatusCode::UNAUTHORIZED {
+            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
+
+impl From<Error> for Reply {
+    fn from(error: Error) -> Self {
+        Self {
+            status: freshet_api::status(&error),
+            retry_after: freshet_api::retry_after(&error),
+            ..Self::ok(freshet_api::render_error(&error))
+        }
+    }
+}

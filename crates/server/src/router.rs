@@ -1,0 +1,255 @@
+//! Gets a request to its namespace's owner, and holds it while there is none.
+//!
+//! The router only guesses where the owner is: the head decides, so a wrong guess costs time and
+//! nothing else. Its one guarantee is that it never sends a change again unless the last attempt
+//! certainly did nothing or the client gave an idempotency key.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_cluster::{CallError, Incarnation, Service, Standing, View};
+use freshet_host::Instant;
+use freshet_model::{Error, Name};
+use parking_lot::RwLock;
+
+use crate::endpoint::Operation;
+use crate::forward::{Attempt, Message, Outcome, Request, Wire};
+use crate::limits::sized;
+use crate::owner::{Owner, held_across_pause};
+use crate::reply::Reply;
+
+/// How long a read is held: several takeovers' worth.
+const READ_DEADLINE: Duration = Duration::from_secs(10);
+/// No change starts later than this. SDKs give up and resend after 60 s.
+const CHANGE_DEADLINE: Duration = Duration::from_secs(25);
+/// How long past its deadline a query may still be answered, if the owner has begun on it.
+const QUERY_OVERRUN: Duration = Duration::from_secs(2);
+/// The same for work that may be long, such as a copy. The sum stays under the SDKs' 60 s.
+const LONG_OVERRUN: Duration = Duration::from_secs(30);
+/// Redirections followed without a pause: remembered owner, then preferred node, then true owner.
+const PROMPT_REDIRECTIONS: u32 = 2;
+const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
+/// A roster change ends a back-off at once, so this bounds only waits that it does not explain.
+const LONGEST_BACK_OFF: Duration = Duration::from_millis(200);
+/// Only owners that placement does not prefer are remembered, and they are usually few.
+const MOST_REMEMBERED_OWNERS: usize = 65_536;
+
+pub(crate) struct Router {
+    pub(crate) owner: Owner,
+    remembered: RwLock<BTreeMap<Name, Incarnation>>,
+}
+
+/// Where to send an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Target {
+    node: Incarnation,
+    may_claim: bool,
+}
+
+/// When a request came, by this node's clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    /// When its connection may have been opened. A change is dropped if the node has slept since.
+    pub(crate) connected: Instant,
+    /// When its body was complete.
+    pub(crate) received: Instant,
+}
+
+impl Router {
+    pub(crate) fn new(owner: Owner) -> Self {
+        Self { owner, remembered: RwLock::default() }
+    }
+
+    /// Dropping the future hangs up on the owner too.
+    pub(crate) async fn route(&self, request: &Request, arrival: Arrival) -> Reply {
+        let Owner { host, cluster, namespaces, .. } = &self.owner;
+        let mut progress = Progress::new(request, arrival.received);
+        loop {
+            if request.operation.changes_state() && arrival.connected < cluster.last_woke() {
+                return progress.give_up(held_across_pause().to_string());
+            }
+            let view = cluster.view();
+            let guess = progress.told.unwrap_or_else(|| match view.me {
+                Some(me) if namespaces.holds(&request.name) => Some(me),
+                _ => self.remembered.read().get(&request.name).copied(),
+            });
+            let outcome = match choose(&view, &request.name, guess) {
+                Some(target) => self.attempt(request, &progress, target, &view).await,
+                None => Outcome::Unavailable("no node can take the namespace".into()),
+            };
+            if let Outcome::Elsewhere(owner) = outcome {
+                self.remember(&request.name, owner);
+            }
+            match progress.after(outcome, host.now()) {
+                Next::Reply(reply) => return reply,
+                Next::Retry => {}
+                Next::BackOff(pause) => Box::pin(self.back_off(pause, &view)).await,
+            }
+            metrics::counter!("freshet_router_retries_total").increment(1);
+        }
+    }
+
+    async fn attempt(
+        &self,
+        request: &Request,
+        progress: &Progress,
+        target: Target,
+        view: &View,
+    ) -> Outcome {
+        let host = &self.owner.host;
+        let now = host.now();
+        let attempt = Attempt {
+            may_claim: target.may_claim,
+            waited: now - progress.received,
+            time_left: progress.deadline - now,
+        };
+        let overrun = if request.operation == Operation::Query { QUERY_OVERRUN } else { LONG_OVERRUN };
+        let limit = progress.deadline + overrun;
+        let outcome = if view.me == Some(target.node) {
+            host.until(limit, Box::pin(self.owner.attempt(request, attempt, progress.received))).await
+        } else {
+            host.until(limit, self.forward(request, attempt, target.node)).await
+        };
+        outcome.unwrap_or_else(|_| Outcome::Unsettled("the owner did not answer in time".into()))
+    }
+
+    async fn forward(&self, request: &Request, attempt: Attempt, to: Incarnation) -> Outcome {
+        let Owner { host, cluster, .. } = &self.owner;
+        let began = host.now();
+        let message = Message::Request(request.clone(), attempt);
+        let message = sized(host, request.body.len() / COPYING_IS_FASTER, || message.encode()).await;
+        if request.operation.changes_state() && began < cluster.last_woke() {
+            return held_across_pause().into();
+        }
+        // Clients are not told the transport's reasons, which name addresses inside the cluster.
+        match cluster.call(to, Service::Forward, message).await {
+            Ok(bytes) => Outcome::decode(&bytes)
+                .unwrap_or_else(|| Outcome::Unsettled("the owner's reply was unreadable".into())),
+            Err(CallError::NotDelivered(reason)) => {
+                tracing::debug!(request = request.id, reason, "forwarding failed");
+                Outcome::Unavailable("the namespace's owner cannot be reached".into())
+            }
+            Err(CallError::NoReply(reason)) => {
+                tracing::debug!(request = request.id, reason, "forwarding got no reply");
+                Outcome::Unsettled("the namespace's owner did not reply".into())
+            }
+        }
+    }
+
+    async fn back_off(&self, pause: Duration, tried: &Arc<View>) {
+        let Owner { host, cluster, .. } = &self.owner;
+        let mut roster = cluster.watch();
+        let changed = async {
+            let newer = roster.wait_for(|view| view.roster.version > tried.roster.version);
+            // A stopped cluster reports no more changes, which must not turn waiting into spinning.
+            if newer.await.is_err() {
+                std::future::pending().await
+            }
+        };
+        let _ = host.timeout(host.jitter(pause), changed).await;
+    }
+
+    fn remember(&self, name: &Name, owner: Option<Incarnation>) {
+        let mut remembered = self.remembered.write();
+        let Some(owner) = owner else {
+            remembered.remove(name);
+            return;
+        };
+        if remembered.len() >= MOST_REMEMBERED_OWNERS {
+            remembered.pop_first();
+        }
+        remembered.insert(name.clone(), owner);
+    }
+}
+
+/// Copying a byte takes about this many times less than parsing one.
+const COPYING_IS_FASTER: usize = 32;
+
+/// The guessed owner while it is a member, otherwise the node that placement prefers.
+fn choose(view: &View, name: &Name, guess: Option<Incarnation>) -> Option<Target> {
+    match guess {
+        Some(node) if view.standing(node) == Standing::Member => {
+            Some(Target { node, may_claim: false })
+        }
+        _ => view.preferred(name).map(|member| Target { node: member.incarnation, may_claim: true }),
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Next {
+    Reply(Reply),
+    Retry,
+    BackOff(Duration),
+}
+
+/// What the attempts at one request have shown so far.
+struct Progress {
+    received: Instant,
+    deadline: Instant,
+    changes_state: bool,
+    has_key: bool,
+    /// The last redirection, which outranks what this node thinks.
+    told: Option<Option<Incarnation>>,
+    redirections: u32,
+    back_off: Duration,
+    /// An attempt at a change may have been applied.
+    unsettled: bool,
+}
+
+impl Progress {
+    fn new(request: &Request, received: Instant) -> Self {
+        let changes_state = request.operation.changes_state();
+        Self {
+            received,
+            deadline: received + if changes_state { CHANGE_DEADLINE } else { READ_DEADLINE },
+            changes_state,
+            has_key: request.idempotency_key.is_some(),
+            told: None,
+            redirections: 0,
+            back_off: FIRST_BACK_OFF,
+            unsettled: false,
+        }
+    }
+
+    fn after(&mut self, outcome: Outcome, now: Instant) -> Next {
+        let reason = match outcome {
+            // A 4xx promises that nothing was applied, which is no longer known.
+            Outcome::Replied(reply) if self.unsettled && reply.status != 200 => {
+                return Next::Reply(self.give_up("the write was refused when resent".into()));
+            }
+            Outcome::Replied(reply) => return Next::Reply(reply),
+            Outcome::Elsewhere(owner) => {
+                self.told = Some(owner);
+                self.redirections += 1;
+                if self.redirections <= PROMPT_REDIRECTIONS && now < self.deadline {
+                    return Next::Retry;
+                }
+                "the namespace is changing owners".into()
+            }
+            Outcome::Unavailable(reason) => reason,
+            Outcome::Unsettled(reason) => {
+                self.unsettled = self.changes_state;
+                if self.unsettled && !self.has_key {
+                    return Next::Reply(self.give_up(reason));
+                }
+                reason
+            }
+        };
+        let pause = self.back_off;
+        self.back_off = LONGEST_BACK_OFF.min(pause * 2);
+        // Jitter may lengthen the pause by half.
+        if now + pause * 2 >= self.deadline {
+            return Next::Reply(self.give_up(reason));
+        }
+        Next::BackOff(pause)
+    }
+
+    fn give_up(&self, reason: String) -> Reply {
+        if self.unsettled {
+            return Error::Unsettled(format!("the write may or may not have been applied: {reason}"))
+                .into();
+        }
+        Error::Unavailable(reason).into()
+    }
+}

@@ -1,0 +1,113 @@
+//! The cluster's status, for `GET /admin/status`: the roster, and each node's report on itself.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use freshet_cluster::{Cluster, Member, Role, Service};
+use freshet_host::Host;
+use freshet_namespace::Status;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::forward::{Message, Wire};
+use crate::meters::Recent;
+
+/// A member that takes longer is shown as not reporting.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each node reports this many namespaces: those with the largest backlogs, then the largest.
+const MOST_NAMESPACES_REPORTED: usize = 1_000;
+
+/// What a node says of itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    load: Load,
+    namespaces: Vec<Status>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Load {
+    traffic: Traffic,
+    open_namespaces: usize,
+    rows: u64,
+    backlog_bytes: u64,
+}
+
+/// The part of a report that is not about namespaces.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Traffic {
+    pub(crate) ready: bool,
+    pub(crate) requests_in_flight: usize,
+    /// Of the requests that clients sent to this node, wherever they were answered.
+    pub(crate) queries: Recent,
+    pub(crate) writes: Recent,
+}
+
+impl Wire for Report {}
+
+impl Report {
+    pub(crate) fn new(traffic: Traffic, mut namespaces: Vec<Status>) -> Self {
+        let load = Load {
+            traffic,
+            open_namespaces: namespaces.len(),
+            rows: namespaces.iter().map(|status| status.size.rows).sum(),
+            backlog_bytes: namespaces.iter().map(|status| status.size.unindexed_bytes).sum(),
+        };
+        let weight = |status: &Status| (status.size.unindexed_bytes, status.size.logical_bytes);
+        namespaces.sort_by_key(|status| (Reverse(weight(status)), status.name.clone()));
+        namespaces.truncate(MOST_NAMESPACES_REPORTED);
+        Self { load, namespaces }
+    }
+}
+
+/// Asks every node for its report, and renders them all as JSON.
+pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
+    let view = cluster.view();
+    let ask = async |member: &Member| {
+        if member.role != Role::Node {
+            return None;
+        }
+        let call = cluster.call(member.incarnation, Service::Forward, Message::Report.encode());
+        Report::decode(&host.timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?)
+    };
+    let reports = join_all(view.roster.members.iter().map(ask)).await;
+    let (mut nodes, mut indexers, mut namespaces) = (Vec::new(), Vec::new(), Vec::new());
+    for (member, report) in view.roster.members.iter().zip(&reports) {
+        let line = describe_member(member, report.as_ref().map(|report| &report.load));
+        if member.role == Role::Node { nodes.push(line) } else { indexers.push(line) }
+        let owned = report.iter().flat_map(|report| &report.namespaces);
+        namespaces.extend(owned.map(|status| describe_namespace(member, status)));
+    }
+    let status = json!({
+        "roster_version": view.roster.version.0,
+        "lease_ms": view.roster.lease.as_millis() as u64,
+        "nodes": nodes,
+        "indexers": indexers,
+        "namespaces": namespaces,
+    });
+    status.to_string().into_bytes()
+}
+
+fn describe_member(member: &Member, load: Option<&Load>) -> Value {
+    let mut line = json!({"name": member.name, "address": member.address, "weight": member.weight});
+    if let Some(load) = load {
+        line["load"] = json!(load.traffic);
+        line["load"]["open_namespaces"] = load.open_namespaces.into();
+        line["load"]["rows"] = load.rows.into();
+        line["load"]["backlog_bytes"] = load.backlog_bytes.into();
+    }
+    line
+}
+
+fn describe_namespace(owner: &Member, status: &Status) -> Value {
+    json!({
+        "name": status.name,
+        "owner": owner.name,
+        "epoch": status.epoch,
+        "segments": status.segments,
+        "rows": status.size.rows,
+        "logical_bytes": status.size.logical_bytes,
+        "backlog_rows": status.size.unindexed_rows,
+        "backlog_bytes": status.size.unindexed_bytes,
+    })
+}
