@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use freshet_local::{Latency, LocalCluster, Options, Process};
 
+use crate::process::termination;
 use crate::units;
 
 const RESTART_AFTER: Duration = Duration::from_secs(2);
@@ -118,12 +119,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         }
         Ok(())
     })
-}
-
-async fn termination() {
-    use tokio::signal::unix::{SignalKind, signal};
-    let mut term = signal(SignalKind::terminate()).expect("signal");
-    tokio::select! { _ = term.recv() => {}, _ = tokio::signal::ctrl_c() => {} }
 }
 
 async fn keep_running(cluster: &LocalCluster, process: &Process) {

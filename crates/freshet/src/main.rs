@@ -2,12 +2,15 @@
 //! function, which builds whatever runtime it needs.
 #![allow(clippy::disallowed_methods, reason = "the binary never runs under simulation")]
 
+mod config_file;
 mod dev;
 mod emulator;
+mod key;
 mod process;
+mod serve;
 mod units;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,10 +28,11 @@ enum Command {
     /// Run a whole cluster on this machine.
     Dev(dev::Arguments),
     /// Serve the API and own namespaces.
-    Node {
-        #[arg(long, value_parser = units::bytes)]
-        cache_memory: Option<u64>,
-    },
+    Node(serve::NodeArguments),
+    /// Build and merge segments for the nodes.
+    Indexer(serve::IndexerArguments),
+    /// Make an API key.
+    Key(key::Arguments),
     /// Serve a local stand-in for S3, with injectable faults.
     Emulator(emulator::Arguments),
     /// Measure a cluster under open-loop load, checking every answer.
@@ -37,12 +41,15 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     freshet_local::die_with_launcher();
-    let command = CommandLine::parse().command;
+    let line = config_file::extend(CommandLine::command(), std::env::args_os().collect())?;
+    let command = CommandLine::parse_from(line).command;
     process::raise_open_file_limit();
     match command {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Emulator(arguments) => emulator::run(arguments),
         Command::Bench(arguments) => freshet_bench::run(*arguments),
-        Command::Node { .. } => todo!(),
+        Command::Node(arguments) => serve::run_node(arguments),
+        Command::Indexer(arguments) => serve::run_indexer(arguments),
+        Command::Key(arguments) => key::run(arguments),
     }
 }

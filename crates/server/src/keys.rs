@@ -46,7 +46,11 @@ pub struct KeyError(String);
 
 impl Grant {
     /// Allows `access` to the namespaces that start with one of `prefixes`; with `None`, to all.
-    pub fn new(name: &str, access: Access, prefixes: Option<Vec<String>>) -> Result<Self, KeyError> {
+    pub fn new(
+        name: &str,
+        access: Access,
+        prefixes: Option<Vec<String>>,
+    ) -> Result<Self, KeyError> {
         if access == Access::Admin && prefixes.is_some() {
             return Err(KeyError(format!("key `{name}`: an admin key cannot have prefixes")));
         }

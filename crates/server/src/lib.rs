@@ -20,6 +20,7 @@ mod meters;
 pub mod net;
 mod node;
 mod owner;
+mod remembered;
 mod reply;
 mod router;
 mod status;

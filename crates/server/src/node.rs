@@ -92,7 +92,8 @@ impl Node {
     /// Joins the cluster and starts taking namespaces.
     pub async fn start(parts: Parts, settings: NodeSettings) -> Result<Self, JoinError> {
         let Parts { host, bucket, cache, transport } = parts;
-        let cluster = Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
+        let cluster =
+            Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
         let namespaces =
             Namespaces::start(host.clone(), bucket, cache, cluster.clone(), settings.namespaces);
         let body_memory = BodyMemory::new(settings.limits);

@@ -77,7 +77,9 @@ impl Owner {
         let (write, _memory) = self.parse(work, api::parse_write).await?;
         self.check_awake(work)?;
         let outcome = match write {
-            api::Write::Batch(batch) => self.namespaces.write(&work.call, batch, work.key()).await?,
+            api::Write::Batch(batch) => {
+                self.namespaces.write(&work.call, batch, work.key()).await?
+            }
             api::Write::Copy(source) => {
                 if !work.request.grant.as_ref().is_some_and(|grant| grant.covers(&source)) {
                     return Ok(Reply::forbidden());

@@ -4,19 +4,18 @@
 //! nothing else. Its one guarantee is that it never sends a change again unless the last attempt
 //! certainly did nothing or the client gave an idempotency key.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{CallError, Incarnation, Service, Standing, View};
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
-use parking_lot::RwLock;
 
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Message, Outcome, Request, Wire};
 use crate::limits::sized;
 use crate::owner::{Owner, held_across_pause};
+use crate::remembered::RememberedOwners;
 use crate::reply::Reply;
 
 /// How long a read is held: several takeovers' worth.
@@ -32,12 +31,10 @@ const PROMPT_REDIRECTIONS: u32 = 2;
 const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
 /// A roster change ends a back-off at once, so this bounds only waits that it does not explain.
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(200);
-/// Only owners that placement does not prefer are remembered, and they are usually few.
-const MOST_REMEMBERED_OWNERS: usize = 65_536;
 
 pub(crate) struct Router {
     pub(crate) owner: Owner,
-    remembered: RwLock<BTreeMap<Name, Incarnation>>,
+    remembered: RememberedOwners,
 }
 
 /// Where to send an attempt.
@@ -58,7 +55,7 @@ pub(crate) struct Arrival {
 
 impl Router {
     pub(crate) fn new(owner: Owner) -> Self {
-        Self { owner, remembered: RwLock::default() }
+        Self { owner, remembered: RememberedOwners::default() }
     }
 
     /// Dropping the future hangs up on the owner too.
@@ -72,15 +69,16 @@ impl Router {
             let view = cluster.view();
             let guess = progress.told.unwrap_or_else(|| match view.me {
                 Some(me) if namespaces.holds(&request.name) => Some(me),
-                _ => self.remembered.read().get(&request.name).copied(),
+                _ => self.remembered.get(&request.name),
             });
             let outcome = match choose(&view, &request.name, guess) {
-                Some(target) => self.attempt(request, &progress, target, &view).await,
+                Some(target) => {
+                    let outcome = self.attempt(request, &progress, target, &view).await;
+                    self.learn(&request.name, target, &outcome);
+                    outcome
+                }
                 None => Outcome::Unavailable("no node can take the namespace".into()),
             };
-            if let Outcome::Elsewhere(owner) = outcome {
-                self.remember(&request.name, owner);
-            }
             match progress.after(outcome, host.now()) {
                 Next::Reply(reply) => return reply,
                 Next::Retry => {}
@@ -104,10 +102,12 @@ impl Router {
             waited: now - progress.received,
             time_left: progress.deadline - now,
         };
-        let overrun = if request.operation == Operation::Query { QUERY_OVERRUN } else { LONG_OVERRUN };
+        let overrun =
+            if request.operation == Operation::Query { QUERY_OVERRUN } else { LONG_OVERRUN };
         let limit = progress.deadline + overrun;
         let outcome = if view.me == Some(target.node) {
-            host.until(limit, Box::pin(self.owner.attempt(request, attempt, progress.received))).await
+            host.until(limit, Box::pin(self.owner.attempt(request, attempt, progress.received)))
+                .await
         } else {
             host.until(limit, self.forward(request, attempt, target.node)).await
         };
@@ -118,7 +118,8 @@ impl Router {
         let Owner { host, cluster, .. } = &self.owner;
         let began = host.now();
         let message = Message::Request(request.clone(), attempt);
-        let message = sized(host, request.body.len() / COPYING_IS_FASTER, || message.encode()).await;
+        let message =
+            sized(host, request.body.len() / COPYING_IS_FASTER, || message.encode()).await;
         if request.operation.changes_state() && began < cluster.last_woke() {
             return held_across_pause().into();
         }
@@ -150,16 +151,15 @@ impl Router {
         let _ = host.timeout(host.jitter(pause), changed).await;
     }
 
-    fn remember(&self, name: &Name, owner: Option<Incarnation>) {
-        let mut remembered = self.remembered.write();
-        let Some(owner) = owner else {
-            remembered.remove(name);
-            return;
-        };
-        if remembered.len() >= MOST_REMEMBERED_OWNERS {
-            remembered.pop_first();
+    /// Going back to whoever answered last means that a change of placement moves no traffic until
+    /// the owner has warmed its successor and points there.
+    fn learn(&self, name: &Name, asked: Target, outcome: &Outcome) {
+        match outcome {
+            Outcome::Replied(reply) if reply.status == 200 => self.remembered.set(name, asked.node),
+            Outcome::Elsewhere(Some(owner)) => self.remembered.set(name, *owner),
+            Outcome::Elsewhere(None) => self.remembered.forget(name),
+            _ => {}
         }
-        remembered.insert(name.clone(), owner);
     }
 }
 
@@ -168,12 +168,9 @@ const COPYING_IS_FASTER: usize = 32;
 
 /// The guessed owner while it is a member, otherwise the node that placement prefers.
 fn choose(view: &View, name: &Name, guess: Option<Incarnation>) -> Option<Target> {
-    match guess {
-        Some(node) if view.standing(node) == Standing::Member => {
-            Some(Target { node, may_claim: false })
-        }
-        _ => view.preferred(name).map(|member| Target { node: member.incarnation, may_claim: true }),
-    }
+    let preferred = view.preferred(name).map(|member| member.incarnation);
+    let node = guess.filter(|node| view.standing(*node) == Standing::Member).or(preferred)?;
+    Some(Target { node, may_claim: Some(node) == preferred })
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -247,8 +244,10 @@ impl Progress {
 
     fn give_up(&self, reason: String) -> Reply {
         if self.unsettled {
-            return Error::Unsettled(format!("the write may or may not have been applied: {reason}"))
-                .into();
+            return Error::Unsettled(format!(
+                "the write may or may not have been applied: {reason}"
+            ))
+            .into();
         }
         Error::Unavailable(reason).into()
     }

@@ -74,7 +74,11 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
     let (mut nodes, mut indexers, mut namespaces) = (Vec::new(), Vec::new(), Vec::new());
     for (member, report) in view.roster.members.iter().zip(&reports) {
         let line = describe_member(member, report.as_ref().map(|report| &report.load));
-        if member.role == Role::Node { nodes.push(line) } else { indexers.push(line) }
+        if member.role == Role::Node {
+            nodes.push(line)
+        } else {
+            indexers.push(line)
+        }
         let owned = report.iter().flat_map(|report| &report.namespaces);
         namespaces.extend(owned.map(|status| describe_namespace(member, status)));
     }

@@ -87,7 +87,9 @@ pub(super) async fn serve(
 ) -> Option<()> {
     tune(&socket).ok()?;
     let Stream { io, binding } = match &site.settings.tls {
-        Some(tls) => timeout(TLS_HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await.ok()?.ok()?,
+        Some(tls) => {
+            timeout(TLS_HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await.ok()?.ok()?
+        }
         None => Stream::plain(socket),
     };
     let state = Mutex::new(State { idle_since: Some(site.host.now()), trusted: false, peer: None });
@@ -139,6 +141,7 @@ async fn answer(
     connection.state.lock().idle_since = None;
     let response = AssertUnwindSafe(site.answer(request, connection)).catch_unwind().await;
     connection.state.lock().idle_since = Some(site.host.now());
-    let bug = |_| Reply::refusal(StatusCode::INTERNAL_SERVER_ERROR, "internal error").into_response();
+    let bug =
+        |_| Reply::refusal(StatusCode::INTERNAL_SERVER_ERROR, "internal error").into_response();
     Ok(response.unwrap_or_else(bug).map(Full::new))
 }

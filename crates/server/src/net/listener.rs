@@ -1,7 +1,7 @@
 //! Accepts connections, knows how long each may have waited, and closes the port gracefully.
 
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -9,8 +9,7 @@ use std::time::Duration;
 use freshet_cluster::{Callee, Cluster};
 use freshet_host::{Host, Instant, Task};
 use socket2::{Domain, Socket, Type};
-use tokio::io::unix::AsyncFd;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
@@ -62,8 +61,13 @@ impl Server {
         socket.set_nonblocking(true)?;
         socket.bind(&address.into())?;
         socket.listen(ACCEPT_BACKLOG)?;
-        let listener = AsyncFd::new(TcpListener::from(socket))?;
-        let address = listener.get_ref().local_addr()?;
+        let socket = std::net::TcpListener::from(socket);
+        let address = socket.local_addr()?;
+        let listener = Listener {
+            waiting: TcpListener::from_std(socket.try_clone()?)?,
+            socket,
+            found_empty: host.now(),
+        };
         let places = Arc::new(Semaphore::new(settings.max_connections as usize));
         let (process, closing) = (OnceLock::new(), AtomicBool::new(false));
         let site = Arc::new(Site { host: host.clone(), settings, process, closing });
@@ -126,31 +130,21 @@ impl Server {
 }
 
 impl Port {
-    async fn accept(self: Arc<Self>, listener: AsyncFd<TcpListener>) {
-        let host = &self.site.host;
-        // A connection waits in the kernel's queue while the process is paused. All that is known
-        // of its age is that it came after the queue was last found empty.
-        let mut found_empty = host.now();
+    async fn accept(self: Arc<Self>, mut listener: Listener) {
         loop {
             self.sweep_after_pause();
             let Ok(place) = self.places.clone().try_acquire_owned() else {
                 self.make_room().await;
                 continue;
             };
-            let now = host.now();
-            match listener.get_ref().accept().and_then(|(socket, _)| adopt(socket)) {
-                Ok(socket) => {
+            match listener.next(self.site.host.now()).await {
+                Ok(Some(socket)) => {
                     let (site, sweeps) = (self.site.clone(), self.sweeps.subscribe());
-                    tokio::spawn(connection::serve(site, socket, found_empty, sweeps, place));
+                    let opened = listener.found_empty;
+                    tokio::spawn(connection::serve(site, socket, opened, sweeps, place));
                     tokio::task::consume_budget().await;
                 }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    found_empty = now;
-                    drop(place);
-                    if let Ok(Ok(mut readable)) = timeout(POLL_INTERVAL, listener.readable()).await {
-                        readable.clear_ready();
-                    }
-                }
+                Ok(None) => {}
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
                 Err(error) => {
                     tracing::warn!(%error, "could not accept a connection");
@@ -163,7 +157,8 @@ impl Port {
     /// Connections from before a pause can start no write, so clients should not keep them.
     fn sweep_after_pause(&self) {
         let woke = self.site.last_woke();
-        if self.sweeps.borrow().opened_before < woke && self.site.host.now() - woke > CLOSING_NOTICE {
+        if self.sweeps.borrow().opened_before < woke && self.site.host.now() - woke > CLOSING_NOTICE
+        {
             self.sweeps.send_modify(|sweep| sweep.opened_before = woke);
         }
     }
@@ -177,7 +172,29 @@ impl Port {
     }
 }
 
-fn adopt(socket: std::net::TcpStream) -> io::Result<TcpStream> {
-    socket.set_nonblocking(true)?;
-    TcpStream::from_std(socket)
+struct Listener {
+    /// Asked directly, since the runtime's idea of readiness is stale after a pause.
+    socket: std::net::TcpListener,
+    waiting: TcpListener,
+    /// A connection waits in the kernel's queue while the process is paused. All that is known of
+    /// its age is that it came after this.
+    found_empty: Instant,
+}
+
+impl Listener {
+    /// The next connection, if one comes within a poll interval.
+    async fn next(&mut self, now: Instant) -> io::Result<Option<TcpStream>> {
+        match self.socket.accept() {
+            Ok((socket, _)) => {
+                socket.set_nonblocking(true)?;
+                TcpStream::from_std(socket).map(Some)
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.found_empty = now;
+                let accepted = timeout(POLL_INTERVAL, self.waiting.accept()).await.ok();
+                Ok(accepted.transpose()?.map(|(socket, _)| socket))
+            }
+            Err(error) => Err(error),
+        }
+    }
 }

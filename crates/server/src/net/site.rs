@@ -1,7 +1,7 @@
 //! What the port answers: probes and metrics in every process, the API in a node.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use freshet_host::{Host, Instant};
@@ -81,7 +81,8 @@ impl Site {
     }
 
     fn metrics(&self, head: &Head) -> Result<Response<Bytes>, Reply> {
-        let grant = self.settings.keys.authenticate(&head.headers).ok_or_else(Reply::unauthorized)?;
+        let grant =
+            self.settings.keys.authenticate(&head.headers).ok_or_else(Reply::unauthorized)?;
         if grant.access < Access::Admin {
             return Err(Reply::forbidden());
         }
@@ -93,7 +94,9 @@ impl Site {
 
     fn upgrade(&self, head: Head, connection: &Connection) -> Response<Bytes> {
         let Some(process) = self.process.get() else { return not_ready().into_response() };
-        peer::switch_protocols(head, |upgrade| connection.become_peer(upgrade, process.called.clone()))
+        peer::switch_protocols(head, |upgrade| {
+            connection.become_peer(upgrade, process.called.clone())
+        })
     }
 
     async fn answer_api(

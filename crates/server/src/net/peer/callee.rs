@@ -112,7 +112,8 @@ impl Link {
 
     fn is_late(&self, stamp: i64) -> bool {
         let transit = microseconds(self.called.host.now()).saturating_sub(stamp);
-        transit > LONGEST_TRANSIT.as_micros() as i64 || stamp < microseconds((self.called.last_woke)())
+        transit > LONGEST_TRANSIT.as_micros() as i64
+            || stamp < microseconds((self.called.last_woke)())
     }
 
     fn start(self: &Arc<Self>, service: Service, Message { call, to, body, .. }: Message) {

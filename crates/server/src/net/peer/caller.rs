@@ -58,7 +58,8 @@ impl Peers {
             return (link.clone(), false);
         }
         let open = || {
-            let link = Arc::new(Link { outbox: Outbox::new(self.host.clone()), state: Mutex::default() });
+            let link =
+                Arc::new(Link { outbox: Outbox::new(self.host.clone()), state: Mutex::default() });
             tokio::spawn(link.clone().run(address.to_owned(), secret.clone(), links.clone()));
             link
         };

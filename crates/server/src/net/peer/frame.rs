@@ -99,7 +99,12 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub(super) fn new(host: Host) -> Self {
-        Self { host, clock_offset: AtomicI64::new(0), queues: Mutex::default(), filled: Notify::new() }
+        Self {
+            host,
+            clock_offset: AtomicI64::new(0),
+            queues: Mutex::default(),
+            filled: Notify::new(),
+        }
     }
 
     pub(super) fn push(&self, message: Message, ready: Instant) {
@@ -174,7 +179,10 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
         let (kind, last) = (KINDS.get(usize::from(header.get_u8())), header.get_u8() != 0);
         let length = header.get_u32_le() as usize;
         let (call, stamp) = (CallId(header.get_u64_le()), header.get_i64_le());
-        let to = Incarnation { admitted: RosterVersion(header.get_u64_le()), token: header.get_u64_le() };
+        let to = Incarnation {
+            admitted: RosterVersion(header.get_u64_le()),
+            token: header.get_u64_le(),
+        };
         let Some(&kind) = kind.filter(|_| length <= FRAME_BYTES) else {
             return Err(io::Error::other("unreadable frame"));
         };

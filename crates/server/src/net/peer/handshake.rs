@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::Secret;
+use futures::future::BoxFuture;
 use hmac::{Hmac, KeyInit, Mac};
 use http::header::{CONNECTION, HOST, UPGRADE};
 use http::request::Parts as Head;
 use http::{HeaderValue, Request, Response, StatusCode, Uri};
 use http_body_util::Empty;
+use hyper::client::conn::http1;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use sha2::Sha256;
@@ -57,7 +59,8 @@ pub(super) async fn connect(address: &str, secret: &Secret) -> io::Result<Box<dy
     tune(&socket)?;
     // However the link ends, even with the process, unsent calls are discarded, not sent late.
     socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
-    let stream = if encrypted { tls::connect_to_peer(socket).await? } else { Stream::plain(socket) };
+    let stream =
+        if encrypted { tls::connect_to_peer(socket).await? } else { Stream::plain(socket) };
 
     let request = Request::get(PATH).header(HOST, host).header(CONNECTION, "upgrade");
     let request = request.header(UPGRADE, PROTOCOL).body(Empty::<Bytes>::new());
@@ -87,10 +90,15 @@ pub(super) async fn accept(
     Ok(io)
 }
 
-async fn ask_to_upgrade(io: Box<dyn Io>, request: Request<Empty<Bytes>>) -> hyper::Result<OnUpgrade> {
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(io)).await?;
-    let ask = async move { sender.send_request(request).await.map(hyper::upgrade::on) };
-    Ok(tokio::try_join!(ask, connection.with_upgrades())?.0)
+fn ask_to_upgrade(
+    io: impl Io + 'static,
+    request: Request<Empty<Bytes>>,
+) -> BoxFuture<'static, hyper::Result<OnUpgrade>> {
+    Box::pin(async move {
+        let (mut sender, connection) = http1::handshake(TokioIo::new(io)).await?;
+        let ask = async move { sender.send_request(request).await.map(hyper::upgrade::on) };
+        Ok(tokio::try_join!(ask, connection.with_upgrades())?.0)
+    })
 }
 
 /// The bare connection. Neither end speaks out of turn, so hyper has read nothing beyond HTTP.

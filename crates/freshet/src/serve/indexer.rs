@@ -1,0 +1,53 @@
+//! `freshet indexer`: builds and merges segments for the nodes.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use freshet_cluster::Role;
+use freshet_server::IndexerNode;
+use freshet_server::net::{Peers, Server};
+
+use super::{Member, MemberArguments};
+use crate::{process, units};
+
+/// These only move bytes to and from the bucket.
+const MOST_NETWORK_THREADS: usize = 4;
+/// Every indexer takes an equal share of the jobs.
+const WEIGHT: u32 = 100;
+
+/// The flags of `freshet indexer`.
+#[derive(clap::Args)]
+pub struct IndexerArguments {
+    #[command(flatten)]
+    member: MemberArguments,
+    /// Bounds the inputs of the jobs that run at once [default: a quarter of the machine's memory].
+    #[arg(long, env = "FRESHET_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
+    memory: Option<u64>,
+}
+
+/// Serves until SIGTERM or Ctrl-C, then leaves the cluster.
+pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
+    let arguments = Arc::new(arguments);
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(arguments.member.threads())
+        .thread_name(|_| "background".into())
+        .start_handler(|_| process::lower_thread_priority())
+        .build_global()?;
+    let workers = arguments.member.threads().clamp(2, MOST_NETWORK_THREADS);
+    arguments.clone().member.run(workers, async move |stop| {
+        if let Some((server, indexer)) = stop.or(arguments.start()).await? {
+            server.run_indexer(indexer, stop.asked()).await;
+        }
+        Ok(())
+    })
+}
+
+impl IndexerArguments {
+    async fn start(&self) -> Result<(Server, IndexerNode)> {
+        let Member { host, bucket, server, config, .. } =
+            self.member.prepare(Role::Indexer, WEIGHT).await?;
+        let memory_bytes = self.memory.unwrap_or_else(|| process::memory_bytes() / 4);
+        let transport = Arc::new(Peers::new(host.clone()));
+        Ok((server, IndexerNode::start(host, bucket, transport, config, memory_bytes).await?))
+    }
+}

@@ -1,0 +1,209 @@
+//! `freshet node` and `freshet indexer`: wires a member of the cluster to a real machine.
+
+mod indexer;
+mod key_file;
+mod node;
+mod telemetry;
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use freshet_bucket::{Bucket, ProbeError, S3Store};
+use freshet_cluster::{ClusterConfig, Role};
+use freshet_host::Host;
+use freshet_server::Keys;
+use freshet_server::net::{Server, ServerSettings, Tls};
+
+pub use indexer::{IndexerArguments, run_indexer};
+pub use node::{NodeArguments, run_node};
+
+use crate::process;
+
+/// How long a process waits for its bucket at start before it decides that it is misconfigured.
+const BUCKET_PATIENCE: Duration = Duration::from_secs(60);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A stop that takes longer, say with the bucket gone, ends as a crash would: that is always safe.
+const STOP_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The flags that nodes and indexers share.
+#[derive(clap::Args)]
+struct MemberArguments {
+    /// A TOML file of settings, named like these flags. Flags and the environment override it.
+    #[arg(long, env = "FRESHET_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// s3://bucket or s3://bucket/prefix. The usual AWS_* variables say how to reach it.
+    #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
+    bucket: String,
+    /// The address for clients and peers [default: 127.0.0.1:8080; for an indexer, any free port].
+    #[arg(long, env = "FRESHET_LISTEN", value_name = "ADDR")]
+    listen: Option<SocketAddr>,
+    /// The URL at which peers reach this process [default: the address it listens on].
+    #[arg(long, env = "FRESHET_ADVERTISE", value_name = "URL")]
+    advertise: Option<String>,
+    /// Unique in the cluster, and the same after a restart [default: the advertised host and port].
+    #[arg(long, env = "FRESHET_NAME")]
+    name: Option<String>,
+    /// A key that may do everything.
+    #[arg(long, env = "FRESHET_API_KEY", hide_env_values = true, value_name = "KEY")]
+    api_key: Option<String>,
+    /// Further keys, as `freshet key` writes them. Changes take effect within a second or so.
+    #[arg(long, env = "FRESHET_KEYS_FILE", value_name = "FILE")]
+    keys_file: Option<PathBuf>,
+    /// A PEM certificate chain. With it the port speaks only TLS, to clients and to peers.
+    #[arg(long, env = "FRESHET_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The certificate's private key, as PEM.
+    #[arg(long, env = "FRESHET_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// How long one read of the roster vouches for a node; with 0, each query waits for a new
+    /// read. The first process to start fixes the cluster's; later ones can only trust less.
+    #[arg(long, env = "FRESHET_LEASE", value_name = "MS", default_value_t = 1000)]
+    lease: u64,
+    /// Threads for each kind of computation [default: the number of cores].
+    #[arg(long, env = "FRESHET_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
+    threads: Option<u16>,
+    /// The most connections from clients. When there are this many, idle ones are closed.
+    #[arg(long, env = "FRESHET_MAX_CONNECTIONS", default_value_t = 16_384)]
+    max_connections: u32,
+    #[command(flatten)]
+    logging: telemetry::Logging,
+}
+
+/// A process with an open port and a bucket that has proved itself, ready to join.
+struct Member {
+    host: Host,
+    bucket: Bucket,
+    server: Server,
+    keys: Keys,
+    config: ClusterConfig,
+}
+
+impl MemberArguments {
+    fn threads(&self) -> usize {
+        self.threads.map_or_else(process::cores, usize::from)
+    }
+
+    /// Runs `life` on a runtime with `workers` threads. It is given the signal to stop.
+    fn run<F: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        workers: usize,
+        life: impl FnOnce(Stop) -> F,
+    ) -> Result<()> {
+        self.logging.start()?;
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime =
+            runtime.worker_threads(workers).thread_name("network").enable_all().build()?;
+        let ended = runtime.block_on(async {
+            let stop = Stop::default();
+            let (signal, mut life) = (process::termination(), tokio::spawn(life(stop.clone())));
+            tokio::select! {
+                ended = &mut life => return ended?,
+                () = signal => tracing::info!("stopping"),
+            }
+            stop.0.send_replace(true);
+            tokio::select! {
+                ended = tokio::time::timeout(STOP_TIMEOUT, life) => {
+                    ended.context("gave up on an orderly stop")??
+                }
+                () = process::termination() => bail!("stopped at once by a second signal"),
+            }
+        });
+        runtime.shutdown_background();
+        ended
+    }
+
+    async fn prepare(&self, role: Role, weight: u32) -> Result<Member> {
+        let port = if role == Role::Node { 8080 } else { 0 };
+        let listen = self.listen.unwrap_or_else(|| ([127, 0, 0, 1], port).into());
+        let keys = self.keys(role, listen)?;
+        if listen.ip().is_unspecified() && self.advertise.is_none() {
+            bail!("peers cannot connect to {listen}: say where they can with --advertise");
+        }
+        let render_metrics = telemetry::start_metrics()?;
+        let host = Host::system(self.threads());
+        let bucket = Bucket::new(host.clone(), S3Store::from_env(&self.bucket)?);
+        let tls = self.tls_certificate.as_ref().zip(self.tls_key.as_ref());
+        let settings = ServerSettings {
+            tls: tls.map(|(certificate, key)| Tls::load(certificate, key)).transpose()?,
+            keys: keys.clone(),
+            max_connections: self.max_connections,
+            render_metrics,
+        };
+        let server = Server::bind(host.clone(), listen, settings)
+            .with_context(|| format!("cannot listen on {listen}"))?;
+        let (address, default_name) = advertised(self.advertise.as_deref(), &server.url())?;
+        let name = self.name.clone().unwrap_or(default_name);
+        tracing::info!(version = env!("CARGO_PKG_VERSION"), name, address, "starting");
+        let _ = writeln!(std::io::stdout(), "listening on {}", server.url());
+        probe(&host, &bucket).await.with_context(|| format!("cannot use {}", self.bucket))?;
+        let lease = Duration::from_millis(self.lease);
+        let config = ClusterConfig { name, address, role, weight, lease };
+        Ok(Member { host, bucket, server, keys, config })
+    }
+
+    fn keys(&self, role: Role, listen: SocketAddr) -> Result<Keys> {
+        let api_key = self.api_key.as_deref().map(str::trim);
+        if api_key == Some("") {
+            bail!("--api-key is empty");
+        }
+        if api_key.is_none() && self.keys_file.is_none() {
+            if listen.ip().is_loopback() {
+                return Ok(Keys::open());
+            }
+            // All that an indexer shows to clients is its metrics, which then stay closed.
+            if role == Role::Node {
+                bail!("refusing to serve {listen} without keys: give --api-key or --keys-file");
+            }
+        }
+        let keys = Keys::new(api_key);
+        if let Some(path) = &self.keys_file {
+            key_file::follow(path.clone(), keys.clone())?;
+        }
+        Ok(keys)
+    }
+}
+
+/// Tells a process to stop.
+#[derive(Clone, Default)]
+struct Stop(tokio::sync::watch::Sender<bool>);
+
+impl Stop {
+    async fn asked(&self) {
+        let _ = self.0.subscribe().wait_for(|asked| *asked).await;
+    }
+
+    /// The output of `starting`, unless the process is told to stop first.
+    async fn or<T>(&self, starting: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+        tokio::select! {
+            started = starting => started.map(Some),
+            () = self.asked() => Ok(None),
+        }
+    }
+}
+
+/// The URL for peers, and its host and port.
+fn advertised(given: Option<&str>, listening: &str) -> Result<(String, String)> {
+    let (own_scheme, _) = listening.split_once("://").context("a URL has a scheme")?;
+    let url = given.unwrap_or(listening).trim_end_matches('/');
+    let (scheme, authority) = url.split_once("://").unwrap_or((own_scheme, url));
+    if scheme != own_scheme || authority.parse::<http::uri::Authority>().is_err() {
+        bail!("--advertise must look like {own_scheme}://host:port");
+    }
+    Ok((format!("{scheme}://{authority}"), authority.to_owned()))
+}
+
+async fn probe(host: &Host, bucket: &Bucket) -> Result<(), ProbeError> {
+    let deadline = host.now() + BUCKET_PATIENCE;
+    loop {
+        match bucket.probe().await {
+            Err(ProbeError::Unreachable(error)) if host.now() < deadline => {
+                tracing::warn!(%error, "waiting for the bucket");
+                host.sleep(PROBE_INTERVAL).await;
+            }
+            settled => return settled,
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! `freshet node`: serves the API, routes requests and owns namespaces.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use freshet_bucket::Cache;
+use freshet_cluster::Role;
+use freshet_namespace::Settings;
+use freshet_server::net::{Peers, Server};
+use freshet_server::{Limits, Node, NodeSettings, Parts};
+
+use super::{Member, MemberArguments};
+use crate::{process, units};
+
+/// The flags of `freshet node`.
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    #[command(flatten)]
+    member: MemberArguments,
+    /// A folder for the disk cache, which may be lost at any time. Without it, only memory is used.
+    #[arg(long, env = "FRESHET_CACHE_DIR", value_name = "DIR")]
+    cache_dir: Option<PathBuf>,
+    /// The size of the memory cache [default: a quarter of the machine's memory].
+    #[arg(long, env = "FRESHET_CACHE_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
+    cache_memory: Option<u64>,
+    /// The size of the disk cache [default: half of the room on its disk].
+    #[arg(long, env = "FRESHET_CACHE_DISK", value_name = "BYTES", value_parser = units::bytes)]
+    cache_disk: Option<u64>,
+    /// Unindexed bytes in a namespace beyond which its writes are refused.
+    #[arg(long, env = "FRESHET_BACKLOG_LIMIT", value_name = "BYTES", value_parser = units::bytes)]
+    #[arg(default_value_t = Settings::default().backlog_limit_bytes)]
+    backlog_limit: u64,
+    /// The same for all of this node's namespaces together [default: four backlog limits, or 1 GiB].
+    #[arg(long, env = "FRESHET_NODE_BACKLOG_LIMIT", value_name = "BYTES")]
+    #[arg(value_parser = units::bytes)]
+    node_backlog_limit: Option<u64>,
+    /// How long an object that is no longer needed stays in the bucket.
+    #[arg(long, env = "FRESHET_GRACE", value_name = "MS")]
+    #[arg(default_value_t = milliseconds(Settings::default().grace))]
+    grace: u64,
+    /// How soon deleted rows leave the bucket.
+    #[arg(long, env = "FRESHET_PURGE_WITHIN", value_name = "MS")]
+    #[arg(default_value_t = milliseconds(Settings::default().purge_within))]
+    purge_within: u64,
+    /// How long the node keeps a namespace that nobody uses.
+    #[arg(long, env = "FRESHET_IDLE_RELEASE", value_name = "MS")]
+    #[arg(default_value_t = milliseconds(Settings::default().idle_release))]
+    idle_release: u64,
+    /// Past this many open namespaces, the least recently used are released early.
+    #[arg(long, env = "FRESHET_MAX_OPEN_NAMESPACES")]
+    #[arg(default_value_t = Settings::default().max_open_namespaces)]
+    max_open_namespaces: usize,
+    /// This node's share of the namespaces, relative to the others'. With 0 it only routes.
+    #[arg(long, env = "FRESHET_WEIGHT", default_value_t = 100)]
+    weight: u32,
+    /// The largest request body, after decompression.
+    #[arg(long, env = "FRESHET_MAX_BODY", value_name = "BYTES", value_parser = units::bytes)]
+    #[arg(default_value_t = Limits::default().max_body_bytes)]
+    max_body: u64,
+    /// Memory for request bodies. One key may use half, and one body a quarter.
+    #[arg(long, env = "FRESHET_BODY_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
+    #[arg(default_value_t = Limits::default().body_memory_bytes)]
+    body_memory: u64,
+    /// Threads that serve connections [default: a quarter of --threads].
+    #[arg(long, env = "FRESHET_NETWORK_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
+    network_threads: Option<u16>,
+}
+
+fn milliseconds(duration: Duration) -> u64 {
+    duration.as_millis() as u64
+}
+
+/// Serves until SIGTERM or Ctrl-C, then hands every namespace over and leaves.
+pub fn run_node(arguments: NodeArguments) -> Result<()> {
+    let arguments = Arc::new(arguments);
+    let workers = arguments.member.threads().div_ceil(4).max(2);
+    let workers = arguments.network_threads.map_or(workers, usize::from);
+    arguments.clone().member.run(workers, async move |stop| {
+        let Some((server, node, cache)) = stop.or(arguments.start()).await? else { return Ok(()) };
+        server.run_node(node, stop.asked()).await;
+        cache.close().await;
+        Ok(())
+    })
+}
+
+impl NodeArguments {
+    async fn start(&self) -> Result<(Server, Node, Cache)> {
+        let Member { host, bucket, server, keys, config } =
+            self.member.prepare(Role::Node, self.weight).await?;
+        let memory_bytes = self.cache_memory.unwrap_or_else(default_cache_memory);
+        let cache = match &self.cache_dir {
+            Some(folder) => {
+                let disk_bytes = self.cache_disk.unwrap_or_else(|| default_cache_disk(folder));
+                Cache::open(host.clone(), bucket.clone(), memory_bytes, folder, disk_bytes).await
+            }
+            None => Cache::new(host.clone(), bucket.clone(), memory_bytes, None),
+        };
+        let transport = Arc::new(Peers::new(host.clone()));
+        let limits = Limits { max_body_bytes: self.max_body, body_memory_bytes: self.body_memory };
+        let settings = NodeSettings { cluster: config, namespaces: self.settings(), keys, limits };
+        let node = Node::start(Parts { host, bucket, cache: cache.clone(), transport }, settings);
+        Ok((server, node.await?, cache))
+    }
+
+    fn settings(&self) -> Settings {
+        let usual = Settings::default();
+        let node_limit = usual.node_backlog_limit_bytes.max(self.backlog_limit.saturating_mul(4));
+        Settings {
+            backlog_limit_bytes: self.backlog_limit,
+            node_backlog_limit_bytes: self.node_backlog_limit.unwrap_or(node_limit),
+            grace: Duration::from_millis(self.grace),
+            purge_within: Duration::from_millis(self.purge_within),
+            idle_release: Duration::from_millis(self.idle_release),
+            max_open_namespaces: self.max_open_namespaces,
+            ..usual
+        }
+    }
+}
+
+/// The size of the memory cache of a node that has the machine to itself.
+pub fn default_cache_memory() -> u64 {
+    process::memory_bytes() / 4
+}
+
+/// The same for a disk cache in `folder`.
+pub fn default_cache_disk(folder: &std::path::Path) -> u64 {
+    process::disk_room_bytes(folder) / 2
+}

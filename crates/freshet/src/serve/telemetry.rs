@@ -1,0 +1,58 @@
+//! Where logs and metrics go: to standard error, and to whoever asks for `/metrics`. Nowhere else.
+
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
+use tracing_subscriber::EnvFilter;
+
+const SECONDS_BUCKETS: [f64; 17] = [
+    0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.0, 5.0, 10.0,
+    30.0,
+];
+/// Recording a sample only appends it to a list. This often, the lists are folded into histograms.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+#[derive(clap::Args)]
+pub struct Logging {
+    /// What to log: a level, or a filter. `info,freshet_server=debug` adds a line for each request.
+    #[arg(long, env = "FRESHET_LOG", value_name = "FILTER", default_value = "info")]
+    log: String,
+    /// How to write logs.
+    #[arg(long, env = "FRESHET_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: Format,
+}
+
+impl Logging {
+    pub fn start(&self) -> Result<()> {
+        let filter = EnvFilter::try_new(&self.log).context("--log is not a valid filter")?;
+        let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        match self.log_format {
+            Format::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+            Format::Json => logger.json().flatten_event(true).init(),
+        }
+        Ok(())
+    }
+}
+
+/// Starts recording metrics, and gives the function that renders them.
+pub fn start_metrics() -> Result<Box<dyn Fn() -> String + Send + Sync>> {
+    let recorder = PrometheusBuilder::new()
+        .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &SECONDS_BUCKETS)?
+        .install_recorder()?;
+    let kept = recorder.clone();
+    std::thread::Builder::new().name("metrics".into()).spawn(move || {
+        loop {
+            std::thread::sleep(UPKEEP_INTERVAL);
+            kept.run_upkeep();
+        }
+    })?;
+    Ok(Box::new(move || recorder.render()))
+}
