@@ -29,7 +29,16 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        todo!()
+        Self {
+            backlog_limit_bytes: 256 << 20,
+            node_backlog_limit_bytes: 1 << 30,
+            grace: Duration::from_secs(30),
+            purge_within: Duration::from_secs(3600),
+            idle_release: Duration::from_secs(900),
+            max_open_namespaces: 8192,
+            commit_interval: Duration::from_millis(45),
+            idempotency_window: Duration::from_secs(300),
+        }
     }
 }
 
