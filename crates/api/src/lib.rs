@@ -6,6 +6,7 @@
 mod filter;
 mod json;
 mod list;
+mod openapi;
 mod query;
 mod reply;
 mod rows;
@@ -15,6 +16,7 @@ mod write;
 
 pub use freshet_model::request::unsupported;
 pub use list::{ListRequest, parse_list};
+pub use openapi::openapi;
 pub use query::{ReplyOptions, parse_query, parse_recall};
 pub use reply::{
     Timing, render_delete, render_error, render_list, render_metadata, render_query, render_recall,
@@ -22,8 +24,3 @@ pub use reply::{
 };
 pub use status::{retry_after, status};
 pub use write::{Write, parse_schema_update, parse_write};
-
-/// The OpenAPI description of the API, as JSON.
-pub fn openapi() -> Vec<u8> {
-    b"{}".to_vec()
-}

@@ -6,7 +6,7 @@ use freshet_model::{Error, Name, refuse};
 
 use crate::query::count;
 
-const DEFAULT_PAGE_SIZE: usize = 100;
+pub const DEFAULT_PAGE_SIZE: usize = 100;
 
 /// The parameters of a listing.
 #[derive(Clone, Debug, PartialEq, Eq)]

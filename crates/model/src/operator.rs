@@ -41,6 +41,14 @@ pub(crate) enum Expects {
 }
 
 impl Operator {
+    /// Every one.
+    #[rustfmt::skip]
+    pub const ALL: [Self; 16] = [
+        Self::Eq, Self::NotEq, Self::In, Self::NotIn, Self::Lt, Self::Lte, Self::Gt, Self::Gte,
+        Self::Contains, Self::NotContains, Self::ContainsAny, Self::NotContainsAny,
+        Self::AnyLt, Self::AnyLte, Self::AnyGt, Self::AnyGte,
+    ];
+
     /// Whether this applies to a field that is, or is not, an `array`.
     pub(crate) fn suits(self, array: bool) -> bool {
         match self {

@@ -3,6 +3,7 @@
 mod filters;
 mod fixture;
 mod fuzz;
+mod openapi;
 mod queries;
 mod replies;
 mod schemas;

@@ -1,0 +1,132 @@
+//! The OpenAPI description, built from the limits and names that the parser itself uses.
+//!
+//! Tests hold it to the code from both sides: each request object has exactly the fields that the
+//! parser takes, and a fuzzer driven by this description checks every reply against it.
+
+mod replies;
+mod requests;
+mod shapes;
+
+use freshet_model::request::limits::MAX_PAGE_SIZE;
+use serde_json::{Map, Value, json};
+
+use self::shapes::{integer_up_to, named, string};
+use crate::list::DEFAULT_PAGE_SIZE;
+
+const FAILURES: [(&str, &str); 9] = [
+    ("400", "The request is not JSON, breaks a rule, or uses a feature that is not built."),
+    ("401", "The key is missing or wrong."),
+    ("403", "The key does not allow this."),
+    ("404", "There is no such namespace."),
+    ("413", "The request is too large ever to be accepted."),
+    ("422", "The request is JSON of the wrong shape."),
+    ("429", "A backlog or a queue is full. Nothing was applied; see `Retry-After`."),
+    ("500", "An object that the namespace needs is missing or corrupt."),
+    ("503", "The request cannot be served safely now. A write was applied wholly or not at all."),
+];
+
+/// The OpenAPI description of the API, as JSON.
+pub fn openapi() -> Vec<u8> {
+    let schemas: Map<_, _> = requests::schemas().into_iter().chain(replies::schemas()).collect();
+    let failure = |(status, meaning): (&str, &str)| {
+        (status.into(), json!({"description": meaning, "content": content("Error")}))
+    };
+    let description = json!({
+        "openapi": "3.1.0",
+        "info": {
+            "title": "Freshet",
+            "version": env!("CARGO_PKG_VERSION"),
+            "description": "Vector search on object storage, compatible with turbopuffer's API.",
+            "license": {"name": env!("CARGO_PKG_LICENSE"), "identifier": env!("CARGO_PKG_LICENSE")},
+        },
+        "security": [{"key": []}],
+        "paths": paths(),
+        "components": {
+            "securitySchemes": {"key": {"type": "http", "scheme": "bearer"}},
+            "parameters": parameters(),
+            "responses": FAILURES.map(failure).into_iter().collect::<Map<_, _>>(),
+            "schemas": schemas,
+        },
+    });
+    format!("{description:#}\n").into_bytes()
+}
+
+fn paths() -> Value {
+    let metadata = |id| operation(id, "Describe a namespace.", None, "Metadata", &["namespace"]);
+    let read = |id, summary, body, reply| operation(id, summary, body, reply, &["namespace"]);
+    let change = |id, summary, body, reply| {
+        operation(id, summary, body, reply, &["namespace", "Idempotency-Key"])
+    };
+    let page = ["prefix", "page_size", "cursor"];
+    json!({
+        "/v1/namespaces": {
+            "get": operation("list", "List namespaces in byte order.", None, "Page", &page),
+        },
+        "/v2/namespaces/{namespace}": {
+            "post": change("write", "Write one atomic batch, or copy.", Some("Write"), "Written"),
+            "delete": change("delete", "Delete a namespace.", None, "Deleted"),
+        },
+        "/v2/namespaces/{namespace}/query": {
+            "post": read("query", "Search, order or aggregate.", Some("Search"), "Found"),
+        },
+        "/v1/namespaces/{namespace}/metadata": {"get": metadata("metadataV1")},
+        "/v2/namespaces/{namespace}/metadata": {"get": metadata("metadata")},
+        "/v1/namespaces/{namespace}/schema": {
+            "get": read("schema", "Read the schema.", None, "Schema"),
+            "post": change("updateSchema", "Update the schema.", Some("Declarations"), "Schema"),
+        },
+        "/v1/namespaces/{namespace}/hint_cache_warm": {
+            "get": read("warm", "Start filling the cache.", None, "Warming"),
+        },
+        "/v1/namespaces/{namespace}/_debug/recall": {
+            "post": read("recall", "Compare ANN with exact search.", Some("RecallTest"), "Recall"),
+        },
+    })
+}
+
+fn parameters() -> Value {
+    let parameter = |name, place, schema, description| {
+        let required = place == "path";
+        json!({
+            "name": name, "in": place, "required": required,
+            "schema": schema, "description": description,
+        })
+    };
+    let mut page_size = integer_up_to(MAX_PAGE_SIZE);
+    page_size["default"] = DEFAULT_PAGE_SIZE.into();
+    json!({
+        "namespace": parameter("namespace", "path", named("Name"), "The namespace."),
+        "prefix": parameter("prefix", "query", string(), "Only names that start with this."),
+        "page_size": parameter("page_size", "query", page_size, "At most this many names."),
+        "cursor": parameter("cursor", "query", string(), "The `next_cursor` of the page before."),
+        "Idempotency-Key": parameter(
+            "Idempotency-Key", "header", string(), "A repeat with the same key is not applied again."
+        ),
+    })
+}
+
+fn operation(
+    id: &str,
+    summary: &str,
+    body: Option<&str>,
+    reply: &str,
+    parameters: &[&str],
+) -> Value {
+    let refer = |kind, name| json!({"$ref": format!("#/components/{kind}/{name}")});
+    let mut responses = json!({"200": {"description": "Done.", "content": content(reply)}});
+    for (status, _) in FAILURES {
+        responses[status] = refer("responses", status);
+    }
+    let parameters: Vec<_> = parameters.iter().map(|name| refer("parameters", name)).collect();
+    let mut operation = json!({
+        "operationId": id, "summary": summary, "parameters": parameters, "responses": responses,
+    });
+    if let Some(body) = body {
+        operation["requestBody"] = json!({"required": true, "content": content(body)});
+    }
+    operation
+}
+
+fn content(schema: &str) -> Value {
+    json!({"application/json": {"schema": named(schema)}})
+}

@@ -1,0 +1,119 @@
+//! The schemas of replies.
+
+use serde_json::{Value, json};
+
+use super::shapes::*;
+
+pub fn schemas() -> Vec<(String, Value)> {
+    let status = |word| ("status", one_of(&[word]), "Always the same.");
+    let message = |name| (name, with(string(), "minLength", 1), "For people to read.");
+    let schemas = [
+        ("Error", record([status("error"), message("error")])),
+        ("Deleted", record([status("OK")])),
+        ("Warming", record([status("ACCEPTED"), message("message")])),
+        ("Written", written([status("OK"), message("message")])),
+        ("Found", found()),
+        ("Schema", schema()),
+        ("Metadata", metadata()),
+        ("Page", page()),
+        ("Recall", recall()),
+    ];
+    schemas.map(|(name, schema)| (name.into(), schema)).into()
+}
+
+fn total_time() -> Property {
+    ("server_total_ms", unsigned(), "Time in the server, rounded up.")
+}
+
+fn written(opening: [Property; 2]) -> Value {
+    let ids = |name| (name, array(named("Id")), "With `return_affected_ids`, unless empty.");
+    let rows = |name| (name, unsigned(), "If the write had operations of this kind.");
+    let billing = record([("billable_logical_bytes_written", unsigned(), "The size written.")]);
+    let fields = [
+        ("rows_affected", unsigned(), "The sum of the three counts."),
+        ("rows_remaining", boolean(), "A by-filter operation stopped at its limit."),
+        ("billing", billing, "Sizes."),
+        ("performance", record([total_time()]), "Times."),
+    ];
+    let fields = (opening.into_iter().chain(fields))
+        .chain(["rows_upserted", "rows_patched", "rows_deleted"].map(rows))
+        .chain(["upserted_ids", "patched_ids", "deleted_ids"].map(ids));
+    object(&["status", "message", "rows_affected", "billing", "performance"], fields)
+}
+
+#[rustfmt::skip]
+fn found() -> Value {
+    let row = object(&["id"], [
+        ("id", named("Id"), "The document's id."),
+        ("$dist", number(), "The true distance, for ANN and kNN."),
+    ]);
+    let answer = [
+        ("rows", array(with(row, "additionalProperties", named("Value"))), "Nulls are left out."),
+        ("aggregations", map(number()), "In place of `rows`, with `aggregate_by`."),
+    ];
+    let billing = record([
+        ("billable_logical_bytes_queried", unsigned(), "The size of the namespace."),
+        ("billable_logical_bytes_returned", unsigned(), "The size of the rows."),
+    ]);
+    let performance = record([
+        ("approx_namespace_size", unsigned(), "Documents in the namespace."),
+        ("exhaustive_search_count", unsigned(), "Documents not yet indexed."),
+        ("query_execution_ms", unsigned(), "Time in the search, rounded up."),
+        total_time(),
+        ("cache_hit_ratio", number(), "The share of reads that did not go to the bucket."),
+        ("cache_temperature", one_of(&["hot", "warm", "cold"]), "The ratio, in a word."),
+    ]);
+    let rest = [
+        ("results", array(object(&[], answer.clone())), "For a multi-query, in its order."),
+        ("billing", billing, "Sizes."),
+        ("performance", performance, "Times and counts."),
+    ];
+    object(&["billing", "performance"], answer.into_iter().chain(rest))
+}
+
+#[rustfmt::skip]
+fn schema() -> Value {
+    let setting = either(&[boolean(), json!({"type": "object"}), null()]);
+    map(object(&["type", "filterable", "full_text_search"], [
+        ("type", named("Type"), "The attribute's type."),
+        ("filterable", either(&[boolean(), null()]), "Null for the id and the vector."),
+        ("full_text_search", setting, "As it was given; null when off."),
+        ("ann", boolean(), "Only for the vector."),
+    ]))
+}
+
+#[rustfmt::skip]
+fn metadata() -> Value {
+    let time = || with(string(), "format", "date-time");
+    let index = object(&["status"], [
+        ("status", one_of(&["up-to-date", "updating"]), "Whether every write is indexed."),
+        ("unindexed_bytes", unsigned(), "The backlog, while updating."),
+        ("unindexed_rows", unsigned(), "The backlog, while updating."),
+    ]);
+    record([
+        ("schema", map(named("Declaration")), "Every attribute."),
+        ("approx_row_count", unsigned(), "Live documents."),
+        ("approx_logical_bytes", unsigned(), "Their size."),
+        ("created_at", time(), "When it was created."),
+        ("updated_at", time(), "When its documents or schema last changed."),
+        ("last_write_at", time(), "The same as `updated_at`."),
+        ("encryption", record([("mode", one_of(&["default"]), "The bucket's own.")]), "At rest."),
+        ("index", index, "Queries see every write either way."),
+    ])
+}
+
+#[rustfmt::skip]
+fn page() -> Value {
+    object(&["namespaces"], [
+        ("namespaces", array(record([("id", named("Name"), "Its name.")])), "In byte order."),
+        ("next_cursor", string(), "Only while more remain."),
+    ])
+}
+
+fn recall() -> Value {
+    record([
+        ("avg_recall", number(), "The share of the exact rows that ANN found."),
+        ("avg_ann_count", number(), "Rows that ANN returned."),
+        ("avg_exhaustive_count", number(), "Rows that exact search returned."),
+    ])
+}

@@ -1,0 +1,171 @@
+//! The schemas of request bodies.
+
+use freshet_model::request::limits::{
+    MAX_AGGREGATES, MAX_DIMENSIONS, MAX_ID_BYTES, MAX_QUERY_ROWS, MAX_RECALL_SAMPLES,
+    MAX_SUBQUERIES,
+};
+use freshet_model::{Metric, Operator, ScalarType};
+use serde_json::{Value, json};
+
+use super::shapes::*;
+
+pub fn schemas() -> Vec<(String, Value)> {
+    let metrics = [Metric::Cosine, Metric::EuclideanSquared].map(Metric::name);
+    let text_id = json!({"type": "string", "minLength": 1, "maxLength": MAX_ID_BYTES});
+    let numbers = with(with(array(number()), "minItems", 1), "maxItems", MAX_DIMENSIONS);
+    let scalar = either(&[string(), number(), boolean()]);
+    let schemas = [
+        ("Name", with(string(), "pattern", "^[A-Za-z0-9_.-]{1,128}$")),
+        ("Id", either(&[with(unsigned(), "maximum", u64::MAX), text_id])),
+        ("Value", either(&[scalar.clone(), array(scalar), null()])),
+        ("Vector", either(&[numbers, with(string(), "contentEncoding", "base64")])),
+        ("Metric", one_of(&metrics)),
+        ("Type", type_name()),
+        ("Declaration", declaration()),
+        ("Declarations", map(either(&[named("Type"), named("Declaration")]))),
+        ("Filter", filter()),
+        ("Row", row()),
+        ("Columns", columns()),
+        ("Batch", batch()),
+        ("Copy", copy()),
+        ("Write", either(&[named("Batch"), named("Copy")])),
+        ("Query", object(&[], query_fields().into_iter().chain(request_fields()))),
+        ("MultiQuery", multi_query()),
+        ("Search", either(&[named("Query"), named("MultiQuery")])),
+        ("RecallTest", recall()),
+    ];
+    schemas.map(|(name, schema)| (name.into(), schema)).into()
+}
+
+fn type_name() -> Value {
+    let scalars = ScalarType::ALL.map(ScalarType::name).join("|");
+    with(string(), "pattern", format!(r"^((\[\])?({scalars})|\[[1-9][0-9]*\]f(16|32))$"))
+}
+
+#[rustfmt::skip]
+fn declaration() -> Value {
+    let ann = object(&[], [("distance_metric", named("Metric"), "The namespace's metric.")]);
+    let text_search = either(&[boolean(), json!({"type": "object"})]);
+    object(&[], [
+        ("type", named("Type"), "It can never change."),
+        ("filterable", boolean(), "Whether queries may filter and order on the attribute."),
+        ("ann", either(&[boolean(), ann]), "Required for a vector."),
+        ("full_text_search", text_search, "Stored only. It makes `filterable` default to false."),
+    ])
+}
+
+fn filter() -> Value {
+    let operators = Operator::ALL.map(|operator| operator.to_string());
+    let reference = record([("$ref_new", string(), "An attribute of the row being written.")]);
+    either(&[
+        tuple(&[string(), json!({"enum": operators}), either(&[named("Value"), reference])]),
+        tuple(&[one_of(&["And", "Or"]), array(named("Filter"))]),
+        tuple(&[one_of(&["Not"]), named("Filter")]),
+    ])
+}
+
+#[rustfmt::skip]
+fn row() -> Value {
+    let row = object(&["id"], [
+        ("id", named("Id"), "Of one type throughout a namespace."),
+        ("vector", named("Vector"), "Numbers, or base64 of little-endian f32."),
+    ]);
+    with(row, "additionalProperties", named("Value"))
+}
+
+#[rustfmt::skip]
+fn columns() -> Value {
+    let columns = object(&["id"], [
+        ("id", array(named("Id")), "Every column has this one's length."),
+        ("vector", array(named("Vector")), "Numbers, or base64 of little-endian f32."),
+    ]);
+    with(columns, "additionalProperties", array(named("Value")))
+}
+
+#[rustfmt::skip]
+fn batch() -> Value {
+    let patch_by_filter = record([
+        ("filters", named("Filter"), "Which documents."),
+        ("patch", map(named("Value")), "The attributes to set, or with null to clear."),
+    ]);
+    let batch = object(&[], [
+        ("upsert_rows", array(named("Row")), "Whole documents, which replace any older version."),
+        ("upsert_columns", named("Columns"), "The same, by column."),
+        ("patch_rows", array(named("Row")), "Attributes to set. Unknown ids are skipped."),
+        ("patch_columns", named("Columns"), "The same, by column."),
+        ("deletes", array(named("Id")), "Ids to delete."),
+        ("delete_by_filter", named("Filter"), "Deletes what matches, before all else."),
+        ("patch_by_filter", patch_by_filter, "Patches what matches, before the operations by id."),
+        ("upsert_condition", named("Filter"), "An existing document is replaced only if it passes."),
+        ("patch_condition", named("Filter"), "A document is patched only if it passes."),
+        ("delete_condition", named("Filter"), "A document is deleted only if it passes."),
+        ("distance_metric", named("Metric"), "Required on the first write with vectors."),
+        ("schema", named("Declarations"), "Types and options that are not to be inferred."),
+        ("return_affected_ids", boolean(), "List the ids that were touched."),
+        ("create_namespace", boolean(), "True creates it even with no rows; false never does."),
+        ("delete_by_filter_allow_partial", boolean(), "Over the row limit, do a part."),
+        ("patch_by_filter_allow_partial", boolean(), "Over the row limit, do a part."),
+        ("disable_backpressure", boolean(), "Has no effect: the backlog limit always holds."),
+    ]);
+    let rows = json!([{"id": 1, "vector": [0.6, 0.8], "court": "appeals", "year": 2024}]);
+    with(batch, "examples", [json!({"upsert_rows": rows, "distance_metric": "cosine_distance"})])
+}
+
+fn copy() -> Value {
+    let source = record([("source_namespace", named("Name"), "The namespace to copy.")]);
+    let source = either(&[named("Name"), source]);
+    record([("copy_from_namespace", source, "The destination must have no documents.")])
+}
+
+fn query_fields() -> [Property; 9] {
+    let rank_by = either(&[
+        tuple(&[string(), one_of(&["ANN", "kNN"]), named("Vector")]),
+        tuple(&[string(), one_of(&["asc", "desc"])]),
+    ]);
+    let rows = || integer_up_to(MAX_QUERY_ROWS);
+    let limit = either(&[rows(), record([("total", rows(), "The same as a bare number.")])]);
+    let aggregate = either(&[
+        tuple(&[one_of(&["Count"])]),
+        tuple(&[one_of(&["Count"]), one_of(&["id"])]),
+        tuple(&[one_of(&["Sum"]), string()]),
+    ]);
+    let aggregates = with(map(aggregate), "maxProperties", MAX_AGGREGATES);
+    [
+        ("rank_by", rank_by, "The order of the rows. By default, ascending id."),
+        ("top_k", rows(), "How many rows. This or `limit` is required unless aggregating."),
+        ("limit", limit, "The same as `top_k`."),
+        ("offset", with(unsigned(), "maximum", MAX_QUERY_ROWS - 1), "Rows to skip first."),
+        ("filters", named("Filter"), "Applied before the limit."),
+        ("include_attributes", either(&[boolean(), array(string())]), "True is all of them."),
+        ("exclude_attributes", array(string()), "Return all attributes but these."),
+        ("distance_metric", named("Metric"), "If given, it must be the namespace's."),
+        ("aggregate_by", aggregates, "Labelled numbers to return in place of rows."),
+    ]
+}
+
+#[rustfmt::skip]
+fn request_fields() -> [Property; 2] {
+    let consistency = object(&[], [
+        ("level", one_of(&["strong", "eventual"]), "Both are served as strong."),
+        ("max_staleness_seconds", unsigned(), "Only with `eventual`."),
+    ]);
+    [
+        ("consistency", consistency, "Every query sees every acknowledged write."),
+        ("vector_encoding", one_of(&["float", "base64"]), "For the vectors in the reply."),
+    ]
+}
+
+fn multi_query() -> Value {
+    let queries = with(array(object(&[], query_fields())), "minItems", 1);
+    let queries = ("queries", with(queries, "maxItems", MAX_SUBQUERIES), "Run on one snapshot.");
+    object(&["queries"], request_fields().into_iter().chain([queries]))
+}
+
+#[rustfmt::skip]
+fn recall() -> Value {
+    object(&[], [
+        ("num", integer_up_to(MAX_RECALL_SAMPLES), "How many stored vectors to use as queries."),
+        ("top_k", integer_up_to(MAX_QUERY_ROWS), "How many rows each asks for."),
+        ("filters", named("Filter"), "Applied to both searches."),
+    ])
+}
