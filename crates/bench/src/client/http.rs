@@ -14,8 +14,6 @@ const READ_BYTES: usize = 2_048;
 pub struct Reply {
     pub status: u16,
     pub body: Vec<u8>,
-    /// The name of the node that owns the namespace.
-    pub owner: Option<String>,
 }
 
 /// Why there is no reply.
@@ -102,8 +100,7 @@ fn parse_reply(bytes: &[u8]) -> io::Result<Option<(Reply, bool)>> {
         None => Some(Vec::new()),
     };
     let reusable = !header("connection").is_some_and(|value| value.eq_ignore_ascii_case("close"));
-    let (status, owner) = (head.code.unwrap_or_default(), header("x-freshet-owner"));
-    Ok(body.map(|body| (Reply { status, body, owner: owner.map(String::from) }, reusable)))
+    Ok(body.map(|body| (Reply { status: head.code.unwrap_or_default(), body }, reusable)))
 }
 
 fn join_chunks(mut rest: &[u8]) -> io::Result<Option<Vec<u8>>> {

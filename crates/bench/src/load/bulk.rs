@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -87,19 +87,7 @@ impl Bulk {
 
     /// The namespace's unindexed bytes, or `None` if it is up to date.
     pub async fn backlog_bytes(&self, namespace: usize) -> Result<Option<u64>> {
-        Ok(parse_backlog(&self.insist(&self.target.wire.metadata(namespace)).await?.body)?)
-    }
-
-    /// The name of the node that owns the namespace.
-    pub async fn owner(&self, namespace: usize) -> Result<String> {
-        let reply = self.insist(&self.target.wire.metadata(namespace)).await?;
-        reply.owner.context("the reply does not name the namespace's owner")
-    }
-
-    /// The owner of every namespace.
-    pub async fn owners(&self) -> Result<Vec<String>> {
-        let owners = stream::iter(0..self.target.ledgers.len()).map(|index| self.owner(index));
-        owners.buffered(FULL_BATCHES_IN_FLIGHT).try_collect().await
+        Ok(parse_backlog(&self.insist(&self.target.wire.metadata(namespace)).await?)?)
     }
 
     fn batch_rows(&self) -> usize {
@@ -143,13 +131,13 @@ impl Bulk {
     }
 
     /// Sends a request to one node after another until it succeeds.
-    async fn insist(&self, request: &[u8]) -> Result<Reply> {
+    async fn insist(&self, request: &[u8]) -> Result<Vec<u8>> {
         let (mut rng, started) = (SmallRng::from_rng(&mut rand::rng()), Instant::now());
         loop {
             let send = self.pool.send(self.target.nodes.choose(None, &mut rng), request);
             let (trouble, is_passing) = match tokio::time::timeout(ATTEMPT_TIMEOUT, send).await {
-                Ok(Ok(reply)) if reply.status == 200 => return Ok(reply),
-                Ok(Ok(Reply { status, body, .. })) => {
+                Ok(Ok(Reply { status: 200, body })) => return Ok(body),
+                Ok(Ok(Reply { status, body })) => {
                     let text = String::from_utf8_lossy(&body);
                     (format!("{status} {text}"), status == 429 || status >= 500)
                 }

@@ -1,10 +1,9 @@
 //! Nodes and the bucket failing, coming and going under load.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use freshet_local::{EVERYONE, Faults, LocalCluster, Process};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -88,7 +87,7 @@ pub async fn handover(session: &mut Session) -> Result<()> {
         session.measure_during("join", &target, plan.traffic(), join).await?;
     }
     if session.wants("stop") {
-        let hot_owner = Bulk::new(target.clone()).owner(0).await?;
+        let hot_owner = owners(&cluster, &target).await?.swap_remove(0);
         let node = cluster.nodes().into_iter().find(|node| node.name() == hot_owner);
         let node = node.context("the hot namespace's owner is not a local node")?;
         let stop = async {
@@ -142,13 +141,14 @@ pub async fn outage(session: &mut Session) -> Result<()> {
 /// no further requests.
 async fn fail(
     cluster: &LocalCluster,
-    target: &Arc<Target>,
+    target: &Target,
     fault: Fault,
     is_victim: impl Fn(&Process, &[String]) -> bool,
 ) -> Result<Failure> {
     sleep(LEAD_IN).await;
-    let owners = Bulk::new(target.clone()).owners().await?;
+    let owners = owners(cluster, target).await?;
     let victims: Vec<_> = cluster.nodes().into_iter().filter(|it| is_victim(it, &owners)).collect();
+    ensure!(!victims.is_empty(), "no node reports the hot namespace");
     let names: Vec<&str> = victims.iter().map(|victim| victim.name()).collect();
     let is_lost = |namespace: &u32| names.contains(&owners[*namespace as usize].as_str());
     let namespaces = (0..owners.len() as u32).filter(is_lost).collect();
@@ -165,6 +165,16 @@ async fn fail(
         Fault::CutOffFromBucket => cluster.set_faults(&Faults::cut(&names)).await?,
     }
     Ok(Failure { time, ports, namespaces })
+}
+
+/// The name of each namespace's owner, which is empty if no node has it open.
+async fn owners(cluster: &LocalCluster, target: &Target) -> Result<Vec<String>> {
+    let status = cluster.client(0).get("/admin/status").await?.ok()?;
+    let lines = status["namespaces"].as_array().context("the status lists no namespaces")?;
+    let owners: BTreeMap<_, _> =
+        lines.iter().filter_map(|line| line["name"].as_str().zip(line["owner"].as_str())).collect();
+    let owner = |index| owners.get(target.wire.name(index).as_str()).copied().unwrap_or_default();
+    Ok((0..target.ledgers.len()).map(|index| owner(index).to_owned()).collect())
 }
 
 /// Adds what the failure did to requests sent through the surviving nodes.
