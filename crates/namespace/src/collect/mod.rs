@@ -1,0 +1,11 @@
+//! Collection: deleting what no head can need again. Seals and heads are never deleted.
+//!
+//! An owner knows what it replaced, and deletes that after a grace period without listing anything.
+//! While it has such chores, or a tail to index, or deleted rows to purge, it keeps a *marker* in the
+//! bucket. If it dies, the marker leads a [`sweep`] to the namespace. So the cost of collection
+//! follows the namespaces that were written lately, not all that exist.
+
+mod chores;
+pub(crate) mod sweep;
+
+pub(crate) use chores::{Chores, Output, run};

@@ -1,0 +1,143 @@
+//! The head: the one mutable object of a namespace, changed only by compare-and-swap.
+//!
+//! A namespace's state is the head's contents followed by the log from the head's position.
+//! Heads are never deleted, so epochs never restart.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Tag};
+use freshet_cluster::Incarnation;
+use freshet_format::envelope::{self, Stored};
+use freshet_format::{Damaged, ObjectId};
+use freshet_model::{Error, Name, Schema};
+use freshet_search::SegmentInfo;
+use serde::{Deserialize, Serialize};
+
+use crate::failure::{damaged, unreachable};
+use crate::keys::{self, Part};
+use crate::position::{Epoch, Position};
+
+/// Each open epoch costs a takeover one seal. A head with more than this is not one of ours.
+const MAX_OPEN_EPOCHS: u32 = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub revision: u64,
+    /// Tells this body from another writer's attempt at the same revision.
+    pub token: u64,
+    pub owner: Option<Incarnation>,
+    pub epoch: Epoch,
+    /// The log before this is in `contents`.
+    pub position: Position,
+    /// `None` before the namespace is created and after it is deleted.
+    pub contents: Option<Contents>,
+    /// The objects holding the receipts of the log before `position`, oldest first.
+    pub receipts: Vec<ObjectId>,
+}
+
+/// The indexed part of a namespace.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    /// As of the head's position, or later.
+    pub schema: Arc<Schema>,
+    /// Oldest first.
+    pub segments: Vec<SegmentInfo>,
+    pub created_at: i64,
+    pub updated_at: i64,
+}
+
+/// A head as the bucket held it at some moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SavedHead {
+    pub head: Head,
+    pub tag: Tag,
+}
+
+impl Stored for Head {
+    const MAGIC: [u8; 4] = *b"FRHD";
+    const VERSION: u16 = 1;
+}
+
+impl Head {
+    /// Stands for a head that was never written.
+    pub fn unwritten() -> Self {
+        let (epoch, position) = (Epoch(0), Epoch(1).start());
+        Self {
+            revision: 0,
+            token: 0,
+            owner: None,
+            epoch,
+            position,
+            contents: None,
+            receipts: vec![],
+        }
+    }
+
+    /// The next revision, so far unchanged.
+    pub fn revised(&self, token: u64) -> Self {
+        Self { revision: self.revision.wrapping_add(1), token, ..self.clone() }
+    }
+
+    /// Names `owner`, with the next epoch.
+    pub fn claimed_by(self, owner: Incarnation) -> Self {
+        Self { owner: Some(owner), epoch: self.epoch.next(), ..self }
+    }
+
+    /// Names nobody. If the log, which ends at `end`, is all indexed, the epoch closes unsealed.
+    pub fn released(self, end: Position) -> Self {
+        let position = if self.position == end { self.epoch.next().start() } else { self.position };
+        Self { owner: None, position, ..self }
+    }
+
+    /// Whether some epoch's log may hold, or may yet get, entries beyond the position.
+    pub fn has_open_log(&self) -> bool {
+        self.position.epoch <= self.epoch
+    }
+
+    pub fn segments(&self) -> &[SegmentInfo] {
+        self.contents.as_ref().map_or(&[], |contents| &contents.segments)
+    }
+
+    /// Whether neither this head nor any later one can need `part`. Seals are not asked about.
+    pub fn is_done_with(&self, part: Part) -> bool {
+        // An owner publishes only what was made for its own epoch.
+        let orphaned = |id| Epoch::of(id) < self.epoch || self.is_closed(Epoch::of(id));
+        match part {
+            Part::Log(position) => position < self.position,
+            Part::Segment(id) => orphaned(id) && self.segments().iter().all(|s| s.object != id),
+            Part::Receipts(id) => orphaned(id) && !self.receipts.contains(&id),
+        }
+    }
+
+    fn is_closed(&self, epoch: Epoch) -> bool {
+        epoch == self.epoch && self.owner.is_none()
+    }
+
+    /// The stored size is even exactly when the namespace exists, so listing reads no heads.
+    pub fn encode(&self) -> Bytes {
+        let parity = usize::from(self.contents.is_none());
+        envelope::encode_padded(self, |bytes| (bytes + parity) % 2)
+    }
+
+    pub fn exists_by_size(stored_bytes: u64) -> bool {
+        stored_bytes.is_multiple_of(2)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Damaged> {
+        let head: Self = envelope::decode(bytes)?;
+        let sound = head.epoch.0 < u32::MAX - 2
+            && head.position <= head.epoch.next().start()
+            && head.epoch.next().0 - head.position.epoch.0 <= MAX_OPEN_EPOCHS;
+        if sound { Ok(head) } else { Err(Damaged::new("the head's position is out of range")) }
+    }
+}
+
+impl SavedHead {
+    pub async fn read(bucket: &Bucket, name: &Name) -> Result<Option<Self>, Error> {
+        let key = keys::head(name);
+        let Some(object) = bucket.get(&key).await.map_err(unreachable)? else { return Ok(None) };
+        let head = Head::decode(&object.body).map_err(|error| damaged(&key, error))?;
+        Ok(Some(Self { head, tag: object.tag }))
+    }
+}

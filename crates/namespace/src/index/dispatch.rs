@@ -1,0 +1,77 @@
+//! One attempt at a job: sending it to an indexer, and loading what comes back.
+
+use std::sync::Arc;
+
+use freshet_cluster::{Role, Service};
+use freshet_format::envelope;
+use freshet_model::{Error, Name};
+use freshet_search::{Segment, SegmentInfo};
+
+use super::Indexer;
+use super::job::{Job, JobReply, Work};
+use crate::collect::Output;
+use crate::failure::unavailable;
+use crate::keys::Part;
+use crate::loader::Loader;
+use crate::namespace::Namespace;
+
+/// A job's segment, loaded and ready to publish. Dropping it abandons the segment.
+pub(crate) struct Product {
+    pub segment: Option<Arc<Segment>>,
+    pub output: Output,
+}
+
+impl Namespace {
+    /// Has `work` done on the objects of `source`: by an indexer, or if there is none by `fallback`.
+    pub async fn build(
+        self: &Arc<Self>,
+        source: &Name,
+        work: Work,
+        fallback: Option<&Indexer>,
+    ) -> Result<Product, Error> {
+        let (context, time_limit, kind) = (&self.context, work.time_limit(), work.kind());
+        let output = self.new_output(Part::Segment, time_limit);
+        self.mark_chores().await?;
+        let job =
+            Job { source: source.clone(), target: self.name.clone(), output: output.id(), work };
+        let result = context.host.timeout(time_limit, self.send(job, fallback)).await;
+        let result = result.unwrap_or_else(|_| Err(unavailable("the indexer took too long")));
+        let outcome = if result.is_ok() { "done" } else { "failed" };
+        metrics::counter!("freshet_jobs_total", "job" => kind, "outcome" => outcome).increment(1);
+        let segment = match result? {
+            Some(info) if info.object == output.id() => Some(self.load(info).await?),
+            Some(_) => return Err(unavailable("the indexer built another segment")),
+            None => None,
+        };
+        Ok(Product { segment, output })
+    }
+
+    async fn send(
+        &self,
+        job: Job,
+        fallback: Option<&Indexer>,
+    ) -> Result<Option<SegmentInfo>, Error> {
+        let context = &self.context;
+        let view = context.cluster.view();
+        let indexers = view.ranked(&self.name, Role::Indexer);
+        // At random, so that a busy namespace uses them all and a retry is likely to meet another.
+        let choice = (context.host.random() as usize).checked_rem(indexers.len());
+        let indexer = match (choice, fallback) {
+            (Some(index), _) => indexers[index].incarnation,
+            (None, Some(local)) => return local.run(job).await,
+            (None, None) => return Err(unavailable("the cluster has no indexer")),
+        };
+        let reply = context.cluster.call(indexer, Service::Job, envelope::encode(&job)).await;
+        let JobReply(result) =
+            envelope::decode(&reply.map_err(unavailable)?).map_err(unavailable)?;
+        result.map_err(unavailable)
+    }
+
+    /// Brings a segment into the caches before any query needs it, so publishing causes no cliff.
+    async fn load(&self, info: SegmentInfo) -> Result<Arc<Segment>, Error> {
+        let mut loader = Loader::new(&self.context, &self.name);
+        let segment = loader.open(&[info], |mut opened, _| Ok(opened.remove(0))).await?;
+        loader.warm(std::slice::from_ref(&segment)).await?;
+        Ok(segment)
+    }
+}

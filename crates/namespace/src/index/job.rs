@@ -1,0 +1,103 @@
+//! What an owner asks of an indexer. A job names immutable inputs, so it needs no other state.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_format::ObjectId;
+use freshet_format::envelope::Stored;
+use freshet_model::{Name, Schema};
+use freshet_search::{Hidden, SegmentInfo, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use crate::position::Position;
+use crate::state::TailEntry;
+
+/// A job is given up after this, plus a second for each of [`SLOWEST_BYTES_PER_SECOND`].
+/// Dead and paused indexers are evicted much sooner: this is for one that answers pings but hangs.
+const LEAST_TIME_LIMIT: Duration = Duration::from_secs(30);
+const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Job {
+    /// Holds the inputs.
+    pub source: Name,
+    /// Gets the segment. It differs from `source` only in a copy.
+    pub target: Name,
+    pub output: ObjectId,
+    pub work: Work,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Work {
+    pub schema: Arc<Schema>,
+    pub inputs: Inputs,
+    /// Whether an older segment may hold a row that the inputs delete.
+    pub keep_tombstones: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Inputs {
+    /// Consecutive entries to fold, and about how large they are.
+    Log { positions: Vec<Position>, bytes: u64 },
+    /// Adjacent segments to merge. Rows hidden by committed writes are hidden for good, so the
+    /// merge can leave them out.
+    Segments(Vec<(SegmentInfo, Hidden)>),
+}
+
+/// The segment, if anything was left to store; or why the job failed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct JobReply(pub Result<Option<SegmentInfo>, String>);
+
+impl Stored for Job {
+    const MAGIC: [u8; 4] = *b"FRJB";
+    const VERSION: u16 = 1;
+}
+
+impl Stored for JobReply {
+    const MAGIC: [u8; 4] = *b"FRJR";
+    const VERSION: u16 = 1;
+}
+
+impl Work {
+    /// Folding `entries`, which are consecutive.
+    pub fn fold<'a>(
+        schema: Arc<Schema>,
+        entries: impl Iterator<Item = &'a TailEntry> + Clone,
+        keep_tombstones: bool,
+    ) -> Self {
+        let bytes = entries.clone().map(|entry| entry.backlog_bytes).sum();
+        let positions = entries.map(|entry| entry.position).collect();
+        Self { schema, inputs: Inputs::Log { positions, bytes }, keep_tombstones }
+    }
+
+    /// Merging the snapshot's segments at `run`.
+    pub fn merge(snapshot: &Snapshot, run: Range<usize>, keep_tombstones: bool) -> Self {
+        let segments = snapshot.segments().enumerate().filter(|(index, _)| run.contains(index));
+        let inputs =
+            segments.map(|(index, (segment, _))| (segment.info().clone(), snapshot.hidden(index)));
+        Self {
+            schema: snapshot.schema().clone(),
+            inputs: Inputs::Segments(inputs.collect()),
+            keep_tombstones,
+        }
+    }
+
+    pub fn input_bytes(&self) -> u64 {
+        match &self.inputs {
+            Inputs::Log { bytes, .. } => *bytes,
+            Inputs::Segments(segments) => segments.iter().map(|(info, _)| info.bytes).sum(),
+        }
+    }
+
+    pub fn time_limit(&self) -> Duration {
+        LEAST_TIME_LIMIT + Duration::from_secs(self.input_bytes() / SLOWEST_BYTES_PER_SECOND)
+    }
+
+    pub fn kind(&self) -> &'static str {
+        match self.inputs {
+            Inputs::Log { .. } => "fold",
+            Inputs::Segments(_) => "merge",
+        }
+    }
+}

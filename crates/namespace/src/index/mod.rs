@@ -1,0 +1,15 @@
+//! Indexing: the owner plans jobs, indexers turn them into segments, and only the owner publishes.
+//!
+//! Every attempt at a job writes under a fresh name and changes nothing else, so an indexer may die,
+//! hang or repeat itself at any point.
+
+mod dispatch;
+mod indexer;
+mod job;
+mod policy;
+mod publish;
+mod schedule;
+
+pub use indexer::Indexer;
+pub(crate) use job::Work;
+pub(crate) use schedule::run;

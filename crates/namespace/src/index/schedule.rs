@@ -1,0 +1,290 @@
+//! The publisher: one task for each namespace, which starts jobs and publishes their results.
+//!
+//! It sleeps without a timer once the namespace is tidy, and until then always has one, so an idle
+//! namespace becomes up to date and then costs nothing.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+use std::time::Duration;
+
+use freshet_format::ObjectId;
+use freshet_host::{Instant, Task};
+use freshet_model::Error;
+use freshet_search::Snapshot;
+use futures::future::{MaybeDone, maybe_done};
+
+use super::job::Work;
+use super::policy::{self, QUIET_AFTER, Shape, Unfolded};
+use super::publish::{Finished, Replaces};
+use crate::keys::Part;
+use crate::namespace::Namespace;
+use crate::state::State;
+use crate::write::{Receipt, store_receipts};
+
+/// Enough folds to have most of a full backlog in work at once.
+const MAX_FOLDS: usize = 6;
+
+/// Enough for small merges to go on behind a large and a middling one.
+const MAX_MERGES: usize = 3;
+
+/// The pause after a failed job doubles from the first of these to the second.
+const FIRST_RETRY: Duration = Duration::from_millis(200);
+const LAST_RETRY: Duration = Duration::from_secs(3);
+
+struct Running {
+    replaces: Replaces,
+    result: MaybeDone<Task<Result<Finished, Error>>>,
+}
+
+struct Publisher {
+    namespace: Arc<Namespace>,
+    /// In log order.
+    folds: Vec<Running>,
+    merges: Vec<Running>,
+    /// When each segment's deleted rows should be purged.
+    purge_times: BTreeMap<ObjectId, Instant>,
+    /// When each of the head's receipt objects may go.
+    receipt_expiries: BTreeMap<ObjectId, Instant>,
+    /// Nothing has been learnt yet of what earlier owners left.
+    is_new: bool,
+    last_write: Instant,
+    retry_from: Instant,
+    retry_pause: Duration,
+    /// The earliest time at which something falls due.
+    alarm: Option<Instant>,
+}
+
+/// Runs until the head cannot be swapped.
+pub(crate) async fn run(namespace: Arc<Namespace>) -> Error {
+    let mut publisher = Publisher {
+        last_write: namespace.context.host.now(),
+        namespace,
+        folds: Vec::new(),
+        merges: Vec::new(),
+        purge_times: BTreeMap::new(),
+        receipt_expiries: BTreeMap::new(),
+        is_new: true,
+        retry_from: Instant::default(),
+        retry_pause: FIRST_RETRY,
+        alarm: None,
+    };
+    loop {
+        match Box::pin(publisher.step()).await {
+            Ok(true) => {}
+            Ok(false) => publisher.wait().await,
+            Err(error) => return error,
+        }
+    }
+}
+
+impl Publisher {
+    /// Does what is due. True if it went to publish, so that there may be more to do.
+    async fn step(&mut self) -> Result<bool, Error> {
+        let namespace = self.namespace.clone();
+        let head = namespace.head.lock().await;
+        let (position, receipts) = (head.head.position, head.head.receipts.clone());
+        let state = namespace.read(State::clone)?;
+        drop(head);
+        self.alarm = None;
+        if state.documents.existing().is_err() {
+            return Ok(false);
+        }
+        let now = namespace.context.host.now();
+        self.cancel_overtaken(&state);
+        if let Some(snapshot) = state.documents.snapshot() {
+            self.last_write = state.tail.back().map_or(self.last_write, |entry| entry.committed_at);
+            let shapes = self.shapes(snapshot, now);
+            if self.is_due(self.retry_from, now) {
+                self.start_folds(&state, snapshot, &shapes, now);
+                self.start_merge(snapshot, &shapes, now);
+            }
+        }
+        self.is_new = false;
+        let expired = self.expired_receipts(&receipts, now);
+        let is_behind_seals = state.tail.is_empty() && position != state.end;
+        drop(state);
+        let (finished, any_failed) = self.take_finished(now);
+        if finished.is_empty() && expired.is_empty() && !is_behind_seals {
+            return Ok(any_failed);
+        }
+        namespace.publish(finished, &expired).await.map(|()| true)
+    }
+
+    async fn wait(&mut self) {
+        let Self { namespace, folds, merges, alarm, .. } = self;
+        let job_finished = poll_fn(|context| {
+            let running = folds.iter_mut().chain(merges.iter_mut());
+            let mut unfinished = running.filter(|job| matches!(job.result, MaybeDone::Future(_)));
+            let any = unfinished.any(|job| Pin::new(&mut job.result).poll(context).is_ready());
+            if any { Poll::Ready(()) } else { Poll::Pending }
+        });
+        let host = &namespace.context.host;
+        tokio::select! {
+            biased;
+            () = job_finished => {}
+            () = namespace.changed.notified() => {}
+            () = async { host.sleep_until(alarm.unwrap_or_default()).await }, if alarm.is_some() => {}
+        }
+    }
+
+    /// Whether `time` has come. If not, the publisher wakes then.
+    fn is_due(&mut self, time: Instant, now: Instant) -> bool {
+        if time > now {
+            self.alarm = Some(self.alarm.map_or(time, |alarm| alarm.min(time)));
+        }
+        time <= now
+    }
+
+    /// Stops jobs whose inputs a deletion or a copy has replaced.
+    fn cancel_overtaken(&mut self, state: &State) {
+        let segments = state.documents.segments();
+        let is_current = |job: &Running| match &job.replaces {
+            Replaces::Entries { first, .. } => *first >= state.position_after(0),
+            Replaces::Segments(inputs) => {
+                segments.iter().any(|segment| segment.info().object == inputs[0])
+            }
+        };
+        self.folds.retain(is_current);
+        self.merges.retain(is_current);
+    }
+
+    fn shapes(&mut self, snapshot: &Snapshot, now: Instant) -> Vec<Shape> {
+        // Half of the promised time is left for a takeover, whose owner cannot know how long
+        // inherited rows have waited and so hurries.
+        let patience =
+            self.namespace.context.settings.purge_within / if self.is_new { 8 } else { 2 };
+        let is_retiring = self.namespace.retiring.load(Ordering::Relaxed);
+        let known = std::mem::take(&mut self.purge_times);
+        let mut shapes = Vec::new();
+        for (segment, hidden) in snapshot.segments() {
+            let info = segment.info();
+            let is_input = |job: &Running| matches!(&job.replaces, Replaces::Segments(inputs) if inputs.contains(&info.object));
+            let mut overdue = false;
+            if hidden > 0 || info.tombstones > 0 {
+                let time = known.get(&info.object).copied().unwrap_or(now + patience);
+                self.purge_times.insert(info.object, time);
+                overdue = self.is_due(time, now) || is_retiring;
+            }
+            let (bytes, rows, tombstones) = (info.bytes, info.rows, info.tombstones);
+            shapes.push(Shape {
+                bytes,
+                rows,
+                hidden,
+                tombstones,
+                merging: self.merges.iter().any(is_input),
+                overdue,
+            });
+        }
+        shapes
+    }
+
+    fn start_folds(&mut self, state: &State, snapshot: &Snapshot, shapes: &[Shape], now: Instant) {
+        let limit_bytes = self.namespace.backlog.lock().limit_bytes();
+        while self.folds.len() < MAX_FOLDS && policy::may_fold(shapes) {
+            let in_work = self.folds.iter().map(|job| match job.replaces {
+                Replaces::Entries { count, .. } => count,
+                Replaces::Segments(_) => 0,
+            });
+            let unfolded = state.tail.range(in_work.sum::<usize>()..);
+            let Some(first) = unfolded.clone().next() else { return };
+            let bytes = unfolded.clone().map(|entry| entry.backlog_bytes).sum();
+            let tail = Unfolded { bytes, oldest: first.committed_at, newest: self.last_write };
+            if !self.is_due(policy::fold_due(tail, limit_bytes), now) {
+                return;
+            }
+            let mut taken_bytes = 0;
+            let count = unfolded.clone().take_while(|entry| {
+                let has_room = taken_bytes <= policy::full_fold_bytes(limit_bytes);
+                taken_bytes += entry.backlog_bytes;
+                has_room
+            });
+            let count = count.count();
+            let entries = unfolded.take(count);
+            let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
+            // The segments of folds still in work are older too, and not among the shapes.
+            let keep_tombstones = policy::needs_tombstones(shapes) || !self.folds.is_empty();
+            let work = Work::fold(snapshot.schema().clone(), entries, keep_tombstones);
+            let job =
+                self.start(Replaces::Entries { first: first.position, count }, work, receipts);
+            self.folds.push(job);
+        }
+    }
+
+    fn start_merge(&mut self, snapshot: &Snapshot, shapes: &[Shape], now: Instant) {
+        let is_quiet = self.is_due(self.last_write + QUIET_AFTER, now);
+        let run = policy::choose_merge(shapes, is_quiet).filter(|_| self.merges.len() < MAX_MERGES);
+        let Some(run) = run else { return };
+        let inputs = snapshot.segments().skip(run.start).take(run.len());
+        let replaces =
+            Replaces::Segments(inputs.map(|(segment, _)| segment.info().object).collect());
+        let work =
+            Work::merge(snapshot, run.clone(), policy::needs_tombstones(&shapes[..run.start]));
+        let job = self.start(replaces, work, Vec::new());
+        self.merges.push(job);
+        // Another run may be worth merging too.
+        self.namespace.changed.notify_one();
+    }
+
+    fn start(&self, replaces: Replaces, work: Work, receipts: Vec<Receipt>) -> Running {
+        let (namespace, replaced) = (self.namespace.clone(), replaces.clone());
+        let task = self.namespace.context.host.spawn(async move {
+            let Namespace { context, name, .. } = &*namespace;
+            let store = async {
+                if receipts.is_empty() {
+                    return Ok(None);
+                }
+                let file = namespace.new_output(Part::Receipts, Duration::ZERO);
+                store_receipts(&context.bucket, name, file.id(), receipts)
+                    .await
+                    .map(|()| Some(file))
+            };
+            let (product, receipts) = futures::try_join!(namespace.build(name, work, None), store)?;
+            Ok(Finished { replaces: replaced, product, receipts })
+        });
+        Running { replaces, result: maybe_done(task) }
+    }
+
+    /// The results that can be published now, and whether any job has failed.
+    fn take_finished(&mut self, now: Instant) -> (Vec<Finished>, bool) {
+        let is_done = |job: &Running| matches!(job.result, MaybeDone::Done(_));
+        let ready_folds = self.folds.iter().take_while(|job| is_done(job)).count();
+        let mut done: Vec<Running> = self.folds.drain(..ready_folds).collect();
+        done.extend(self.merges.extract_if(.., |job| is_done(job)));
+        let (mut finished, mut any_failed) = (Vec::new(), false);
+        for mut job in done {
+            match Pin::new(&mut job.result).take_output().expect("the job is done") {
+                Ok(result) => finished.push(result),
+                Err(error) => {
+                    tracing::debug!(namespace = %self.namespace.name, %error, "a job failed");
+                    any_failed = true;
+                    if matches!(job.replaces, Replaces::Entries { .. }) {
+                        // Later folds would leave a gap in the log.
+                        self.folds.clear();
+                    }
+                }
+            }
+        }
+        if any_failed {
+            self.retry_from = now + self.namespace.context.host.jitter(self.retry_pause);
+            self.retry_pause = (self.retry_pause * 2).min(LAST_RETRY);
+        } else if !finished.is_empty() {
+            self.retry_pause = FIRST_RETRY;
+        }
+        (finished, any_failed)
+    }
+
+    fn expired_receipts(&mut self, listed: &[ObjectId], now: Instant) -> Vec<ObjectId> {
+        let window = self.namespace.context.settings.idempotency_window;
+        let known = std::mem::take(&mut self.receipt_expiries);
+        let expiry = |id: &ObjectId| (*id, known.get(id).copied().unwrap_or(now + window));
+        let expiries: BTreeMap<_, _> = listed.iter().map(expiry).collect();
+        let expired = expiries.iter().filter(|(_, time)| self.is_due(**time, now));
+        let expired = expired.map(|(id, _)| *id).collect();
+        self.receipt_expiries = expiries;
+        expired
+    }
+}

@@ -1,0 +1,40 @@
+//! Listing namespaces. A head's size says whether its namespace exists, and creation and deletion
+//! swap the head before they are acknowledged, so the bucket's listing alone is the answer.
+
+use freshet_bucket::Bucket;
+use freshet_model::{Error, Name, NamePage};
+
+use crate::failure::unreachable;
+use crate::head::Head;
+use crate::keys;
+
+/// The most that a bucket lists in one request.
+pub(crate) const PAGE_KEYS: usize = 1000;
+
+/// Up to `limit` names that start with `prefix` and come after `after`.
+pub(crate) async fn list(
+    bucket: &Bucket,
+    prefix: &str,
+    after: Option<&str>,
+    limit: usize,
+) -> Result<NamePage, Error> {
+    let prefix = format!("{}{prefix}", keys::HEADS);
+    let mut after = after.map(|name| format!("{}{name}", keys::HEADS));
+    let mut names = Vec::new();
+    // Deleted namespaces keep their heads, so a page of keys may hold few names.
+    while names.len() <= limit {
+        let mut page =
+            bucket.list(&prefix, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)?;
+        let existing = page.iter().filter(|listed| Head::exists_by_size(listed.bytes));
+        names.extend(
+            existing.filter_map(|listed| Name::new(listed.key.strip_prefix(keys::HEADS)?).ok()),
+        );
+        if page.len() < PAGE_KEYS {
+            break;
+        }
+        after = page.pop().map(|last| last.key);
+    }
+    let more = names.len() > limit;
+    names.truncate(limit);
+    Ok(NamePage { names, more })
+}

@@ -1,0 +1,140 @@
+//! The async shell around synchronous work on segments: run it, fetch what it lacked, run it again.
+
+use std::sync::Arc;
+
+use freshet_bucket::Fetched;
+use freshet_format::{BlockRef, ReadError, Reader};
+use freshet_host::Lane;
+use freshet_model::{Error, Name};
+use freshet_search::{Segment, SegmentInfo};
+use futures::future::try_join_all;
+
+use crate::context::Context;
+use crate::failure::{damaged, fetch_failed};
+use crate::keys::{self, Part};
+
+/// Segments up to this much in all are read whole when opened: it takes the same one round trip,
+/// and saves the first query two more. Enough for 10,000 rows of 768 dimensions.
+const WHOLE_READ_BYTES: u64 = 48 << 20;
+
+/// Every round fetches something new, so only a scan of terabytes could come near this.
+const MAX_ROUNDS: usize = 1 << 20;
+
+/// Reads one namespace's blocks for one task.
+pub(crate) struct Loader<'a> {
+    context: &'a Context,
+    name: &'a Name,
+    /// Blocks that were not in memory.
+    pub fetched: usize,
+    /// Those that were not on disk either.
+    pub from_bucket: usize,
+}
+
+impl<'a> Loader<'a> {
+    pub fn new(context: &'a Context, name: &'a Name) -> Self {
+        Self { context, name, fetched: 0, from_bucket: 0 }
+    }
+
+    /// Runs `step` until it lacks no block: on `lane`, or with `None` on this thread.
+    pub async fn run<T: Send + 'static>(
+        &mut self,
+        lane: Option<Lane>,
+        step: impl FnMut(&Reader) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Error> {
+        self.run_with(self.context.cache.reader(), lane, step).await
+    }
+
+    /// Opens segments in one round trip, then runs `step` on them with their fronts at hand.
+    pub async fn open<T: Send + 'static>(
+        &mut self,
+        segments: &[SegmentInfo],
+        mut step: impl FnMut(Vec<Arc<Segment>>, &Reader) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Error> {
+        let (cache, name) = (&self.context.cache, self.name);
+        let mut allowance = WHOLE_READ_BYTES.min(cache.memory_bytes() / 8);
+        let mut ranges = Vec::new();
+        for info in segments.iter().rev() {
+            if let Some(left) = allowance.checked_sub(info.bytes) {
+                allowance = left;
+                ranges.push((info.object, 0..info.bytes));
+            } else {
+                ranges.extend(info.front.iter().map(|range| (info.object, range.clone())));
+            }
+        }
+        let fetches = ranges.into_iter().map(|(object, range)| async move {
+            let key = Part::Segment(object).key(name);
+            cache.fetch_range(&key, object, range).await.map_err(|error| fetch_failed(&key, error))
+        });
+        let fetched = try_join_all(fetches).await?;
+        let reader = cache.reader();
+        self.pin(&reader, fetched);
+        let segments = segments.to_vec();
+        self.run_with(reader, Some(Lane::Write), move |reader| {
+            let opened: Vec<_> = segments.iter().map(|info| Segment::open(info, reader)).collect();
+            step(opened.into_iter().collect::<Result<_, _>>()?, reader)
+        })
+        .await
+    }
+
+    /// Brings whole segments into the caches, without hurry.
+    pub async fn warm(&self, segments: &[Arc<Segment>]) -> Result<(), Error> {
+        for segment in segments {
+            let object = segment.info().object;
+            let key = Part::Segment(object).key(self.name);
+            let warmed = self.context.cache.warm(&key, object, &segment.blocks()).await;
+            warmed.map_err(|error| fetch_failed(&key, error))?;
+        }
+        Ok(())
+    }
+
+    async fn run_with<T: Send + 'static>(
+        &mut self,
+        mut reader: Reader,
+        lane: Option<Lane>,
+        mut step: impl FnMut(&Reader) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, Error> {
+        for _ in 0..MAX_ROUNDS {
+            let result;
+            (result, step, reader) = match lane {
+                None => (step(&reader), step, reader),
+                Some(lane) => {
+                    self.context.host.compute(lane, move || (step(&reader), step, reader)).await
+                }
+            };
+            match result {
+                Ok(output) => return Ok(output),
+                Err(ReadError::Damaged(error)) => {
+                    return Err(damaged(&keys::prefix(self.name), error));
+                }
+                // Boxed, so that the warm path's future stays small.
+                Err(ReadError::Missing) => reader = Box::pin(self.fetch_missing(reader)).await?,
+            }
+        }
+        Err(damaged(&keys::prefix(self.name), "a read made no progress"))
+    }
+
+    async fn fetch_missing(&mut self, reader: Reader) -> Result<Reader, Error> {
+        let (cache, name) = (&self.context.cache, self.name);
+        let missing = reader.take_missing();
+        let mut fetches = Vec::new();
+        for of_one_object in missing.chunk_by(|a, b| a.0 == b.0) {
+            let object = of_one_object[0].0;
+            let blocks: Vec<BlockRef> = of_one_object.iter().map(|(_, block)| *block).collect();
+            fetches.push(async move {
+                let key = Part::Segment(object).key(name);
+                cache.fetch(&key, object, &blocks).await.map_err(|error| fetch_failed(&key, error))
+            });
+        }
+        let fetched = try_join_all(fetches).await?;
+        self.pin(&reader, fetched);
+        Ok(reader)
+    }
+
+    fn pin(&mut self, reader: &Reader, fetched: Vec<Fetched>) {
+        for Fetched { blocks, from_bucket } in fetched {
+            self.fetched += blocks.len();
+            self.from_bucket += from_bucket;
+            reader.pin(blocks);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! The crate's front door: what a router can ask of this node's namespaces.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Cache};
+use freshet_cluster::Cluster;
+use freshet_host::{Host, Instant};
+use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
+use freshet_model::{Error, Metadata, Name, NamePage, QueryOutcome, Recall, Size, WriteOutcome};
+use serde::{Deserialize, Serialize};
+
+use crate::collect::sweep;
+use crate::context::Context;
+use crate::namespace::Namespace;
+use crate::ownership::{self, Intent, Registry};
+use crate::{Failure, IdempotencyKey, Indexer, Settings, copy, list, peer};
+
+/// The memory for copies that a node does itself because the cluster has no indexer.
+const LOCAL_JOB_BYTES: u64 = 512 << 20;
+
+/// One attempt at a request.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// The namespace.
+    pub name: Name,
+    /// When this process received the request.
+    pub arrived: Instant,
+    /// When to stop waiting.
+    pub deadline: Instant,
+    /// Placement chose this node, so it may claim a namespace that has no owner.
+    pub may_claim: bool,
+}
+
+/// An open namespace, for operators.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Its name.
+    pub name: Name,
+    /// The epoch of this node's ownership.
+    pub epoch: u64,
+    /// How many segments it has.
+    pub segments: usize,
+    /// How much it holds.
+    pub size: Size,
+}
+
+/// The namespaces that this node owns. Cheap to clone.
+#[derive(Clone)]
+pub struct Namespaces {
+    registry: Arc<Registry>,
+    local_indexer: Indexer,
+}
+
+impl Namespaces {
+    /// Starts with nothing open. No request is made until a namespace is asked for.
+    pub fn start(
+        host: Host,
+        bucket: Bucket,
+        cache: Cache,
+        cluster: Cluster,
+        settings: Settings,
+    ) -> Self {
+        let local_indexer = Indexer::new(host.clone(), bucket.clone(), LOCAL_JOB_BYTES);
+        let registry = Registry::new(Context::new(host.clone(), bucket, cache, cluster, settings));
+        host.detach(ownership::keep_house(registry.clone()));
+        host.detach(sweep::run(registry.clone()));
+        Self { registry, local_indexer }
+    }
+
+    /// Whether this node owns `name` or is opening it.
+    pub fn holds(&self, name: &Name) -> bool {
+        self.registry.holds(name)
+    }
+
+    /// Answers one query or several from one snapshot.
+    pub async fn query(
+        &self,
+        call: &Call,
+        request: &QueryRequest,
+    ) -> Result<QueryOutcome, Failure> {
+        match self.registry.serving(&call.name) {
+            Some(namespace) => {
+                namespace.usage.note_request();
+                namespace.query(call, request, false).await
+            }
+            None => {
+                Box::pin(async { self.open(call, false).await?.query(call, request, true).await })
+                    .await
+            }
+        }
+    }
+
+    /// Applies a write or a schema update. Dropping the future withdraws one not yet sequenced.
+    pub async fn write(
+        &self,
+        call: &Call,
+        request: Arc<WriteRequest>,
+        key: Option<IdempotencyKey>,
+    ) -> Result<WriteOutcome, Failure> {
+        if let Some(namespace) = self.registry.serving(&call.name) {
+            namespace.usage.note_request();
+            return namespace.write(call, request, key).await;
+        }
+        // A write that would not create the namespace must not leave a head behind.
+        let unwritten = request.bind(&call.name, None).map(|batch| batch.is_none());
+        let creates = unwritten == Ok(false);
+        match self.open(call, creates).await {
+            Ok(namespace) => Box::pin(namespace.write(call, request, key)).await,
+            Err(Failure::Error(Error::NotFound(_))) => {
+                Ok(unwritten.map(|_| request.empty_outcome())?)
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// Copies `source` into the call's namespace.
+    pub async fn copy(
+        &self,
+        call: &Call,
+        source: &Name,
+        key: Option<IdempotencyKey>,
+    ) -> Result<WriteOutcome, Failure> {
+        Box::pin(copy::copy(&self.registry, &self.local_indexer, call, source, key)).await
+    }
+
+    /// Deletes the namespace.
+    pub async fn delete(&self, call: &Call, key: Option<IdempotencyKey>) -> Result<(), Failure> {
+        Box::pin(self.open(call, false).await?.delete(call, key)).await
+    }
+
+    /// Describes the namespace, schema included.
+    pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
+        self.open(call, false).await?.metadata(call).await
+    }
+
+    /// Opens the namespace, and starts bringing the rest of it into the caches.
+    pub async fn warm(&self, call: &Call) -> Result<(), Failure> {
+        let namespace = self.open(call, false).await?;
+        namespace.fresh_documents(call.deadline).await?.into_live(&call.name)?;
+        namespace.start_warming();
+        Ok(())
+    }
+
+    /// Measures recall.
+    pub async fn recall(&self, call: &Call, request: &RecallRequest) -> Result<Recall, Failure> {
+        Box::pin(self.open(call, false).await?.recall(call, request)).await
+    }
+
+    /// Up to `limit` names that start with `prefix` and come after `after`. Any node can list.
+    pub async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<NamePage, Error> {
+        list::list(&self.registry.context.bucket, prefix, after, limit).await
+    }
+
+    /// The open namespaces. This is for operators, and is not proved fresh.
+    pub fn status(&self) -> Vec<Status> {
+        let status = |namespace: Arc<Namespace>| {
+            let documents = namespace.documents().ok()?;
+            let snapshot = documents.snapshot()?;
+            let (name, epoch) = (namespace.name.clone(), namespace.epoch.0.into());
+            Some(Status {
+                name,
+                epoch,
+                segments: snapshot.segments().count(),
+                size: snapshot.size(),
+            })
+        };
+        self.registry.all_serving().into_iter().filter_map(status).collect()
+    }
+
+    /// Answers a `Service::Namespace` call.
+    pub async fn handle(&self, body: Bytes) -> Bytes {
+        Box::pin(peer::answer(&self.registry, &body)).await
+    }
+
+    /// Hands every namespace over. Call it after `Cluster::set_weight(0)` and before `leave`.
+    pub async fn drain(&self) {
+        ownership::drain(&self.registry).await;
+    }
+
+    async fn open(&self, call: &Call, may_create: bool) -> Result<Arc<Namespace>, Failure> {
+        let intent = Intent { may_claim: call.may_claim, may_create };
+        let namespace = self.registry.open(&call.name, intent, call.deadline).await?;
+        namespace.usage.note_request();
+        Ok(namespace)
+    }
+}

@@ -1,0 +1,181 @@
+//! Handing a namespace to a chosen successor, with queries held for only one round trip.
+//!
+//! The successor warms its cache. The owner then pauses writes and seals its own log while the
+//! successor loads the final state. Only then does the owner stop serving, and swap in a head that
+//! is its release and the successor's claim at once. To the model this is a release followed
+//! immediately by a claim.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_bucket::Tag;
+use freshet_cluster::Incarnation;
+use freshet_host::Instant;
+use freshet_model::{Error, Name};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::release::PAUSE_LIMIT;
+use super::{Intent, Registry};
+use crate::context::Context;
+use crate::failure::{no_longer_owner, unavailable};
+use crate::head::{Head, SavedHead};
+use crate::log::{read_entries, seal};
+use crate::namespace::{Ending, Namespace};
+use crate::peer::{self, Message};
+use crate::position::Position;
+use crate::state::State;
+
+/// A successor that cannot warm up in this time takes the namespace partly cold.
+const WARMING_LIMIT: Duration = Duration::from_secs(20);
+
+/// How long a prepared state is kept, and how long requests are sent on without reading the head.
+const MEMORY: Duration = Duration::from_secs(10);
+
+/// Handovers that a node remembers, of each direction.
+const MAX_REMEMBERED: usize = 4096;
+
+/// Everything that a successor needs to load the final state.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prepare {
+    /// The head that the owner is about to swap in.
+    head: Head,
+    tail: Vec<Position>,
+}
+
+struct Prepared {
+    head: Head,
+    state: State,
+    /// Known once the owner says that its swap was saved.
+    tag: Option<Tag>,
+    until: Instant,
+}
+
+/// Handovers to this node that are under way, and those from it that have just finished.
+#[derive(Default)]
+pub(super) struct Handovers {
+    prepared: Mutex<BTreeMap<Name, Prepared>>,
+    successors: Mutex<BTreeMap<Name, (Incarnation, Instant)>>,
+}
+
+impl Handovers {
+    /// Starts serving what was prepared, if the owner or the head that was `found` confirms the swap.
+    pub fn adopt(
+        &self,
+        context: &Arc<Context>,
+        name: &Name,
+        found: Option<&SavedHead>,
+    ) -> Option<Arc<Namespace>> {
+        let mut prepared = self.prepared.lock();
+        let waiting = prepared.get(name)?;
+        let confirmed = found.filter(|saved| saved.head == waiting.head).map(|saved| &saved.tag);
+        let tag = confirmed.or(waiting.tag.as_ref())?.clone();
+        let Prepared { head, state, .. } = prepared.remove(name)?;
+        drop(prepared);
+        metrics::counter!("freshet_claims_total", "kind" => "handover").increment(1);
+        Some(Namespace::start(context.clone(), name.clone(), SavedHead { head, tag }, state))
+    }
+
+    pub fn cancel(&self, name: &Name) {
+        self.prepared.lock().remove(name);
+    }
+
+    pub fn note_successor(&self, context: &Context, name: &Name, successor: Incarnation) {
+        let mut successors = self.successors.lock();
+        if successors.len() < MAX_REMEMBERED {
+            successors.insert(name.clone(), (successor, context.host.now() + MEMORY));
+        }
+    }
+
+    pub fn recent_successor(&self, context: &Context, name: &Name) -> Option<Incarnation> {
+        let (successor, _) = *self.successors.lock().get(name)?;
+        let view = context.cluster.view();
+        // A successor that is draining or gone may have passed the namespace on, even back to us.
+        view.member(successor).filter(|member| member.weight > 0).map(|_| successor)
+    }
+
+    pub fn expire(&self, now: Instant) {
+        self.prepared.lock().retain(|_, prepared| prepared.until > now);
+        self.successors.lock().retain(|_, (_, until)| *until > now);
+    }
+}
+
+impl Registry {
+    /// The successor's part before the swap.
+    pub async fn prepare(&self, name: &Name, Prepare { head, tail }: Prepare) -> Result<(), Error> {
+        let context = &self.context;
+        if head.owner.is_none() || head.owner != context.cluster.view().me {
+            return Err(unavailable("the head is for another incarnation"));
+        }
+        let entries = read_entries(&context.host, &context.bucket, name, tail);
+        let (indexed, entries) =
+            futures::try_join!(State::load_segments(context, name, &head), entries)?;
+        let state =
+            State::replay(context, name, &head, indexed, entries.into_iter().map(Ok).collect())
+                .await?;
+        let mut prepared = self.handovers.prepared.lock();
+        if prepared.len() >= MAX_REMEMBERED {
+            return Err(unavailable("too many handovers are under way"));
+        }
+        prepared.insert(
+            name.clone(),
+            Prepared { head, state, tag: None, until: context.host.now() + MEMORY },
+        );
+        self.handovers.successors.lock().remove(name);
+        Ok(())
+    }
+
+    /// The successor's part after the swap.
+    pub async fn accept(self: &Arc<Self>, name: &Name, saved: SavedHead) -> Result<(), Error> {
+        if let Some(prepared) = self.handovers.prepared.lock().get_mut(name)
+            && prepared.head == saved.head
+        {
+            prepared.tag = Some(saved.tag);
+        }
+        let deadline = self.context.host.now() + PAUSE_LIMIT;
+        let namespace =
+            self.open(name, Intent::default(), deadline).await.map_err(|_| no_longer_owner())?;
+        namespace.usage.note_request();
+        Ok(())
+    }
+}
+
+impl Namespace {
+    /// The owner's part. If the successor fails once writes are paused, this is a plain release.
+    pub(super) async fn hand_over(&self, successor: Incarnation) -> Result<(), Error> {
+        let Self { context, name, .. } = self;
+        let host = &context.host;
+        let segments =
+            self.documents()?.segments().iter().map(|segment| segment.info().clone()).collect();
+        let warm = peer::tell(context, successor, name, Message::Warm(segments));
+        host.timeout(WARMING_LIMIT, warm).await.unwrap_or(Ok(()))?;
+
+        let (_paused, end) = self.pause_writes(host.now() + PAUSE_LIMIT).await?;
+        let mut saved = self.head.lock().await;
+        let released = self.revise(&saved).released(end);
+        let needs_seal = released.has_open_log();
+        let head = released.claimed_by(successor);
+        let tail = self.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
+        let prepare = peer::tell(
+            context,
+            successor,
+            name,
+            Message::Prepare(Prepare { head: head.clone(), tail }),
+        );
+        let sealed = async { Ok(!needs_seal || seal(context, name, end).await?) };
+        let ready = host.timeout(PAUSE_LIMIT, async { futures::try_join!(prepare, sealed) }).await;
+        if !matches!(ready, Ok(Ok(((), true)))) {
+            return self.release_paused(&mut saved, end).await;
+        }
+
+        self.stop_serving().ok_or_else(no_longer_owner)?;
+        self.swap_head(&mut saved, head).await?;
+        // Told first, so that the requests we are holding find the successor ready.
+        let accept = peer::tell(context, successor, name, Message::Accept(saved.clone()));
+        let _ = host.timeout(PAUSE_LIMIT, accept).await;
+        self.end(Ending::HandedTo(successor));
+        metrics::counter!("freshet_releases_total", "kind" => "handover").increment(1);
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! What nodes say to one another about a namespace: handover, standby warming and copying.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_cluster::{Incarnation, Service};
+use freshet_format::envelope::{self, Stored};
+use freshet_model::{Error, Name};
+use freshet_search::SegmentInfo;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::copy::{Description, describe};
+use crate::failure::{Failure, unavailable};
+use crate::head::SavedHead;
+use crate::ownership::{Prepare, Registry};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Bring these segments into your caches.
+    Warm(Vec<SegmentInfo>),
+    /// Load the state that a handover will give you.
+    Prepare(Prepare),
+    /// The handover's swap was saved.
+    Accept(SavedHead),
+    /// Say how to copy the namespace as it is now.
+    Describe { may_claim: bool },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done,
+    Described(Description),
+    Elsewhere(Option<Incarnation>),
+    NotFound,
+    Failed(String),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Addressed(Name, Message);
+
+impl Stored for Addressed {
+    const MAGIC: [u8; 4] = *b"FRNM";
+    const VERSION: u16 = 1;
+}
+
+impl Stored for Reply {
+    const MAGIC: [u8; 4] = *b"FRNR";
+    const VERSION: u16 = 1;
+}
+
+pub(crate) async fn ask(
+    context: &Context,
+    node: Incarnation,
+    name: &Name,
+    message: Message,
+) -> Result<Reply, Error> {
+    let body = envelope::encode(&Addressed(name.clone(), message));
+    let reply = context.cluster.call(node, Service::Namespace, body).await.map_err(unavailable)?;
+    match envelope::decode(&reply).map_err(unavailable)? {
+        Reply::Failed(reason) => Err(unavailable(reason)),
+        reply => Ok(reply),
+    }
+}
+
+/// As [`ask`], for a message whose only answer is that it was done.
+pub(crate) async fn tell(
+    context: &Context,
+    node: Incarnation,
+    name: &Name,
+    message: Message,
+) -> Result<(), Error> {
+    ask(context, node, name, message).await.map(drop)
+}
+
+pub(crate) async fn answer(registry: &Arc<Registry>, body: &[u8]) -> Bytes {
+    envelope::encode(&match envelope::decode(body) {
+        Ok(Addressed(name, message)) => reply_to(registry, &name, message).await,
+        Err(error) => Reply::Failed(error.to_string()),
+    })
+}
+
+pub(crate) async fn reply_to(registry: &Arc<Registry>, name: &Name, message: Message) -> Reply {
+    let done = match message {
+        Message::Warm(segments) => registry.stand_by(name, segments).await,
+        Message::Prepare(prepare) => registry.prepare(name, prepare).await,
+        Message::Accept(saved) => registry.accept(name, saved).await,
+        Message::Describe { may_claim } => match describe(registry, name, may_claim).await {
+            Ok(description) => return Reply::Described(description),
+            Err(Failure::Elsewhere(owner)) => return Reply::Elsewhere(owner),
+            Err(Failure::Error(Error::NotFound(_))) => return Reply::NotFound,
+            Err(Failure::Error(error)) => Err(error),
+        },
+    };
+    done.map_or_else(|error| Reply::Failed(error.to_string()), |()| Reply::Done)
+}

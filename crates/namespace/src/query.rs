@@ -1,0 +1,146 @@
+//! Answering from a snapshot: queries, metadata and recall.
+//!
+//! A request loads one snapshot, proves it fresh, and uses it to the end. When it is warm, nothing
+//! here waits for the bucket.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_host::Lane;
+use freshet_model::request::{QueryRequest, RecallRequest};
+use freshet_model::{
+    Answer, Error, Metadata, Output, Projection, Query, QueryOutcome, Ranking, Recall, Row,
+};
+use freshet_search::{Search, Snapshot};
+
+use crate::Call;
+use crate::failure::{Failure, unavailable};
+use crate::loader::Loader;
+use crate::namespace::Namespace;
+
+/// A search shorter than this runs where it is: waking another thread would cost a good part of it.
+const INLINE_SEARCH: Duration = Duration::from_micros(500);
+
+/// Roughly the blocks that a query reads, to turn a count of misses into a ratio.
+const TYPICAL_BLOCKS: usize = 16;
+
+impl Namespace {
+    /// `opened_for_us` says that the request had to wait for the namespace to open.
+    pub async fn query(
+        self: &Arc<Self>,
+        call: &Call,
+        request: &QueryRequest,
+        opened_for_us: bool,
+    ) -> Result<QueryOutcome, Failure> {
+        let snapshot = self.fresh_documents(call.deadline).await?.into_live(&self.name)?.snapshot;
+        let mut loader = Loader::new(&self.context, &self.name);
+        let mut answers = Vec::new();
+        for query in request.bind(snapshot.schema())? {
+            answers.push(self.search(call, &mut loader, &snapshot, query).await?);
+        }
+        if opened_for_us || loader.from_bucket > 0 {
+            self.start_warming();
+        }
+        let missed = loader.from_bucket as f64 / (loader.fetched + TYPICAL_BLOCKS) as f64;
+        let cache_hit_ratio = if opened_for_us { 0.0 } else { 1.0 - missed };
+        Ok(QueryOutcome {
+            schema: snapshot.schema().clone(),
+            answers,
+            size: snapshot.size(),
+            cache_hit_ratio,
+        })
+    }
+
+    pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
+        let (documents, up_to_date) =
+            self.read(|state| (state.documents.clone(), state.tail.is_empty()))?;
+        self.prove(call.deadline).await?;
+        let live = documents.into_live(&self.name)?;
+        let (schema, size) = (live.snapshot.schema().clone(), live.snapshot.size());
+        Ok(Metadata {
+            schema,
+            size,
+            up_to_date,
+            created_at: live.created_at,
+            updated_at: live.updated_at,
+        })
+    }
+
+    /// Compares ANN with exact search, using stored vectors as queries.
+    pub async fn recall(&self, call: &Call, request: &RecallRequest) -> Result<Recall, Failure> {
+        let snapshot = self.fresh_documents(call.deadline).await?.into_live(&self.name)?.snapshot;
+        let filter = request.bind(snapshot.schema())?;
+        let mut loader = Loader::new(&self.context, &self.name);
+        let (source, samples, seed) =
+            (snapshot.clone(), request.samples, self.context.host.random());
+        let vectors = loader
+            .run(Some(Lane::Query), move |reader| source.sample_vectors(samples, seed, reader))
+            .await?;
+        let mut sums = Recall { recall: 0.0, ann_rows: 0.0, exact_rows: 0.0 };
+        for vector in &vectors {
+            let query = |exact| {
+                let ranking = Ranking::Nearest { vector: vector.clone(), exact };
+                let output = Output::Rows {
+                    ranking,
+                    offset: 0,
+                    limit: request.top_k,
+                    projection: Projection::default(),
+                };
+                Query { filter: filter.clone(), output }
+            };
+            let approximate = rows(self.search(call, &mut loader, &snapshot, query(false)).await?);
+            let exact = rows(self.search(call, &mut loader, &snapshot, query(true)).await?);
+            // By distance rather than by id, so that a tie for the last place is not a miss.
+            let farthest = exact.last().and_then(|row| row.distance);
+            let found = approximate.iter().filter(|row| row.distance <= farthest).count();
+            sums.recall += if exact.is_empty() { 1.0 } else { found as f64 / exact.len() as f64 };
+            sums.ann_rows += approximate.len() as f64;
+            sums.exact_rows += exact.len() as f64;
+        }
+        if vectors.is_empty() {
+            return Ok(Recall { recall: 1.0, ..sums });
+        }
+        let count = vectors.len() as f64;
+        Ok(Recall {
+            recall: sums.recall / count,
+            ann_rows: sums.ann_rows / count,
+            exact_rows: sums.exact_rows / count,
+        })
+    }
+
+    async fn search(
+        &self,
+        call: &Call,
+        loader: &mut Loader<'_>,
+        snapshot: &Snapshot,
+        query: Query,
+    ) -> Result<Answer, Failure> {
+        let mut search = Search::new(snapshot.clone(), query);
+        let lane = (search.cost() > INLINE_SEARCH).then_some(Lane::Query);
+        match loader.run(lane, move |reader| search.run(reader)).await {
+            // A query that outlasts the grace period finds its segments collected. That is no damage.
+            Err(Error::Damaged(_)) if !self.still_has_segments_of(call, snapshot).await? => {
+                Err(unavailable("the query outlasted its snapshot").into())
+            }
+            answer => Ok(answer?),
+        }
+    }
+
+    async fn still_has_segments_of(
+        &self,
+        call: &Call,
+        snapshot: &Snapshot,
+    ) -> Result<bool, Failure> {
+        let current = self.fresh_documents(call.deadline).await?.segments();
+        Ok(snapshot
+            .segments()
+            .all(|(old, _)| current.iter().any(|segment| segment.info() == old.info())))
+    }
+}
+
+fn rows(answer: Answer) -> Vec<Row> {
+    match answer {
+        Answer::Rows(rows) => rows,
+        Answer::Aggregates(_) => Vec::new(),
+    }
+}

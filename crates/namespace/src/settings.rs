@@ -1,0 +1,39 @@
+//! What an operator may tune. Bounds that nobody should need to tune sit beside the code they bound.
+
+use std::time::Duration;
+
+/// A node's settings for the namespaces that it owns.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Past this many unindexed bytes, a namespace refuses writes.
+    pub backlog_limit_bytes: u64,
+    /// The same, for all of a node's namespaces together.
+    pub node_backlog_limit_bytes: u64,
+    /// How long replaced objects stay in the bucket, for queries and jobs that still read them.
+    pub grace: Duration,
+    /// Deleted rows leave the bucket within this time.
+    pub purge_within: Duration,
+    /// An unused namespace is released after this time.
+    pub idle_release: Duration,
+    /// Past this many, the least recently used namespaces are released early.
+    pub max_open_namespaces: usize,
+    /// The least time between one namespace's log PUTs.
+    pub commit_interval: Duration,
+    /// An idempotency key is remembered for at least this long.
+    pub idempotency_window: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            backlog_limit_bytes: 256 << 20,
+            node_backlog_limit_bytes: 1 << 30,
+            grace: Duration::from_secs(30),
+            purge_within: Duration::from_secs(3600),
+            idle_release: Duration::from_secs(900),
+            max_open_namespaces: 8192,
+            commit_interval: Duration::from_millis(45),
+            idempotency_window: Duration::from_secs(300),
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! An owner's picture of its namespace: the snapshot, and the log entries in its tail.
+//!
+//! Both change together, so a job planned from one agrees with the other.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use freshet_format::Damaged;
+use freshet_host::{Instant, Lane};
+use freshet_model::{Error, Name, Schema};
+use freshet_search::{Chunk, Segment, Snapshot};
+use futures::future::try_join_all;
+
+use crate::context::Context;
+use crate::failure::{damaged, not_found};
+use crate::head::{Contents, Head};
+use crate::keys::Part;
+use crate::loader::Loader;
+use crate::log::{Entry, Logged};
+use crate::position::Position;
+use crate::write::{Receipt, backlog_bytes};
+
+/// What a request finds. Cheap to clone.
+#[derive(Clone)]
+pub(crate) enum Documents {
+    /// The namespace does not exist.
+    Absent,
+    Live(Live),
+    /// Something that the head needs cannot be read. Only deletion works.
+    Damaged(Error),
+}
+
+#[derive(Clone)]
+pub(crate) struct Live {
+    pub snapshot: Snapshot,
+    pub created_at: i64,
+    pub updated_at: i64,
+}
+
+/// A committed entry that no segment covers yet.
+#[derive(Clone)]
+pub(crate) struct TailEntry {
+    pub position: Position,
+    pub backlog_bytes: u64,
+    pub committed_at: Instant,
+    pub receipts: Arc<[Receipt]>,
+}
+
+#[derive(Clone)]
+pub(crate) struct State {
+    pub documents: Documents,
+    /// One for each of the snapshot's chunks.
+    pub tail: VecDeque<TailEntry>,
+    /// The first slot of our epoch that is not applied.
+    pub end: Position,
+}
+
+impl Documents {
+    /// `None` if the namespace does not exist.
+    pub fn existing(&self) -> Result<Option<&Live>, Error> {
+        match self {
+            Self::Absent => Ok(None),
+            Self::Live(live) => Ok(Some(live)),
+            Self::Damaged(error) => Err(error.clone()),
+        }
+    }
+
+    pub fn into_live(self, name: &Name) -> Result<Live, Error> {
+        match self {
+            Self::Absent => Err(not_found(name)),
+            Self::Live(live) => Ok(live),
+            Self::Damaged(error) => Err(error),
+        }
+    }
+
+    pub fn snapshot(&self) -> Option<&Snapshot> {
+        Some(&self.existing().ok()??.snapshot)
+    }
+
+    pub fn segments(&self) -> Vec<Arc<Segment>> {
+        let segments = self.snapshot().into_iter().flat_map(Snapshot::segments);
+        segments.map(|(segment, _)| segment.clone()).collect()
+    }
+}
+
+impl Live {
+    /// The documents in a head's segments.
+    pub async fn open(context: &Context, name: &Name, contents: &Contents) -> Result<Self, Error> {
+        let Contents { schema, segments, created_at, updated_at } = contents.clone();
+        let mut loader = Loader::new(context, name);
+        let opened = loader
+            .open(&segments, move |opened, reader| Snapshot::open(schema.clone(), opened, reader));
+        Ok(Self { snapshot: opened.await?, created_at, updated_at })
+    }
+
+    /// What a head says of these documents, once it covers the segments of `self`.
+    pub fn contents(&self) -> Contents {
+        Contents {
+            schema: self.snapshot.schema().clone(),
+            segments: self.snapshot.segments().map(|(segment, _)| segment.info().clone()).collect(),
+            created_at: self.created_at,
+            updated_at: self.updated_at,
+        }
+    }
+
+    /// `before`, or a new namespace, after more entries.
+    pub async fn append(
+        context: &Context,
+        name: &Name,
+        before: Option<Self>,
+        schema: Arc<Schema>,
+        chunks: Vec<Chunk>,
+        written_at: i64,
+    ) -> Result<Self, Error> {
+        let created_at = before.as_ref().map_or(written_at, |live| live.created_at);
+        let mut loader = Loader::new(context, name);
+        let appended = loader.run(Some(Lane::Write), move |reader| match &before {
+            Some(live) => live.snapshot.append(schema.clone(), &chunks, reader),
+            None => Snapshot::open(schema.clone(), vec![], reader)?.append(
+                schema.clone(),
+                &chunks,
+                reader,
+            ),
+        });
+        Ok(Self { snapshot: appended.await?, created_at, updated_at: written_at.max(created_at) })
+    }
+}
+
+impl TailEntry {
+    pub fn of(entry: &Entry, committed_at: Instant) -> Self {
+        let Entry { position, changes, receipts, .. } = entry;
+        let upserts =
+            changes.upserts.iter().map(|document| backlog_bytes(&document.id, Some(document)));
+        let deletes = changes.deletes.iter().map(|id| backlog_bytes(id, None));
+        let backlog_bytes = upserts.chain(deletes).sum();
+        Self { position: *position, backlog_bytes, committed_at, receipts: receipts[..].into() }
+    }
+}
+
+impl State {
+    /// The indexed part of `head`, which [`Self::replay`] completes.
+    pub async fn load_segments(
+        context: &Context,
+        name: &Name,
+        head: &Head,
+    ) -> Result<Option<Live>, Error> {
+        let Some(contents) = &head.contents else { return Ok(None) };
+        Live::open(context, name, contents).await.map(Some)
+    }
+
+    /// The state at the start of `head`'s epoch: its segments followed by the whole log.
+    pub async fn replay(
+        context: &Context,
+        name: &Name,
+        head: &Head,
+        indexed: Option<Live>,
+        log: Vec<Logged>,
+    ) -> Result<Self, Error> {
+        let entries = log.into_iter().collect::<Result<Vec<Entry>, Error>>()?;
+        let (end, now) = (head.epoch.start(), context.host.now());
+        let tail = entries.iter().map(|entry| TailEntry::of(entry, now)).collect();
+        let Some(last) = entries.last() else {
+            return Ok(Self {
+                documents: indexed.map_or(Documents::Absent, Documents::Live),
+                tail,
+                end,
+            });
+        };
+        // A schema only grows, so the last one describes every entry.
+        let logged_schema = entries.iter().rev().find_map(|entry| entry.schema.clone());
+        let schema = logged_schema.or_else(|| Some(indexed.as_ref()?.snapshot.schema().clone()));
+        let written_at = last.written_at;
+        let invalid = |position, error: Damaged| damaged(&Part::Log(position).key(name), error);
+        let schema = schema.ok_or_else(|| invalid(last.position, Damaged::new("no schema")))?;
+        let chunks = entries.into_iter().map(|Entry { position, changes, .. }| {
+            let schema = schema.clone();
+            async move {
+                let chunk = context.host.compute(Lane::Write, move || Chunk::new(&schema, changes));
+                chunk.await.map_err(|error| invalid(position, error))
+            }
+        });
+        let chunks = try_join_all(chunks).await?;
+        let live = Live::append(context, name, indexed, schema, chunks, written_at).await?;
+        Ok(Self { documents: Documents::Live(live), tail, end })
+    }
+
+    /// Where the log continues once the tail's oldest `entries` are indexed.
+    pub fn position_after(&self, entries: usize) -> Position {
+        self.tail.get(entries).map_or(self.end, |entry| entry.position)
+    }
+
+    /// Whether the tail is empty and no segment holds a deleted or overwritten row.
+    pub fn is_purged(&self) -> bool {
+        let mut segments = self.documents.snapshot().into_iter().flat_map(Snapshot::segments);
+        self.tail.is_empty()
+            && segments.all(|(segment, hidden)| hidden == 0 && segment.info().tombstones == 0)
+    }
+}

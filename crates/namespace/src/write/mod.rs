@@ -1,0 +1,45 @@
+//! The write path: batches are submitted, sequenced into entries, and committed in slot order.
+//!
+//! A write is acknowledged only once its entry, and every entry before it, is in the bucket and in
+//! the snapshot. A refusal means that the write was never sequenced.
+
+mod backlog;
+mod commit;
+mod receipts;
+mod replace;
+mod resolve;
+mod sequence;
+mod submit;
+
+use std::sync::Arc;
+
+use freshet_model::Error;
+use tokio::sync::mpsc;
+
+pub(crate) use backlog::{Backlog, backlog_bytes};
+pub use receipts::IdempotencyKey;
+pub(crate) use receipts::{Receipt, read_receipts, store_receipts};
+pub(crate) use replace::Replacement;
+pub(crate) use sequence::Sequencer;
+pub(crate) use submit::Submission;
+
+use crate::namespace::Namespace;
+
+/// Batches that may wait for their turn: two seconds' worth at the reference load.
+pub(crate) const MAX_WAITING_BATCHES: usize = 8192;
+
+/// Log PUTs in flight. At the default commit interval this rides out a PUT that takes a second.
+const MAX_ENTRIES_IN_FLIGHT: usize = 24;
+
+/// Sequences and commits until either fails. Clients hanging up cannot cancel it.
+pub(crate) async fn run(
+    namespace: Arc<Namespace>,
+    submissions: mpsc::Receiver<Submission>,
+) -> Error {
+    let (sender, receiver) = mpsc::channel(MAX_ENTRIES_IN_FLIGHT);
+    tokio::select! {
+        biased;
+        Err(error) = commit::run(&namespace, receiver) => error,
+        Err(error) = sequence::run(&namespace, submissions, sender) => error,
+    }
+}

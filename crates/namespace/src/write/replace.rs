@@ -1,0 +1,151 @@
+//! Changes of a whole namespace at once: creation, deletion and the end of a copy.
+//!
+//! Each is one swap of the head by the owner, within its epoch. Like a publish, it moves the
+//! position past the log that it replaces, so seals and collection need no special case.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_model::{Error, WriteOutcome};
+
+use super::{IdempotencyKey, Receipt, Sequencer, store_receipts};
+use crate::Call;
+use crate::collect::Output;
+use crate::failure::{Failure, not_found, unavailable, unsettled};
+use crate::head::SavedHead;
+use crate::keys::Part;
+use crate::namespace::Namespace;
+use crate::state::{Documents, Live};
+
+/// What takes the place of a namespace's documents.
+pub(crate) struct Replacement {
+    /// They have no tail.
+    pub documents: Documents,
+    /// Their segments.
+    pub outputs: Vec<Output>,
+    pub outcome: WriteOutcome,
+}
+
+impl Namespace {
+    /// Makes the head say that the namespace exists, which is what listing goes by. It follows the
+    /// first entry, so that a failed first write never leaves an empty namespace behind.
+    pub async fn record_creation(&self, saved: &mut SavedHead, live: &Live) -> Result<(), Error> {
+        let mut head = self.revise(saved);
+        head.contents = Some(live.contents());
+        self.swap_head(saved, head).await
+    }
+
+    /// Deletes the namespace.
+    pub async fn delete(
+        self: &Arc<Self>,
+        call: &Call,
+        key: Option<IdempotencyKey>,
+    ) -> Result<(), Failure> {
+        let allowed = |documents: &Documents| match documents {
+            Documents::Absent => Err(not_found(&call.name)),
+            Documents::Live(_) | Documents::Damaged(_) => Ok(()),
+        };
+        let nothing = Replacement {
+            documents: Documents::Absent,
+            outputs: vec![],
+            outcome: WriteOutcome::default(),
+        };
+        self.replace(call, key, allowed, nothing).await.map(drop)
+    }
+
+    /// The outcome of an earlier write with this key, once that write is committed.
+    pub async fn committed_receipt(
+        &self,
+        call: &Call,
+        key: Option<IdempotencyKey>,
+    ) -> Result<Option<WriteOutcome>, Failure> {
+        let (mut sequencer, _) = self.pause_writes(call.deadline).await?;
+        let receipt = sequencer.receipt(self, key).await?;
+        self.fresh_documents(call.deadline).await?;
+        Ok(receipt)
+    }
+
+    /// Replaces everything, if `allowed` accepts what is there.
+    pub async fn replace(
+        self: &Arc<Self>,
+        call: &Call,
+        key: Option<IdempotencyKey>,
+        allowed: impl Fn(&Documents) -> Result<(), Error>,
+        Replacement { documents, outputs, outcome }: Replacement,
+    ) -> Result<WriteOutcome, Failure> {
+        let (mut sequencer, _) = self.pause_writes(call.deadline).await?;
+        let receipt = sequencer.receipt(self, key).await?;
+        let current = self.fresh_documents(call.deadline).await?;
+        if let Some(outcome) = receipt {
+            return Ok(outcome);
+        }
+        allowed(&current)?;
+        if call.arrived < self.context.cluster.last_woke() {
+            return Err(unavailable("the request was held for too long").into());
+        }
+        // In its own task, so that a client hanging up cannot leave the head and the state apart.
+        let receipt = key.map(|key| Receipt { key, outcome: outcome.clone() });
+        let (namespace, (done, finished)) = (self.clone(), tokio::sync::oneshot::channel());
+        self.context.host.detach(async move {
+            let _ = done
+                .send(namespace.swap_contents(&mut sequencer, documents, outputs, receipt).await);
+        });
+        match self.context.host.until(call.deadline, finished).await {
+            Ok(Ok(swapped)) => Ok(swapped.map(|()| outcome)?),
+            _ => Err(unsettled().into()),
+        }
+    }
+
+    async fn swap_contents(
+        self: &Arc<Self>,
+        sequencer: &mut Sequencer,
+        documents: Documents,
+        mut outputs: Vec<Output>,
+        receipt: Option<Receipt>,
+    ) -> Result<(), Error> {
+        let Self { context, name, .. } = &**self;
+        let mut saved = self.head.lock().await;
+        self.mark_chores().await?;
+        let (end, mut receipts) = self.read(|state| {
+            (
+                state.end,
+                state.tail.iter().flat_map(|entry| entry.receipts.to_vec()).collect::<Vec<_>>(),
+            )
+        })?;
+        receipts.extend(receipt.clone());
+
+        let mut head = self.revise(&saved);
+        head.position = end;
+        head.contents = documents.existing()?.map(Live::contents);
+        // Receipts outlive the documents, or a late duplicate would create the namespace again.
+        if !receipts.is_empty() {
+            let file = self.new_output(Part::Receipts, Duration::ZERO);
+            store_receipts(&context.bucket, name, file.id(), receipts).await?;
+            head.receipts.push(file.id());
+            outputs.push(file);
+        }
+        let replaced = saved.head.clone();
+        let _applying = self.applying.lock().await;
+        outputs.into_iter().for_each(Output::keep);
+        self.swap_head(&mut saved, head).await?;
+
+        sequencer.restart(documents.snapshot().map(|snapshot| snapshot.schema().clone()));
+        let now = context.host.now();
+        if let Some(receipt) = receipt {
+            sequencer.receipts.remember(receipt, now + context.settings.idempotency_window);
+        }
+        let old = self.update(|state| {
+            (std::mem::replace(&mut state.documents, documents), std::mem::take(&mut state.tail))
+        });
+        // The swap is saved, so the change stands even if ownership has ended meanwhile.
+        let Ok((old, tail)) = old else { return Ok(()) };
+        let tail = Vec::from(tail);
+        self.discard_replaced(&replaced, &saved.head, &tail, old.segments());
+        self.backlog.lock().drain(&tail, now);
+        if matches!(old, Documents::Damaged(_)) {
+            // We never learnt which log entries there are. The next sweep lists them.
+            self.chores.leave_to_sweep();
+        }
+        Ok(())
+    }
+}
