@@ -1,0 +1,114 @@
+//! With no indexer the backlog stops at its limit, and with one it drains unaided.
+
+use freshet_local::{Client, Faults, KeyKind};
+use futures::future::join_all;
+
+use crate::fixture::{Cluster, until, until_true};
+use crate::table::Table;
+
+const LIMIT_BYTES: u64 = 1 << 20;
+const BATCH_ROWS: u64 = 100;
+
+async fn cluster_without_indexer() -> Cluster {
+    let cluster = Cluster::start(3, &[&format!("--backlog-limit={LIMIT_BYTES}")]).await;
+    cluster.indexer(0).kill().await;
+    cluster
+}
+
+/// Sends a batch of new rows until it is accepted (true) or refused for the backlog (false).
+async fn offer(table: &Table, client: &Client, batch: u64) -> bool {
+    let client = client.clone().with_header("idempotency-key", &format!("{}-{batch}", table.name));
+    let body = table.batch(batch * BATCH_ROWS..(batch + 1) * BATCH_ROWS, 1);
+    let answered =
+        async || client.write(&table.name, &body).await.ok().filter(|reply| reply.status < 500);
+    let reply = until("the write is answered", answered).await;
+    let is_refusal = reply.status == 429 && reply.headers.contains_key("retry-after");
+    assert!(reply.status == 200 || is_refusal, "{reply:?}");
+    !is_refusal
+}
+
+/// Offers three times the limit, all at once and through every node.
+async fn flood(cluster: &Cluster) -> Table {
+    let (clients, mut table) = (cluster.clients(), Table::new("flooded", 64));
+    let offers =
+        (0..120).zip(clients.iter().cycle()).map(|(batch, client)| offer(&table, client, batch));
+    for (batch, accepted) in (0..).zip(join_all(offers).await) {
+        if accepted {
+            table.expect(batch * BATCH_ROWS..(batch + 1) * BATCH_ROWS, 1);
+        }
+    }
+    table
+}
+
+#[tokio::test]
+async fn the_backlog_limit_holds_across_a_takeover_until_an_indexer_returns() {
+    let cluster = cluster_without_indexer().await;
+    let mut table = flood(&cluster).await;
+    let cast = cluster.cast(&table.name).await;
+    let backlog =
+        table.metadata(&cast.through_other).await["index"]["unindexed_bytes"].as_u64().unwrap();
+    assert!((LIMIT_BYTES * 9 / 10..=LIMIT_BYTES).contains(&backlog), "{backlog}");
+    assert!(table.rows.len() as u64 * 64 * 4 <= LIMIT_BYTES);
+    table.check(&cast.through_other).await;
+
+    let log_puts = async || cluster.traffic("flooded").await.unwrap().of(KeyKind::Log).put;
+    let before = log_puts().await;
+    assert!(!offer(&table, &cast.through_other, 200).await);
+    assert_eq!(log_puts().await, before, "a refused write was sequenced");
+    assert!(offer(&Table::new("neighbour", 64), &cast.through_owner, 0).await);
+
+    cast.owner.kill().await;
+    table.check(&cast.through_other).await;
+    assert!(!offer(&table, &cast.through_other, 201).await);
+
+    cluster.indexer(0).start().await.unwrap();
+    table.until_indexed(&cast.through_other).await;
+    assert!(offer(&table, &cast.through_other, 0x100).await);
+    table.expect(0x100 * BATCH_ROWS..0x101 * BATCH_ROWS, 1);
+    table.check(&cast.through_other).await;
+}
+
+#[tokio::test]
+async fn writers_at_the_limit_are_answered_when_their_owner_is_fenced() {
+    let cluster = cluster_without_indexer().await;
+    let table = flood(&cluster).await;
+    let cast = cluster.cast(&table.name).await;
+    cluster.set_faults(&Faults::cut(&[cast.owner.name()])).await.unwrap();
+    let writers = (200..210).map(async |batch| {
+        crate::fixture::pause((batch - 200) * 400).await;
+        let body = table.batch(batch * BATCH_ROWS..(batch + 1) * BATCH_ROWS, 1);
+        let reply = cast.through_owner.write(&table.name, &body).await.unwrap();
+        assert!(matches!(reply.status, 429 | 503), "{reply:?}");
+    });
+    let takeover = async {
+        let owner = async || cluster.status(&table.name).await["owner"] != cast.owner.name();
+        until_true("another node owns it", owner).await;
+        cluster.set_faults(&Faults::default()).await.unwrap();
+    };
+    tokio::join!(join_all(writers), takeover);
+    table.check(&cast.through_owner).await;
+}
+
+#[tokio::test]
+async fn a_batch_that_could_never_fit_is_too_large() {
+    let cluster = Cluster::start(1, &["--backlog-limit=100000"]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("narrow", 64));
+    table.upsert(&client, 0..10, 1).await;
+    let reply =
+        crate::fixture::settled(async || client.write("narrow", &table.batch(0..1000, 2)).await)
+            .await;
+    assert_eq!(reply.status, 413);
+    table.check(&client).await;
+}
+
+#[tokio::test]
+async fn an_idle_namespace_is_indexed_after_its_owner_died() {
+    let cluster = cluster_without_indexer().await;
+    let mut table = Table::new("orphan", 8);
+    table.upsert(&cluster.client(0), 0..300, 1).await;
+    let cast = cluster.cast(&table.name).await;
+    cast.owner.kill().await;
+    cluster.indexer(0).start().await.unwrap();
+    table.until_indexed(&cast.through_other).await;
+    table.check(&cast.through_other).await;
+}

@@ -1,0 +1,98 @@
+//! What is no longer needed leaves the bucket.
+
+use serde_json::json;
+
+use crate::fixture::{Cluster, until_true};
+use crate::table::Table;
+
+const PROMPTLY: &[&str] = &["--grace=500", "--purge-within=5000"];
+
+/// Whether any object under `prefix` contains `text`.
+async fn bucket_holds(cluster: &Cluster, prefix: &str, text: &str) -> bool {
+    for key in cluster.objects(prefix).await.unwrap().keys() {
+        let reply = cluster.control().get(&format!("/_control/objects/{key}")).await.unwrap();
+        // An object deleted since the listing may have passed the text on to a new one.
+        if reply.status != 200
+            || reply.body.windows(text.len()).any(|bytes| bytes == text.as_bytes())
+        {
+            return true;
+        }
+    }
+    false
+}
+
+#[tokio::test]
+async fn overwrites_leave_at_most_twice_the_live_data() {
+    let cluster = Cluster::start(1, &["--grace=500"]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("churned", 128));
+    table.upsert(&client, 0..4000, 1).await;
+    for version in 2..42 {
+        let ids = (0..4000).filter(|id| (id * 7 + version) % 13 < 4);
+        table.upsert(&client, ids, version).await;
+    }
+    table.until_indexed(&client).await;
+    let live_bytes = 4000 * (128 * 4 + 3 * 8);
+    until_true("the bucket has shrunk", async || {
+        cluster.stored_bytes("churned").await <= 2 * live_bytes
+    })
+    .await;
+    cluster.restart_nodes(|node| node.wipe().unwrap()).await;
+    table.check(&client).await;
+}
+
+async fn a_deleted_row_leaves_the_bucket(owner_dies: bool) {
+    const SECRET: &str = "q7Zx-93kV-forget-Lm20";
+    let cluster = Cluster::start(2, PROMPTLY).await;
+    let (client, mut table) = (cluster.client(0), Table::new("private", 8));
+    table.upsert(&client, 0..3000, 1).await;
+    table.write(&client, &json!({"patch_rows": [{"id": 7, "secret": SECRET}]})).await;
+    table.until_indexed(&client).await;
+    assert!(bucket_holds(&cluster, "namespaces/private/segments/", SECRET).await);
+    let cast = cluster.cast(&table.name).await;
+    table.delete(&client, [7]).await;
+    if owner_dies {
+        cast.owner.kill().await;
+    }
+    // No request may prompt it.
+    until_true("the row is gone", async || !bucket_holds(&cluster, "", SECRET).await).await;
+    table.check(&cast.through_other).await;
+}
+
+#[tokio::test]
+async fn one_deleted_row_leaves_the_bucket() {
+    a_deleted_row_leaves_the_bucket(false).await;
+}
+
+#[tokio::test]
+async fn one_deleted_row_leaves_the_bucket_though_its_owner_died() {
+    a_deleted_row_leaves_the_bucket(true).await;
+}
+
+#[tokio::test]
+async fn a_deleted_namespace_leaves_the_bucket_and_spares_one_with_a_longer_name() {
+    let cluster = Cluster::start(2, PROMPTLY).await;
+    let client = cluster.client(0);
+    let [mut gone, mut kept] = ["case", "case.2"].map(|name| Table::new(name, 32));
+    tokio::join!(gone.upsert(&client, 0..2000, 1), kept.upsert(&client, 0..2000, 1));
+    gone.until_indexed(&client).await;
+    gone.upsert(&client, 1000..3000, 2).await;
+    gone.delete_namespace(&client).await;
+    until_true("at most seals are left", async || cluster.stored_bytes("case").await < 200).await;
+    cluster.restart_nodes(|node| node.wipe().unwrap()).await;
+    kept.check(&client).await;
+    assert_eq!(crate::fixture::settled(async || client.metadata("case").await).await.status, 404);
+}
+
+#[tokio::test]
+async fn an_idle_namespace_is_released_and_opens_again() {
+    let cluster = Cluster::start(1, &["--grace=500", "--idle-release=1500"]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("idle", 8));
+    for version in 1..3 {
+        table.upsert(&client, version * 50..version * 50 + 100, version).await;
+        until_true("no node holds it", async || {
+            client.get("/admin/status").await.unwrap().ok().unwrap()["namespaces"] == json!([])
+        })
+        .await;
+        table.check(&client).await;
+    }
+}

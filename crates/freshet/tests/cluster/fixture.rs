@@ -1,0 +1,149 @@
+//! A cluster for one test, and ways to wait for it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use freshet_local::{Client, Latency, LocalCluster, Options, Process, Reply};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_freshet");
+
+/// Far longer than anything should take, so that only a hang fails a test on a busy machine.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Removed when the test passes, unless a process has logged a panic, which fails the test.
+pub struct Folder(pub TempDir);
+
+impl Folder {
+    pub fn new() -> Self {
+        Self(tempfile::Builder::new().prefix("freshet-test-").tempdir().unwrap())
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        let logs = std::fs::read_dir(self.0.path().join("logs")).into_iter().flatten().flatten();
+        let mut logs = logs.filter_map(|log| std::fs::read_to_string(log.path()).ok());
+        let a_process_panicked = logs.any(|log| log.contains("panicked at"));
+        if a_process_panicked || std::thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("the logs are in {}/logs", self.0.path().display());
+        }
+        assert!(!a_process_panicked || std::thread::panicking(), "a process panicked");
+    }
+}
+
+pub struct Cluster {
+    inner: LocalCluster,
+    _folder: Folder,
+}
+
+impl std::ops::Deref for Cluster {
+    type Target = LocalCluster;
+
+    fn deref(&self) -> &LocalCluster {
+        &self.inner
+    }
+}
+
+impl Cluster {
+    /// With one indexer.
+    pub async fn start(nodes: usize, node_flags: &[&str]) -> Self {
+        let folder = Folder::new();
+        let options = Options {
+            nodes,
+            latency: Latency::REFERENCE,
+            node_flags: node_flags.iter().map(ToString::to_string).collect(),
+            environment: vec![("FRESHET_THREADS".into(), "2".into())],
+            ..Options::new(BINARY, folder.0.path())
+        };
+        Self { inner: LocalCluster::start(options).await.unwrap(), _folder: folder }
+    }
+
+    /// A client of each node.
+    pub fn clients(&self) -> Vec<Client> {
+        (0..self.nodes().len()).map(|index| self.client(index)).collect()
+    }
+
+    /// What the latest owner of an open namespace says of it.
+    pub async fn status(&self, namespace: &str) -> Value {
+        let alive = self.nodes().iter().position(|node| node.pid().is_some()).unwrap();
+        let client = self.client(alive);
+        until("a node reports the namespace", async || {
+            client.metadata(namespace).await.ok()?;
+            let status = client.get("/admin/status").await.ok()?.ok().ok()?;
+            let lines = status["namespaces"].as_array()?.iter();
+            let lines = lines.filter(|line| line["name"] == namespace);
+            lines.max_by_key(|line| line["epoch"].as_u64()).cloned()
+        })
+        .await
+    }
+
+    /// Who has which part in a namespace now.
+    pub async fn cast(&self, namespace: &str) -> Cast {
+        let (name, nodes) = (self.status(namespace).await["owner"].clone(), self.nodes());
+        let index = nodes.iter().position(|node| name == node.name()).unwrap();
+        Cast {
+            owner: self.node(index),
+            through_owner: self.client(index),
+            through_other: self.client((index + 1) % nodes.len()),
+        }
+    }
+
+    /// Kills every node, changes its cache folder, and starts it again.
+    pub async fn restart_nodes(&self, meanwhile: impl Fn(&Process)) {
+        for node in self.nodes() {
+            node.kill().await;
+            meanwhile(&node);
+        }
+        self.start_all().await.unwrap();
+    }
+
+    /// The bytes of a namespace's log, segments and receipts.
+    pub async fn stored_bytes(&self, namespace: &str) -> u64 {
+        self.objects(&format!("namespaces/{namespace}/")).await.unwrap().values().sum()
+    }
+}
+
+pub struct Cast {
+    pub owner: Arc<Process>,
+    pub through_owner: Client,
+    pub through_other: Client,
+}
+
+/// Polls until `attempt` gives something.
+pub async fn until<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(found) = attempt().await {
+            return found;
+        }
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        pause(100).await;
+    }
+}
+
+/// Polls until `holds` does.
+pub async fn until_true(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    until(what, async || holds().await.then_some(())).await;
+}
+
+/// Resends a request as the SDKs do: after a lost connection, a 429 or a 5xx.
+pub async fn settled(mut send: impl AsyncFnMut() -> anyhow::Result<Reply>) -> Reply {
+    until("the request is settled", async || match send().await {
+        Ok(reply) if reply.status != 429 && reply.status < 500 => Some(reply),
+        unsettled => {
+            eprintln!(
+                "resending after {:?}",
+                unsettled.and_then(|reply| reply.ok()).map_err(|error| format!("{error:#}"))
+            );
+            None
+        }
+    })
+    .await
+}
+
+pub async fn pause(milliseconds: u64) {
+    tokio::time::sleep(Duration::from_millis(milliseconds)).await;
+}

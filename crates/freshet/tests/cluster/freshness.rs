@@ -1,0 +1,138 @@
+//! A healthy cluster: every node sees every write at once, without asking the bucket.
+
+use freshet_local::{KeyKind, Stats};
+use futures::future::join_all;
+use serde_json::json;
+
+use crate::fixture::{Cluster, pause, settled, until_true};
+use crate::table::Table;
+
+async fn each_change_is_seen_at_once_through_every_node(flags: &[&str]) {
+    let cluster = Cluster::start(3, flags).await;
+    let (clients, mut table) = (cluster.clients(), Table::new("fresh", 8));
+    let check =
+        async |table: &Table| join_all(clients.iter().map(|client| table.check(client))).await;
+    for (round, writer) in (0..).zip(&clients) {
+        let first = round * 100;
+        table.upsert(writer, first..first + 100, 1).await;
+        check(&table).await;
+        table.upsert(writer, 20..first + 50, 2 + round).await;
+        check(&table).await;
+        table.delete(writer, first / 2..first / 2 + 30).await;
+        check(&table).await;
+        table.write(writer, &json!({"patch_rows": [{"id": first + 99, "note": round}]})).await;
+        let patched = json!({"filters": ["note", "Eq", round], "top_k": 5});
+        for reader in &clients {
+            assert_eq!(table.query(reader, &patched).await["rows"], json!([{"id": first + 99}]));
+        }
+    }
+    table.until_indexed(&clients[0]).await;
+    check(&table).await;
+}
+
+#[tokio::test]
+async fn each_change_is_seen_at_once_under_a_lease() {
+    each_change_is_seen_at_once_through_every_node(&[]).await;
+}
+
+#[tokio::test]
+async fn each_change_is_seen_at_once_without_a_lease() {
+    each_change_is_seen_at_once_through_every_node(&["--lease=0"]).await;
+}
+
+/// Roster reads are left out: they go on at a fixed rate for each node, whatever it serves.
+fn namespace_requests(stats: &Stats) -> u64 {
+    stats.all.total.requests() - stats.all.of(KeyKind::Roster).requests()
+}
+
+#[tokio::test]
+async fn warm_queries_and_idle_namespaces_make_no_bucket_request() {
+    // The long lease keeps a busy machine from adding roster reads of its own.
+    let cluster = Cluster::start(2, &["--lease=10000", "--grace=500"]).await;
+    let (clients, mut table) = (cluster.clients(), Table::new("warm", 16));
+    table.upsert(&clients[0], 0..5000, 1).await;
+    table.until_indexed(&clients[0]).await;
+    until_true("the indexed log is collected", async || {
+        cluster.objects("namespaces/warm/log/").await.unwrap().values().sum::<u64>() < 1000
+    })
+    .await;
+    table.check(&clients[0]).await;
+    let requests = async || {
+        let stats = cluster.stats().await.unwrap();
+        cluster.traffic("warm").await.unwrap().total.requests()
+            + stats.all.of(KeyKind::Heads).requests()
+    };
+    until_true("the idle namespace costs nothing for three seconds", async || {
+        let before = requests().await;
+        pause(3000).await;
+        requests().await == before
+    })
+    .await;
+
+    let (before, start) = (cluster.stats().await.unwrap(), std::time::Instant::now());
+    for index in 0..300 {
+        let query = json!({"rank_by": ["vector", "ANN", table.vector(index, 2)], "top_k": 10,
+            "filters": ["group", "Lte", index % 10], "include_attributes": true});
+        table.query(&clients[index as usize % 2], &query).await;
+    }
+    let after = cluster.stats().await.unwrap();
+    assert_eq!(namespace_requests(&after), namespace_requests(&before), "{before:?}\n{after:?}");
+    let roster_reads = after.all.total.get - before.all.total.get;
+    assert!(roster_reads <= 15 * (1 + start.elapsed().as_secs()), "{roster_reads} roster reads");
+}
+
+#[tokio::test]
+async fn no_write_query_or_takeover_lists_the_bucket() {
+    let cluster = Cluster::start(2, &["--grace=600000"]).await;
+    let mut table = Table::new("unlisted", 8);
+    // With every listing taking hours, a request that waited for one would never be answered.
+    let all = freshet_local::Profile { list_factor: Some(100_000), ..Default::default() };
+    cluster.set_faults(&freshet_local::Faults { all, ..Default::default() }).await.unwrap();
+    table.upsert(&cluster.client(0), 0..100, 1).await;
+    let cast = cluster.cast(&table.name).await;
+    cast.owner.kill().await;
+    for version in 2..6 {
+        table.upsert(&cast.through_other, 50..150, version).await;
+        table.check(&cast.through_other).await;
+    }
+    assert_eq!(cluster.traffic(&table.name).await.unwrap().total.list, 0);
+}
+
+#[tokio::test]
+async fn concurrent_batches_share_log_entries() {
+    let cluster = Cluster::start(2, &[]).await;
+    let (clients, mut table) = (cluster.clients(), Table::new("busy", 8));
+    table.upsert(&clients[0], 0..1, 1).await;
+    let writer = async |writer: u64| {
+        for id in writer * 10..writer * 10 + 10 {
+            table.write(&clients[writer as usize % 2], &table.batch([id], 1)).await;
+        }
+    };
+    join_all((0..200).map(writer)).await;
+    table.expect(0..2000, 1);
+    table.check(&clients[1]).await;
+    let entries = cluster.traffic(&table.name).await.unwrap().of(KeyKind::Log).put;
+    assert!(entries < 400, "{entries} log PUTs for 2,000 batches");
+}
+
+#[tokio::test]
+async fn the_recall_endpoint_measures_the_index() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("recall", 24));
+    for first in (0..30_000).step_by(10_000) {
+        table.upsert(&client, first..first + 10_000, 1).await;
+    }
+    table.until_indexed(&client).await;
+    let query = json!({"rank_by": ["vector", "ANN", table.vector(1, 1)], "top_k": 1});
+    let reply = table.query(&client, &query).await;
+    assert_eq!(reply["rows"][0]["id"], 1);
+    assert_eq!(reply["performance"]["exhaustive_search_count"], 0);
+    for request in [json!({"num": 100}), json!({"num": 100, "filters": ["group", "Lt", 3]})] {
+        let path = "/v1/namespaces/recall/_debug/recall";
+        let reply = settled(async || client.send("POST", path, request.to_string()).await).await;
+        let figures = ["avg_recall", "avg_ann_count", "avg_exhaustive_count"];
+        let [recall, found, exact] =
+            figures.map(|name| reply.ok().unwrap()[name].as_f64().unwrap());
+        assert!((0.9..=1.0).contains(&recall) && found == 10.0 && exact == 10.0, "{reply:?}");
+    }
+}

@@ -1,0 +1,15 @@
+//! End-to-end tests: real processes and sockets, with the bucket 100-200 ms away.
+//!
+//! They assert outcomes and counts, never speed. A failed test prints where its logs were kept.
+#![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "tests of real processes")]
+
+mod backpressure;
+mod caches;
+mod collection;
+mod dev_command;
+mod durability;
+mod emulator;
+mod failover;
+mod fixture;
+mod freshness;
+mod table;
