@@ -3,27 +3,32 @@
 use std::time::Duration;
 
 use freshet_format::{Damaged, ReadError, Reader};
-use freshet_model::{Vector, VectorAttribute};
+use freshet_model::{Projection, Vector, VectorAttribute};
 
 use super::Scope;
 use super::rows::{Place, Ranked};
 use crate::filter::Matches;
+use crate::snapshot::LiveSegment;
 use crate::tail::TailMatches;
-use crate::vector::{Candidates, Nearest, Neighbor, Parts};
-use crate::{Round, bitmap};
+use crate::vector::{Candidates, Index, Nearest, Neighbor, Parts};
+use crate::{Round, Snapshot, bitmap};
+
+/// For this many matches, fetching each one's full vector costs less than fetching codes would.
+const FEW_ROWS: u64 = 64;
 
 pub(super) struct ByDistance {
     nearest: Nearest,
     query: Vector,
     count: usize,
     exact: bool,
+    waited_for_filter: bool,
     tail: Option<TailMatches>,
 }
 
 impl ByDistance {
     pub fn new(attribute: &VectorAttribute, query: Vector, count: usize, exact: bool) -> Self {
         let nearest = Nearest::new(attribute, query.clone(), count, exact);
-        Self { nearest, query, count, exact, tail: None }
+        Self { nearest, query, count, exact, waited_for_filter: false, tail: None }
     }
 
     pub fn cost(&self, segment_rows: u64, tail_rows: u64) -> Duration {
@@ -35,20 +40,23 @@ impl ByDistance {
         for index in 0..scope.selections.len() {
             round.attempt(scope.segment(index, reader).matches().map(drop))?;
         }
-        round.finish().inspect_err(|_| self.foresee(scope, reader))?;
+        round.finish().inspect_err(|_| {
+            self.waited_for_filter = true;
+            self.foresee(scope, reader);
+        })?;
 
         let Scope { snapshot, filter, selections, .. } = scope;
+        let live = snapshot.live_segments();
+        let matches = selections.iter().zip(live).map(|(selection, live)| selection.matches(live));
+        let matches: Vec<Matches<'_>> = matches.collect::<Result<_, _>>()?;
+        if std::mem::take(&mut self.waited_for_filter) {
+            self.skip_codes(snapshot, &matches, reader);
+        }
+        let segments = with_indexes(live, &matches)?;
         let tail = match &mut self.tail {
             Some(tail) => tail,
             unset => unset.insert(snapshot.tail().select(filter.as_ref())?),
         };
-        let live = snapshot.live_segments();
-        let matches = selections.iter().zip(live).map(|(selection, live)| selection.matches(live));
-        let matches: Vec<Matches<'_>> = matches.collect::<Result<_, _>>()?;
-        let mut segments = Vec::with_capacity(live.len());
-        for (live, matches) in live.iter().zip(&matches) {
-            segments.push((live.segment.vectors()?, matches as &dyn Candidates));
-        }
         let masks: Vec<_> =
             tail.by_chunk(snapshot.tail()).map(|(it, mask)| (it, Mask(mask))).collect();
         let mut chunks = Vec::with_capacity(masks.len());
@@ -68,27 +76,50 @@ impl ByDistance {
         Ok(rank(&found?))
     }
 
-    /// While filter data is missing, lets a throwaway search note the codes that it would read,
-    /// so that they come in the same round.
-    fn foresee(&self, scope: &Scope, reader: &Reader) {
+    /// While filter data is missing, lets a throwaway search over made-up candidates note the
+    /// codes that the real one is likely to read, so that they come in the same round.
+    fn foresee(&self, scope: &Scope, reader: &Reader) -> Option<()> {
         let live = scope.snapshot.live_segments();
         let estimates = scope.selections.iter().zip(live).map(|(it, live)| it.estimate(live));
-        let Some(pending) = estimates.map(|it| it.map(Pending)).collect::<Option<Vec<_>>>() else {
-            return;
+        let estimates: Vec<u32> = estimates.collect::<Option<_>>()?;
+        if self.exact || estimates.iter().copied().map(u64::from).sum::<u64>() <= FEW_ROWS {
+            return None;
+        }
+        let guess =
+            |(live, estimate): (&LiveSegment, u32)| Guess::new(live.segment.rows(), estimate);
+        let guesses: Vec<_> = live.iter().zip(estimates).map(guess).collect();
+        let segments = with_indexes(live, &guesses).ok()?;
+        let attribute = scope.snapshot.schema().vector.as_ref()?;
+        let mut trial = Nearest::new(attribute, self.query.clone(), self.count, false);
+        trial.run(&Parts { segments: &segments, tail: &[] }, reader).ok().map(drop)
+    }
+
+    /// After a round spent on the filter, skips the round of codes if so few rows match that all
+    /// their full vectors and documents can be fetched instead.
+    fn skip_codes(&mut self, snapshot: &Snapshot, matches: &[Matches<'_>], reader: &Reader) {
+        let few = |count: fn(&Matches<'_>) -> u32| {
+            matches.iter().map(|matches| u64::from(count(matches))).sum::<u64>() <= 4 * FEW_ROWS
         };
-        let segments: Result<Vec<_>, Damaged> = live
-            .iter()
-            .zip(&pending)
-            .map(|(live, pending)| Ok((live.segment.vectors()?, pending as &dyn Candidates)))
-            .collect();
-        // An exact search lets go of pinned blocks, which only the real one may do.
-        if let (Ok(segments), Some(attribute), false) =
-            (segments, &scope.snapshot.schema().vector, self.exact)
-        {
-            let mut trial = Nearest::new(attribute, self.query.clone(), self.count, false);
-            let _ = trial.run(&Parts { segments: &segments, tail: &[] }, reader);
+        let Some(attribute) = &snapshot.schema().vector else { return };
+        if few(|matches| matches.estimate()) && few(|matches| matches.count()) {
+            self.nearest = Nearest::new(attribute, self.query.clone(), self.count, true);
+            let vector = Projection { vector: true, attributes: Vec::new() };
+            for (matches, segment) in matches.iter().zip(0..) {
+                for row in matches.to_list() {
+                    // Only for the note of what is missing; damage shows again when it is read.
+                    let _ = Place::in_segment(segment, row).document(snapshot, &vector, reader);
+                }
+            }
         }
     }
+}
+
+fn with_indexes<'a>(
+    segments: &'a [LiveSegment],
+    candidates: &'a [impl Candidates],
+) -> Result<Vec<(&'a Index, &'a dyn Candidates)>, Damaged> {
+    let pairs = segments.iter().zip(candidates);
+    pairs.map(|(live, rows)| Ok((live.segment.vectors()?, rows as &dyn Candidates))).collect()
 }
 
 fn rank(neighbors: &[Neighbor]) -> Vec<Ranked> {
@@ -116,15 +147,27 @@ impl Candidates for Mask<'_> {
     }
 }
 
-/// Candidates of which only the rough number is known yet.
-struct Pending(u32);
+/// Evenly spread candidates, a little sparser than the real ones are thought to be, so that a
+/// search of them goes further. Every cluster has one, however few are real.
+struct Guess {
+    word: u64,
+    estimate: u32,
+}
 
-impl Candidates for Pending {
+impl Guess {
+    fn new(rows: u32, estimate: u32) -> Self {
+        let bits = (u64::from(estimate) * 32 / u64::from(rows.max(1))).clamp(1, 32) as u32;
+        Self { word: (1 << bits) - 1, estimate: if estimate == 0 { 0 } else { rows } }
+    }
+}
+
+impl Candidates for Guess {
     fn estimate(&self) -> u32 {
-        self.0
+        self.estimate
     }
 
-    fn fill(&self, _first_word: usize, _words: &mut [u64]) -> Result<(), ReadError> {
-        Err(ReadError::Missing)
+    fn fill(&self, _first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
+        words.fill(self.word);
+        Ok(())
     }
 }
