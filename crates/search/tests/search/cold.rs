@@ -1,0 +1,151 @@
+//! How many rounds, and how many bytes, computations need when little is in memory.
+
+use std::ops::Bound;
+use std::sync::{Arc, LazyLock};
+
+use freshet_model::{
+    Aggregate, Answer, AttributeId, Document, Field, Filter, Id, Output, Query, Ranking, Scalar,
+    ScalarType, Schema, Value, Vector,
+};
+use freshet_search::{Segment, Snapshot};
+use rand::RngExt;
+
+use crate::generate::{Generator, attribute, field, rows, scalar};
+use crate::table::{Memory, Table};
+
+const ROWS: u32 = 200_000;
+
+fn random_vector(generator: &mut Generator) -> Vector {
+    let corner = generator.random.random_range(0..1u64 << 6);
+    let coordinate =
+        |index: u32| (corner >> (index % 6) & 1) as f32 + generator.random.random::<f32>() / 2.0;
+    Vector((0..64).map(coordinate).collect())
+}
+
+fn generator() -> Generator {
+    let mut generator = Generator::new(1, ScalarType::Uint, Some(64), ROWS);
+    generator.add_attribute(attribute(ScalarType::Int, false, true), 100, 1.0);
+    generator.add_attribute(attribute(ScalarType::Datetime, false, true), 1 << 20, 1.0);
+    generator.add_attribute(attribute(ScalarType::String, false, true), 1 << 20, 1.0);
+    generator.add_attribute(attribute(ScalarType::Uint, true, true), 3000, 1.0);
+    generator
+}
+
+/// One segment too large to be all front, and two small ones.
+static LARGE: LazyLock<Table> = LazyLock::new(|| {
+    let mut generator = generator();
+    let mut table = Table::new(generator.schema.clone());
+    for (count, deleting) in [(ROWS, 0.0), (5000, 0.2), (500, 0.2)] {
+        let (mut upserts, deletes) = generator.changes(count, deleting);
+        upserts.iter_mut().for_each(|it| it.vector = Some(random_vector(&mut generator)));
+        table.write(upserts, deletes);
+        table.fold_all();
+    }
+    table
+});
+
+fn open(table: &Table, count: usize, memory: Arc<Memory>) -> usize {
+    let opened = table.objects.try_read_from(memory, |reader| {
+        let infos = table.snapshot.segments().take(count).map(|(segment, _)| segment.info());
+        let segments = infos.map(|info| Segment::open(info, reader)).collect::<Result<_, _>>()?;
+        Snapshot::open(table.schema.clone(), segments, reader)
+    });
+    opened.unwrap().1.bytes
+}
+
+#[test]
+fn the_fronts_are_modest_and_enough_to_open_a_namespace() {
+    let info = LARGE.snapshot.segments().next().unwrap().0.info();
+    let front_bytes: u64 = info.front.iter().map(|range| range.end - range.start).sum();
+    assert!(front_bytes <= 8 << 20 && info.bytes > 60 << 20, "{front_bytes} of {}", info.bytes);
+    assert_eq!(open(&LARGE, 3, LARGE.fronts()), 0);
+}
+
+#[test]
+fn opening_one_segment_reads_only_its_directory() {
+    let info = LARGE.snapshot.segments().next().unwrap().0.info();
+    assert_eq!(open(&LARGE, 1, Arc::default()), info.directory.payload_bytes as usize);
+}
+
+#[test]
+fn a_small_namespace_is_all_front() {
+    let mut generator = generator();
+    let mut table = Table::new(generator.schema.clone());
+    table.write(generator.changes(10_000, 0.0).0, Vec::new());
+    table.fold_all();
+    let fronts = table.fronts();
+    (0..20).for_each(|_| {
+        assert_eq!(table.query_from(fronts.clone(), &generator.query(true)).1.rounds, 0)
+    });
+}
+
+#[test]
+fn a_nearest_query_takes_two_rounds_after_the_fronts() {
+    let one =
+        |index, scalar_type, number| Filter::In(field(index), vec![scalar(scalar_type, number)]);
+    let since = |number| {
+        Filter::Range(
+            field(1),
+            Bound::Included(scalar(ScalarType::Datetime, number)),
+            Bound::Unbounded,
+        )
+    };
+    let rare_text = LARGE.documents.values().nth(777).unwrap().field(field(2)).unwrap();
+    let filters = [
+        Filter::And(vec![]),
+        one(0, ScalarType::Int, 0),
+        one(0, ScalarType::Int, 70),
+        Filter::In(field(2), rare_text.to_vec()),
+        Filter::Not(Box::new(Filter::In(field(2), rare_text.to_vec()))),
+        one(3, ScalarType::Uint, 0),
+        one(3, ScalarType::Uint, 2000),
+        since(400_000),
+        since(1_040_000),
+        Filter::And(vec![since(400_000), Filter::Not(Box::new(since(402_000)))]),
+        Filter::And(vec![since(400_000), one(3, ScalarType::Uint, 0)]),
+        Filter::Or(vec![since(1_000_000), one(0, ScalarType::Int, 70)]),
+    ];
+    let (fronts, mut generator) = (LARGE.fronts(), generator());
+    let everything = Arc::new(LARGE.objects.blocks.clone());
+    for filter in filters {
+        let nearest = Ranking::Nearest { vector: random_vector(&mut generator), exact: false };
+        let query = rows(Some(filter), nearest, 10);
+        let (answer, fetches) = LARGE.query_from(fronts.clone(), &query);
+        assert!(fetches.rounds <= 2, "{fetches:?} for {:?}", query.filter);
+        assert_eq!(answer, LARGE.query_from(everything.clone(), &query).0);
+    }
+}
+
+#[test]
+fn a_page_of_an_export_reads_little_more_than_its_rows() {
+    let last = Bound::Excluded(Scalar::Uint(150_000));
+    let after = Filter::Range(Field::Id, last, Bound::Unbounded);
+    let query = rows(Some(after), Ranking::Field { field: Field::Id, descending: false }, 10);
+    let (answer, fetches) = LARGE.query_from(Arc::default(), &query);
+    crate::oracle::check(&LARGE.schema, &LARGE.documents, &query, &answer);
+    assert!(fetches.rounds <= 3 && fetches.bytes < 500_000, "{fetches:?}");
+}
+
+#[test]
+fn a_scan_of_an_attribute_made_filterable_later_goes_window_by_window() {
+    let attributes = vec![attribute(ScalarType::String, false, false)];
+    let mut table = Table::new(Schema { id: ScalarType::Uint, vector: None, attributes });
+    let texts = ["a", "b"].map(|letter| Scalar::String(letter.repeat(50_000).into()));
+    let document = |number: u64| {
+        let attributes = vec![(AttributeId(0), Value::Scalar(texts[number as usize % 2].clone()))];
+        Document { id: Id(Scalar::Uint(number)), vector: None, attributes }
+    };
+    table.write((0..2000).map(document).collect(), Vec::new());
+    table.fold_all();
+    Arc::make_mut(&mut table.schema).attributes[0].filterable = true;
+    table.write(Vec::new(), Vec::new());
+
+    let filter = Some(Filter::In(field(0), vec![texts[1].clone()]));
+    let query = Query { filter, output: Output::Aggregates(vec![("n".into(), Aggregate::Count)]) };
+    let (answer, fetches) = table.query_from(Arc::default(), &query);
+    assert_eq!(
+        answer,
+        Answer::Aggregates(vec![("n".into(), freshet_model::Number::Integer(1000))])
+    );
+    assert!(fetches.largest_round_bytes < 35 << 20 && fetches.bytes < 101_000_000, "{fetches:?}");
+}

@@ -1,0 +1,11 @@
+//! The crate's public interface, compared with a plain map and brute force.
+#![allow(clippy::unwrap_used, reason = "helpers of tests")]
+
+mod cold;
+mod damage;
+mod generate;
+mod operations;
+mod oracle;
+mod stored_format;
+mod table;
+mod traps;

@@ -1,0 +1,198 @@
+//! A namespace without its log or head: a snapshot, the objects behind it, and the plain map that
+//! it must agree with. Every read starts with an empty memory and fetches what it is told to.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use freshet_format::{Block, BlockKey, Damaged, ObjectId, ReadError, Reader};
+use freshet_model::{Answer, Changes, Document, Id, Query, Schema};
+use freshet_search::{Built, Chunk, Search, Segment, SegmentInfo, Snapshot, fold, merge};
+
+/// More than any test needs: a computation that goes on longer makes no progress.
+const MOST_ROUNDS: usize = 200;
+
+pub type Memory = HashMap<BlockKey, Block>;
+
+/// What a computation fetched.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fetches {
+    pub rounds: usize,
+    pub bytes: usize,
+    pub largest_round_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Objects {
+    pub blocks: Memory,
+    made: u128,
+}
+
+impl Objects {
+    pub fn fresh_id(&mut self) -> ObjectId {
+        self.made += 1;
+        ObjectId(self.made)
+    }
+
+    pub fn put(&mut self, built: &Built) {
+        let start = BlockKey { object: built.info.object, offset: 0 };
+        self.blocks.extend(Block::split(start, &built.bytes).unwrap());
+    }
+
+    /// Runs `compute` to its end, with only `memory` at hand to begin with.
+    pub fn try_read_from<T>(
+        &self,
+        memory: Arc<Memory>,
+        mut compute: impl FnMut(&Reader) -> Result<T, ReadError>,
+    ) -> Result<(T, Fetches), Damaged> {
+        let reader = Reader::new(memory);
+        let mut fetches = Fetches::default();
+        loop {
+            match compute(&reader) {
+                Ok(value) => return Ok((value, fetches)),
+                Err(ReadError::Damaged(damaged)) => return Err(damaged),
+                Err(ReadError::Missing) => {}
+            }
+            let missing = reader.take_missing();
+            assert!(!missing.is_empty(), "stopped without saying what is missing");
+            assert!(fetches.rounds < MOST_ROUNDS, "no progress");
+            let mut bytes = 0;
+            for (object, block) in missing {
+                let key = block.key(object);
+                let found = self.blocks.get(&key).ok_or_else(|| Damaged::new("no such block"))?;
+                bytes += found.len();
+                reader.pin([(key, found.clone())]);
+            }
+            fetches.rounds += 1;
+            fetches.bytes += bytes;
+            fetches.largest_round_bytes = fetches.largest_round_bytes.max(bytes);
+        }
+    }
+
+    pub fn try_read<T>(
+        &self,
+        compute: impl FnMut(&Reader) -> Result<T, ReadError>,
+    ) -> Result<T, Damaged> {
+        self.try_read_from(Arc::default(), compute).map(|(value, _)| value)
+    }
+
+    pub fn read<T>(&self, compute: impl FnMut(&Reader) -> Result<T, ReadError>) -> T {
+        self.try_read(compute).unwrap()
+    }
+
+    pub fn open(&self, info: &SegmentInfo) -> Arc<Segment> {
+        self.read(|reader| Segment::open(info, reader))
+    }
+}
+
+/// A merge that has been built, and may be published later.
+pub struct Merged {
+    inputs: Range<usize>,
+    segment: Option<Arc<Segment>>,
+}
+
+pub struct Table {
+    pub schema: Arc<Schema>,
+    pub snapshot: Snapshot,
+    pub objects: Objects,
+    pub documents: BTreeMap<Id, Document>,
+    pub log: Vec<Changes>,
+}
+
+impl Table {
+    pub fn new(schema: Schema) -> Self {
+        let (schema, objects) = (Arc::new(schema), Objects::default());
+        let snapshot = objects.read(|reader| Snapshot::open(schema.clone(), Vec::new(), reader));
+        Self { schema, snapshot, objects, documents: BTreeMap::new(), log: Vec::new() }
+    }
+
+    pub fn write(&mut self, upserts: Vec<Document>, deletes: Vec<Id>) {
+        self.documents.extend(upserts.iter().map(|it| (it.id.clone(), it.clone())));
+        deletes.iter().for_each(|id| drop(self.documents.remove(id)));
+        let changes = Changes { upserts, deletes };
+        let chunks = [Chunk::new(&self.schema, changes.clone()).unwrap()];
+        self.snapshot =
+            self.objects.read(|it| self.snapshot.append(self.schema.clone(), &chunks, it));
+        self.log.push(changes);
+    }
+
+    pub fn segment_count(&self) -> usize {
+        self.snapshot.segments().count()
+    }
+
+    /// Folds and publishes the oldest `entries` of the log.
+    pub fn fold(&mut self, entries: usize) {
+        let (object, changes) = (self.objects.fresh_id(), self.log.drain(..entries).collect());
+        let built = fold(object, &self.schema, changes, self.segment_count() > 0).unwrap();
+        let segment = self.store(built);
+        self.snapshot =
+            self.objects.read(|it| self.snapshot.publish_fold(entries, segment.clone(), it));
+    }
+
+    pub fn fold_all(&mut self) {
+        self.fold(self.log.len());
+    }
+
+    pub fn build_merge(&mut self, inputs: Range<usize>) -> Merged {
+        let segments = self.snapshot.segments().enumerate().take(inputs.end).skip(inputs.start);
+        let job = segments.map(|(index, (it, _))| (it.info().clone(), self.snapshot.hidden(index)));
+        // As it travels to an indexer.
+        let job = postcard::to_stdvec(&job.collect::<Vec<_>>()).unwrap();
+        let job: Vec<_> = postcard::from_bytes(&job).unwrap();
+        let object = self.objects.fresh_id();
+        let built = self.objects.read(|it| merge(object, &self.schema, &job, inputs.start > 0, it));
+        Merged { inputs, segment: self.store(built) }
+    }
+
+    pub fn publish_merge(&mut self, Merged { inputs, segment }: Merged) {
+        let publish =
+            |it: &Reader| self.snapshot.publish_merge(inputs.clone(), segment.clone(), it);
+        self.snapshot = self.objects.read(publish);
+    }
+
+    pub fn merge(&mut self, inputs: Range<usize>) {
+        let merged = self.build_merge(inputs);
+        self.publish_merge(merged);
+    }
+
+    /// Opens the segments and replays the log, as a new owner would.
+    pub fn reopen(&mut self) {
+        let segments = self.snapshot.segments().map(|(it, _)| self.objects.open(it.info()));
+        let segments: Vec<_> = segments.collect();
+        let opened =
+            self.objects.read(|it| Snapshot::open(self.schema.clone(), segments.clone(), it));
+        let chunk = |changes: &Changes| Chunk::new(&self.schema, changes.clone()).unwrap();
+        let chunks: Vec<_> = self.log.iter().map(chunk).collect();
+        self.snapshot = self.objects.read(|it| opened.append(self.schema.clone(), &chunks, it));
+    }
+
+    /// The blocks of the segments' fronts.
+    pub fn fronts(&self) -> Arc<Memory> {
+        let in_front = |key: &BlockKey| {
+            let mut infos = self.snapshot.segments().map(|(segment, _)| segment.info());
+            let info = infos.find(|info| info.object == key.object);
+            info.is_some_and(|info| info.front.iter().any(|range| range.contains(&key.offset)))
+        };
+        let blocks = self.objects.blocks.iter().filter(|(key, _)| in_front(key));
+        Arc::new(blocks.map(|(key, block)| (*key, block.clone())).collect())
+    }
+
+    pub fn query_from(&self, memory: Arc<Memory>, query: &Query) -> (Answer, Fetches) {
+        let mut search = Search::new(self.snapshot.clone(), query.clone());
+        self.objects.try_read_from(memory, |reader| search.run(reader)).unwrap()
+    }
+
+    pub fn query(&self, query: &Query) -> Answer {
+        self.query_from(Arc::default(), query).0
+    }
+
+    fn store(&mut self, built: Option<Built>) -> Option<Arc<Segment>> {
+        let built = built?;
+        self.objects.put(&built);
+        let segment = self.objects.open(&built.info);
+        let listed: u64 = segment.blocks().iter().map(|it| it.range().end - it.offset).sum();
+        assert_eq!(listed, built.bytes.len() as u64, "the segment lists every block");
+        Some(segment)
+    }
+}
