@@ -25,8 +25,8 @@ impl Shares {
             bucket_reads: (limit / 8).clamp(32 * MIB, 512 * MIB),
             disk_reads: (limit / 64).clamp(4 * MIB, 64 * MIB),
             disk_writes: (limit / 16).clamp(16 * MIB, 256 * MIB),
-            // At 150 ms a round trip the ceiling is about 400 MB/s, and leaves the rest to queries.
-            warming: (limit / 16).clamp(16 * MIB, 64 * MIB),
+            // At 150 ms a round trip the ceiling is about 500 MB/s, and leaves the rest to queries.
+            warming: (limit / 8).clamp(16 * MIB, 96 * MIB),
             disk_buffer: (limit / 64).clamp(2 * MIB, 16 * MIB),
         }
     }
@@ -59,8 +59,10 @@ impl Budget {
         self.free.clone().acquire_many_owned(self.capped(bytes)).await.expect("never closed")
     }
 
+    /// Lends at once or not at all. A large request is charged only three quarters of the budget,
+    /// or any small loan would shut it out.
     pub(super) fn try_take(&self, bytes: u64) -> Option<Loan> {
-        self.free.clone().try_acquire_many_owned(self.capped(bytes)).ok()
+        self.free.clone().try_acquire_many_owned(self.capped(bytes).min(self.bytes / 4 * 3)).ok()
     }
 
     fn capped(&self, bytes: u64) -> u32 {

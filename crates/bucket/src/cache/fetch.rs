@@ -3,26 +3,21 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use freshet_format::{Block, BlockKey, BlockRef, BlockSource, ObjectId};
+use freshet_format::{BlockKey, BlockRef, BlockSource, ObjectId};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
-use metrics::counter;
 use tokio::sync::oneshot;
 
 use super::budget::Budget;
+use super::range::end_of;
 use super::runs::{batches, runs, span_bytes, stored_bytes};
 use super::sharing::{Load, LoadId, Offer, Wanted};
-use super::tiers::{Blocks, payload_bytes};
 use super::{Cache, FetchError, Fetched, Tiers};
 
 /// Small enough that one query's reads from disk are verified on several threads.
 const DISK_BATCH_BYTES: u64 = 1 << 20;
-/// A range's blocks are found on disk one after another, since each tells where the next starts.
-/// Past about one round trip of that, the bucket is quicker for the rest.
-const LONGEST_DISK_WALK: Duration = Duration::from_millis(250);
 
 /// What one load reads.
 enum Job {
@@ -149,7 +144,12 @@ impl Tiers {
     }
 
     /// Those from the bucket come last.
-    async fn read(&self, key: &str, object: ObjectId, job: Job) -> Result<Fetched, FetchError> {
+    async fn read(
+        self: &Arc<Self>,
+        key: &str,
+        object: ObjectId,
+        job: Job,
+    ) -> Result<Fetched, FetchError> {
         let (mut blocks, from_bucket) = match job {
             Job::Run(run) => (Vec::new(), self.read_run(key, object, &run).await?),
             Job::Disk(wanted) => {
@@ -157,62 +157,17 @@ impl Tiers {
                 let found = self.read_disk_noting_losses(object, wanted, &mut lost).await;
                 (found, self.read_runs(key, object, lost).await?)
             }
-            Job::Range(mut range) => {
-                let found = self.walk_caches(object, &mut range).await;
-                let start = BlockKey { object, offset: range.start };
-                let rest = match range.is_empty() {
-                    true => Vec::new(),
-                    false => {
-                        self.read_bucket(key, range, move |body| Block::split(start, body)).await?
-                    }
-                };
-                (found, rest)
-            }
+            Job::Range(range) => self.read_range(key, object, range).await?,
         };
         let count = from_bucket.len();
         blocks.extend(from_bucket);
         Ok(Fetched { blocks, from_bucket: count })
     }
 
-    /// Takes from the front of `range` the blocks that the caches hold.
-    async fn walk_caches(&self, object: ObjectId, range: &mut Range<u64>) -> Blocks {
-        let deadline = self.host.now() + LONGEST_DISK_WALK;
-        let mut blocks = Vec::new();
-        while !range.is_empty() && self.host.now() < deadline {
-            let next = BlockKey { object, offset: range.start };
-            let block = match self.memory.peek(next) {
-                None if self.disk_may_hold(next) => {
-                    self.read_disk(vec![next]).await.pop().map(|(_, block)| block)
-                }
-                in_memory => in_memory,
-            };
-            let Some(block) = block else { break };
-            range.start = end_of(next, &block);
-            blocks.push((next, block));
-        }
-        blocks
-    }
-
-    /// Puts blocks in memory, and those from the bucket on disk too unless it is falling behind:
-    /// no query waits for a write.
+    /// Puts blocks in memory, and those from the bucket on disk too.
     fn keep(self: &Arc<Self>, fetched: &Fetched) {
         self.memory.insert(&fetched.blocks);
         let new = &fetched.blocks[fetched.blocks.len() - fetched.from_bucket..];
-        if new.is_empty() || self.disk_writable_bytes() == 0 {
-            return;
-        }
-        let Some(loan) = self.disk_writes.try_take(payload_bytes(new)) else {
-            counter!("freshet_cache_disk_skipped_blocks_total").increment(new.len() as u64);
-            return;
-        };
-        let (tiers, new) = (self.clone(), new.to_vec());
-        self.host.detach(async move {
-            tiers.write_disk(new).await;
-            drop(loan);
-        });
+        self.write_disk_behind(new);
     }
-}
-
-fn end_of(key: BlockKey, block: &Block) -> u64 {
-    BlockRef { offset: key.offset, payload_bytes: block.len() as u32 }.range().end
 }

@@ -125,7 +125,7 @@ impl LocalDisk {
         let write = self.threads.spawn(async move {
             let last = pieces.last().map(|(key, _)| key.clone());
             for (key, piece) in pieces {
-                engine.storage_writer(key).insert(piece);
+                enqueue(&engine, key, piece);
             }
             engine.storage().wait().await;
             drop(loan);
@@ -250,6 +250,14 @@ impl Layout {
     }
 }
 
+/// foyer numbers an entry and queues it in two steps, and on recovery drops the rest of a region
+/// at the first number out of order. So only one thread at a time may be in there.
+fn enqueue(engine: &Engine, key: PieceKey, piece: Bytes) {
+    static IN_TURN: Mutex<()> = Mutex::new(());
+    let _turn = IN_TURN.lock();
+    drop(engine.storage_writer(key).insert(piece));
+}
+
 async fn read_block(engine: &Engine, buffer: &Arc<Budget>, key: BlockKey) -> Option<Bytes> {
     let mut found: Vec<Bytes> = Vec::new();
     while found.last().is_none_or(|piece| piece.len() == PIECE_BYTES) {
@@ -259,7 +267,7 @@ async fn read_block(engine: &Engine, buffer: &Arc<Budget>, key: BlockKey) -> Opt
                 if populated.age == Age::Old
                     && let Some(loan) = buffer.try_take(buffered_bytes(&value))
                 {
-                    engine.storage_writer(piece_key).insert(value.clone());
+                    enqueue(engine, piece_key, value.clone());
                     let storage = engine.storage().clone();
                     engine.storage().spawner().spawn(async move {
                         storage.wait().await;

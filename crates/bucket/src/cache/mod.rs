@@ -8,6 +8,7 @@ mod disk;
 mod fetch;
 mod local_disk;
 mod memory;
+mod range;
 mod runs;
 mod sharing;
 mod tiers;

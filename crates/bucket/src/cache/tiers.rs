@@ -1,6 +1,7 @@
 //! Moving blocks from one tier to another. Everything read is verified, from disk as from the bucket.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId};
@@ -121,6 +122,23 @@ impl Tiers {
             .await;
             counter!("freshet_cache_disk_written_bytes_total").increment(bytes as u64);
         }
+    }
+
+    /// As `write_disk`, in the background, and not at all if the disk is falling behind: no query
+    /// waits for a write.
+    pub(super) fn write_disk_behind(self: &Arc<Self>, blocks: &[(BlockKey, Block)]) {
+        if blocks.is_empty() || self.disk_writable_bytes() == 0 {
+            return;
+        }
+        let Some(loan) = self.disk_writes.try_take(payload_bytes(blocks)) else {
+            counter!("freshet_cache_disk_skipped_blocks_total").increment(blocks.len() as u64);
+            return;
+        };
+        let (tiers, blocks) = (self.clone(), blocks.to_vec());
+        self.host.detach(async move {
+            tiers.write_disk(blocks).await;
+            drop(loan);
+        });
     }
 
     /// Does `work` on `bytes` bytes, off the async threads unless they are few.

@@ -3,16 +3,20 @@
 use std::collections::BTreeMap;
 use std::iter::repeat_n;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_bucket::{Cache, Disk, FetchError};
 use freshet_format::{BlockKey, BlockRef};
+use freshet_host::Host;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::scripted::{Fate, ROUND_TRIP, Scripted, ms, take};
 use crate::segment::{MIB, Segment};
+
+const DISK_READ: Duration = ms(1);
 
 #[derive(Default)]
 struct MapDisk(Mutex<BTreeMap<BlockKey, Bytes>>);
@@ -28,6 +32,7 @@ impl Disk for MapDisk {
     }
 
     async fn read(&self, keys: Vec<BlockKey>) -> Vec<Option<Bytes>> {
+        Host::virtual_time(0).sleep(DISK_READ).await;
         keys.iter().map(|key| self.0.lock().get(key).cloned()).collect()
     }
 
@@ -190,4 +195,14 @@ async fn warming_reads_no_more_than_it_can_keep() {
     segment.warm(&cache).await;
     assert!(take(&store.bytes_read) <= 32 * MIB);
     assert_eq!(segment.fetch(&cache, &segment.blocks[..100]).await, 0, "the most useful are kept");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_read_before_comes_from_disk_all_at_once() {
+    let (store, cache) = cache(64 * MIB, Some(Arc::new(MapDisk::default())));
+    let segment = Segment::plant(&store, "a", 1, repeat_n(20_000, 1000)).await;
+    segment.fetch_range(&cache).await;
+    cache.close().await;
+    cache.forget(segment.object, &segment.blocks);
+    assert_eq!(store.timed(segment.fetch_range(&cache)).await, (0, DISK_READ * 2));
 }
