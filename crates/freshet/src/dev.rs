@@ -1,12 +1,13 @@
 //! `freshet dev`: a whole cluster on this machine, each part its own process, kept running.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use freshet_local::{Latency, LocalCluster, Options, Process};
 
 use crate::process::termination;
+use crate::serve::{default_cache_disk, default_cache_memory};
 use crate::units;
 
 const RESTART_AFTER: Duration = Duration::from_secs(2);
@@ -70,12 +71,19 @@ struct NodeFlags {
 }
 
 impl NodeFlags {
-    fn into_arguments(self) -> Vec<String> {
+    fn into_arguments(self, nodes: u64, data: &Path) -> Vec<String> {
+        let share = |flag, variable, whole: u64| match std::env::var_os(variable) {
+            Some(_) => flag,
+            None => Option::or(flag, Some(whole / nodes)),
+        };
         let named = [
             ("backlog-limit", self.backlog_limit),
             ("lease", self.lease),
-            ("cache-memory", self.cache_memory),
-            ("cache-disk", self.cache_disk),
+            (
+                "cache-memory",
+                share(self.cache_memory, "FRESHET_CACHE_MEMORY", default_cache_memory()),
+            ),
+            ("cache-disk", share(self.cache_disk, "FRESHET_CACHE_DISK", default_cache_disk(data))),
             ("grace", self.grace),
             ("purge-within", self.purge_within),
             ("idle-release", self.idle_release),
@@ -94,7 +102,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         port: arguments.port,
         latency: arguments.latency,
         api_key: arguments.api_key,
-        node_flags: arguments.node.into_arguments(),
+        node_flags: arguments.node.into_arguments(arguments.nodes.into(), &arguments.data),
         indexer_flags: arguments.indexer_flag,
         ..Options::new(std::env::current_exe()?, arguments.data)
     };
