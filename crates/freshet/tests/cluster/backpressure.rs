@@ -3,7 +3,7 @@
 use freshet_local::{Client, Faults, KeyKind};
 use futures::future::join_all;
 
-use crate::fixture::{Cluster, until, until_true};
+use crate::fixture::{Cluster, owner_of, pause, settled, until, until_true};
 use crate::table::Table;
 
 const LIMIT_BYTES: u64 = 1 << 20;
@@ -75,13 +75,13 @@ async fn writers_at_the_limit_are_answered_when_their_owner_is_fenced() {
     let cast = cluster.cast(&table.name).await;
     cluster.set_faults(&Faults::cut(&[cast.owner.name()])).await.unwrap();
     let writers = (200..210).map(async |batch| {
-        crate::fixture::pause((batch - 200) * 400).await;
+        pause((batch - 200) * 400).await;
         let body = table.batch(batch * BATCH_ROWS..(batch + 1) * BATCH_ROWS, 1);
         let reply = cast.through_owner.write(&table.name, &body).await.unwrap();
         assert!(matches!(reply.status, 429 | 503), "{reply:?}");
     });
     let takeover = async {
-        let owner = async || cluster.status(&table.name).await["owner"] != cast.owner.name();
+        let owner = async || owner_of(&table.name, &cast.through_other).await != cast.owner.name();
         until_true("another node owns it", owner).await;
         cluster.set_faults(&Faults::default()).await.unwrap();
     };
@@ -94,9 +94,7 @@ async fn a_batch_that_could_never_fit_is_too_large() {
     let cluster = Cluster::start(1, &["--backlog-limit=100000"]).await;
     let (client, mut table) = (cluster.client(0), Table::new("narrow", 64));
     table.upsert(&client, 0..10, 1).await;
-    let reply =
-        crate::fixture::settled(async || client.write("narrow", &table.batch(0..1000, 2)).await)
-            .await;
+    let reply = settled(async || client.write("narrow", &table.batch(0..1000, 2)).await).await;
     assert_eq!(reply.status, 413);
     table.check(&client).await;
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use freshet_local::{Client, KeyKind};
 use serde_json::json;
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, until_true};
 use crate::table::Table;
 
 fn files(folder: &Path) -> Vec<PathBuf> {
@@ -42,7 +42,7 @@ async fn data_four_times_the_memory_cache_is_served_from_disk() {
     let fetched = async || {
         cluster.stats().await.unwrap().by_client[node.name()].of(KeyKind::Segments).get_bytes
     };
-    crate::fixture::until_true("an exact scan of everything needs no bucket read", async || {
+    until_true("an exact scan of everything needs no bucket read", async || {
         let before = fetched().await;
         table.check(&client).await;
         fetched().await == before

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::fixture::{Cluster, until_true};
+use crate::fixture::{Cluster, settled, until_true};
 use crate::table::Table;
 
 const PROMPTLY: &[&str] = &["--grace=500", "--purge-within=5000"];
@@ -80,7 +80,7 @@ async fn a_deleted_namespace_leaves_the_bucket_and_spares_one_with_a_longer_name
     until_true("at most seals are left", async || cluster.stored_bytes("case").await < 200).await;
     cluster.restart_nodes(|node| node.wipe().unwrap()).await;
     kept.check(&client).await;
-    assert_eq!(crate::fixture::settled(async || client.metadata("case").await).await.status, 404);
+    assert_eq!(settled(async || client.metadata("case").await).await.status, 404);
 }
 
 #[tokio::test]

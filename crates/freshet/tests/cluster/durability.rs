@@ -6,7 +6,7 @@ use freshet_local::{Client, Faults, Process, Profile};
 use futures::future::join_all;
 
 use crate::fixture::{Cluster, pause, until_true};
-use crate::table::Table;
+use crate::table::{Table, page_from};
 
 const BATCH_ROWS: u64 = 7;
 
@@ -136,7 +136,7 @@ async fn a_damaged_namespace_gives_errors_and_leaves_the_others_alone() {
 
     let [mut sound, damaged @ ..] = tables;
     let refusals = damaged.iter().map(async |table| {
-        let reply = client.query(&table.name, &crate::table::page_from(0)).await.unwrap();
+        let reply = client.query(&table.name, &page_from(0)).await.unwrap();
         assert!(reply.status >= 500, "{}: {reply:?}", table.name);
     });
     let service = async {

@@ -66,23 +66,11 @@ impl Cluster {
         (0..self.nodes().len()).map(|index| self.client(index)).collect()
     }
 
-    /// What the latest owner of an open namespace says of it.
-    pub async fn status(&self, namespace: &str) -> Value {
-        let alive = self.nodes().iter().position(|node| node.pid().is_some()).unwrap();
-        let client = self.client(alive);
-        until("a node reports the namespace", async || {
-            client.metadata(namespace).await.ok()?;
-            let status = client.get("/admin/status").await.ok()?.ok().ok()?;
-            let lines = status["namespaces"].as_array()?.iter();
-            let lines = lines.filter(|line| line["name"] == namespace);
-            lines.max_by_key(|line| line["epoch"].as_u64()).cloned()
-        })
-        .await
-    }
-
     /// Who has which part in a namespace now.
     pub async fn cast(&self, namespace: &str) -> Cast {
-        let (name, nodes) = (self.status(namespace).await["owner"].clone(), self.nodes());
+        let nodes = self.nodes();
+        let alive = nodes.iter().position(|node| node.pid().is_some()).unwrap();
+        let name = owner_of(namespace, &self.client(alive)).await;
         let index = nodes.iter().position(|node| name == node.name()).unwrap();
         Cast {
             owner: self.node(index),
@@ -110,6 +98,18 @@ pub struct Cast {
     pub owner: Arc<Process>,
     pub through_owner: Client,
     pub through_other: Client,
+}
+
+/// The name of a namespace's latest owner, as the node behind `client` sees it.
+pub async fn owner_of(namespace: &str, client: &Client) -> Value {
+    until("a node reports the namespace", async || {
+        client.metadata(namespace).await.ok()?;
+        let status = client.get("/admin/status").await.ok()?.ok().ok()?;
+        let lines = status["namespaces"].as_array()?.iter();
+        let lines = lines.filter(|line| line["name"] == namespace);
+        lines.max_by_key(|line| line["epoch"].as_u64()).map(|line| line["owner"].clone())
+    })
+    .await
 }
 
 /// Polls until `attempt` gives something.

@@ -1,6 +1,6 @@
 //! A healthy cluster: every node sees every write at once, without asking the bucket.
 
-use freshet_local::{KeyKind, Stats};
+use freshet_local::{Faults, KeyKind, Profile, Stats};
 use futures::future::join_all;
 use serde_json::json;
 
@@ -86,8 +86,8 @@ async fn no_write_query_or_takeover_lists_the_bucket() {
     let cluster = Cluster::start(2, &["--grace=600000"]).await;
     let mut table = Table::new("unlisted", 8);
     // With every listing taking hours, a request that waited for one would never be answered.
-    let all = freshet_local::Profile { list_factor: Some(100_000), ..Default::default() };
-    cluster.set_faults(&freshet_local::Faults { all, ..Default::default() }).await.unwrap();
+    let all = Profile { list_factor: Some(100_000), ..Default::default() };
+    cluster.set_faults(&Faults { all, ..Default::default() }).await.unwrap();
     table.upsert(&cluster.client(0), 0..100, 1).await;
     let cast = cluster.cast(&table.name).await;
     cast.owner.kill().await;
