@@ -72,6 +72,11 @@ impl Host {
         Self(Arc::new(virtual_time::VirtualTime::new(seed)))
     }
 
+    /// The machine, for wrapping in another.
+    pub fn machine(&self) -> Arc<dyn Machine> {
+        self.0.clone()
+    }
+
     /// Elapsed time, counting any suspension. Comparable only within this process.
     pub fn now(&self) -> Instant {
         self.0.now()

@@ -46,8 +46,10 @@ pub(crate) struct Attempt {
 /// The body of a `Service::Forward` call.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Answered with an [`Outcome`].
-    Request(Request, Attempt),
+    /// Answered with an [`Outcome`]: the receiver's own, or that of `onward`.
+    Request { request: Request, attempt: Attempt, onward: Option<Incarnation> },
+    /// Answered with nothing.
+    Probe,
     /// Answered with the node's report for the cluster's status.
     Report,
 }
@@ -111,8 +113,8 @@ pub(crate) trait Wire: Serialize + DeserializeOwned {
 impl Wire for Message {
     fn body(&mut self) -> Option<&mut Bytes> {
         match self {
-            Self::Request(request, _) => Some(&mut request.body),
-            Self::Report => None,
+            Self::Request { request, .. } => Some(&mut request.body),
+            Self::Probe | Self::Report => None,
         }
     }
 }

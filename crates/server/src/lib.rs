@@ -4,11 +4,13 @@
 //! simulation. A request passes through these modules in order:
 //!
 //! 1. `endpoint` and `keys`: what is asked, and whether the caller may ask it;
-//! 2. `router`: finds the namespace's owner and sends it the unparsed body, as a `forward` message;
-//! 3. `owner`: parses the body, calls the namespace and renders the `reply`.
+//! 2. `router`: finds the namespace's owner, to which the `courier` `forward`s the unparsed body;
+//! 3. `owner`: asks `admission`, parses the body, calls the namespace and renders the `reply`.
 //!
 //! [`net`] puts a node or an indexer on a real port.
 
+mod admission;
+mod courier;
 mod endpoint;
 mod forward;
 mod gzip;

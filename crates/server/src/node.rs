@@ -15,6 +15,7 @@ use http::request::Parts as Head;
 use http::{HeaderName, Response};
 use sha2::{Digest, Sha256};
 
+use crate::admission::Admission;
 use crate::endpoint::{Endpoint, Operation};
 use crate::forward::{Message, Request, Wire};
 use crate::keys::{Grant, Keys};
@@ -94,11 +95,13 @@ impl Node {
         let Parts { host, bucket, cache, transport } = parts;
         let cluster =
             Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
+        let admission = Admission::new(&host);
+        let fair = Host::new(admission.clone());
         let namespaces =
-            Namespaces::start(host.clone(), bucket, cache, cluster.clone(), settings.namespaces);
+            Namespaces::start(fair, bucket, cache, cluster.clone(), settings.namespaces);
         let body_memory = BodyMemory::new(settings.limits);
         Ok(Self(Arc::new(Shared {
-            router: Router::new(Owner { host, cluster, namespaces, body_memory }),
+            router: Router::new(Owner { host, cluster, namespaces, admission, body_memory }),
             keys: settings.keys,
             queries: Meter::new(Operation::Query.label()),
             writes: Meter::new(Operation::Write.label()),
@@ -238,17 +241,25 @@ impl Node {
 
     async fn answer_router(&self, body: Bytes) -> Option<Bytes> {
         let now = self.owner().host.now();
-        let Message::Request(request, attempt) = Message::decode(&body)? else {
-            return Some(self.report(now).encode());
+        let (request, attempt, onward) = match Message::decode(&body)? {
+            Message::Request { request, attempt, onward } => (request, attempt, onward),
+            Message::Probe => return Some(Bytes::new()),
+            Message::Report => return Some(self.report(now).encode()),
         };
         let _in_flight = InFlight::new(&self.0.in_flight);
-        Some(self.owner().attempt(&request, attempt, now).await.encode())
+        let outcome = match onward {
+            Some(to) => Box::pin(self.0.router.courier.send(&request, attempt, to, None)).await,
+            None => self.owner().attempt(&request, attempt, now).await,
+        };
+        Some(outcome.encode())
     }
 
     fn report(&self, now: Instant) -> Report {
         let traffic = Traffic {
             ready: self.is_ready(),
             requests_in_flight: self.0.in_flight.load(Relaxed),
+            queued_searches: self.owner().admission.queued(),
+            search_seconds_total: self.owner().admission.busy().as_secs_f64(),
             queries: self.0.queries.recent(now),
             writes: self.0.writes.recent(now),
         };

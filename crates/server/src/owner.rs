@@ -8,6 +8,7 @@ use freshet_host::{Host, Instant};
 use freshet_model::{Answer, Error, QueryOutcome};
 use freshet_namespace::{Call, Failure, IdempotencyKey, Namespaces};
 
+use crate::admission::Admission;
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::gzip;
@@ -18,6 +19,7 @@ pub(crate) struct Owner {
     pub(crate) host: Host,
     pub(crate) cluster: Cluster,
     pub(crate) namespaces: Namespaces,
+    pub(crate) admission: Arc<Admission>,
     pub(crate) body_memory: Arc<BodyMemory>,
 }
 
@@ -53,7 +55,8 @@ impl Owner {
         let work = Work { request, call, attempt, began };
         // Boxed, the rarer operations do not swell the future that every query moves about.
         let reply = match request.operation {
-            Operation::Query => self.query(&work).await,
+            Operation::Query => self.admitted(&work, || self.query(&work)).await,
+            Operation::Recall => Box::pin(self.admitted(&work, || self.manage(&work))).await,
             Operation::Write => Box::pin(self.write(&work)).await,
             _ => Box::pin(self.manage(&work)).await,
         };
@@ -61,6 +64,15 @@ impl Owner {
             Ok(reply) => Outcome::Replied(compress(&self.host, reply, request.accepts_gzip).await),
             Err(failure) => failure.into(),
         }
+    }
+
+    async fn admitted<F: Future<Output = Result<Reply, Failure>>>(
+        &self,
+        work: &Work<'_>,
+        search: impl FnOnce() -> F,
+    ) -> Result<Reply, Failure> {
+        let Request { tenant, name, .. } = work.request;
+        self.admission.admit(*tenant, name, work.began, search).map_err(Failure::Error)?.await
     }
 
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {

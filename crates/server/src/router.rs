@@ -7,13 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{CallError, Incarnation, Service, Standing, View};
+use freshet_cluster::{Incarnation, Standing, View};
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
 
+use crate::courier::Courier;
 use crate::endpoint::Operation;
-use crate::forward::{Attempt, Message, Outcome, Request, Wire};
-use crate::limits::sized;
+use crate::forward::{Attempt, Outcome, Request};
 use crate::owner::{Owner, held_across_pause};
 use crate::remembered::RememberedOwners;
 use crate::reply::Reply;
@@ -34,6 +34,7 @@ const LONGEST_BACK_OFF: Duration = Duration::from_millis(200);
 
 pub(crate) struct Router {
     pub(crate) owner: Owner,
+    pub(crate) courier: Courier,
     remembered: RememberedOwners,
 }
 
@@ -55,7 +56,8 @@ pub(crate) struct Arrival {
 
 impl Router {
     pub(crate) fn new(owner: Owner) -> Self {
-        Self { owner, remembered: RememberedOwners::default() }
+        let courier = Courier::new(owner.host.clone(), owner.cluster.clone());
+        Self { owner, courier, remembered: RememberedOwners::default() }
     }
 
     /// Dropping the future hangs up on the owner too.
@@ -109,33 +111,9 @@ impl Router {
             host.until(limit, Box::pin(self.owner.attempt(request, attempt, progress.received)))
                 .await
         } else {
-            host.until(limit, self.forward(request, attempt, target.node)).await
+            host.until(limit, self.courier.deliver(request, attempt, target.node)).await
         };
         outcome.unwrap_or_else(|_| Outcome::Unsettled("the owner did not answer in time".into()))
-    }
-
-    async fn forward(&self, request: &Request, attempt: Attempt, to: Incarnation) -> Outcome {
-        let Owner { host, cluster, .. } = &self.owner;
-        let began = host.now();
-        let message = Message::Request(request.clone(), attempt);
-        let message =
-            sized(host, request.body.len() / COPYING_IS_FASTER, || message.encode()).await;
-        if request.operation.changes_state() && began < cluster.last_woke() {
-            return held_across_pause().into();
-        }
-        // Clients are not told the transport's reasons, which name addresses inside the cluster.
-        match cluster.call(to, Service::Forward, message).await {
-            Ok(bytes) => Outcome::decode(&bytes)
-                .unwrap_or_else(|| Outcome::Unsettled("the owner's reply was unreadable".into())),
-            Err(CallError::NotDelivered(reason)) => {
-                tracing::debug!(request = request.id, reason, "forwarding failed");
-                Outcome::Unavailable("the namespace's owner cannot be reached".into())
-            }
-            Err(CallError::NoReply(reason)) => {
-                tracing::debug!(request = request.id, reason, "forwarding got no reply");
-                Outcome::Unsettled("the namespace's owner did not reply".into())
-            }
-        }
     }
 
     async fn back_off(&self, pause: Duration, tried: &Arc<View>) {
@@ -162,9 +140,6 @@ impl Router {
         }
     }
 }
-
-/// Copying a byte takes about this many times less than parsing one.
-const COPYING_IS_FASTER: usize = 32;
 
 /// The guessed owner while it is a member, otherwise the node that placement prefers.
 fn choose(view: &View, name: &Name, guess: Option<Incarnation>) -> Option<Target> {

@@ -38,6 +38,9 @@ struct Load {
 pub(crate) struct Traffic {
     pub(crate) ready: bool,
     pub(crate) requests_in_flight: usize,
+    pub(crate) queued_searches: usize,
+    /// Its rate of growth is the number of cores that are searching.
+    pub(crate) search_seconds_total: f64,
     /// Of the requests that clients sent to this node, wherever they were answered.
     pub(crate) queries: Recent,
     pub(crate) writes: Recent,

@@ -11,6 +11,8 @@ mod callee;
 mod caller;
 mod frame;
 mod handshake;
+#[cfg(test)]
+mod tests;
 
 pub(super) use callee::{Called, accept};
 pub use caller::Peers;

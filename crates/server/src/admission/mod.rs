@@ -1,0 +1,138 @@
+//! Shares the query threads fairly among keys and namespaces, and refuses what they cannot serve.
+//!
+//! It stands between the namespaces and [`Lane::Query`], so it sees only work that wants a thread.
+//! A query that waits for the bucket or for a takeover is in no queue: it delays nobody and causes
+//! no refusal. Queries are refused only on arrival, before any work is spent on them.
+
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_host::{Host, Instant, Lane, Machine};
+use freshet_model::{Error, Name};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+
+use crate::keys::Tenant;
+use queue::{Line, Queue, Round};
+
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+type Work = Box<dyn FnOnce() + Send>;
+type Searches<T> = Round<Tenant, Round<Option<Name>, Line<T>>>;
+/// Whose share a search uses.
+type Share = (Tenant, (Option<Name>, ()));
+
+/// For work on the lane that no request is waiting for.
+const NOBODY: Share = (Tenant(0), (None, ()));
+
+tokio::task_local! {
+    static SHARE: Share;
+}
+
+/// A [`Machine`] like the one that it wraps, but with a fair query lane.
+pub(crate) struct Admission {
+    machine: Arc<dyn Machine>,
+    lane: Arc<FairLane>,
+}
+
+struct FairLane {
+    host: Host,
+    searches: Mutex<Searches<Work>>,
+    queued: AtomicUsize,
+    busy_microseconds: AtomicU64,
+    busy: metrics::Counter,
+}
+
+impl Admission {
+    pub(crate) fn new(host: &Host) -> Arc<Self> {
+        let lane = FairLane {
+            host: host.clone(),
+            searches: Mutex::default(),
+            queued: AtomicUsize::new(0),
+            busy_microseconds: AtomicU64::new(0),
+            busy: metrics::counter!("freshet_search_microseconds_total"),
+        };
+        Arc::new(Self { machine: host.machine(), lane: Arc::new(lane) })
+    }
+
+    /// Runs `query` with its searches on the share of `tenant` and `name`, unless that is full.
+    pub(crate) fn admit<F: Future>(
+        &self,
+        tenant: Tenant,
+        name: &Name,
+        now: Instant,
+        query: impl FnOnce() -> F,
+    ) -> Result<impl Future<Output = F::Output>, Error> {
+        let share = (tenant, (Some(name.clone()), ()));
+        if self.queued() > 0 && self.lane.searches.lock().refuses(&share, now) {
+            return Err(too_many_queries());
+        }
+        Ok(SHARE.scope(share, query()))
+    }
+
+    /// The searches that are waiting for a thread.
+    pub(crate) fn queued(&self) -> usize {
+        self.lane.queued.load(Relaxed)
+    }
+
+    /// The time that threads have spent searching since the node started.
+    pub(crate) fn busy(&self) -> Duration {
+        Duration::from_micros(self.lane.busy_microseconds.load(Relaxed))
+    }
+}
+
+pub(crate) fn too_many_queries() -> Error {
+    Error::Overloaded { reason: "too many concurrent queries".into(), retry_after: RETRY_AFTER }
+}
+
+impl FairLane {
+    fn run_next(&self) {
+        let began = self.host.now();
+        let (share, work) = self.searches.lock().pop(began).expect("each call follows a push");
+        self.queued.fetch_sub(1, Relaxed);
+        work();
+        let cost = self.host.now() - began;
+        self.searches.lock().charge(&share, cost);
+        self.busy_microseconds.fetch_add(cost.as_micros() as u64, Relaxed);
+        self.busy.increment(cost.as_micros() as u64);
+    }
+}
+
+impl Machine for Admission {
+    /// The real lane gets one call for each search, but which search it runs is decided only then.
+    fn compute(&self, lane: Lane, work: Work) {
+        if lane != Lane::Query {
+            return self.machine.compute(lane, work);
+        }
+        let (share, now) = (SHARE.try_with(Share::clone).unwrap_or(NOBODY), self.now());
+        self.lane.queued.fetch_add(1, Relaxed);
+        self.lane.searches.lock().push(&share, work, now);
+        let fair = self.lane.clone();
+        self.machine.compute(lane, Box::new(move || fair.run_next()));
+    }
+
+    fn now(&self) -> Instant {
+        self.machine.now()
+    }
+
+    fn wall_time(&self) -> i64 {
+        self.machine.wall_time()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.machine.sleep(duration)
+    }
+
+    fn random(&self) -> u64 {
+        self.machine.random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.machine.spawn(task);
+    }
+}

@@ -1,0 +1,90 @@
+//! One simulated thread serves open-loop streams of searches for ten seconds.
+
+use super::queue::{OVERLOADED_WAIT, TOLERATED_WAIT};
+use super::*;
+
+const STEP: Duration = Duration::from_micros(10);
+const STEPS: u32 = 1_000_000;
+
+struct Stream {
+    tenant: u64,
+    /// It goes round these namespaces.
+    names: std::ops::Range<u32>,
+    cost: Duration,
+    /// The share of the thread that it asks for.
+    load: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Tally {
+    /// The share of the thread that it got.
+    served: f64,
+    refused: u32,
+    longest_wait: Duration,
+    last_wait: Duration,
+}
+
+fn stream(tenant: u64, names: std::ops::Range<u32>, cost_microseconds: u64, load: f64) -> Stream {
+    Stream { tenant, names, cost: Duration::from_micros(cost_microseconds), load }
+}
+
+fn run<const N: usize>(streams: [Stream; N]) -> [Tally; N] {
+    let mut queue = Searches::<(usize, Instant)>::default();
+    let (mut tallies, mut sent) = ([Tally::default(); N], [0; N]);
+    let mut running: Option<(Share, Duration, Instant)> = None;
+    for step in 0..STEPS {
+        let now = Instant::after_boot(STEP * step);
+        for (index, Stream { tenant, names, cost, load }) in streams.iter().enumerate() {
+            if (STEP * step).mul_f64(*load) >= *cost * sent[index] {
+                let name = Name::new(&(names.start + sent[index] % names.len() as u32).to_string());
+                let share = (Tenant(*tenant), (name.ok(), ()));
+                sent[index] += 1;
+                if queue.refuses(&share, now) {
+                    tallies[index].refused += 1;
+                } else {
+                    queue.push(&share, (index, now), now);
+                }
+            }
+        }
+        if let Some((share, cost, _)) = running.take_if(|(_, _, ends)| now >= *ends) {
+            queue.charge(&share, cost);
+        }
+        if running.is_none()
+            && let Some((share, (index, arrived))) = queue.pop(now)
+        {
+            let (tally, cost) = (&mut tallies[index], streams[index].cost);
+            tally.served += cost.div_duration_f64(STEP * STEPS);
+            tally.last_wait = now - arrived;
+            tally.longest_wait = tally.longest_wait.max(tally.last_wait);
+            running = Some((share, cost, now + cost));
+        }
+    }
+    tallies
+}
+
+#[test]
+fn a_flooded_namespace_is_refused_and_its_neighbours_are_not() {
+    let [flood, others] = run([stream(1, 0..1, 200, 2.0), stream(1, 1..50, 200, 0.3)]);
+    assert!(flood.refused > 0 && flood.served > 0.68, "{flood:?}");
+    assert!(flood.longest_wait < 4 * TOLERATED_WAIT && flood.last_wait < 4 * OVERLOADED_WAIT);
+    assert!(others.refused == 0 && others.longest_wait < Duration::from_millis(1), "{others:?}");
+}
+
+#[test]
+fn a_key_gains_nothing_by_spreading_over_namespaces() {
+    let [flood, other] = run([stream(1, 0..100_000, 200, 3.0), stream(2, 0..1, 200, 0.45)]);
+    assert!(flood.served > 0.53 && flood.last_wait < 6 * OVERLOADED_WAIT, "{flood:?}");
+    assert!(other.refused == 0 && other.longest_wait < Duration::from_millis(1), "{other:?}");
+}
+
+#[test]
+fn shares_are_of_time_and_not_of_searches() {
+    let [costly, cheap] = run([stream(1, 0..1, 5_000, 2.0), stream(1, 1..2, 100, 2.0)]);
+    assert!((costly.served - cheap.served).abs() < 0.1, "{costly:?} {cheap:?}");
+}
+
+#[test]
+fn nothing_is_refused_below_capacity() {
+    let tallies = run([stream(1, 0..1, 50_000, 0.5), stream(2, 1..9, 100, 0.48)]);
+    assert!(tallies.iter().all(|tally| tally.refused == 0), "{tallies:?}");
+}
