@@ -88,10 +88,12 @@ impl Mean {
 
 impl Series {
     pub fn new(name: &str, seen: &Observations, includes: impl Fn(&Record) -> bool) -> Self {
-        let seconds = (seen.span.end - seen.span.start).div_ceil(SECOND);
+        // A sliver at the end joins the last whole second.
+        let seconds = ((seen.span.end - seen.span.start) / SECOND).max(1);
         let mut by_second = vec![Tally::default(); seconds as usize];
         for record in seen.records.iter().filter(|record| includes(record)) {
-            by_second[((record.due - seen.span.start) / SECOND) as usize].add(record);
+            let second = ((record.due - seen.span.start) / SECOND).min(seconds - 1);
+            by_second[second as usize].add(record);
         }
         let (name, total) = (name.to_owned(), Tally::default());
         let mut series = Self { name, quantiles_ms: BTreeMap::new(), total, by_second: Vec::new() };

@@ -85,7 +85,7 @@ fn draw(path: &Path, title: &str, across: &str, lines: Vec<Line>) -> Result<()> 
         .max_light_lines(0)
         .x_desc(across)
         .y_desc("milliseconds (misses are drawn at the top)")
-        .x_label_formatter(&|value| format!("{value:.0}"))
+        .x_label_formatter(&|value| format!("{value}"))
         .y_label_formatter(&|value| format!("{}", (value * 10.0).round() / 10.0))
         .draw()?;
     for (line, colour) in lines.into_iter().zip(COLOURS.iter().cycle()) {
