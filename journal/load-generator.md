@@ -72,4 +72,11 @@ machine with a load average near 27:
 HTTP/1.1 needs a connection for each request in flight, so these are bounded: 12,000 in all, and
 2,000 queries and 4,000 writes for one namespace. Beyond that a request waits in the generator, on
 the clock. In a long stall the cluster therefore holds fewer requests than a real crowd would send
-it, and the rest show as timeouts.
+it, and the rest are missed after 5 s as "not sent".
+
+**A mistake.** At first the 10 s timeout ran from the time a request was due, waiting included. In the
+first full-size run, on a starved machine, the queue for the hot namespace grew to 10 s, after which
+each request was sent just in time to be abandoned: 0 of 240,325 writes succeeded, and the generator
+would have kept it so whatever the server did. The timeout now starts at sending; latency still
+starts when the request was due. The same run helped fill the disk, as each of four nodes took half of it
+for its cache, so the nodes of a benchmark now share a fixed amount.

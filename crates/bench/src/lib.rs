@@ -34,7 +34,8 @@ use session::Session;
 const CONTROL_THREADS: usize = 4;
 
 /// Runs one scenario and publishes its report. It is an error if any answer was wrong.
-pub fn run(arguments: Arguments) -> Result<()> {
+/// The nodes of a local cluster divide `cache_memory_bytes` among them.
+pub fn run(arguments: Arguments, cache_memory_bytes: u64) -> Result<()> {
     let directory = arguments.output_directory();
     let report = if arguments.scenario == Scenario::Merge {
         let mut shards = arguments.reports.iter().map(|path| Report::read(path));
@@ -44,7 +45,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     } else {
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(CONTROL_THREADS).enable_all().build()?;
-        let (report, ended) = runtime.block_on(play(arguments))?;
+        let (report, ended) = runtime.block_on(play(arguments, cache_memory_bytes))?;
         if let Err(error) = ended {
             // What was measured before the failure often explains it.
             return report.publish(&directory).and(Err(error));
@@ -54,9 +55,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     report.publish(&directory)
 }
 
-async fn play(arguments: Arguments) -> Result<(Report, Result<()>)> {
+async fn play(arguments: Arguments, cache_memory_bytes: u64) -> Result<(Report, Result<()>)> {
     let scenario = arguments.scenario;
-    let mut session = Session::open(scenario.plan().adjusted(&arguments), arguments).await?;
+    let mut session =
+        Session::open(scenario.plan().adjusted(&arguments), arguments, cache_memory_bytes).await?;
     let ended = tokio::select! {
         ended = scenario.play(&mut session) => ended,
         _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),

@@ -25,6 +25,10 @@ use crate::saved::{Corpus, Saved};
 use crate::target::Target;
 use crate::{clock, progress};
 
+/// The disk cache that a local cluster's nodes divide among them. Left to itself each would claim
+/// half of the disk that they share with the bucket.
+const CACHE_DISK_BYTES: u64 = 4 << 30;
+
 pub struct Session {
     pub arguments: Arguments,
     pub plan: Plan,
@@ -38,7 +42,7 @@ pub struct Session {
 
 impl Session {
     /// Starts a local cluster, unless the arguments name a running one.
-    pub async fn open(plan: Plan, arguments: Arguments) -> Result<Self> {
+    pub async fn open(plan: Plan, arguments: Arguments, cache_memory_bytes: u64) -> Result<Self> {
         let report = Report { plan: format!("{plan:?}"), ..Report::default() };
         let mut session =
             Self { arguments, plan, report, cluster: None, loaded: Vec::new(), scratch: None };
@@ -46,12 +50,12 @@ impl Session {
             std::fs::create_dir_all(directory)?;
         }
         if session.arguments.cluster.urls.is_empty() {
-            session.start_cluster().await?;
+            session.start_cluster(cache_memory_bytes).await?;
         }
         Ok(session)
     }
 
-    async fn start_cluster(&mut self) -> Result<()> {
+    async fn start_cluster(&mut self, cache_memory_bytes: u64) -> Result<()> {
         let directory = match &self.arguments.data.keep {
             Some(directory) => directory,
             None => self.scratch.insert(TempDir::with_prefix("freshet-bench-")?).path(),
@@ -59,7 +63,15 @@ impl Session {
         let wanted = &self.arguments.cluster;
         let binary = wanted.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let words = |flags: &str| flags.split_whitespace().map(String::from).collect();
+        let share = |(name, bytes): (&str, u64)| {
+            (name.to_owned(), (bytes / self.plan.nodes.max(1) as u64).to_string())
+        };
+        let caches = [
+            ("FRESHET_CACHE_MEMORY", cache_memory_bytes),
+            ("FRESHET_CACHE_DISK", CACHE_DISK_BYTES),
+        ];
         let options = Options {
+            environment: caches.map(share).into(),
             nodes: self.plan.nodes,
             indexers: self.plan.indexers,
             latency: wanted.latency,

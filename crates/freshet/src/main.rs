@@ -47,7 +47,7 @@ fn main() -> anyhow::Result<()> {
     match command {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Emulator(arguments) => emulator::run(arguments),
-        Command::Bench(arguments) => freshet_bench::run(*arguments),
+        Command::Bench(arguments) => freshet_bench::run(*arguments, serve::default_cache_memory()),
         Command::Node(arguments) => serve::run_node(arguments),
         Command::Indexer(arguments) => serve::run_indexer(arguments),
         Command::Key(arguments) => key::run(arguments),

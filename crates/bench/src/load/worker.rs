@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 use tokio::task::JoinSet;
+use tokio::time::timeout_at;
 
 use super::alarm::Alarm;
 use super::observations::{Observations, Outcome, Purpose, Record, Stratum};
@@ -23,8 +24,11 @@ use crate::clock::{self, MILLISECOND, Micros, SECOND};
 use crate::data::RowKey;
 use crate::data::filter::{CLASSES, Filter};
 
-/// A request not answered this long after it was due is abandoned.
-pub const TIMEOUT: Micros = 10 * SECOND;
+/// A request not answered this long after it was sent is abandoned. Were it counted from the time it
+/// was due, a queue in the generator would send only requests about to expire, and never clear.
+const TIMEOUT: Micros = 10 * SECOND;
+/// A request that finds too many in flight for this long is not sent.
+const LONGEST_WAIT_TO_SEND: Micros = 5 * SECOND;
 /// Requests due within this of each other share a wake-up.
 const SHORTEST_SLEEP: Micros = 100;
 /// The schedule is looked at this often at least, to notice its end.
@@ -203,29 +207,9 @@ impl Worker {
         request: &[u8],
     ) -> (Record, Window, Result<Vec<u8>, Miss>) {
         let ready = clock::now();
-        let mut sent = None;
-        let send = async {
-            let is_write = matches!(purpose, Purpose::Write { .. });
-            let _turn =
-                self.shared.in_flight[arrival.namespace][usize::from(is_write)].acquire().await;
-            let _connection = self.shared.connections.acquire().await;
-            sent = Some(clock::now());
-            self.pool.send(arrival.node, request).await
-        };
-        let reply = tokio::time::timeout_at(clock::instant(arrival.due + TIMEOUT), send).await;
-        let window = Window { sent: sent.unwrap_or(ready), answered: clock::now() };
-        let miss =
-            |outcome, description, had_no_effect| Miss { outcome, description, had_no_effect };
-        let body = match reply {
-            Ok(Ok(reply)) if reply.status == 200 => Ok(reply.body),
-            Ok(Ok(reply)) if reply.status == 404 => {
-                Err(self.note_wrong(arrival, &Wrong::NamespaceMissing))
-            }
-            Ok(Ok(reply)) => Err(Miss::of_status(reply.status, &reply.body)),
-            Ok(Err(Failure::NotSent(error))) => Err(miss(Outcome::Failed, error.to_string(), true)),
-            Ok(Err(Failure::Lost(error))) => Err(miss(Outcome::Failed, error.to_string(), false)),
-            Err(_) => Err(miss(Outcome::TimedOut, "timed out".into(), sent.is_none())),
-        };
+        let mut sent = ready;
+        let body = self.send(arrival, purpose, request, &mut sent).await;
+        let window = Window { sent, answered: clock::now() };
         let record = Record {
             due: arrival.due,
             latency: (window.answered - arrival.due) as u32,
@@ -239,11 +223,41 @@ impl Worker {
         (record, window, body)
     }
 
+    async fn send(
+        &self,
+        arrival: &Arrival,
+        purpose: Purpose,
+        request: &[u8],
+        sent: &mut Micros,
+    ) -> Result<Vec<u8>, Miss> {
+        let Shared { in_flight, connections, .. } = &*self.shared;
+        let turns =
+            &in_flight[arrival.namespace][usize::from(matches!(purpose, Purpose::Write { .. }))];
+        let room = async { (turns.acquire().await, connections.acquire().await) };
+        let Ok(_room) = timeout_at(clock::instant(arrival.due + LONGEST_WAIT_TO_SEND), room).await
+        else {
+            return Err(Miss::without_effect(Outcome::TimedOut, "not sent: too many in flight"));
+        };
+        *sent = clock::now();
+        match timeout_at(clock::instant(*sent + TIMEOUT), self.pool.send(arrival.node, request))
+            .await
+        {
+            Ok(Ok(reply)) if reply.status == 200 => Ok(reply.body),
+            Ok(Ok(reply)) if reply.status == 404 => {
+                Err(self.note_wrong(arrival, &Wrong::NamespaceMissing))
+            }
+            Ok(Ok(reply)) => Err(Miss::of_status(reply.status, &reply.body)),
+            Ok(Err(Failure::NotSent(error))) => Err(Miss::without_effect(Outcome::Failed, error)),
+            Ok(Err(Failure::Lost(error))) => Err(Miss::new(Outcome::Failed, error)),
+            Err(_) => Err(Miss::new(Outcome::TimedOut, "timed out")),
+        }
+    }
+
     fn note_wrong(&self, arrival: &Arrival, wrong: &Wrong) -> Miss {
         let name = self.shared.target.wire.name(arrival.namespace);
         let description = format!("{wrong} in {name} through {}", arrival.node);
         self.observations.lock().wrong_answers.add(description, 1);
-        Miss { outcome: Outcome::Failed, description: "wrong answer".into(), had_no_effect: false }
+        Miss::new(Outcome::Failed, "wrong answer")
     }
 
     fn record(&self, mut record: Record, miss: Option<Miss>) {
@@ -261,6 +275,14 @@ impl Worker {
 }
 
 impl Miss {
+    fn new(outcome: Outcome, description: impl ToString) -> Self {
+        Self { outcome, description: description.to_string(), had_no_effect: false }
+    }
+
+    fn without_effect(outcome: Outcome, description: impl ToString) -> Self {
+        Self { had_no_effect: true, ..Self::new(outcome, description) }
+    }
+
     fn of_status(status: u16, body: &[u8]) -> Self {
         let outcome = match status {
             429 => Outcome::Refused,

@@ -42,8 +42,7 @@ struct Failure {
 }
 
 pub fn many_nodes_plan() -> Plan {
-    let node_flags = "--threads 2 --cache-memory 268435456";
-    Plan { nodes: 64, node_flags, seconds: 25.0, ..Plan::HEADLINE.scaled(0.2) }
+    Plan { nodes: 64, node_flags: "--threads 2", seconds: 25.0, ..Plan::HEADLINE.scaled(0.2) }
 }
 
 pub async fn failover(session: &mut Session) -> Result<()> {
