@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshet_local::{Client, Latency, LocalCluster, Options, Process, Reply};
+use freshet_local::{Client, ExternalBucket, Latency, LocalCluster, Options, Process, Reply};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -50,9 +50,19 @@ impl std::ops::Deref for Cluster {
 impl Cluster {
     /// With one indexer.
     pub async fn start(nodes: usize, node_flags: &[&str]) -> Self {
+        Self::start_on(None, nodes, node_flags).await
+    }
+
+    /// On the given bucket, or else on the emulator.
+    pub async fn start_on(
+        external_bucket: Option<ExternalBucket>,
+        nodes: usize,
+        node_flags: &[&str],
+    ) -> Self {
         let folder = Folder::new();
         let options = Options {
             nodes,
+            external_bucket,
             latency: Latency::REFERENCE,
             node_flags: node_flags.iter().map(ToString::to_string).collect(),
             environment: vec![("FRESHET_THREADS".into(), "2".into())],

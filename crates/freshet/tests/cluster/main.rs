@@ -13,4 +13,5 @@ mod emulator;
 mod failover;
 mod fixture;
 mod freshness;
+mod seaweedfs;
 mod table;
