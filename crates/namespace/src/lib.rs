@@ -21,6 +21,8 @@ mod position;
 mod query;
 mod settings;
 mod state;
+#[cfg(test)]
+mod stored_tests;
 mod write;
 
 pub use failure::Failure;

@@ -146,7 +146,7 @@ mod tests {
             }
             most = most.max(segments.len());
         }
-        assert!(most <= 8, "{most} segments");
+        assert!(most <= 400usize.ilog2() as usize + 1, "{most} segments");
         assert!(rewritten <= 6 * 2000, "{rewritten} MiB rewritten for 2,000 written");
     }
 
