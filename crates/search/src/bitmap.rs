@@ -1,17 +1,29 @@
 //! Sets of rows as plain words: row `r` is bit `r % 64` of word `r / 64`.
 
-/// Filters are evaluated a group at a time: about one cluster, and one 256-bit register.
-pub(crate) type Group = [u64; GROUP_WORDS];
-pub(crate) const GROUP_WORDS: usize = 4;
-pub(crate) const GROUP_ROWS: usize = GROUP_WORDS * 64;
-pub(crate) const EMPTY_GROUP: Group = [0; GROUP_WORDS];
-
 pub(crate) fn words_for(rows: u32) -> usize {
     rows.div_ceil(64) as usize
 }
 
-pub(crate) fn groups_for(rows: u32) -> usize {
-    (rows as usize).div_ceil(GROUP_ROWS)
+/// The set of `members`, among `rows` rows.
+pub(crate) fn of(rows: u32, members: &[u32]) -> Vec<u64> {
+    let mut words = vec![0; words_for(rows)];
+    set_each(&mut words, members);
+    words
+}
+
+#[inline]
+pub(crate) fn set_each(words: &mut [u64], rows: &[u32]) {
+    rows.iter().for_each(|row| set(words, *row));
+}
+
+#[inline]
+pub(crate) fn flip_each(words: &mut [u64], rows: &[u32]) {
+    rows.iter().for_each(|row| words[*row as usize / 64] ^= 1 << (row % 64));
+}
+
+#[inline]
+pub(crate) fn flip_all(words: &mut [u64], other: &[u64]) {
+    words.iter_mut().zip(other).for_each(|(word, other)| *word ^= other);
 }
 
 #[inline]

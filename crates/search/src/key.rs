@@ -3,7 +3,7 @@
 //! Two scalars of one type compare exactly as their keys do.
 
 use freshet_format::Damaged;
-use freshet_model::{Scalar, ScalarType};
+use freshet_model::{Id, Scalar, ScalarType};
 use serde::{Deserialize, Serialize};
 
 const SIGN: u64 = 1 << 63;
@@ -35,6 +35,20 @@ impl<'a> Key<'a> {
         // Adding zero turns -0 into +0, which it equals.
         let bits = (value + 0.0).to_bits();
         Self::Number(if bits & SIGN == 0 { bits | SIGN } else { !bits })
+    }
+
+    /// The id, of the type `id_type`, whose key this is.
+    pub fn to_id(self, id_type: ScalarType) -> Result<Id, Damaged> {
+        Ok(Id(match (self, id_type) {
+            (Self::Number(number), ScalarType::Uint) => Scalar::Uint(number),
+            (Self::Bytes(bytes), ScalarType::Uuid) => {
+                Scalar::Uuid(bytes.try_into().map_err(Damaged::new)?)
+            }
+            (Self::Bytes(bytes), ScalarType::String) => {
+                Scalar::String(str::from_utf8(bytes).map_err(Damaged::new)?.into())
+            }
+            _ => return Err(Damaged::new("id of the wrong type")),
+        }))
     }
 
     pub fn to_owned(self) -> OwnedKey {
@@ -170,6 +184,12 @@ impl<'a> Keys<'a> {
             }
         }
         Ok(low)
+    }
+
+    #[inline]
+    pub fn find(self, key: Key<'_>) -> Result<Option<usize>, Damaged> {
+        let index = self.rank(key, Side::Before)?;
+        Ok((index < self.len() && self.get(index)? == key).then_some(index))
     }
 
     /// How many keys lie below `cut`.

@@ -2,8 +2,6 @@
 //!
 //! A tail chunk searches this form directly; a segment writes it out in pages.
 
-use std::ops::Range;
-
 use crate::key::{Key, KeyList};
 
 /// Distinct keys in ascending order. A key's place in that order is its *code*.
@@ -29,13 +27,5 @@ impl Postings {
             starts.push(end);
         }
         Self { keys, starts, rows: pairs.iter().map(|(_, row)| *row).collect() }
-    }
-
-    pub fn distinct(&self) -> usize {
-        self.starts.len() - 1
-    }
-
-    pub fn rows_of(&self, codes: Range<usize>) -> &[u32] {
-        &self.rows[self.starts[codes.start] as usize..self.starts[codes.end] as usize]
     }
 }

@@ -34,11 +34,8 @@ impl LiveSegment {
         self.segment.rows() - self.hidden.count()
     }
 
-    fn hide<'a>(
-        &mut self,
-        ids: impl Iterator<Item = Key<'a>>,
-        reader: &Reader,
-    ) -> Result<(), ReadError> {
+    /// Hides the rows of the ascending `ids`.
+    fn hide(&mut self, ids: &[Key<'_>], reader: &Reader) -> Result<(), ReadError> {
         let blocks = self.segment.through(reader);
         self.segment.ids().find_ids(ids, blocks, |_, row| self.hidden.hide(row))
     }
@@ -55,7 +52,7 @@ impl LiveSegment {
             for (index, block) in pages.iter().enumerate() {
                 let keys = dictionary.page(index, block)?.keys;
                 let ids: Result<Vec<_>, _> = (0..keys.len()).map(|place| keys.get(place)).collect();
-                round.attempt(self.hide(ids?.into_iter(), reader))?;
+                round.attempt(self.hide(&ids?, reader))?;
             }
         }
         round.finish()
@@ -119,7 +116,7 @@ impl Snapshot {
         let mut segments = self.0.segments.clone();
         let mut round = Round::default();
         for live in &mut segments {
-            round.attempt(live.hide(ids.iter().copied(), reader))?;
+            round.attempt(live.hide(&ids, reader))?;
         }
         round.finish()?;
         Ok(Self::new(schema, segments, tail))
@@ -135,7 +132,7 @@ impl Snapshot {
         let (tail, changed_again) = self.0.tail.without_oldest(entries);
         let mut segments = self.0.segments.clone();
         if let Some(mut live) = segment.map(LiveSegment::new) {
-            live.hide(sorted_keys(changed_again).into_iter(), reader)?;
+            live.hide(&sorted_keys(changed_again), reader)?;
             segments.push(live);
         }
         Ok(Self::new(self.0.schema.clone(), segments, tail))
@@ -156,7 +153,7 @@ impl Snapshot {
             }
             let changed = self.0.tail.chunks().iter().flat_map(|live| live.chunk.ids());
             let ids = sorted_keys(changed.map(|(id, _)| id));
-            round.attempt(merged.hide(ids.into_iter(), reader))?;
+            round.attempt(merged.hide(&ids, reader))?;
             round.finish()?;
         }
         let mut segments = self.0.segments.clone();
@@ -199,11 +196,12 @@ impl Snapshot {
             }
         }
         sought.sort_unstable();
+        let keys: Vec<_> = sought.iter().map(|(key, _)| *key).collect();
         let mut round = Round::default();
         let mut found = Vec::new();
         for (live, segment) in self.0.segments.iter().zip(0..) {
-            let (keys, blocks) = (sought.iter().map(|(key, _)| *key), live.segment.through(reader));
-            round.attempt(live.segment.ids().find_ids(keys, blocks, |index, row| {
+            let blocks = live.segment.through(reader);
+            round.attempt(live.segment.ids().find_ids(&keys, blocks, |index, row| {
                 if !live.hidden.contains(row) {
                     found.push((sought[index].1, Place::in_segment(segment, row)));
                 }

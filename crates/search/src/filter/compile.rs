@@ -3,19 +3,21 @@
 //! When a block is missing, compiling goes on: it notes every block that the test may need and
 //! stands a guess in for it, so that one round fetches all and the search can foresee its own.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Reader};
 
-use super::plan::{Plan, Step};
+use super::plan::{Plan, Rule};
 use super::predicate::{Predicate, Test, complement};
-use crate::bitmap::{self, GROUP_WORDS};
+use crate::bitmap;
 use crate::key::Cut;
-use crate::segment::column::{Column, Frequent, Shape, sparse_limit};
-use crate::segment::dictionary::{Finder, Span};
-use crate::segment::slices::{LoadedSlices, Slices};
+use crate::segment::bitmap::StoredBitmap;
+use crate::segment::column::{Column, Frequent, Shape, Step};
+use crate::segment::dictionary::Finder;
 use crate::segment::{Access, Blocks, Segment, ensure};
 
+/// Reading a stored bitmap costs about as much as the postings of one row in this many.
+const BITMAP_AS_POSTINGS_ONE_IN: u32 = 256;
 /// Up to one row in this many is kept as a sorted list: sorting costs less than a bitmap would.
 const LISTED_ONE_IN: u32 = 512;
 
@@ -58,7 +60,7 @@ impl<'a> Compiler<'a> {
                 Ok(self.values(column, &complement(test.intervals.iter().cloned()))?.not())
             }
             Shape::Array { present, .. } => {
-                let null = self.bitmap(present, column.present)?.not();
+                let null = self.combine(column, &[present], &[], column.present)?.not();
                 Ok(Plan::any(vec![null, self.values(column, &test.intervals)?]))
             }
         }
@@ -67,134 +69,150 @@ impl<'a> Compiler<'a> {
     /// The rows with a value or an element in `intervals`.
     fn values(&mut self, column: &Column, intervals: &[Range<Cut>]) -> Result<Plan, Damaged> {
         let mut finder = Finder::new(&column.dictionary, self.blocks);
-        let mut spans: Vec<Span> = Vec::new();
+        let mut spans: Vec<Range<u32>> = Vec::new();
         let mut complete = true;
         for interval in intervals {
-            let Some(span) = self.fetched(finder.span(interval))? else {
+            let Some(span) = self.fetched(finder.span(interval))?.map(|it| it.postings()) else {
                 complete = false;
                 continue;
             };
             match spans.last_mut() {
-                _ if span.postings().is_empty() => {}
+                _ if span.is_empty() => {}
                 Some(last) if last.end == span.start => last.end = span.end,
                 last => {
-                    let ascending = last.is_none_or(|last| last.end.posting <= span.start.posting);
-                    ensure(ascending, "postings out of order")?;
+                    ensure(last.is_none_or(|last| last.end < span.start), "postings out of order")?;
                     spans.push(span);
                 }
             }
         }
         match &column.shape {
             _ if !complete => self.foresee(column, intervals),
-            Shape::Scalar { codes } => self.scalars(column, codes.as_ref(), &spans),
+            Shape::Scalar { steps } => self.scalars(column, steps, &spans),
             Shape::Array { frequent, .. } => self.elements(column, frequent, &spans),
         }
     }
 
+    /// A row is in `spans` if an odd number of their ends lie above its posting. Each end is moved
+    /// to the nearest step, whose bitmap says which rows lie below it, and the postings in between
+    /// make up the difference; but two ends that are close together just read those between them.
     fn scalars(
         &mut self,
         column: &Column,
-        codes: Option<&Slices>,
-        spans: &[Span],
+        steps: &[Step],
+        spans: &[Range<u32>],
     ) -> Result<Plan, Damaged> {
+        let (mut bitmaps, mut corrections, mut every_row) = (Vec::new(), Vec::new(), false);
+        let mut ends = spans.iter().flat_map(|span| [span.start, span.end]).peekable();
+        while let Some(end) = ends.next() {
+            let (cost, stop, bitmap) = self.nearest_step(column, steps, end);
+            let close = |next: &u32| next - end <= cost + self.nearest_step(column, steps, *next).0;
+            if let Some(next) = ends.next_if(close) {
+                corrections.extend([end, next]);
+                continue;
+            }
+            corrections.extend([end, stop]);
+            match bitmap {
+                Some(bitmap) => bitmaps.push(bitmap),
+                None => every_row ^= stop > 0,
+            }
+        }
+        // Pairing the sorted ends cancels the postings that two corrections share.
+        corrections.sort_unstable();
+        let corrections: Vec<_> = corrections.chunks_exact(2).map(|it| it[0]..it[1]).collect();
         let count = postings_in(spans);
-        if count == self.rows {
-            return Ok(Plan::constant(true));
-        }
-        let listable =
-            |count: u32| count as usize <= sparse_limit(self.rows) as usize * spans.len();
-        if listable(self.rows - count) && column.present == self.rows && count > self.rows / 2 {
-            return Ok(self.listed(column, &gaps(column, spans))?.not());
-        }
-        let Some(codes) = codes.filter(|_| !listable(count)) else {
-            return self.listed(column, spans);
+        let parity = if bitmaps.is_empty() && corrections.iter().all(Range::is_empty) {
+            Plan::constant(false)
+        } else {
+            let count = if every_row { self.rows - count } else { count };
+            self.combine(column, &bitmaps, &corrections, count)?
         };
-        let share = self.share(count);
-        let Some(slices) = self.fetched(codes.load(self.blocks))? else { return Ok(guess(share)) };
-        let passes = spans.iter().map(|span| {
-            // Numbers are codes plus one. Widening to an end that no row holds saves a comparison.
-            let open_below = span.start.code == 0 && column.present == self.rows;
-            let open_above = span.end == column.dictionary.end();
-            let numbers = match span.codes() {
-                codes if codes.len() == 1 => codes.end..=codes.end,
-                codes => {
-                    let low = if open_below { 0 } else { codes.start.saturating_add(1) };
-                    low..=if open_above { u32::MAX } else { codes.end }
-                }
-            };
-            self.sliced(slices.clone(), numbers, span.postings().len() as u32)
+        Ok(if every_row { parity.not() } else { parity })
+    }
+
+    /// The cheapest place to move `posting` to: the cost in postings, the place, and its bitmap.
+    /// The start needs none, nor does the end if every row lies below it.
+    fn nearest_step<'s>(
+        &self,
+        column: &Column,
+        steps: &'s [Step],
+        posting: u32,
+    ) -> (u32, u32, Option<&'s StoredBitmap>) {
+        let above = steps.partition_point(|step| step.posting < posting);
+        let near = steps[above.saturating_sub(1)..].iter().take(2).map(|step| {
+            let cost = posting.abs_diff(step.posting) + self.rows / BITMAP_AS_POSTINGS_ONE_IN;
+            (cost, step.posting, Some(&step.rows))
         });
-        Ok(Plan { share, ..Plan::any(passes.collect()) })
+        let end = (column.present == self.rows).then_some((self.rows - posting, self.rows, None));
+        near.chain(end).fold((posting, 0, None), |best, it| if it.0 < best.0 { it } else { best })
     }
 
     fn elements(
         &mut self,
         column: &Column,
         frequent: &[Frequent],
-        spans: &[Span],
+        spans: &[Range<u32>],
     ) -> Result<Plan, Damaged> {
         let (mut parts, mut rare) = (Vec::new(), Vec::new());
         for span in spans {
             let mut start = span.start;
-            let first = frequent.partition_point(|element| element.start.posting < start.posting);
-            for element in
-                frequent[first..].iter().take_while(|it| it.end.posting <= span.end.posting)
-            {
-                parts
-                    .push(self.bitmap(&element.rows, element.end.posting - element.start.posting)?);
-                rare.push(Span { start, end: element.start });
-                start = element.end;
+            for Frequent { postings, rows } in within(frequent, span) {
+                parts.push(self.combine(column, &[rows], &[], postings.len() as u32)?);
+                rare.push(start..postings.start);
+                start = postings.end;
             }
-            rare.push(Span { start, end: span.end });
+            rare.push(start..span.end);
         }
-        parts.push(self.listed(column, &rare)?);
+        if postings_in(&rare) > 0 {
+            parts.push(self.combine(column, &[], &rare, postings_in(&rare))?);
+        }
         Ok(Plan::any(parts))
     }
 
-    fn bitmap(&mut self, bitmap: &Slices, count: u32) -> Result<Plan, Damaged> {
-        Ok(match self.fetched(bitmap.load(self.blocks))? {
-            Some(slices) => self.sliced(slices, 1..=1, count),
-            None => guess(self.share(count)),
-        })
-    }
-
-    fn sliced(&self, slices: LoadedSlices, numbers: RangeInclusive<u32>, count: u32) -> Plan {
-        Plan { step: Step::Sliced(slices, numbers), share: self.share(count) }
-    }
-
-    /// The rows in the postings of `spans`.
-    fn listed(&mut self, column: &Column, spans: &[Span]) -> Result<Plan, Damaged> {
-        let count = postings_in(spans);
-        if count == 0 {
-            return Ok(Plan::constant(false));
+    /// The roughly `count` rows that are in an odd number of `bitmaps` and the disjoint `postings`.
+    /// An array's row may have several postings, and counts as having one.
+    fn combine(
+        &mut self,
+        column: &Column,
+        bitmaps: &[&StoredBitmap],
+        postings: &[Range<u32>],
+        count: u32,
+    ) -> Result<Plan, Damaged> {
+        let mut stored = Vec::with_capacity(bitmaps.len());
+        for bitmap in bitmaps {
+            stored.extend(self.fetched(bitmap.load(self.blocks))?);
         }
-        let step = if count <= self.rows / LISTED_ONE_IN {
-            let mut rows = Vec::with_capacity(count as usize);
-            let read = self.read_postings(column, spans, |run| rows.extend_from_slice(run));
+        let array = matches!(column.shape, Shape::Array { .. });
+        let listed = postings_in(postings);
+        let rule = if listed == 0 {
+            Ok(Rule::Parity { marked: Vec::new(), stored })
+        } else if bitmaps.is_empty() && listed <= self.rows / LISTED_ONE_IN {
+            let mut rows = Vec::with_capacity(listed as usize);
+            let read = self.read_postings(column, postings, |run| rows.extend_from_slice(run));
             rows.sort_unstable();
             rows.dedup();
-            read.map(|()| Step::Listed(rows))
+            read.map(|()| Rule::Listed(rows))
         } else {
-            let mut words = vec![0; bitmap::groups_for(self.rows) * GROUP_WORDS];
-            let mark = |run: &[u32]| run.iter().for_each(|row| bitmap::set(&mut words, *row));
-            self.read_postings(column, spans, mark).map(|()| Step::Marked(words))
+            let mut marked = vec![0; bitmap::words_for(self.rows)];
+            let mark = if array { bitmap::set_each } else { bitmap::flip_each };
+            let read = self.read_postings(column, postings, |run| mark(&mut marked, run));
+            read.map(|()| Rule::Parity { marked, stored })
         };
         let share = self.share(count);
-        let Some(step) = self.fetched(step)? else {
-            spans.iter().for_each(|span| column.want_postings(span.postings(), self.blocks));
+        let Some(rule) = self.fetched(rule)? else {
+            postings.iter().for_each(|span| column.want_postings(span.clone(), self.blocks));
             return Ok(guess(share));
         };
-        Ok(Plan { step, share })
+        Ok(Plan { rule, share })
     }
 
     fn read_postings(
         &self,
         column: &Column,
-        spans: &[Span],
+        spans: &[Range<u32>],
         mut visit: impl FnMut(&[u32]),
     ) -> Result<(), ReadError> {
         let mut reader = column.postings(self.rows, self.blocks);
-        for mut postings in spans.iter().map(|span| span.postings()) {
+        for mut postings in spans.iter().cloned() {
             while !postings.is_empty() {
                 let run = reader.next_run(postings.clone())?;
                 postings.start += run.len() as u32;
@@ -206,31 +224,34 @@ impl<'a> Compiler<'a> {
 
     /// Notes what a test may need once its dictionary pages have come, and guesses its share.
     fn foresee(&self, column: &Column, intervals: &[Range<Cut>]) -> Result<Plan, Damaged> {
-        let (mut at_least, mut likely, mut outer) = (0, 0, Vec::new());
+        let (mut likely, mut reach) = (0, Vec::new());
         for interval in intervals {
             let start = column.dictionary.bracket(&interval.start)?;
             let end = column.dictionary.bracket(&interval.end)?;
-            let inner = (start.end.posting..end.start.posting).len();
-            at_least += inner;
-            likely += inner + start.postings().len() / start.codes().len().max(1);
-            outer.push(start.start.posting..end.end.posting);
-        }
-        crate::coalesce(&mut outer);
-        let at_most: usize = outer.iter().map(ExactSizeIterator::len).sum();
-        let limit = sparse_limit(self.rows) as usize;
-        if at_most > limit {
-            self.blocks.want(column.slice_blocks());
-        }
-        let sliceable = matches!(column.shape, Shape::Scalar { codes: Some(_) });
-        if !sliceable || at_least <= limit * intervals.len() {
-            outer.into_iter().for_each(|postings| column.want_postings(postings, self.blocks));
-        } else if (self.rows as usize).saturating_sub(at_most) <= limit * intervals.len() {
-            // The rows that fail may be few enough to be listed instead.
-            for gap in complement(intervals.iter().cloned()) {
-                let start = column.dictionary.bracket(&gap.start)?.start.posting;
-                let end = column.dictionary.bracket(&gap.end)?.end.posting;
-                column.want_postings(start..end, self.blocks);
+            let one_key = start.postings().len() / start.codes().len().max(1);
+            likely += (start.end.posting..end.start.posting).len() + one_key;
+            match &column.shape {
+                Shape::Scalar { steps } => {
+                    reach.extend(
+                        [start, end].map(|it| widen_to_steps(column, steps, it.postings())),
+                    );
+                }
+                Shape::Array { .. } => reach.push(start.start.posting..end.end.posting),
             }
+        }
+        crate::coalesce(&mut reach);
+        for span in reach {
+            let bitmaps: Vec<&StoredBitmap> = match &column.shape {
+                Shape::Scalar { steps } => {
+                    let inside = |step: &&Step| (span.start..=span.end).contains(&step.posting);
+                    steps.iter().filter(inside).map(|step| &step.rows).collect()
+                }
+                Shape::Array { frequent, .. } => {
+                    within(frequent, &span).map(|it| &it.rows).collect()
+                }
+            };
+            self.blocks.want(bitmaps.into_iter().flat_map(|bitmap| bitmap.pages.iter().copied()));
+            column.want_postings(span, self.blocks);
         }
         Ok(guess(self.share(likely.min(self.rows as usize) as u32)))
     }
@@ -253,16 +274,21 @@ impl<'a> Compiler<'a> {
 
 /// Stands in for a test whose blocks are missing. It is never evaluated.
 fn guess(share: f64) -> Plan {
-    Plan { step: Step::Marked(Vec::new()), share }
+    Plan { rule: Rule::Listed(Vec::new()), share }
 }
 
-fn postings_in(spans: &[Span]) -> u32 {
-    spans.iter().map(|span| span.postings().len() as u32).sum()
+fn postings_in(spans: &[Range<u32>]) -> u32 {
+    spans.iter().fold(0, |sum, span| sum.saturating_add(span.len() as u32))
 }
 
-/// The keys of `column` that are not in `spans`.
-fn gaps(column: &Column, spans: &[Span]) -> Vec<Span> {
-    let starts = [Default::default()].into_iter().chain(spans.iter().map(|span| span.end));
-    let ends = spans.iter().map(|span| span.start).chain([column.dictionary.end()]);
-    starts.zip(ends).map(|(start, end)| Span { start, end }).collect()
+fn within<'a>(frequent: &'a [Frequent], span: &Range<u32>) -> impl Iterator<Item = &'a Frequent> {
+    let first = frequent.partition_point(|element| element.postings.start < span.start);
+    frequent[first..].iter().take_while(|element| element.postings.end <= span.end)
+}
+
+/// `span`, out to the nearest step or end on each side.
+fn widen_to_steps(column: &Column, steps: &[Step], span: Range<u32>) -> Range<u32> {
+    let places = || steps.iter().map(|step| step.posting);
+    let start = places().rfind(|place| *place <= span.start).unwrap_or(0);
+    start..places().find(|place| *place >= span.end).unwrap_or(column.present)
 }

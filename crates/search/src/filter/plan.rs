@@ -1,30 +1,26 @@
 //! A filter compiled for one segment. It holds all the data it needs, so evaluating cannot fail.
 //!
-//! Evaluation *refines* a mask: it clears the rows that do not match, and skips groups in which
-//! none is left. So the later parts of an `And` are read only where the earlier ones matched.
+//! Evaluation *refines* a mask of some of the segment's words: it clears the rows that do not
+//! match. So stored bitmaps are read only where a search looks.
 
-use std::ops::RangeInclusive;
-
-use crate::bitmap::{self, EMPTY_GROUP, GROUP_ROWS, GROUP_WORDS, Group};
-use crate::segment::slices::LoadedSlices;
-
-/// The most groups refined in one call, which bounds the masks kept on the stack.
-pub(super) const BATCH_GROUPS: usize = 16;
+use crate::bitmap;
+use crate::segment::bitmap::LoadedBitmap;
 
 pub(crate) struct Plan {
-    pub(super) step: Step,
+    pub(super) rule: Rule,
     /// The share of rows that match: exact for one test, and assuming independence beyond that.
     pub(super) share: f64,
 }
 
-pub(super) enum Step {
+pub(super) enum Rule {
     Constant(bool),
     /// Ascending rows.
     Listed(Vec<u32>),
-    /// A bitmap of whole groups.
-    Marked(Vec<u64>),
-    /// The rows whose number is in the range.
-    Sliced(LoadedSlices, RangeInclusive<u32>),
+    /// The rows that are in an odd number of these sets. `marked` is empty or has every word.
+    Parity {
+        marked: Vec<u64>,
+        stored: Vec<LoadedBitmap>,
+    },
     /// Most selective first.
     And(Vec<Plan>),
     /// Least selective first.
@@ -34,21 +30,21 @@ pub(super) enum Step {
 
 impl Plan {
     pub(super) const fn constant(value: bool) -> Self {
-        Self { step: Step::Constant(value), share: if value { 1.0 } else { 0.0 } }
+        Self { rule: Rule::Constant(value), share: if value { 1.0 } else { 0.0 } }
     }
 
     pub(super) fn not(self) -> Self {
-        match self.step {
-            Step::Constant(value) => Self::constant(!value),
-            Step::Not(inner) => *inner,
-            _ => Self { share: 1.0 - self.share, step: Step::Not(Box::new(self)) },
+        match self.rule {
+            Rule::Constant(value) => Self::constant(!value),
+            Rule::Not(inner) => *inner,
+            _ => Self { share: 1.0 - self.share, rule: Rule::Not(Box::new(self)) },
         }
     }
 
     pub(super) fn all(mut parts: Vec<Self>) -> Self {
         Self::settle(&mut parts, false).unwrap_or_else(|| {
             parts.sort_by(|left, right| left.share.total_cmp(&right.share));
-            Self { share: parts.iter().map(|part| part.share).product(), step: Step::And(parts) }
+            Self { share: parts.iter().map(|part| part.share).product(), rule: Rule::And(parts) }
         })
     }
 
@@ -56,7 +52,7 @@ impl Plan {
         Self::settle(&mut parts, true).unwrap_or_else(|| {
             parts.sort_by(|left, right| right.share.total_cmp(&left.share));
             let none: f64 = parts.iter().map(|part| 1.0 - part.share).product();
-            Self { share: 1.0 - none, step: Step::Or(parts) }
+            Self { share: 1.0 - none, rule: Rule::Or(parts) }
         })
     }
 
@@ -71,16 +67,16 @@ impl Plan {
     }
 
     pub(super) fn is_constant(&self, value: bool) -> bool {
-        matches!(self.step, Step::Constant(constant) if constant == value)
+        matches!(self.rule, Rule::Constant(constant) if constant == value)
     }
 
     /// A short ascending list that holds every match, and the plans that a match also passes.
     pub(super) fn shortlist(&self) -> Option<(&[u32], &[Plan])> {
-        match &self.step {
-            Step::Constant(false) => Some((&[], &[])),
-            Step::Listed(rows) => Some((rows, &[])),
-            Step::And(parts) => match &parts[0].step {
-                Step::Listed(rows) => Some((rows, &parts[1..])),
+        match &self.rule {
+            Rule::Constant(false) => Some((&[], &[])),
+            Rule::Listed(rows) => Some((rows, &[])),
+            Rule::And(parts) => match &parts[0].rule {
+                Rule::Listed(rows) => Some((rows, &parts[1..])),
                 _ => None,
             },
             _ => None,
@@ -88,56 +84,48 @@ impl Plan {
     }
 
     pub(super) fn contains(&self, row: u32) -> bool {
-        let mut mask = [EMPTY_GROUP];
-        bitmap::set(&mut mask[0], row % GROUP_ROWS as u32);
-        self.refine(row as usize / GROUP_ROWS, &mut mask);
-        !bitmap::is_empty(&mask[0])
+        let mut mask = [1 << (row % 64)];
+        self.refine::<1>(row as usize / 64, &mut mask);
+        mask[0] != 0
     }
 
-    /// Clears the rows that do not match from `masks`, at most [`BATCH_GROUPS`] groups from
-    /// `first_group` on.
-    pub(super) fn refine(&self, first_group: usize, masks: &mut [Group]) {
-        match &self.step {
-            Step::Constant(true) => {}
-            Step::Constant(false) => masks.fill(EMPTY_GROUP),
-            Step::Listed(rows) => keep_listed(rows, first_group, masks),
-            Step::Marked(words) => {
-                bitmap::intersect(masks.as_flattened_mut(), &words[first_group * GROUP_WORDS..]);
+    /// Clears the rows that do not match from `mask`: at most `WORDS` words, from `first_word` on.
+    pub(super) fn refine<const WORDS: usize>(&self, first_word: usize, mask: &mut [u64]) {
+        let mut room = [0; WORDS];
+        let other = &mut room[..mask.len()];
+        match &self.rule {
+            Rule::Constant(true) => {}
+            Rule::Constant(false) => mask.fill(0),
+            Rule::Listed(rows) => {
+                let first_row = first_word as u32 * 64;
+                rows[rows.partition_point(|row| *row < first_row)..]
+                    .iter()
+                    .map(|row| row - first_row)
+                    .take_while(|row| (*row as usize) < mask.len() * 64)
+                    .for_each(|row| bitmap::set(other, row));
+                bitmap::intersect(mask, other);
             }
-            Step::Sliced(slices, numbers) => slices.refine(numbers, first_group, masks),
-            Step::And(parts) => parts.iter().for_each(|part| part.refine(first_group, masks)),
-            Step::Or(parts) => {
-                let mut unmatched = [EMPTY_GROUP; BATCH_GROUPS];
-                let unmatched = copy(masks, &mut unmatched);
-                parts.iter().for_each(|part| part.remove(first_group, unmatched));
-                bitmap::subtract(masks.as_flattened_mut(), unmatched.as_flattened());
+            Rule::Parity { marked, stored } => {
+                stored.iter().for_each(|set| set.flip_in(first_word, other));
+                bitmap::flip_all(other, marked.get(first_word..).unwrap_or_default());
+                bitmap::intersect(mask, other);
             }
-            Step::Not(inner) => inner.remove(first_group, masks),
+            Rule::And(parts) => parts.iter().for_each(|it| it.refine::<WORDS>(first_word, mask)),
+            Rule::Or(parts) => {
+                other.copy_from_slice(mask);
+                parts.iter().for_each(|part| part.remove::<WORDS>(first_word, other));
+                bitmap::subtract(mask, other);
+            }
+            Rule::Not(inner) => inner.remove::<WORDS>(first_word, mask),
         }
     }
 
     /// Clears the rows that do match.
-    fn remove(&self, first_group: usize, masks: &mut [Group]) {
-        let mut matched = [EMPTY_GROUP; BATCH_GROUPS];
-        let matched = copy(masks, &mut matched);
-        self.refine(first_group, matched);
-        bitmap::subtract(masks.as_flattened_mut(), matched.as_flattened());
+    fn remove<const WORDS: usize>(&self, first_word: usize, mask: &mut [u64]) {
+        let mut room = [0; WORDS];
+        let matched = &mut room[..mask.len()];
+        matched.copy_from_slice(mask);
+        self.refine::<WORDS>(first_word, matched);
+        bitmap::subtract(mask, matched);
     }
-}
-
-fn copy<'a>(masks: &[Group], room: &'a mut [Group; BATCH_GROUPS]) -> &'a mut [Group] {
-    let copy = &mut room[..masks.len()];
-    copy.copy_from_slice(masks);
-    copy
-}
-
-fn keep_listed(rows: &[u32], first_group: usize, masks: &mut [Group]) {
-    let first_row = (first_group * GROUP_ROWS) as u32;
-    let mut listed = [0; BATCH_GROUPS * GROUP_WORDS];
-    rows[rows.partition_point(|row| *row < first_row)..]
-        .iter()
-        .map(|row| row - first_row)
-        .take_while(|row| (*row as usize) < masks.len() * GROUP_ROWS)
-        .for_each(|row| bitmap::set(&mut listed, row));
-    bitmap::intersect(masks.as_flattened_mut(), &listed);
 }

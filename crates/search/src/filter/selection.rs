@@ -4,14 +4,19 @@ use freshet_format::{ReadError, Reader};
 use freshet_model::{Field, Schema};
 
 use super::compile::Compiler;
-use super::plan::{BATCH_GROUPS, Plan, Step};
+use super::plan::{Plan, Rule};
 use super::{Predicate, Prepared, Test};
 use crate::Hidden;
-use crate::bitmap::{self, EMPTY_GROUP, GROUP_WORDS};
+use crate::bitmap;
 use crate::scan::{RowScan, Window};
 use crate::segment::{Access, Segment};
 use crate::snapshot::LiveSegment;
 use crate::vector::Candidates;
+
+/// Plans keep their working masks on the stack: small ones for a cluster, which must start quickly,
+/// and larger ones for a pass over many rows.
+const CLUSTER_WORDS: usize = 16;
+const BATCH_WORDS: usize = 256;
 
 /// One segment's part of a filter, which may take several rounds to get ready.
 pub(crate) enum Selection {
@@ -47,7 +52,7 @@ impl Selection {
             (_, None) => Plan::constant(true),
             (Self::Waiting { .. }, Some(prepared)) if prepared.attributes.iter().any(unindexed) => {
                 let scan = RowScan::new(bitmap::ones(&live.hidden.live(segment.rows())).collect());
-                let matched = vec![0; bitmap::groups_for(segment.rows()) * GROUP_WORDS];
+                let matched = vec![0; bitmap::words_for(segment.rows())];
                 *self = Self::Scanning { scan, matched };
                 return self.prepare(filter, schema, live, reader, window);
             }
@@ -68,7 +73,10 @@ impl Selection {
                     Ok(())
                 })?;
                 let share = f64::from(bitmap::count(matched)) / f64::from(segment.rows());
-                Plan { step: Step::Marked(std::mem::take(matched)), share }
+                Plan {
+                    rule: Rule::Parity { marked: std::mem::take(matched), stored: Vec::new() },
+                    share,
+                }
             }
         };
         *self = Self::Ready(plan);
@@ -117,12 +125,7 @@ pub(crate) struct Matches<'a> {
 
 impl Matches<'_> {
     pub fn contains(&self, row: u32) -> bool {
-        !self.hidden.contains(row) && (self.plan.is_constant(true) || self.plan.contains(row))
-    }
-
-    /// Whether [`Self::contains`] is as quick as reading a bitmap.
-    pub fn is_trivial(&self) -> bool {
-        matches!(self.plan.step, Step::Constant(_))
+        !self.hidden.contains(row) && self.plan.contains(row)
     }
 
     pub fn to_bitmap(self) -> Vec<u64> {
@@ -158,25 +161,13 @@ impl Matches<'_> {
         true
     }
 
-    fn evaluate(&self, mut first_word: usize, mut words: &mut [u64]) {
-        if self.plan.is_constant(true) {
-            return self.hidden.fill_live(self.rows, first_word, words);
-        }
-        while !words.is_empty() {
-            let skip = first_word % GROUP_WORDS;
-            let count = words.len().min(BATCH_GROUPS * GROUP_WORDS - skip);
-            let mut masks = [EMPTY_GROUP; BATCH_GROUPS];
-            let masks = &mut masks[..(skip + count).div_ceil(GROUP_WORDS)];
-            let asked = skip..skip + count;
-            self.hidden.fill_live(
-                self.rows,
-                first_word,
-                &mut masks.as_flattened_mut()[asked.clone()],
-            );
-            self.plan.refine(first_word / GROUP_WORDS, masks);
-            let (done, rest) = words.split_at_mut(count);
-            done.copy_from_slice(&masks.as_flattened()[asked]);
-            (first_word, words) = (first_word + count, rest);
+    fn evaluate(&self, first_word: usize, words: &mut [u64]) {
+        self.hidden.fill_live(self.rows, first_word, words);
+        if words.len() <= CLUSTER_WORDS {
+            self.plan.refine::<CLUSTER_WORDS>(first_word, words);
+        } else if !self.plan.is_constant(true) {
+            let batches = words.chunks_mut(BATCH_WORDS).zip((first_word..).step_by(BATCH_WORDS));
+            batches.for_each(|(batch, first)| self.plan.refine::<BATCH_WORDS>(first, batch));
         }
     }
 }

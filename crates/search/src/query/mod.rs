@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use freshet_format::{Damaged, ReadError, Reader};
 use freshet_model::{
-    Aggregate, Answer, Field, Filter, Id, Output, Projection, Query, Ranking, ScalarType, Schema,
+    Aggregate, Answer, Document, Field, Filter, Id, Output, Projection, Query, Ranking, Row,
+    ScalarType, Schema,
 };
 
 use self::aggregate::Aggregates;
@@ -72,6 +73,16 @@ struct SegmentScope<'a> {
 }
 
 impl Scope {
+    fn new(snapshot: Snapshot, filter: Option<Filter>) -> Self {
+        let segments = snapshot.live_segments().len();
+        Self {
+            filter: filter.map(|filter| Prepared::new(snapshot.schema(), filter)),
+            selections: (0..segments).map(|_| Selection::NEW).collect(),
+            window: Window::shared_by(segments),
+            snapshot,
+        }
+    }
+
     fn segment<'a>(&'a mut self, index: usize, reader: &'a Reader) -> SegmentScope<'a> {
         SegmentScope {
             schema: self.snapshot.schema(),
@@ -114,13 +125,7 @@ impl Search {
                 }
             }
         };
-        let scope = Scope {
-            filter: query.filter.map(|filter| Prepared::new(schema, filter)),
-            selections: (0..segments).map(|_| Selection::NEW).collect(),
-            window: Window::shared_by(segments),
-            snapshot,
-        };
-        Self { scope, work }
+        Self { scope: Scope::new(snapshot, query.filter), work }
     }
 
     /// A rough forecast of the CPU time that it takes when warm, to choose a thread by.
@@ -139,7 +144,7 @@ impl Search {
             let parts = (segments.len() + snapshot.tail().chunks().len()) as u64;
             let scans = filter.attributes.iter().map(|id| decoding(Field::Attribute(*id)));
             parts * (CHUNK_NANOS + filter.predicate.intervals() * INTERVAL_NANOS)
-                + segment_rows / 16
+                + segment_rows / 32
                 + scans.max().unwrap_or(0)
         });
         let reading = |field| decoding(field) + tail_rows * TAIL_ROW_NANOS;
@@ -175,6 +180,14 @@ impl Search {
                 return page.read(ranked, &scope.snapshot, reader).map(Answer::Rows);
             }
             Work::Nearest(search, page) => (search.run(scope, reader)?, page),
+            Work::Ordered(search, page)
+                if search.field() == Field::Id && page.projection == Projection::default() =>
+            {
+                let ids = search.ids(scope, reader)?.into_iter().skip(page.offset);
+                let document = |id| Document { id, vector: None, attributes: Vec::new() };
+                let rows = ids.map(|id| Row { document: document(id), distance: None });
+                return Ok(Answer::Rows(rows.collect()));
+            }
             Work::Ordered(search, page) => (search.run(scope, reader)?, page),
         };
         self.work = Work::Ranked(ranked, std::mem::take(page));
@@ -189,14 +202,12 @@ pub(crate) fn lowest_ids(
     limit: usize,
     reader: &Reader,
 ) -> Result<Vec<Id>, ReadError> {
-    let ranking = Ranking::Field { field: Field::Id, descending: false };
-    let output = Output::Rows { ranking, offset: 0, limit, projection: Projection::default() };
-    let mut search = Search::new(snapshot.clone(), Query { filter: Some(filter.clone()), output });
-    search.scope.window = Window::UNBOUNDED;
-    Ok(match search.run(reader)? {
-        Answer::Rows(rows) => rows.into_iter().map(|row| row.document.id).collect(),
-        Answer::Aggregates(_) => unreachable!("the query asks for rows"),
-    })
+    let mut scope = Scope::new(snapshot.clone(), Some(filter.clone()));
+    scope.window = Window::UNBOUNDED;
+    let mut search = ByField::new(Field::Id, false, limit.max(1), scope.selections.len());
+    let mut ids = search.ids(&mut scope, reader)?;
+    ids.truncate(limit);
+    Ok(ids)
 }
 
 fn type_of_field(schema: &Schema, field: Field) -> Option<ScalarType> {

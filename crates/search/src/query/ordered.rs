@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::ops::{ControlFlow, Range};
 
 use freshet_format::{ReadError, Reader};
-use freshet_model::Field;
+use freshet_model::{Field, Id};
 
 use super::rows::{Place, Ranked};
 use super::{Scope, SegmentScope, key_in_row};
@@ -23,8 +23,6 @@ use crate::{Round, bitmap};
 
 /// Reading a row from the row store costs about as much as walking this many postings.
 pub(super) const POSTINGS_PER_ROW_READ: u64 = 32;
-/// Testing one row alone costs about as much as evaluating a filter on this many.
-const ROWS_PER_LONE_TEST: u32 = 512;
 
 #[derive(Clone, Copy)]
 struct Order {
@@ -62,8 +60,6 @@ struct Leaders {
     passes: Option<Vec<Pass>>,
     /// Keys, with their ids where the order of finding does not settle ties, and rows.
     found: Vec<(Option<OwnedKey>, Option<OwnedKey>, u32)>,
-    lone_tests: u32,
-    matches: Option<Vec<u64>>,
 }
 
 enum Pass {
@@ -85,7 +81,32 @@ impl ByField {
         self.order.field
     }
 
+    /// The first rows, and any that tie with the last.
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
+        let count = self.order.count;
+        let mut previous = None;
+        let ranked = self.merge(scope, reader)?.into_iter().map(|(key, place)| Ranked {
+            place,
+            distance: None,
+            tied: previous.replace(key) == Some(key),
+        });
+        let needed = ranked.enumerate().take_while(|(index, it)| *index < count || it.tied);
+        Ok(needed.map(|(_, ranked)| ranked).collect())
+    }
+
+    /// The first ids of an order by id. The keys are all it takes, so it spares the row store.
+    pub fn ids(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Id>, ReadError> {
+        let (count, id_type) = (self.order.count, scope.snapshot.schema().id);
+        let keys = self.merge(scope, reader)?.into_iter().filter_map(|(key, _)| key);
+        Ok(keys.take(count).map(|key| key.to_id(id_type)).collect::<Result<_, _>>()?)
+    }
+
+    /// The first rows of every part, in order of key.
+    fn merge<'a>(
+        &'a mut self,
+        scope: &'a mut Scope,
+        reader: &Reader,
+    ) -> Result<Vec<(Option<Key<'a>>, Place)>, ReadError> {
         let order = self.order;
         let mut round = Round::default();
         for (index, leaders) in self.segments.iter_mut().enumerate() {
@@ -118,14 +139,7 @@ impl ByField {
             }));
         }
         all.sort_by(|left, right| order.compare(&left.0, &right.0));
-        let mut previous = None;
-        let ranked = all.into_iter().map(|(key, place)| Ranked {
-            place,
-            distance: None,
-            tied: previous.replace(key) == Some(key),
-        });
-        let needed = ranked.enumerate().take_while(|(index, it)| *index < order.count || it.tied);
-        Ok(needed.map(|(_, ranked)| ranked).collect())
+        Ok(all)
     }
 }
 
@@ -168,15 +182,7 @@ impl Leaders {
             if nulls.is_some_and(|nulls| !bitmap::contains(nulls, row)) {
                 return ControlFlow::Continue(());
             }
-            if self.lone_tests == segment.rows() / ROWS_PER_LONE_TEST && !matches.is_trivial() {
-                self.matches = Some(matches.to_bitmap());
-            }
-            self.lone_tests = self.lone_tests.saturating_add(1);
-            let passes = match &self.matches {
-                Some(words) => bitmap::contains(words, row),
-                None => matches.contains(row),
-            };
-            if passes {
+            if matches.contains(row) {
                 self.found.push((nulls.is_none().then(|| key.to_owned()), None, row));
             }
             if self.found.len() < order.count {

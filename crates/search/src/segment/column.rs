@@ -1,30 +1,31 @@
 //! A column: the index of one field, which serves filters, orderings, sums and look-ups by id.
 //!
-//! Its dictionary turns an interval of keys into an interval of codes and of postings, and so into
-//! an exact count. Few rows are read from the postings; many are tested in the slices, and then
-//! only where a search looks. Within one key, postings are in order of id.
+//! Its dictionary turns an interval of keys into an interval of postings, and so into an exact
+//! count. Few rows are read from the postings; for many, bitmaps stand in for most of them. Within
+//! one key, postings are in order of id.
 
 use std::ops::Range;
 
-use freshet_format::{Block, BlockRef, BlockWriter, Damaged, ReadError};
+use freshet_format::{BlockRef, BlockWriter, Damaged, ReadError};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use super::dictionary::{Dictionary, Finder, Position, Span};
-use super::slices::Slices;
-use super::{Blocks, check_pages, ensure};
+use super::bitmap::StoredBitmap;
+use super::dictionary::Dictionary;
+use super::{Blocks, LastPage, check_pages, ensure};
 use crate::key::Key;
 use crate::postings::Postings;
+use crate::{Round, bitmap};
 
 const PAGE_POSTINGS: usize = 16 << 10;
 
-/// Keys held by more than one row in this many are tested in slices rather than listed.
-const DENSE_ONE_IN: u32 = 64;
-
-/// The most postings that are worth listing in place of one pass over slices.
-pub(crate) fn sparse_limit(rows: u32) -> u32 {
-    rows / DENSE_ONE_IN
-}
+/// A scalar column has a step about every this share of the rows: four bytes a row, which leaves
+/// a range about 1.5% of the rows to read from postings.
+const STEPS: u32 = 32;
+/// An element of more than one row in this many gets a bitmap, at most twice its postings' size.
+const FREQUENT_ONE_IN: u32 = 64;
+/// Fewer postings than this are read in the time that it takes to look a bitmap up.
+const LEAST_POSTINGS_FOR_BITMAP: u32 = 256;
 
 /// Where a column lies.
 #[derive(Debug, Serialize, Deserialize)]
@@ -39,18 +40,24 @@ pub(crate) struct Column {
 /// What a column has beside its postings.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Shape {
-    /// Each row's code plus one, or zero for null. Left out if nearly all rows are null.
-    Scalar { codes: Option<Slices> },
-    /// A bitmap of the rows that are not null, and one for each frequent element, by code.
-    Array { present: Slices, frequent: Vec<Frequent> },
+    /// Ascending. The rows of any interval are two steps' bitmaps, corrected by a few postings.
+    Scalar { steps: Vec<Step> },
+    /// The rows that are not null, and the frequent elements in ascending order.
+    Array { present: StoredBitmap, frequent: Vec<Frequent> },
+}
+
+/// The rows of all postings before `posting`, which lies between two keys.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub posting: u32,
+    pub rows: StoredBitmap,
 }
 
 /// An element that many rows' arrays hold.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Frequent {
-    pub start: Position,
-    pub end: Position,
-    pub rows: Slices,
+    pub postings: Range<u32>,
+    pub rows: StoredBitmap,
 }
 
 impl Column {
@@ -66,25 +73,12 @@ impl Column {
         let pages = postings.rows.chunks(PAGE_POSTINGS).map(|page| writer.push(page.as_bytes()));
         let pages = pages.collect();
         let present = arrays.unwrap_or(&postings.rows).len() as u32;
-        let rows_of = |code: usize| postings.rows_of(code..code + 1);
-        let shape = if let Some(arrays) = arrays {
-            let mut bitmap =
-                |set: &[u32]| Slices::write(rows, 1, set.iter().map(|row| (*row, 1)), writer);
-            let position = |code| Position { code: code as u32, posting: postings.starts[code] };
-            let present = bitmap(arrays);
-            let frequent = (0..postings.distinct())
-                .filter(|code| rows_of(*code).len() > frequent_limit(rows))
-                .map(|code| Frequent {
-                    start: position(code),
-                    end: position(code + 1),
-                    rows: bitmap(rows_of(code)),
-                });
-            Shape::Array { present, frequent: frequent.collect() }
-        } else {
-            let numbers = (0..postings.distinct())
-                .flat_map(|code| rows_of(code).iter().map(move |row| (*row, code as u32 + 1)));
-            let write = || Slices::write(rows, postings.distinct() as u32, numbers, writer);
-            Shape::Scalar { codes: (present > sparse_limit(rows)).then(write) }
+        let shape = match arrays {
+            Some(arrays) => Shape::Array {
+                present: StoredBitmap::write(&bitmap::of(rows, arrays), writer),
+                frequent: write_frequent(rows, postings, writer),
+            },
+            None => Shape::Scalar { steps: write_steps(rows, postings, writer) },
         };
         Ok(Self { present, dictionary, postings: pages, shape })
     }
@@ -93,25 +87,27 @@ impl Column {
         self.dictionary.check()?;
         let end = self.dictionary.end();
         check_pages(&self.postings, end.posting as usize, PAGE_POSTINGS, size_of::<u32>())?;
-        self.slices().try_for_each(|slices| slices.check(rows))?;
+        self.bitmaps().try_for_each(|bitmap| bitmap.check(rows))?;
         let sound = match &self.shape {
-            Shape::Scalar { .. } => self.present == end.posting,
+            Shape::Scalar { steps } => {
+                let places = steps.iter().map(|step| step.posting);
+                self.present == end.posting && places.chain([end.posting]).is_sorted()
+            }
             Shape::Array { frequent, .. } => {
-                let positions = frequent.iter().flat_map(|element| [element.start, element.end]);
-                positions.chain([end]).is_sorted_by(|left, right| {
-                    left.code <= right.code && left.posting <= right.posting
-                })
+                let places = frequent.iter().flat_map(|it| [it.postings.start, it.postings.end]);
+                places.chain([end.posting]).is_sorted()
             }
         };
         ensure(sound && self.present <= rows, "column does not add up")
     }
 
-    fn slices(&self) -> impl Iterator<Item = &Slices> {
-        let (first, frequent) = match &self.shape {
-            Shape::Scalar { codes } => (codes.as_ref(), &[][..]),
-            Shape::Array { present, frequent } => (Some(present), &frequent[..]),
+    fn bitmaps(&self) -> impl Iterator<Item = &StoredBitmap> {
+        let (steps, present, frequent) = match &self.shape {
+            Shape::Scalar { steps } => (&steps[..], None, &[][..]),
+            Shape::Array { present, frequent } => (&[][..], Some(present), &frequent[..]),
         };
-        first.into_iter().chain(frequent.iter().map(|element| &element.rows))
+        let steps = steps.iter().map(|step| &step.rows);
+        steps.chain(present).chain(frequent.iter().map(|element| &element.rows))
     }
 
     /// The dictionary and the postings, which lie together and are all that look-ups need.
@@ -119,8 +115,8 @@ impl Column {
         self.dictionary.pages.iter().chain(&self.postings).copied()
     }
 
-    pub fn slice_blocks(&self) -> impl Iterator<Item = BlockRef> {
-        self.slices().flat_map(|slices| slices.pages.iter().copied())
+    pub fn bitmap_blocks(&self) -> impl Iterator<Item = BlockRef> {
+        self.bitmaps().flat_map(|bitmap| bitmap.pages.iter().copied())
     }
 
     pub fn want_postings(&self, postings: Range<u32>, blocks: Blocks<'_>) {
@@ -132,34 +128,66 @@ impl Column {
     }
 
     pub fn postings<'a>(&'a self, rows: u32, blocks: Blocks<'a>) -> PostingsReader<'a> {
-        PostingsReader { pages: &self.postings, rows, blocks, last: None }
+        PostingsReader { pages: &self.postings, rows, blocks, last: LastPage::default() }
     }
 
-    /// Calls `found` with the index and the row of each of `ids` that this column of ids holds.
-    /// It goes on past missing blocks, so that all are noted.
-    pub fn find_ids<'a>(
+    /// Calls `found` with the index and the row of each of the ascending `ids` that this column of
+    /// ids holds. It goes on past missing blocks, so that all are noted.
+    pub fn find_ids(
         &self,
-        ids: impl Iterator<Item = Key<'a>>,
+        ids: &[Key<'_>],
         blocks: Blocks<'_>,
         mut found: impl FnMut(usize, u32),
     ) -> Result<(), ReadError> {
-        let mut finder = Finder::new(&self.dictionary, blocks);
         let mut postings = self.postings(self.present, blocks);
-        let mut round = crate::Round::default();
-        for (index, id) in ids.enumerate() {
-            let code = finder.code_of(id, |page: Span| self.want_postings(page.postings(), blocks));
-            let Some(Some(code)) = round.attempt(code)? else { continue };
-            if let Some(rows) = round.attempt(postings.next_run(code..code + 1))? {
-                found(index, rows[0]);
+        let mut round = Round::default();
+        let mut next = 0;
+        while let Some((index, sought)) = self.dictionary.next_page_for(ids, next)? {
+            next = sought.end;
+            let span = self.dictionary.span_of(index..index + 1);
+            let Some(block) = round.attempt(blocks.get(self.dictionary.pages[index]))? else {
+                self.want_postings(span.postings(), blocks);
+                continue;
+            };
+            let keys = self.dictionary.page(index, &block)?.keys;
+            for index in sought {
+                let Some(place) = keys.find(ids[index])? else { continue };
+                let posting = span.start.posting + place as u32;
+                if let Some(rows) = round.attempt(postings.next_run(posting..posting + 1))? {
+                    found(index, rows[0]);
+                }
             }
         }
         round.finish()
     }
 }
 
-/// A bitmap is at least one group long, so in a tiny segment it must stand for more rows.
-fn frequent_limit(rows: u32) -> usize {
-    sparse_limit(rows).max(16) as usize
+/// Puts a step on both sides of each key with many rows, and evenly between the others.
+fn write_steps(rows: u32, postings: &Postings, writer: &mut BlockWriter) -> Vec<Step> {
+    let stride = (rows / STEPS).max(LEAST_POSTINGS_FOR_BITMAP);
+    let mut below = vec![0; bitmap::words_for(rows)];
+    let (mut steps, mut last) = (Vec::new(), 0);
+    for (code, &posting) in postings.starts.iter().enumerate() {
+        let next_is_wide = postings.starts.get(code + 1).is_some_and(|end| end - posting >= stride);
+        let due = posting - last >= stride || (next_is_wide && posting > last);
+        // Below the end of a column without nulls is every row, which needs no bitmap.
+        if due && posting < rows {
+            bitmap::set_each(&mut below, &postings.rows[last as usize..posting as usize]);
+            steps.push(Step { posting, rows: StoredBitmap::write(&below, writer) });
+            last = posting;
+        }
+    }
+    steps
+}
+
+fn write_frequent(rows: u32, postings: &Postings, writer: &mut BlockWriter) -> Vec<Frequent> {
+    let limit = (rows / FREQUENT_ONE_IN).max(LEAST_POSTINGS_FOR_BITMAP);
+    let frequent = postings.starts.windows(2).filter(|ends| ends[1] - ends[0] > limit);
+    let write = |ends: &[u32]| {
+        let words = bitmap::of(rows, &postings.rows[ends[0] as usize..ends[1] as usize]);
+        Frequent { postings: ends[0]..ends[1], rows: StoredBitmap::write(&words, writer) }
+    };
+    frequent.map(write).collect()
 }
 
 /// Reads postings, holding on to the last page.
@@ -167,7 +195,7 @@ pub(crate) struct PostingsReader<'a> {
     pages: &'a [BlockRef],
     rows: u32,
     blocks: Blocks<'a>,
-    last: Option<(usize, Result<Block, ReadError>)>,
+    last: LastPage,
 }
 
 impl PostingsReader<'_> {
@@ -176,10 +204,7 @@ impl PostingsReader<'_> {
     #[inline]
     pub fn next_run(&mut self, postings: Range<u32>) -> Result<&[u32], ReadError> {
         let start = postings.start as usize;
-        let index = start / PAGE_POSTINGS;
-        self.last.take_if(|(last, _)| *last != index);
-        let read = || (index, self.blocks.get(self.pages[index]));
-        let block = self.last.get_or_insert_with(read).1.as_ref().map_err(Clone::clone)?;
+        let block = self.last.get(self.pages[start / PAGE_POSTINGS], self.blocks)?;
         let rest = &block.array::<u32>()?[start % PAGE_POSTINGS..];
         let run = &rest[..rest.len().min(postings.len())];
         let beyond = run.iter().fold(false, |beyond, row| beyond | (*row >= self.rows));

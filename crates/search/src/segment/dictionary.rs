@@ -10,7 +10,7 @@ use freshet_format::{Block, BlockRef, BlockWriter, Damaged, ReadError};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use super::{Blocks, ensure, take_array};
+use super::{Blocks, LastPage, ensure, take_array};
 use crate::key::{Cut, Key, KeyList, Keys, Side};
 use crate::postings::Postings;
 
@@ -145,6 +145,24 @@ impl Dictionary {
         Ok(below.saturating_sub(1)..below)
     }
 
+    /// The first page that could hold any of the ascending `keys` from `next` on, and which.
+    pub fn next_page_for(
+        &self,
+        keys: &[Key<'_>],
+        mut next: usize,
+    ) -> Result<Option<(usize, Range<usize>)>, Damaged> {
+        while let Some(key) = keys.get(next) {
+            let pages = self.locate(*key)?;
+            next += 1;
+            if !pages.is_empty() {
+                let fence = self.fences.view().get(pages.end)?;
+                let more = keys[next..].iter().take_while(|key| **key < fence).count();
+                return Ok(Some((pages.start, next - 1..next + more)));
+            }
+        }
+        Ok(None)
+    }
+
     /// Positions between which `cut` lies, known without reading a block.
     pub fn bracket(&self, cut: &Cut) -> Result<Span, Damaged> {
         Ok(self.span_of(match cut {
@@ -204,12 +222,12 @@ impl Page<'_> {
 pub(crate) struct Finder<'a> {
     dictionary: &'a Dictionary,
     blocks: Blocks<'a>,
-    last: Option<(usize, Result<Block, ReadError>)>,
+    last: LastPage,
 }
 
 impl<'a> Finder<'a> {
     pub fn new(dictionary: &'a Dictionary, blocks: Blocks<'a>) -> Self {
-        Self { dictionary, blocks, last: None }
+        Self { dictionary, blocks, last: LastPage::default() }
     }
 
     /// The keys between two cuts.
@@ -220,28 +238,6 @@ impl<'a> Finder<'a> {
         let sound = span.start.code <= span.end.code && span.start.posting <= span.end.posting;
         ensure(sound, "keys out of order")?;
         Ok(span)
-    }
-
-    /// The code of `key`. If its page is missing, `on_missing` is told once what the page holds.
-    pub fn code_of(
-        &mut self,
-        key: Key<'_>,
-        on_missing: impl FnOnce(Span),
-    ) -> Result<Option<u32>, ReadError> {
-        let pages = self.dictionary.locate(key)?;
-        if pages.is_empty() {
-            return Ok(None);
-        }
-        let span = self.dictionary.span_of(pages.clone());
-        let seen = self.last.as_ref().is_some_and(|(index, _)| *index == pages.start);
-        let page = self.page(pages.start).inspect_err(|_| {
-            if !seen {
-                on_missing(span);
-            }
-        })?;
-        let index = page.keys.rank(key, Side::Before)?;
-        let found = index < page.keys.len() && page.keys.get(index)? == key;
-        Ok(found.then(|| span.start.code + index as u32))
     }
 
     fn seek(&mut self, cut: &Cut) -> Result<Position, ReadError> {
@@ -255,9 +251,7 @@ impl<'a> Finder<'a> {
     }
 
     fn page(&mut self, index: usize) -> Result<Page<'_>, ReadError> {
-        self.last.take_if(|(last, _)| *last != index);
-        let read = || (index, self.blocks.get(self.dictionary.pages[index]));
-        let block = self.last.get_or_insert_with(read).1.as_ref().map_err(Clone::clone)?;
+        let block = self.last.get(self.dictionary.pages[index], self.blocks)?;
         Ok(self.dictionary.page(index, block)?)
     }
 }

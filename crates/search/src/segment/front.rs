@@ -37,7 +37,7 @@ pub(super) fn choose(
         .into_iter()
         .chain([cover(directory.ids.lookup_blocks())])
         .chain(small.map(|column| column.dictionary.pages[0].range()))
-        .chain(directory.columns().map(|it| cover(it.lookup_blocks().chain(it.slice_blocks()))));
+        .chain(directory.columns().map(|it| cover(it.lookup_blocks().chain(it.bitmap_blocks()))));
 
     let mut front = with(with(Vec::new(), vector_front), directory_block.range());
     for wish in wishes {

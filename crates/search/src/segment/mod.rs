@@ -4,6 +4,7 @@
 //! their vectors' clusters. Opening checks the directory so thoroughly that no later use of it
 //! can go out of bounds; what blocks hold is checked as it is used. `docs/formats.md` has the layout.
 
+pub(crate) mod bitmap;
 mod build;
 pub(crate) mod column;
 pub(crate) mod dictionary;
@@ -11,7 +12,6 @@ mod fold;
 mod front;
 mod merge;
 pub(crate) mod row;
-pub(crate) mod slices;
 mod store;
 
 use std::ops::Range;
@@ -90,6 +90,7 @@ impl Directory {
         let sound = self.rows == info.rows
             && self.tombstones.end().code == info.tombstones
             && self.ids.dictionary.end().code == self.rows
+            && self.ids.present == self.rows
             && matches!(self.ids.shape, Shape::Scalar { .. })
             && self.attributes.is_sorted_by(|left, right| left.0 < right.0);
         ensure(sound, "directory does not describe this segment")
@@ -146,7 +147,7 @@ impl Segment {
         let mut blocks = vec![self.info.directory];
         blocks.extend(self.vectors.iter().flat_map(vector::Index::code_blocks));
         for column in directory.columns().chain([&directory.ids]) {
-            blocks.extend(column.lookup_blocks().chain(column.slice_blocks()));
+            blocks.extend(column.lookup_blocks().chain(column.bitmap_blocks()));
         }
         blocks.extend(&directory.tombstones.pages);
         blocks.extend(&directory.store.blocks);
@@ -223,6 +224,18 @@ impl Blocks<'_> {
 
     pub fn want(self, blocks: impl IntoIterator<Item = BlockRef>) {
         blocks.into_iter().for_each(|block| self.reader.want(self.object, block));
+    }
+}
+
+/// Remembers the last block asked for, so that a run of reads in one page looks it up once.
+#[derive(Default)]
+struct LastPage(Option<(BlockRef, Result<Block, ReadError>)>);
+
+impl LastPage {
+    #[inline]
+    fn get(&mut self, page: BlockRef, blocks: Blocks<'_>) -> Result<&Block, ReadError> {
+        self.0.take_if(|(last, _)| *last != page);
+        self.0.get_or_insert_with(|| (page, blocks.get(page))).1.as_ref().map_err(Clone::clone)
     }
 }
 

@@ -1,5 +1,7 @@
 //! The index of one field in one chunk, and the evaluation of predicates over such indexes.
 
+use std::ops::Range;
+
 use freshet_format::Damaged;
 use freshet_model::{Document, Field};
 use smallvec::{SmallVec, smallvec};
@@ -12,6 +14,10 @@ use crate::postings::Postings;
 /// A set of a chunk's rows, on the stack for a chunk of ordinary size.
 type Mask = SmallVec<[u64; 16]>;
 
+/// A column has up to this many steps, so a test reads about one posting in 32 at most.
+const STEPS: usize = 16;
+const LEAST_STRIDE: usize = 32;
+
 /// A chunk's columns, ascending by field. A field that is null throughout has none.
 pub(super) struct Columns(Vec<(Field, Column)>);
 
@@ -19,6 +25,10 @@ struct Column {
     postings: Postings,
     /// The rows in which the field is not null.
     present: Vec<u64>,
+    /// For each multiple of `stride`, the rows of the postings below it, end to end. Empty if some
+    /// row has several postings.
+    steps: Vec<u64>,
+    stride: usize,
 }
 
 impl Columns {
@@ -41,7 +51,7 @@ impl Columns {
                 bitmap::set(&mut present, *row);
                 pairs.extend(elements.iter().map(|element| (Key::of(element), *row)));
             }
-            (cells[0].0, Column { postings: Postings::new(pairs), present })
+            (cells[0].0, Column::new(Postings::new(pairs), present))
         });
         Self(columns.collect())
     }
@@ -78,6 +88,35 @@ impl Columns {
 }
 
 impl Column {
+    fn new(postings: Postings, present: Vec<u64>) -> Self {
+        let stride = postings.rows.len().div_ceil(STEPS).max(LEAST_STRIDE);
+        let mut below = vec![0; present.len()];
+        let mut steps = below.clone();
+        for rows in postings.rows.chunks(stride) {
+            bitmap::set_each(&mut below, rows);
+            steps.extend(&below);
+        }
+        if (bitmap::count(&below) as usize) < postings.rows.len() {
+            steps = Vec::new();
+        }
+        Self { postings, present, steps, stride }
+    }
+
+    /// Adds the rows of `codes` to `matched`, which holds none but those of other codes.
+    fn mark(&self, codes: Range<usize>, matched: &mut [u64]) {
+        let Postings { starts, rows, .. } = &self.postings;
+        let (start, end) = (starts[codes.start] as usize, starts[codes.end] as usize);
+        if end - start <= self.stride || self.steps.is_empty() {
+            return bitmap::set_each(matched, &rows[start..end]);
+        }
+        for posting in [start, end] {
+            let step = (posting + self.stride / 2) / self.stride;
+            let stop = rows.len().min(step * self.stride);
+            bitmap::flip_all(matched, &self.steps[step * matched.len()..]);
+            bitmap::flip_each(matched, &rows[posting.min(stop)..posting.max(stop)]);
+        }
+    }
+
     fn refine(&self, test: &Test, mask: &mut [u64]) -> Result<(), Damaged> {
         let mut matched: Mask = smallvec![0; mask.len()];
         let matched = matched.as_mut_slice();
@@ -85,9 +124,7 @@ impl Column {
             matched.iter_mut().zip(&self.present).for_each(|(word, present)| *word = !present);
         }
         let keys = self.postings.keys.view();
-        let mut mark = |codes| {
-            self.postings.rows_of(codes).iter().for_each(|row| bitmap::set(matched, *row));
-        };
+        let mut mark = |codes| self.mark(codes, matched);
         if test.intervals.len() <= keys.len() {
             for interval in &test.intervals {
                 mark(keys.rank_of_cut(&interval.start)?..keys.rank_of_cut(&interval.end)?);

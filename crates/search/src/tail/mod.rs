@@ -128,7 +128,7 @@ impl TailMatches {
     }
 
     /// Each chunk of `tail`, from which this set was selected, with its bitmap.
-    pub fn by_chunk<'a>(&'a self, tail: &'a Tail) -> impl Iterator<Item = (&'a Chunk, &'a [u64])> {
+    pub fn by_chunk<'a>(&self, tail: &'a Tail) -> impl Iterator<Item = (&'a Chunk, &[u64])> {
         let mut rest = self.0.as_slice();
         tail.chunks.iter().map(move |LiveChunk { chunk, .. }| {
             let mask;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_model::{Field, Id, ScalarType};
+use freshet_model::{Aggregate, Field, Filter, Id, Output, Query, ScalarType};
 use rand::RngExt;
 
 use crate::generate::{Generator, ID_TYPES, attribute};
@@ -136,4 +136,24 @@ fn a_segment_with_several_pages_of_everything_agrees_with_a_plain_map() {
     }
     check_queries(&table, &mut generator, 250);
     check_lookups(&table, &mut generator);
+}
+
+#[test]
+fn every_subset_of_a_columns_outermost_values_selects_the_right_rows() {
+    const ROWS: u32 = 20_000;
+    let mut generator = Generator::new(0, ScalarType::Uint, None, ROWS);
+    let mut table = Table::new(generator.schema.clone());
+    table.write(generator.changes(ROWS, 0.0).0, Vec::new());
+    table.fold_all();
+    let ids: Vec<_> = table.documents.keys().map(|id| id.0.clone()).collect();
+    let outermost = [&ids[..5], &ids[ids.len() - 4..]].concat();
+    for subset in 0..1 << outermost.len() {
+        let chosen = outermost.iter().enumerate().filter(|(index, _)| subset >> index & 1 == 1);
+        let filter = Filter::In(Field::Id, chosen.map(|(_, id)| id.clone()).collect());
+        for filter in [filter.clone(), Filter::Not(Box::new(filter))] {
+            let output = Output::Aggregates(vec![("sum".into(), Aggregate::Sum(Field::Id))]);
+            let query = Query { filter: Some(filter), output };
+            oracle::check(&table.schema, &table.documents, &query, &table.query(&query));
+        }
+    }
 }
