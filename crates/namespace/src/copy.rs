@@ -119,17 +119,18 @@ async fn ask_owner(registry: &Arc<Registry>, source: &Name) -> Result<Descriptio
         let view = context.cluster.view();
         let preferred = view.preferred(source).map(|node| node.incarnation);
         let node = owner.or(preferred).ok_or_else(no_longer_owner)?;
-        let message = Message::Describe { may_claim: Some(node) == preferred };
+        let message =
+            Message::Describe { name: source.clone(), may_claim: Some(node) == preferred };
         let reply = if Some(node) == view.me {
-            peer::reply_to(registry, source, message).await
+            peer::reply_to(registry, message).await
         } else {
-            peer::ask(context, node, source, message).await?
+            peer::ask(context, node, message).await?
         };
         match reply {
             Reply::Described(description) => return Ok(description),
             Reply::NotFound => return Err(not_found(source)),
             Reply::Elsewhere(other) => owner = other,
-            Reply::Done | Reply::Failed(_) => break,
+            Reply::Done | Reply::Room(_) | Reply::Failed(_) => break,
         }
     }
     Err(no_longer_owner())

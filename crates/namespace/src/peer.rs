@@ -1,4 +1,4 @@
-//! What nodes say to one another about a namespace: handover, standby warming and copying.
+//! What nodes say to one another about namespaces: handover, standby warming, shedding and copying.
 
 use std::sync::Arc;
 
@@ -13,18 +13,20 @@ use crate::context::Context;
 use crate::copy::{Description, describe};
 use crate::failure::{Failure, unavailable};
 use crate::head::SavedHead;
-use crate::ownership::{Prepare, Registry};
+use crate::ownership::{Load, Prepare, Registry};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
     /// Bring these segments into your caches.
-    Warm(Vec<SegmentInfo>),
+    Warm(Name, Vec<SegmentInfo>),
     /// Load the state that a handover will give you.
-    Prepare(Prepare),
+    Prepare(Name, Prepare),
     /// The handover's swap was saved.
-    Accept(SavedHead),
+    Accept(Name, SavedHead),
     /// Say how to copy the namespace as it is now.
-    Describe { may_claim: bool },
+    Describe { name: Name, may_claim: bool },
+    /// Say how busy you are, if you will take namespaces from an overloaded node.
+    Room,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -33,13 +35,11 @@ pub(crate) enum Reply {
     Described(Description),
     Elsewhere(Option<Incarnation>),
     NotFound,
+    Room(Option<Load>),
     Failed(String),
 }
 
-#[derive(Serialize, Deserialize)]
-struct Addressed(Name, Message);
-
-impl Stored for Addressed {
+impl Stored for Message {
     const MAGIC: [u8; 4] = *b"FRNM";
     const VERSION: u16 = 1;
 }
@@ -52,10 +52,9 @@ impl Stored for Reply {
 pub(crate) async fn ask(
     context: &Context,
     node: Incarnation,
-    name: &Name,
     message: Message,
 ) -> Result<Reply, Error> {
-    let body = envelope::encode(&Addressed(name.clone(), message));
+    let body = envelope::encode(&message);
     let reply = context.cluster.call(node, Service::Namespace, body).await.map_err(unavailable)?;
     match envelope::decode(&reply).map_err(unavailable)? {
         Reply::Failed(reason) => Err(unavailable(reason)),
@@ -67,25 +66,25 @@ pub(crate) async fn ask(
 pub(crate) async fn tell(
     context: &Context,
     node: Incarnation,
-    name: &Name,
     message: Message,
 ) -> Result<(), Error> {
-    ask(context, node, name, message).await.map(drop)
+    ask(context, node, message).await.map(drop)
 }
 
 pub(crate) async fn answer(registry: &Arc<Registry>, body: &[u8]) -> Bytes {
     envelope::encode(&match envelope::decode(body) {
-        Ok(Addressed(name, message)) => reply_to(registry, &name, message).await,
+        Ok(message) => reply_to(registry, message).await,
         Err(error) => Reply::Failed(error.to_string()),
     })
 }
 
-pub(crate) async fn reply_to(registry: &Arc<Registry>, name: &Name, message: Message) -> Reply {
+pub(crate) async fn reply_to(registry: &Arc<Registry>, message: Message) -> Reply {
     let done = match message {
-        Message::Warm(segments) => registry.stand_by(name, segments).await,
-        Message::Prepare(prepare) => registry.prepare(name, prepare).await,
-        Message::Accept(saved) => registry.accept(name, saved).await,
-        Message::Describe { may_claim } => match describe(registry, name, may_claim).await {
+        Message::Warm(name, segments) => registry.stand_by(&name, segments).await,
+        Message::Prepare(name, prepare) => registry.prepare(&name, prepare).await,
+        Message::Accept(name, saved) => registry.accept(&name, saved).await,
+        Message::Room => return Reply::Room(registry.offer_room()),
+        Message::Describe { name, may_claim } => match describe(registry, &name, may_claim).await {
             Ok(description) => return Reply::Described(description),
             Err(Failure::Elsewhere(owner)) => return Reply::Elsewhere(owner),
             Err(Failure::Error(Error::NotFound(_))) => return Reply::NotFound,

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_format::Reader;
 use freshet_host::Lane;
 use freshet_model::request::{QueryRequest, RecallRequest};
 use freshet_model::{
@@ -67,7 +68,11 @@ impl Namespace {
     }
 
     /// Compares ANN with exact search, using stored vectors as queries.
-    pub async fn recall(&self, call: &Call, request: &RecallRequest) -> Result<Recall, Failure> {
+    pub async fn recall(
+        self: &Arc<Self>,
+        call: &Call,
+        request: &RecallRequest,
+    ) -> Result<Recall, Failure> {
         let snapshot = self.fresh_documents(call.deadline).await?.into_live(&self.name)?.snapshot;
         let filter = request.bind(snapshot.schema())?;
         let mut loader = Loader::new(&self.context, &self.name);
@@ -109,7 +114,7 @@ impl Namespace {
     }
 
     async fn search(
-        &self,
+        self: &Arc<Self>,
         call: &Call,
         loader: &mut Loader<'_>,
         snapshot: &Snapshot,
@@ -117,7 +122,14 @@ impl Namespace {
     ) -> Result<Answer, Failure> {
         let mut search = Search::new(snapshot.clone(), query);
         let lane = (search.cost() > INLINE_SEARCH).then_some(Lane::Query);
-        match loader.run(lane, move |reader| search.run(reader)).await {
+        let namespace = self.clone();
+        let timed = move |reader: &Reader| {
+            let started = namespace.context.host.now();
+            let answer = search.run(reader);
+            namespace.usage.note_search(namespace.context.host.now() - started);
+            answer
+        };
+        match loader.run(lane, timed).await {
             // A query that outlasts the grace period finds its segments collected. That is no damage.
             Err(Error::Damaged(_)) if !self.still_has_segments_of(call, snapshot).await? => {
                 Err(unavailable("the query outlasted its snapshot").into())

@@ -17,6 +17,8 @@ pub struct Settings {
     pub idle_release: Duration,
     /// Past this many, the least recently used namespaces are released early.
     pub max_open_namespaces: usize,
+    /// A node whose namespaces keep more cores than this busy hands some to peers with room.
+    pub shed_above_cores: f64,
     /// The least time between one namespace's log PUTs.
     pub commit_interval: Duration,
     /// An idempotency key is remembered for at least this long.
@@ -32,6 +34,7 @@ impl Default for Settings {
             purge_within: Duration::from_secs(3600),
             idle_release: Duration::from_secs(900),
             max_open_namespaces: 8192,
+            shed_above_cores: f64::MAX,
             commit_interval: Duration::from_millis(45),
             idempotency_window: Duration::from_secs(300),
         }

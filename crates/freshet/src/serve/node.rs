@@ -68,6 +68,9 @@ pub struct NodeArguments {
     network_threads: Option<u16>,
 }
 
+/// Searching is about half of a node's work; the rest is routing, which shedding cannot move.
+const SHED_ABOVE_SHARE: f64 = 0.35;
+
 fn milliseconds(duration: Duration) -> u64 {
     duration.as_millis() as u64
 }
@@ -114,6 +117,7 @@ impl NodeArguments {
             purge_within: Duration::from_millis(self.purge_within),
             idle_release: Duration::from_millis(self.idle_release),
             max_open_namespaces: self.max_open_namespaces,
+            shed_above_cores: SHED_ABOVE_SHARE * self.member.threads() as f64,
             ..usual
         }
     }

@@ -92,6 +92,8 @@ async fn adopt(namespace: &Namespace, mut markers: Vec<ObjectId>) -> Result<(), 
         if saved.head.position.epoch < namespace.epoch {
             return Err(unavailable("entries beyond a seal cannot be told from the tail yet"));
         }
+        // After a release, nobody would delete what we find.
+        namespace.documents()?;
         namespace.mark_chores().await?;
         let parts =
             listed.iter().filter_map(|Listed { key, bytes }| match Part::parse(name, key)? {

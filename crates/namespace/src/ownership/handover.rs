@@ -42,11 +42,14 @@ pub(crate) struct Prepare {
     /// The head that the owner is about to swap in.
     head: Head,
     tail: Vec<Position>,
+    /// Placement prefers another node, which is overloaded.
+    as_guest: bool,
 }
 
 struct Prepared {
     head: Head,
     state: State,
+    as_guest: bool,
     /// Known once the owner says that its swap was saved.
     tag: Option<Tag>,
     until: Instant,
@@ -71,10 +74,14 @@ impl Handovers {
         let waiting = prepared.get(name)?;
         let confirmed = found.filter(|saved| saved.head == waiting.head).map(|saved| &saved.tag);
         let tag = confirmed.or(waiting.tag.as_ref())?.clone();
-        let Prepared { head, state, .. } = prepared.remove(name)?;
+        let Prepared { head, state, as_guest, .. } = prepared.remove(name)?;
         drop(prepared);
         metrics::counter!("freshet_claims_total", "kind" => "handover").increment(1);
-        Some(Namespace::start(context.clone(), name.clone(), SavedHead { head, tag }, state))
+        let namespace =
+            Namespace::start(context.clone(), name.clone(), SavedHead { head, tag }, state);
+        namespace.usage.record.lock().is_guest = as_guest;
+        namespace.usage.note_request();
+        Some(namespace)
     }
 
     pub fn cancel(&self, name: &Name) {
@@ -103,7 +110,11 @@ impl Handovers {
 
 impl Registry {
     /// The successor's part before the swap.
-    pub async fn prepare(&self, name: &Name, Prepare { head, tail }: Prepare) -> Result<(), Error> {
+    pub async fn prepare(
+        &self,
+        name: &Name,
+        Prepare { head, tail, as_guest }: Prepare,
+    ) -> Result<(), Error> {
         let context = &self.context;
         if head.owner.is_none() || head.owner != context.cluster.view().me {
             return Err(unavailable("the head is for another incarnation"));
@@ -120,7 +131,7 @@ impl Registry {
         }
         prepared.insert(
             name.clone(),
-            Prepared { head, state, tag: None, until: context.host.now() + MEMORY },
+            Prepared { head, state, as_guest, tag: None, until: context.host.now() + MEMORY },
         );
         self.handovers.successors.lock().remove(name);
         Ok(())
@@ -134,21 +145,22 @@ impl Registry {
             prepared.tag = Some(saved.tag);
         }
         let deadline = self.context.host.now() + PAUSE_LIMIT;
-        let namespace =
-            self.open(name, Intent::default(), deadline).await.map_err(|_| no_longer_owner())?;
-        namespace.usage.note_request();
-        Ok(())
+        self.open(name, Intent::default(), deadline).await.map(drop).map_err(|_| no_longer_owner())
     }
 }
 
 impl Namespace {
     /// The owner's part. If the successor fails once writes are paused, this is a plain release.
-    pub(super) async fn hand_over(&self, successor: Incarnation) -> Result<(), Error> {
+    pub(super) async fn hand_over(
+        &self,
+        successor: Incarnation,
+        as_guest: bool,
+    ) -> Result<(), Error> {
         let Self { context, name, .. } = self;
         let host = &context.host;
         let segments =
             self.documents()?.segments().iter().map(|segment| segment.info().clone()).collect();
-        let warm = peer::tell(context, successor, name, Message::Warm(segments));
+        let warm = peer::tell(context, successor, Message::Warm(name.clone(), segments));
         host.timeout(WARMING_LIMIT, warm).await.unwrap_or(Ok(()))?;
 
         let (_paused, end) = self.pause_writes(host.now() + PAUSE_LIMIT).await?;
@@ -160,8 +172,7 @@ impl Namespace {
         let prepare = peer::tell(
             context,
             successor,
-            name,
-            Message::Prepare(Prepare { head: head.clone(), tail }),
+            Message::Prepare(name.clone(), Prepare { head: head.clone(), tail, as_guest }),
         );
         let sealed = async { Ok(!needs_seal || seal(context, name, end).await?) };
         let ready = host.timeout(PAUSE_LIMIT, async { futures::try_join!(prepare, sealed) }).await;
@@ -172,7 +183,7 @@ impl Namespace {
         self.stop_serving().ok_or_else(no_longer_owner)?;
         self.swap_head(&mut saved, head).await?;
         // Told first, so that the requests we are holding find the successor ready.
-        let accept = peer::tell(context, successor, name, Message::Accept(saved.clone()));
+        let accept = peer::tell(context, successor, Message::Accept(name.clone(), saved.clone()));
         let _ = host.timeout(PAUSE_LIMIT, accept).await;
         self.end(Ending::HandedTo(successor));
         metrics::counter!("freshet_releases_total", "kind" => "handover").increment(1);

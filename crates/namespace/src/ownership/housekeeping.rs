@@ -2,7 +2,7 @@
 //! and keeping a standby warm for the busy. Looking costs no request; only acting does.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Role, View};
@@ -10,13 +10,13 @@ use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::Error;
 use freshet_search::SegmentInfo;
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::Registry;
+use super::usage::Record;
+use super::{Registry, shedding};
 use crate::namespace::Namespace;
 use crate::peer::{self, Message};
-use crate::state::State;
+use crate::state::{Documents, State};
 
 const TICK: Duration = Duration::from_secs(1);
 const DRAIN_TICK: Duration = Duration::from_millis(50);
@@ -33,64 +33,43 @@ const RETRY_PAUSE: Duration = Duration::from_secs(3);
 /// A namespace unused for this long is not worth warming a successor for.
 const COLD_AFTER: Duration = Duration::from_secs(120);
 
+/// An idle namespace that no indexer has purged in this time is released as it is.
+const PURGE_LIMIT: Duration = Duration::from_secs(600);
+
 /// A damaged namespace is opened afresh this often, in case its objects have been restored.
 const DAMAGED_RELEASE: Duration = Duration::from_secs(10);
 
-/// A namespace with this many requests in a tick has a standby.
-const BUSY_REQUESTS: u64 = 10;
+/// A namespace that only a sweep wants stays for this long, which covers the sweep's listing.
+const SWEEP_STAY: Duration = Duration::from_secs(10);
+
+/// A namespace this busy has a standby.
+const BUSY_REQUESTS_PER_SECOND: f64 = 10.0;
 
 /// Smaller segments load within a takeover's quarantine anyway.
 const STANDBY_SEGMENT_BYTES: u64 = 32 << 20;
 
-/// How much a namespace is used.
-#[derive(Default)]
-pub(crate) struct Usage {
-    /// Since the last tick.
-    requests: AtomicU64,
-    record: Mutex<Record>,
-}
-
-#[derive(Clone, Default)]
-struct Record {
-    first_seen: Option<Instant>,
-    /// `None` if only a sweep has wanted it.
-    last_used: Option<Instant>,
-    is_busy: bool,
-    is_acting: bool,
-    next_action: Instant,
-    /// Who was last asked to warm what.
-    standby: Option<(Incarnation, Vec<ObjectId>)>,
-}
-
-impl Usage {
-    pub fn note_request(&self) {
-        self.requests.fetch_add(1, Ordering::Relaxed);
-    }
-
-    fn tick(&self, now: Instant) -> Record {
-        let requests = self.requests.swap(0, Ordering::Relaxed);
-        let mut record = self.record.lock();
-        record.first_seen.get_or_insert(now);
-        record.is_busy = requests >= BUSY_REQUESTS;
-        if requests > 0 {
-            record.last_used = Some(now);
-        }
-        record.clone()
-    }
-}
-
 enum Action {
     Release,
-    HandOver(Incarnation),
+    HandOver { successor: Incarnation, as_guest: bool },
     WarmStandby(Incarnation, Vec<SegmentInfo>),
 }
 
 pub(crate) async fn keep_house(registry: Arc<Registry>) {
     let actions = Arc::new(Semaphore::new(CONCURRENT_ACTIONS));
-    loop {
-        registry.context.host.sleep(TICK).await;
-        tick(&registry, &actions, false);
-    }
+    let host = &registry.context.host;
+    let ticks = async {
+        loop {
+            host.sleep(TICK).await;
+            tick(&registry, &actions, false);
+        }
+    };
+    let rounds = async {
+        loop {
+            host.sleep(shedding::ROUND + host.jitter(TICK)).await;
+            registry.shed().await;
+        }
+    };
+    futures::join!(ticks, rounds);
 }
 
 /// Gives up every namespace, the most recently used first.
@@ -136,43 +115,54 @@ fn choose(
     must_go: bool,
     now: Instant,
 ) -> Result<Option<Action>, Error> {
-    let idle_release = namespace.context.settings.idle_release;
-    let owned_for = now - record.first_seen.unwrap_or(now);
     let documents = namespace.documents()?;
     if documents.existing().is_err() {
-        return Ok((must_go || owned_for >= DAMAGED_RELEASE).then_some(Action::Release));
+        return Ok((must_go || record.owned_for(now) >= DAMAGED_RELEASE).then_some(Action::Release));
     }
-    let idle_for = record.last_used.map_or(idle_release + owned_for, |used| now - used);
+    let is_warm = record.last_used.is_some_and(|used| now - used < COLD_AFTER);
     let preferred = view.preferred(&namespace.name).map(|node| node.incarnation);
-    if let Some(successor) = preferred.filter(|node| *node != namespace.incarnation) {
-        let is_warm = record.last_used.is_some() && idle_for < COLD_AFTER;
-        return Ok(Some(if is_warm { Action::HandOver(successor) } else { Action::Release }));
+    let stays = record.is_guest && is_warm && !must_go;
+    let home = preferred.filter(|node| *node != namespace.incarnation && !stays);
+    if let Some(successor) = home.or(record.shed_to) {
+        let hand_over = Action::HandOver { successor, as_guest: Some(successor) != preferred };
+        return Ok(Some(if is_warm { hand_over } else { Action::Release }));
     }
-    // An idle namespace is tidied first, if that can be done in time, so that nothing is left to sweep.
-    let is_idle = idle_for >= idle_release && owned_for >= TICK;
+    if must_go || retire_if_idle(namespace, record, now)? {
+        return Ok(Some(Action::Release));
+    }
+    Ok(standby_news(namespace, &documents, record, view))
+}
+
+/// Has an idle namespace purged, so that it leaves nothing to sweep. True once it should be released.
+fn retire_if_idle(namespace: &Namespace, record: &Record, now: Instant) -> Result<bool, Error> {
+    let idle_from = match record.last_used {
+        Some(used) => used + namespace.context.settings.idle_release,
+        None => record.first_seen.unwrap_or(now) + SWEEP_STAY,
+    };
+    let is_idle = now >= idle_from;
     if namespace.retiring.swap(is_idle, Ordering::Relaxed) != is_idle {
         namespace.changed.notify_one();
     }
-    if must_go
-        || is_idle
-            && (namespace.read(State::is_purged)? || idle_for >= 2 * idle_release + COLD_AFTER)
-    {
-        return Ok(Some(Action::Release));
+    Ok(is_idle && (namespace.read(State::is_purged)? || now >= idle_from + PURGE_LIMIT))
+}
+
+/// What the node that would take a busy namespace over has not yet been asked to warm.
+fn standby_news(
+    namespace: &Namespace,
+    documents: &Documents,
+    record: &Record,
+    view: &View,
+) -> Option<Action> {
+    if record.requests_per_second < BUSY_REQUESTS_PER_SECOND {
+        return None;
     }
-    if !record.is_busy {
-        return Ok(None);
-    }
-    let segments = documents.segments();
-    let large = segments
-        .iter()
-        .map(|segment| segment.info())
-        .filter(|info| info.bytes >= STANDBY_SEGMENT_BYTES);
-    let large: Vec<SegmentInfo> = large.cloned().collect();
-    let standby = view.ranked(&namespace.name, Role::Node).get(1).map(|node| node.incarnation);
-    let is_news = |standby: &Incarnation| {
-        !large.is_empty() && record.standby != Some((*standby, ids(&large)))
-    };
-    Ok(standby.filter(is_news).map(|standby| Action::WarmStandby(standby, large)))
+    let infos = documents.snapshot()?.segments().map(|(segment, _)| segment.info());
+    let large: Vec<_> = infos.filter(|info| info.bytes >= STANDBY_SEGMENT_BYTES).cloned().collect();
+    let mut ranked =
+        view.ranked(&namespace.name, Role::Node).into_iter().map(|node| node.incarnation);
+    let standby = ranked.find(|node| *node != namespace.incarnation)?;
+    let is_news = !large.is_empty() && record.standby != Some((standby, ids(&large)));
+    is_news.then_some(Action::WarmStandby(standby, large))
 }
 
 fn ids(segments: &[SegmentInfo]) -> Vec<ObjectId> {
@@ -183,18 +173,22 @@ async fn act(namespace: Arc<Namespace>, action: Action, _turn: OwnedSemaphorePer
     let Namespace { context, name, usage, .. } = &*namespace;
     let result = match action {
         Action::Release => namespace.release().await,
-        Action::HandOver(successor) => namespace.hand_over(successor).await,
+        Action::HandOver { successor, as_guest } => namespace.hand_over(successor, as_guest).await,
         Action::WarmStandby(standby, segments) => {
             let asked = (standby, ids(&segments));
             let warmed = context
                 .host
-                .timeout(COLD_AFTER, peer::tell(context, standby, name, Message::Warm(segments)))
+                .timeout(
+                    COLD_AFTER,
+                    peer::tell(context, standby, Message::Warm(name.clone(), segments)),
+                )
                 .await;
             warmed.unwrap_or(Ok(())).map(|()| usage.record.lock().standby = Some(asked))
         }
     };
     let mut record = usage.record.lock();
     record.is_acting = false;
+    record.shed_to = None;
     if let Err(error) = result {
         tracing::debug!(namespace = %name, %error, "housekeeping failed");
         record.next_action = context.host.now() + RETRY_PAUSE;

@@ -8,9 +8,13 @@ mod handover;
 mod housekeeping;
 mod registry;
 mod release;
+mod shedding;
 mod standby;
+mod usage;
 
 pub(crate) use claim::Intent;
 pub(crate) use handover::Prepare;
-pub(crate) use housekeeping::{Usage, drain, keep_house};
+pub(crate) use housekeeping::{drain, keep_house};
 pub(crate) use registry::Registry;
+pub(crate) use shedding::Load;
+pub(crate) use usage::Usage;

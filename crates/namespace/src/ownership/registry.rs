@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use super::claim::{self, Intent};
 use super::handover::Handovers;
+use super::shedding::Offers;
 use super::standby::Standbys;
 use crate::context::Context;
 use crate::failure::{Failure, no_longer_owner, unavailable};
@@ -44,12 +45,13 @@ pub(crate) struct Registry {
     held: RwLock<BTreeMap<Name, Held>>,
     pub(super) handovers: Handovers,
     pub(super) standbys: Standbys,
+    pub(super) offers: Offers,
 }
 
 impl Registry {
     pub fn new(context: Context) -> Arc<Self> {
-        let (held, handovers, standbys) = Default::default();
-        Arc::new(Self { context: Arc::new(context), held, handovers, standbys })
+        let (held, handovers, standbys, offers) = Default::default();
+        Arc::new(Self { context: Arc::new(context), held, handovers, standbys, offers })
     }
 
     pub fn holds(&self, name: &Name) -> bool {

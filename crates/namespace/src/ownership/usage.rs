@@ -1,0 +1,77 @@
+//! How much each namespace is used. Requests only add to counters; housekeeping does the rest.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use freshet_cluster::Incarnation;
+use freshet_format::ObjectId;
+use freshet_host::Instant;
+use parking_lot::Mutex;
+
+/// About what parsing a request and rendering its reply cost the owner.
+const REQUEST_WORK: Duration = Duration::from_micros(20);
+
+/// Rates are averaged over about this long, so that a burst moves no namespace.
+const SMOOTHING: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Usage {
+    /// Both since the last tick.
+    requests: AtomicU64,
+    search_nanos: AtomicU64,
+    pub(super) record: Mutex<Record>,
+}
+
+/// What housekeeping knows of a namespace.
+#[derive(Clone, Default)]
+pub(super) struct Record {
+    pub first_seen: Option<Instant>,
+    last_seen: Option<Instant>,
+    /// `None` if only a sweep has wanted it.
+    pub last_used: Option<Instant>,
+    pub requests_per_second: f64,
+    /// The cores that it keeps busy.
+    pub load: f64,
+    /// An overloaded node shed it here, so it stays, whatever placement says, while it is in use.
+    pub is_guest: bool,
+    /// Where this node has decided to shed it.
+    pub shed_to: Option<Incarnation>,
+    pub is_acting: bool,
+    pub next_action: Instant,
+    /// Who was last asked to warm what.
+    pub standby: Option<(Incarnation, Vec<ObjectId>)>,
+}
+
+impl Usage {
+    pub fn note_request(&self) {
+        self.requests.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn note_search(&self, took: Duration) {
+        self.search_nanos.fetch_add(took.as_nanos() as u64, Ordering::Relaxed);
+    }
+
+    /// Brings the record up to date.
+    pub(super) fn tick(&self, now: Instant) -> Record {
+        let requests = self.requests.swap(0, Ordering::Relaxed);
+        let searching = Duration::from_nanos(self.search_nanos.swap(0, Ordering::Relaxed));
+        let work = searching.as_secs_f64() + REQUEST_WORK.as_secs_f64() * requests as f64;
+        let mut record = self.record.lock();
+        record.first_seen.get_or_insert(now);
+        if requests > 0 {
+            record.last_used = Some(now);
+        }
+        let elapsed = now - record.last_seen.replace(now).unwrap_or(now);
+        let span = (SMOOTHING + elapsed).as_secs_f64();
+        let smooth = |rate: f64, amount: f64| (rate * SMOOTHING.as_secs_f64() + amount) / span;
+        record.requests_per_second = smooth(record.requests_per_second, requests as f64);
+        record.load = smooth(record.load, work);
+        record.clone()
+    }
+}
+
+impl Record {
+    pub fn owned_for(&self, now: Instant) -> Duration {
+        now - self.first_seen.unwrap_or(now)
+    }
+}
