@@ -49,6 +49,8 @@ with a load average between 40 and 170, so times are pessimistic, those at 1 GiB
 - Warming with a sixteenth of the memory in flight gave 90 MB/s at 256 MiB. It now has an eighth, up to 96 MiB.
 - foyer drops, with no error, whatever overflows its write buffer or exceeds a region. Blocks are cut into pieces of 512 KiB and let in
   no faster than they are flushed; a test warms 70 MB, with one block of 20 MiB, through a 2 MiB buffer and finds all of it after a restart.
+- When a benchmark filled a real disk, foyer's writer died for good, and logged an error for each later block. Pausing writes was not enough.
+  After a failed write the disk now serves only reads, and is reopened after a rest (5 s, doubling) at the size that then fits.
 - Its single-file device prints a debugging line on standard output, so we use a file for each region, 512 at most.
 
 ## Known limits

@@ -9,6 +9,7 @@ mod fetch;
 mod local_disk;
 mod memory;
 mod range;
+mod regions;
 mod runs;
 mod sharing;
 mod tiers;

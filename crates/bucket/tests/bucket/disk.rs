@@ -129,7 +129,7 @@ async fn a_full_cache_stays_within_its_limit_and_keeps_the_newest() {
 /// Writes are made to fail by a limit on file sizes. That binds a whole process, so the test runs
 /// itself again in one of its own.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_disk_that_runs_out_of_space_costs_only_reads_from_the_bucket() {
+async fn a_disk_that_runs_out_of_space_costs_only_time_and_is_used_again_once_there_is_some() {
     const ALONE: &str = "FRESHET_TEST_ALONE";
     if std::env::var_os(ALONE).is_none() {
         let mut alone = Command::new(std::env::current_exe().unwrap());
@@ -140,10 +140,25 @@ async fn a_disk_that_runs_out_of_space_costs_only_reads_from_the_bucket() {
     let segment = Segment::plant(&machine.store, "a", 1, repeat_n(50_000, 1400)).await;
     let cache = machine.start(256 * MIB).await;
     let _not_fatal = signal(SignalKind::from_raw(Signal::XFSZ.as_raw())).unwrap();
-    setrlimit(Resource::Fsize, Rlimit { current: Some(4 * MIB), maximum: Some(4 * MIB) }).unwrap();
+    setrlimit(Resource::Fsize, Rlimit { current: Some(4 * MIB), maximum: None }).unwrap();
     segment.warm(&cache).await;
     assert!(segment.scan(&cache).await > 0, "writes must have failed");
-    cache.close().await;
+
+    setrlimit(Resource::Fsize, Rlimit { current: None, maximum: None }).unwrap();
+    let host = &machine.store.host;
+    let refill = async {
+        while segment.scan(&cache).await > 0 {
+            host.sleep(ms(500)).await;
+            segment.warm(&cache).await;
+        }
+    };
+    host.timeout(ms(120_000), refill).await.expect("the disk is never written again");
+    if let Ok(files) = fs::read_dir("/proc/self/fd") {
+        let is_region =
+            |path: &std::path::PathBuf| path.starts_with(machine.directory.path().join("regions"));
+        let open = files.flatten().flat_map(|file| fs::read_link(file.path())).filter(is_region);
+        assert_eq!(open.count(), machine.regions().count(), "the failed engine's files stay open");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
