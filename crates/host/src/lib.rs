@@ -39,6 +39,9 @@ pub trait Machine: Send + Sync + 'static {
 pub enum Lane {
     /// Searching, for a waiting client.
     Query,
+    /// A search so short that waking a thread would cost a good part of it. It runs at once on the
+    /// calling thread, unless the machine would rather queue it with the other searches.
+    Brief,
     /// Parsing, encoding and applying writes, and loading blocks.
     Write,
     /// Indexing, at a lower scheduling priority.

@@ -16,6 +16,9 @@ const CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const CLOCK: ClockId = ClockId::Monotonic;
 
+/// Short of cores, the async threads go first. The excess then waits for the query lane, where it
+/// is seen and refused, rather than in sockets, where it would delay writes and the lease too.
+const QUERY_NICENESS: i32 = 5;
 const BACKGROUND_NICENESS: i32 = 10;
 
 pub(crate) struct System {
@@ -53,13 +56,12 @@ impl Machine for System {
     }
 
     fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
-        let (name, niceness) = match lane {
-            Lane::Query => ("query", 0),
-            Lane::Write => ("write", 0),
-            Lane::Background => ("background", BACKGROUND_NICENESS),
+        let (pool, name, niceness) = match lane {
+            Lane::Brief => return work(),
+            Lane::Query => (&self.pools[0], "query", QUERY_NICENESS),
+            Lane::Write => (&self.pools[1], "write", 0),
+            Lane::Background => (&self.pools[2], "background", BACKGROUND_NICENESS),
         };
-        self.pools[lane as usize]
-            .get_or_init(|| Pool::start(name, self.threads, niceness))
-            .run(work);
+        pool.get_or_init(|| Pool::start(name, self.threads, niceness)).run(work);
     }
 }

@@ -19,8 +19,8 @@ use crate::failure::{Failure, unavailable};
 use crate::loader::Loader;
 use crate::namespace::Namespace;
 
-/// A search shorter than this runs where it is: waking another thread would cost a good part of it.
-const INLINE_SEARCH: Duration = Duration::from_micros(500);
+/// A search shorter than this may run where it is, on an async thread.
+const BRIEF_SEARCH: Duration = Duration::from_micros(500);
 
 /// Roughly the blocks that a query reads, to turn a count of misses into a ratio.
 const TYPICAL_BLOCKS: usize = 16;
@@ -121,7 +121,7 @@ impl Namespace {
         query: Query,
     ) -> Result<Answer, Failure> {
         let mut search = Search::new(snapshot.clone(), query);
-        let lane = (search.cost() > INLINE_SEARCH).then_some(Lane::Query);
+        let lane = if search.cost() > BRIEF_SEARCH { Lane::Query } else { Lane::Brief };
         let namespace = self.clone();
         let timed = move |reader: &Reader| {
             let started = namespace.context.host.now();
@@ -129,7 +129,7 @@ impl Namespace {
             namespace.usage.note_search(namespace.context.host.now() - started);
             answer
         };
-        match loader.run(lane, timed).await {
+        match loader.run(Some(lane), timed).await {
             // A query that outlasts the grace period finds its segments collected. That is no damage.
             Err(Error::Damaged(_)) if !self.still_has_segments_of(call, snapshot).await? => {
                 Err(unavailable("the query outlasted its snapshot").into())

@@ -21,11 +21,14 @@ pub struct Limits {
     pub max_body_bytes: u64,
     /// The bytes of all large bodies in memory at once. One key may hold half.
     pub body_memory_bytes: u64,
+    /// How many async threads may be running a brief search at once. Fewer than all, or an
+    /// overload would pile up unseen behind them.
+    pub inline_searches: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { max_body_bytes: 512_000_000, body_memory_bytes: 2 << 30 }
+        Self { max_body_bytes: 512_000_000, body_memory_bytes: 2 << 30, inline_searches: 1 }
     }
 }
 
@@ -64,7 +67,7 @@ pub(crate) struct Reservation {
 impl Reservation {
     /// Refuses a body that could never be accepted.
     pub(crate) fn check_size(&self, bytes: u64) -> Result<(), Error> {
-        let Limits { max_body_bytes, body_memory_bytes } = self.memory.limits;
+        let Limits { max_body_bytes, body_memory_bytes, .. } = self.memory.limits;
         // A compressed body and its inflated copy must both fit in one key's half.
         let limit = max_body_bytes.min(body_memory_bytes / 4);
         if bytes > limit {

@@ -95,7 +95,7 @@ impl Node {
         let Parts { host, bucket, cache, transport } = parts;
         let cluster =
             Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
-        let admission = Admission::new(&host);
+        let admission = Admission::new(&host, settings.limits.inline_searches);
         let fair = Host::new(admission.clone());
         let namespaces =
             Namespaces::start(fair, bucket, cache, cluster.clone(), settings.namespaces);

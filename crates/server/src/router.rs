@@ -11,6 +11,7 @@ use freshet_cluster::{Incarnation, Standing, View};
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
 
+use crate::admission::{Refusals, too_many_queries};
 use crate::courier::Courier;
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
@@ -36,6 +37,7 @@ pub(crate) struct Router {
     pub(crate) owner: Owner,
     pub(crate) courier: Courier,
     remembered: RememberedOwners,
+    refusals: Refusals,
 }
 
 /// Where to send an attempt.
@@ -57,12 +59,21 @@ pub(crate) struct Arrival {
 impl Router {
     pub(crate) fn new(owner: Owner) -> Self {
         let courier = Courier::new(owner.host.clone(), owner.cluster.clone());
-        Self { owner, courier, remembered: RememberedOwners::default() }
+        Self {
+            owner,
+            courier,
+            remembered: RememberedOwners::default(),
+            refusals: Refusals::default(),
+        }
     }
 
     /// Dropping the future hangs up on the owner too.
     pub(crate) async fn route(&self, request: &Request, arrival: Arrival) -> Reply {
         let Owner { host, cluster, namespaces, .. } = &self.owner;
+        let is_query = request.operation == Operation::Query;
+        if is_query && self.refusals.stands(request.tenant, &request.name, arrival.received) {
+            return too_many_queries().into();
+        }
         let mut progress = Progress::new(request, arrival.received);
         loop {
             if request.operation.changes_state() && arrival.connected < cluster.last_woke() {
@@ -76,7 +87,7 @@ impl Router {
             let outcome = match choose(&view, &request.name, guess) {
                 Some(target) => {
                     let outcome = self.attempt(request, &progress, target, &view).await;
-                    self.learn(&request.name, target, &outcome);
+                    self.learn(request, target, &outcome);
                     outcome
                 }
                 None => Outcome::Unavailable("no node can take the namespace".into()),
@@ -131,8 +142,14 @@ impl Router {
 
     /// Going back to whoever answered last means that a change of placement moves no traffic until
     /// the owner has warmed its successor and points there.
-    fn learn(&self, name: &Name, asked: Target, outcome: &Outcome) {
+    fn learn(&self, request: &Request, asked: Target, outcome: &Outcome) {
+        let name = &request.name;
         match outcome {
+            Outcome::Replied(Reply { status: 429, .. })
+                if request.operation == Operation::Query =>
+            {
+                self.refusals.note(request.tenant, name, self.owner.host.now());
+            }
             Outcome::Replied(reply) if reply.status == 200 => self.remembered.set(name, asked.node),
             Outcome::Elsewhere(Some(owner)) => self.remembered.set(name, *owner),
             Outcome::Elsewhere(None) => self.remembered.forget(name),

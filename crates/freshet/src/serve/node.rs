@@ -78,9 +78,7 @@ fn milliseconds(duration: Duration) -> u64 {
 /// Serves until SIGTERM or Ctrl-C, then hands every namespace over and leaves.
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let arguments = Arc::new(arguments);
-    let workers = arguments.member.threads().div_ceil(4).max(2);
-    let workers = arguments.network_threads.map_or(workers, usize::from);
-    arguments.clone().member.run(workers, async move |stop| {
+    arguments.clone().member.run(arguments.network_threads(), async move |stop| {
         let Some((server, node, cache)) = stop.or(arguments.start()).await? else { return Ok(()) };
         server.run_node(node, stop.asked()).await;
         cache.close().await;
@@ -101,10 +99,18 @@ impl NodeArguments {
             None => Cache::new(host.clone(), bucket.clone(), memory_bytes, None),
         };
         let transport = Arc::new(Peers::new(host.clone()));
-        let limits = Limits { max_body_bytes: self.max_body, body_memory_bytes: self.body_memory };
+        let limits = Limits {
+            max_body_bytes: self.max_body,
+            body_memory_bytes: self.body_memory,
+            inline_searches: self.network_threads() / 2,
+        };
         let settings = NodeSettings { cluster: config, namespaces: self.settings(), keys, limits };
         let node = Node::start(Parts { host, bucket, cache: cache.clone(), transport }, settings);
         Ok((server, node.await?, cache))
+    }
+
+    fn network_threads(&self) -> usize {
+        self.network_threads.map_or_else(|| self.member.threads().div_ceil(4).max(2), usize::from)
     }
 
     fn settings(&self) -> Settings {

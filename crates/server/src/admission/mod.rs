@@ -3,8 +3,11 @@
 //! It stands between the namespaces and [`Lane::Query`], so it sees only work that wants a thread.
 //! A query that waits for the bucket or for a takeover is in no queue: it delays nobody and causes
 //! no refusal. Queries are refused only on arrival, before any work is spent on them.
+//!
+//! A [`Lane::Brief`] search skips the queue while that is empty and async threads are to spare.
 
 mod queue;
+mod refusals;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +22,7 @@ use parking_lot::Mutex;
 
 use crate::keys::Tenant;
 use queue::{Line, Queue, Round};
+pub(crate) use refusals::Refusals;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
@@ -38,6 +42,8 @@ tokio::task_local! {
 pub(crate) struct Admission {
     machine: Arc<dyn Machine>,
     lane: Arc<FairLane>,
+    /// How many more searches may run on async threads right now.
+    spare_threads: AtomicUsize,
 }
 
 struct FairLane {
@@ -49,7 +55,7 @@ struct FairLane {
 }
 
 impl Admission {
-    pub(crate) fn new(host: &Host) -> Arc<Self> {
+    pub(crate) fn new(host: &Host, inline_searches: usize) -> Arc<Self> {
         let lane = FairLane {
             host: host.clone(),
             searches: Mutex::default(),
@@ -57,7 +63,8 @@ impl Admission {
             busy_microseconds: AtomicU64::new(0),
             busy: metrics::counter!("freshet_search_microseconds_total"),
         };
-        Arc::new(Self { machine: host.machine(), lane: Arc::new(lane) })
+        let spare_threads = AtomicUsize::new(inline_searches);
+        Arc::new(Self { machine: host.machine(), lane: Arc::new(lane), spare_threads })
     }
 
     /// Runs `query` with its searches on the share of `tenant` and `name`, unless that is full.
@@ -95,25 +102,39 @@ impl FairLane {
         let began = self.host.now();
         let (share, work) = self.searches.lock().pop(began).expect("each call follows a push");
         self.queued.fetch_sub(1, Relaxed);
+        let cost = self.timed(began, work);
+        self.searches.lock().charge(&share, cost);
+    }
+
+    fn timed(&self, began: Instant, work: impl FnOnce()) -> Duration {
         work();
         let cost = self.host.now() - began;
-        self.searches.lock().charge(&share, cost);
         self.busy_microseconds.fetch_add(cost.as_micros() as u64, Relaxed);
         self.busy.increment(cost.as_micros() as u64);
+        cost
     }
 }
 
 impl Machine for Admission {
     /// The real lane gets one call for each search, but which search it runs is decided only then.
     fn compute(&self, lane: Lane, work: Work) {
-        if lane != Lane::Query {
+        if !matches!(lane, Lane::Query | Lane::Brief) {
             return self.machine.compute(lane, work);
+        }
+        let take = |spare: usize| spare.checked_sub(1);
+        if lane == Lane::Brief
+            && self.queued() == 0
+            && self.spare_threads.fetch_update(Relaxed, Relaxed, take).is_ok()
+        {
+            self.lane.timed(self.now(), || self.machine.compute(lane, work));
+            self.spare_threads.fetch_add(1, Relaxed);
+            return;
         }
         let (share, now) = (SHARE.try_with(Share::clone).unwrap_or(NOBODY), self.now());
         self.lane.queued.fetch_add(1, Relaxed);
         self.lane.searches.lock().push(&share, work, now);
         let fair = self.lane.clone();
-        self.machine.compute(lane, Box::new(move || fair.run_next()));
+        self.machine.compute(Lane::Query, Box::new(move || fair.run_next()));
     }
 
     fn now(&self) -> Instant {
