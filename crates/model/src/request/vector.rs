@@ -4,7 +4,6 @@
 use std::sync::Arc;
 
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use half::f16;
 use half::slice::HalfFloatSliceExt;
 use zerocopy::IntoBytes;
@@ -42,11 +41,23 @@ pub fn vector_from_base64(name: &str, text: &str) -> Result<Vector, Error> {
     let dimensions = bytes.div_ceil(size_of::<f32>());
     check_dimensions(name, dimensions)?;
     let mut elements: Arc<[f32]> = std::iter::repeat_n(0.0, dimensions).collect();
-    match STANDARD.decode_slice(text, Arc::make_mut(&mut elements).as_mut_bytes()) {
+    match base64_engine().decode_slice(text, Arc::make_mut(&mut elements).as_mut_bytes()) {
         Ok(length) if length == size_of_val(&*elements) => finite(name, elements),
         Ok(length) => refuse!("vector `{name}` has {length} bytes, which is not a multiple of 4"),
         Err(error) => refuse!("vector `{name}` is not valid base64: {error}"),
     }
+}
+
+#[cfg(target_arch = "x86_64")]
+fn base64_engine() -> &'static impl Engine {
+    use base64::engine::{Simd, general_purpose::PAD};
+    static ENGINE: std::sync::OnceLock<Simd> = std::sync::OnceLock::new();
+    ENGINE.get_or_init(|| Simd::standard(PAD))
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn base64_engine() -> &'static impl Engine {
+    &base64::engine::general_purpose::STANDARD
 }
 
 pub(super) fn vector_from_literal(name: &str, literal: &Literal) -> Result<Vector, Error> {
