@@ -1,0 +1,38 @@
+"""Requests generated from the node's own OpenAPI description, valid and invalid alike.
+
+None may get a 5xx, and every reply must be as described. FRESHET_FUZZ_CASES makes the run longer.
+"""
+
+import os
+
+import hypothesis
+import schemathesis
+from schemathesis.checks import not_a_server_error
+from schemathesis.specs.openapi import checks
+from wire import COSINE, KEY, URLS, Namespace
+
+HEADERS = {"Authorization": f"Bearer {KEY}"}
+CHECKS = [
+    not_a_server_error,
+    checks.status_code_conformance,
+    checks.content_type_conformance,
+    checks.response_schema_conformance,
+]
+# Named like the strings that a generator tries first, so that some random filters bind.
+ROW = {"id": 0, "vector": [0.6, 0.8], "0": "", "00": 0, "1": [0.5], "A": False}
+
+description = schemathesis.openapi.from_url(f"{URLS[0]}/openapi.json", headers=HEADERS)
+existing = Namespace()
+
+
+@description.parametrize()
+@hypothesis.settings(max_examples=int(os.environ.get("FRESHET_FUZZ_CASES", 150)), database=None)
+def test_no_request_gets_a_server_error_or_an_undescribed_reply(case):
+    for url in URLS[:2]:
+        case.call_and_validate(base_url=url, headers=HEADERS, checks=CHECKS)
+        if "namespace" not in (case.path_parameters or {}):
+            continue
+        # A random name is nearly always missing, so the request goes again to one that is not.
+        case.path_parameters["namespace"] = existing.name
+        if not existing.exists():
+            existing.write(upsert_rows=[ROW], **COSINE)
