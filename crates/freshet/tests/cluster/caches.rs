@@ -52,10 +52,10 @@ async fn data_four_times_the_memory_cache_is_served_from_disk() {
 
 #[tokio::test]
 async fn data_larger_than_both_caches_is_served_within_the_disk_limit() {
-    let cluster = Cluster::start(1, &["--cache-memory=4MiB", "--cache-disk=8MiB"]).await;
-    indexed_table(&cluster.client(0), 16).await;
+    let cluster = Cluster::start(1, &["--cache-memory=4MiB", "--cache-disk=16MiB"]).await;
+    indexed_table(&cluster.client(0), 32).await;
     let used = disk_bytes(cluster.node(0).directory());
-    assert!(used <= 8 << 20, "{used} bytes on disk");
+    assert!((4 << 20..=16 << 20).contains(&used), "{used} bytes on disk");
 }
 
 #[tokio::test]
