@@ -25,8 +25,8 @@ use crate::saved::{Corpus, Saved};
 use crate::target::Target;
 use crate::{clock, progress};
 
-/// The disk cache that a local cluster's nodes divide among them. Left to itself each would claim
-/// half of the disk that they share with the bucket.
+/// The disk cache that a local cluster's nodes divide among them. It is fixed, so that figures
+/// depend neither on the free space nor on the defaults of the program measured.
 const CACHE_DISK_BYTES: u64 = 4 << 30;
 
 pub struct Session {

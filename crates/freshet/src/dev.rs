@@ -1,13 +1,12 @@
 //! `freshet dev`: a whole cluster on this machine, each part its own process, kept running.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
 use freshet_local::{Latency, LocalCluster, Options, Process};
 
 use crate::process::termination;
-use crate::serve::{default_cache_disk, default_cache_memory};
 use crate::units;
 
 const RESTART_AFTER: Duration = Duration::from_secs(2);
@@ -50,10 +49,10 @@ struct NodeFlags {
     /// How long one read of the roster vouches for a node.
     #[arg(long, value_name = "MS")]
     lease: Option<u64>,
-    /// Each node's memory cache. By default the nodes divide one node's among them.
+    /// Each node's memory cache. By default the nodes share a quarter of the machine's memory.
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     cache_memory: Option<u64>,
-    /// Each node's disk cache. By default the nodes divide one node's among them.
+    /// Each node's disk cache. By default the nodes share an eighth of the free disk.
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     cache_disk: Option<u64>,
     /// How long an object that is no longer needed stays in the bucket.
@@ -71,19 +70,12 @@ struct NodeFlags {
 }
 
 impl NodeFlags {
-    fn into_arguments(self, nodes: u64, data: &Path) -> Vec<String> {
-        let share = |flag, variable, whole: u64| match std::env::var_os(variable) {
-            Some(_) => flag,
-            None => Option::or(flag, Some(whole / nodes)),
-        };
+    fn into_arguments(self) -> Vec<String> {
         let named = [
             ("backlog-limit", self.backlog_limit),
             ("lease", self.lease),
-            (
-                "cache-memory",
-                share(self.cache_memory, "FRESHET_CACHE_MEMORY", default_cache_memory()),
-            ),
-            ("cache-disk", share(self.cache_disk, "FRESHET_CACHE_DISK", default_cache_disk(data))),
+            ("cache-memory", self.cache_memory),
+            ("cache-disk", self.cache_disk),
             ("grace", self.grace),
             ("purge-within", self.purge_within),
             ("idle-release", self.idle_release),
@@ -102,7 +94,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         port: arguments.port,
         latency: arguments.latency,
         api_key: arguments.api_key,
-        node_flags: arguments.node.into_arguments(arguments.nodes.into(), &arguments.data),
+        node_flags: arguments.node.into_arguments(),
         indexer_flags: arguments.indexer_flag,
         ..Options::new(std::env::current_exe()?, arguments.data)
     };

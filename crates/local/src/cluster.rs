@@ -259,6 +259,8 @@ impl LocalCluster {
         recipe.arguments.extend(["--cache-dir".into(), recipe.directory.clone().into()]);
         recipe.arguments.extend(self.options.node_flags.iter().map(OsString::from));
         recipe.arguments.extend(flags.iter().map(OsString::from));
+        let nodes_on_machine = self.options.nodes.max(nodes.len() + 1).to_string();
+        recipe.environment.push(("FRESHET_NODES_ON_MACHINE".into(), nodes_on_machine));
         recipe.environment.push(("FRESHET_API_KEY".into(), self.api_key.clone()));
         Ok(Arc::clone(nodes.push_mut(Arc::new(Process::new(recipe)))))
     }

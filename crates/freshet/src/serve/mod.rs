@@ -18,7 +18,7 @@ use freshet_server::Keys;
 use freshet_server::net::{Server, ServerSettings, Tls};
 
 pub use indexer::{IndexerArguments, run_indexer};
-pub use node::{NodeArguments, default_cache_disk, default_cache_memory, run_node};
+pub use node::{NodeArguments, default_cache_memory, run_node};
 
 use crate::process;
 

@@ -1,6 +1,7 @@
 //! `freshet node`: serves the API, routes requests and owns namespaces.
 
-use std::path::PathBuf;
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use freshet_server::{Limits, Node, NodeSettings, Parts};
 use super::{Member, MemberArguments};
 use crate::{process, units};
 
+const LARGEST_DEFAULT_CACHE_DISK_BYTES: u64 = 64 << 30;
+
 /// The flags of `freshet node`.
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -25,9 +28,13 @@ pub struct NodeArguments {
     /// The size of the memory cache [default: a quarter of the machine's memory].
     #[arg(long, env = "FRESHET_CACHE_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
     cache_memory: Option<u64>,
-    /// The size of the disk cache [default: half of the room on its disk].
+    /// The size of the disk cache [default: a quarter of the room on its disk, up to 64 GiB].
     #[arg(long, env = "FRESHET_CACHE_DISK", value_name = "BYTES", value_parser = units::bytes)]
     cache_disk: Option<u64>,
+    /// Divides the default cache sizes among this many nodes, and leaves more of the disk for
+    /// the emulated bucket that such nodes usually share it with.
+    #[arg(long, env = "FRESHET_NODES_ON_MACHINE", value_name = "N")]
+    nodes_on_machine: Option<NonZeroU64>,
     /// Unindexed bytes in a namespace beyond which its writes are refused.
     #[arg(long, env = "FRESHET_BACKLOG_LIMIT", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Settings::default().backlog_limit_bytes)]
@@ -90,10 +97,11 @@ impl NodeArguments {
     async fn start(&self) -> Result<(Server, Node, Cache)> {
         let Member { host, bucket, server, keys, config } =
             self.member.prepare(Role::Node, self.weight).await?;
-        let memory_bytes = self.cache_memory.unwrap_or_else(default_cache_memory);
+        let nodes = self.nodes_on_machine.map_or(1, u64::from);
+        let memory_bytes = self.cache_memory.unwrap_or_else(|| default_cache_memory() / nodes);
         let cache = match &self.cache_dir {
             Some(folder) => {
-                let disk_bytes = self.cache_disk.unwrap_or_else(|| default_cache_disk(folder));
+                let disk_bytes = self.cache_disk.unwrap_or_else(|| self.default_cache_disk(folder));
                 Cache::open(host.clone(), bucket.clone(), memory_bytes, folder, disk_bytes).await
             }
             None => Cache::new(host.clone(), bucket.clone(), memory_bytes, None),
@@ -111,6 +119,11 @@ impl NodeArguments {
 
     fn network_threads(&self) -> usize {
         self.network_threads.map_or_else(|| self.member.threads().div_ceil(4).max(2), usize::from)
+    }
+
+    fn default_cache_disk(&self, folder: &Path) -> u64 {
+        let parts = self.nodes_on_machine.map_or(4, |nodes| nodes.get().saturating_mul(8));
+        (process::disk_room_bytes(folder) / parts).min(LARGEST_DEFAULT_CACHE_DISK_BYTES)
     }
 
     fn settings(&self) -> Settings {
@@ -132,9 +145,4 @@ impl NodeArguments {
 /// The size of the memory cache of a node that has the machine to itself.
 pub fn default_cache_memory() -> u64 {
     process::memory_bytes() / 4
-}
-
-/// The same for a disk cache in `folder`.
-pub fn default_cache_disk(folder: &std::path::Path) -> u64 {
-    process::disk_room_bytes(folder) / 2
 }
