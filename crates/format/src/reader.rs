@@ -84,6 +84,11 @@ impl Reader {
         self.pinned.borrow_mut().extend(blocks);
     }
 
+    /// The size of the pinned blocks.
+    pub fn pinned_bytes(&self) -> u64 {
+        self.pinned.borrow().values().map(|block| block.len() as u64).sum()
+    }
+
     /// Lets go of pinned blocks. A long scan calls this once it has saved its progress.
     pub fn unpin_all(&self) {
         self.pinned.take();

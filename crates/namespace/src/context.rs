@@ -12,6 +12,7 @@ use freshet_search::Segment;
 use tokio::sync::Semaphore;
 
 use crate::Settings;
+use crate::pins::Pins;
 
 /// Namespaces warmed in the background at once. More would only share the same bandwidth.
 const CONCURRENT_WARMINGS: usize = 8;
@@ -34,6 +35,7 @@ pub(crate) struct Context {
     /// The sum of the namespaces' backlogs.
     pub backlog_bytes: Arc<AtomicU64>,
     pub warming: Semaphore,
+    pub pins: Pins,
 }
 
 impl Context {
@@ -45,7 +47,8 @@ impl Context {
         settings: Settings,
     ) -> Self {
         let (backlog_bytes, warming) = (Arc::default(), Semaphore::new(CONCURRENT_WARMINGS));
-        Self { host, bucket, cache, cluster, settings, backlog_bytes, warming }
+        let pins = Pins::new(cache.memory_bytes());
+        Self { host, bucket, cache, cluster, settings, backlog_bytes, pins, warming }
     }
 
     /// Frees the memory of replaced segments, once the queries that hold them have had time to finish.

@@ -17,6 +17,7 @@ mod namespace;
 mod namespaces;
 mod ownership;
 mod peer;
+mod pins;
 mod position;
 mod query;
 mod settings;

@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use crate::context::Context;
 use crate::failure::{damaged, fetch_failed};
 use crate::keys::{self, Part};
+use crate::pins::Charge;
 
 /// Segments up to this much in all are read whole when opened: it takes the same one round trip,
 /// and saves the first query two more. Enough for 10,000 rows of 768 dimensions.
@@ -24,6 +25,7 @@ const MAX_ROUNDS: usize = 1 << 20;
 pub(crate) struct Loader<'a> {
     context: &'a Context,
     name: &'a Name,
+    is_query: bool,
     /// Blocks that were not in memory.
     pub fetched: usize,
     /// Those that were not on disk either.
@@ -32,7 +34,12 @@ pub(crate) struct Loader<'a> {
 
 impl<'a> Loader<'a> {
     pub fn new(context: &'a Context, name: &'a Name) -> Self {
-        Self { context, name, fetched: 0, from_bucket: 0 }
+        Self { context, name, is_query: false, fetched: 0, from_bucket: 0 }
+    }
+
+    /// A loader that waits its turn for memory, since nothing else bounds the number of queries.
+    pub fn for_query(context: &'a Context, name: &'a Name) -> Self {
+        Self { is_query: true, ..Self::new(context, name) }
     }
 
     /// Runs `step` until it lacks no block: on `lane`, or with `None` on this thread.
@@ -93,6 +100,7 @@ impl<'a> Loader<'a> {
         lane: Option<Lane>,
         mut step: impl FnMut(&Reader) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
+        let mut charge = None;
         for _ in 0..MAX_ROUNDS {
             let result;
             (result, step, reader) = match lane {
@@ -107,15 +115,29 @@ impl<'a> Loader<'a> {
                     return Err(damaged(&keys::prefix(self.name), error));
                 }
                 // Boxed, so that the warm path's future stays small.
-                Err(ReadError::Missing) => reader = Box::pin(self.fetch_missing(reader)).await?,
+                Err(ReadError::Missing) => {
+                    reader = Box::pin(self.fetch_missing(reader, &mut charge)).await?
+                }
             }
         }
         Err(damaged(&keys::prefix(self.name), "a read made no progress"))
     }
 
-    async fn fetch_missing(&mut self, reader: Reader) -> Result<Reader, Error> {
+    async fn fetch_missing(
+        &mut self,
+        reader: Reader,
+        charge: &mut Option<Charge<'a>>,
+    ) -> Result<Reader, Error> {
         let (cache, name) = (&self.context.cache, self.name);
         let missing = reader.take_missing();
+        if self.is_query && charge.is_none() {
+            *charge = Some(self.context.pins.admit(&self.context.host).await?);
+        }
+        if let Some(charge) = charge {
+            let wanted_bytes: u64 =
+                missing.iter().map(|(_, block)| u64::from(block.payload_bytes)).sum();
+            charge.set(reader.pinned_bytes() + wanted_bytes);
+        }
         let mut fetches = Vec::new();
         for of_one_object in missing.chunk_by(|a, b| a.0 == b.0) {
             let object = of_one_object[0].0;

@@ -34,7 +34,7 @@ impl Namespace {
         opened_for_us: bool,
     ) -> Result<QueryOutcome, Failure> {
         let snapshot = self.fresh_documents(call.deadline).await?.into_live(&self.name)?.snapshot;
-        let mut loader = Loader::new(&self.context, &self.name);
+        let mut loader = Loader::for_query(&self.context, &self.name);
         let mut answers = Vec::new();
         for query in request.bind(snapshot.schema())? {
             answers.push(self.search(call, &mut loader, &snapshot, query).await?);
@@ -75,7 +75,7 @@ impl Namespace {
     ) -> Result<Recall, Failure> {
         let snapshot = self.fresh_documents(call.deadline).await?.into_live(&self.name)?.snapshot;
         let filter = request.bind(snapshot.schema())?;
-        let mut loader = Loader::new(&self.context, &self.name);
+        let mut loader = Loader::for_query(&self.context, &self.name);
         let (source, samples, seed) =
             (snapshot.clone(), request.samples, self.context.host.random());
         let vectors = loader
