@@ -135,6 +135,11 @@ impl BlockWriter {
         Self { object, bytes: Vec::new() }
     }
 
+    /// Makes room for `bytes` more.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve(bytes);
+    }
+
     /// Appends a block.
     pub fn push(&mut self, payload: &[u8]) -> BlockRef {
         let offset = self.offset();

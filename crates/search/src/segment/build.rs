@@ -48,7 +48,11 @@ pub(super) fn build(
     }
     let rows = u32::try_from(ids.len()).map_err(Damaged::new)?;
 
+    // Room that is never written costs nothing, while growing would copy gigabytes.
+    let generous =
+        |(row, vector): (&StoredRow<'_>, &&[f32])| 64 + 3 * row.0.len() + 6 * vector.len();
     let mut writer = BlockWriter::new(object);
+    writer.reserve(stored.iter().zip(&vectors).map(generous).sum());
     let mut index =
         schema.vector.as_ref().map(|vector| IndexBuilder::new(vector, &vectors, object.0 as u64));
     let order = index.as_ref().map_or_else(|| (0..rows).collect(), |index| index.order().to_vec());

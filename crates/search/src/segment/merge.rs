@@ -4,11 +4,11 @@
 //! in it, and hides the same id in older segments too.
 
 use freshet_format::{Block, ObjectId, ReadError, Reader};
-use freshet_model::{ScalarType, Schema};
+use freshet_model::Schema;
 
 use super::build::{Version, build};
 use super::{Built, Segment, SegmentInfo, ensure};
-use crate::key::Key;
+use crate::vector::AllVectors;
 use crate::{Hidden, Round, fit};
 
 /// Merges adjacent segments, leaving out their hidden rows; `None` if nothing is left.
@@ -41,7 +41,7 @@ struct Input<'a> {
     hidden: &'a Hidden,
     rows: Vec<Block>,
     tombstones: Vec<Block>,
-    vectors: Vec<f32>,
+    vectors: Option<AllVectors>,
 }
 
 impl<'a> Input<'a> {
@@ -55,8 +55,8 @@ impl<'a> Input<'a> {
         let rows = segment.through(reader).get_all(&segment.store().blocks);
         let tombstones = segment.through(reader).get_all(&segment.tombstones().pages);
         let vectors = match schema.vector {
-            Some(_) => segment.vectors()?.all_vectors(reader)?,
-            None => Vec::new(),
+            Some(_) => Some(segment.vectors()?.all_vectors(reader)?),
+            None => None,
         };
         Ok(Self { segment, hidden, rows: rows?, tombstones: tombstones?, vectors })
     }
@@ -70,8 +70,7 @@ impl<'a> Input<'a> {
             let keys = self.segment.tombstones().page(index, block)?.keys;
             for place in 0..keys.len() {
                 let id = keys.get(place)?;
-                let fits = matches!(id, Key::Number(_)) == (schema.id == ScalarType::Uint);
-                ensure(fits, "tombstone of the wrong type")?;
+                id.to_id(schema.id)?;
                 versions.push(Version { id, document: None });
             }
         }
@@ -84,13 +83,17 @@ impl<'a> Input<'a> {
         versions: &mut Vec<Version<'b>>,
     ) -> Result<(), ReadError> {
         let dimensions = schema.vector.as_ref().map_or(0, |vector| vector.dimensions as usize);
-        let fits = self.vectors.len() == self.segment.rows() as usize * dimensions;
-        ensure(fits && fit::all_finite(&self.vectors), "vectors do not fit the schema")?;
+        let mut vectors = self.vectors.iter().flat_map(AllVectors::iter);
         let store = self.segment.store();
         for (index, block) in self.rows.iter().enumerate() {
-            for row in store.rows_of(index).filter(|row| !self.hidden.contains(*row)) {
+            for row in store.rows_of(index) {
+                let vector = vectors.next().unwrap_or_default();
+                if self.hidden.contains(row) {
+                    continue;
+                }
+                let fits = vector.len() == dimensions && fit::all_finite(vector);
+                ensure(fits, "vector does not fit the schema")?;
                 let stored = store.row(index, block, row)?;
-                let vector = &self.vectors[row as usize * dimensions..][..dimensions];
                 let id = stored.id_key(schema)?;
                 versions.push(Version { id, document: Some((stored, vector)) });
             }

@@ -119,17 +119,6 @@ impl Index {
         Ok(Vector(self.floats(&block[self.vectors.bytes_of(row)], &mut Vec::new()).into()))
     }
 
-    /// Every row's vector, end to end.
-    pub fn all_vectors(&self, reader: &Reader) -> Result<Vec<f32>, ReadError> {
-        let blocks: Vec<_> =
-            self.vectors.blocks().map(|block| reader.get(self.object, block)).collect();
-        let blocks = blocks.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let mut all = Vec::with_capacity(self.directory.rows() as usize * self.dimensions());
-        let mut widened = Vec::new();
-        blocks.iter().for_each(|block| all.extend_from_slice(self.floats(block, &mut widened)));
-        Ok(all)
-    }
-
     pub(super) fn dimensions(&self) -> usize {
         self.directory.frame.center.len()
     }

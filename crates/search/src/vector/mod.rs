@@ -5,6 +5,7 @@
 //! is then scanned exactly. Whatever the path, a search returns as many rows as were asked for or
 //! as match, each with its true distance.
 
+mod all_vectors;
 mod best;
 mod budget;
 mod build;
@@ -26,6 +27,7 @@ mod tail;
 #[cfg(test)]
 mod tests;
 
+pub use all_vectors::AllVectors;
 pub use build::IndexBuilder;
 pub use candidates::Candidates;
 pub use index::{Directory, Index};

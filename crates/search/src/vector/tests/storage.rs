@@ -23,7 +23,7 @@ fn vectors_come_back_as_they_were_written() {
             (Reader::new(fixture.blocks.clone()), &fixture.segments[0]);
         let expected: Vec<f32> =
             positions.iter().flat_map(|&p| fixture.vectors[p].clone()).collect();
-        assert_eq!(index.all_vectors(&reader).unwrap(), expected);
+        assert!(index.all_vectors(&reader).unwrap().iter().flatten().eq(&expected));
         assert_eq!(*index.vector(2999, &reader).unwrap().0, expected[2999 * 33..]);
         assert!(index.vector(3000, &reader).is_err());
         assert_eq!(index.code_blocks().len() + index.vector_blocks().len(), fixture.blocks.len());
