@@ -11,8 +11,6 @@ use crate::segment::dictionary::{PAGE_KEYS, Span};
 use crate::segment::row::StoredRow;
 use crate::segment::{Blocks, Segment, ensure};
 
-/// About how many bytes one query's scans ask for in a round.
-const WINDOW_BYTES: u64 = 32 << 20;
 /// The least that one segment's scan asks for, however many segments share the window.
 const LEAST_SHARE_BYTES: u64 = 1 << 20;
 /// What a posting and its key take in a column, roughly.
@@ -25,12 +23,18 @@ pub(crate) struct Window {
 }
 
 impl Window {
+    /// About how many bytes one query's scans ask for in a round.
+    pub const BYTES: u64 = 32 << 20;
     /// For a caller that starts afresh in every round, and so must keep everything.
     pub const UNBOUNDED: Self = Self { share_bytes: u64::MAX, consumed_bytes: 0 };
 
     pub fn shared_by(segments: usize) -> Self {
-        let share_bytes = LEAST_SHARE_BYTES.max(WINDOW_BYTES / segments.max(1) as u64);
+        let share_bytes = LEAST_SHARE_BYTES.max(Self::BYTES / segments.max(1) as u64);
         Self { share_bytes, consumed_bytes: 0 }
+    }
+
+    pub fn consume(&mut self, bytes: u64) {
+        self.consumed_bytes += bytes;
     }
 
     /// Between rounds, lets go of pinned blocks if scans have got through enough of them. Some
@@ -77,7 +81,7 @@ impl RowScan {
             })?;
             rows.iter().try_for_each(|row| visit(*row, store.row(index, &block, *row)?))?;
             self.done += rows.len();
-            window.consumed_bytes += block.len() as u64;
+            window.consume(block.len() as u64);
         }
         Ok(())
     }
@@ -143,12 +147,12 @@ impl Walk {
                         return Ok(());
                     }
                     self.visited += run.len() as u32;
-                    window.consumed_bytes += size_of_val(run) as u64;
+                    window.consume(size_of_val(run) as u64);
                 }
                 self.visited = 0;
                 if self.descending { self.codes.end -= 1 } else { self.codes.start += 1 }
             }
-            window.consumed_bytes += block.len() as u64;
+            window.consume(block.len() as u64);
         }
         Ok(())
     }

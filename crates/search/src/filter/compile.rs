@@ -20,6 +20,8 @@ use crate::segment::{Access, Blocks, Segment, ensure};
 const BITMAP_AS_POSTINGS_ONE_IN: u32 = 256;
 /// Up to one row in this many is kept as a sorted list: sorting costs less than a bitmap would.
 const LISTED_ONE_IN: u32 = 512;
+/// Each part of a combination may hold a bitmap, so longer ones are evaluated as they are compiled.
+const MOST_PARTS: usize = 8;
 
 /// Compiles predicates whose fields are all either indexed or null in the segment.
 pub(super) struct Compiler<'a> {
@@ -36,18 +38,31 @@ impl<'a> Compiler<'a> {
     }
 
     pub fn compile(&mut self, predicate: &Predicate) -> Result<Plan, Damaged> {
-        let mut each = |parts: &[Predicate]| -> Result<Vec<Plan>, Damaged> {
-            parts.iter().map(|part| self.compile(part)).collect()
-        };
         match predicate {
-            Predicate::And(parts) => each(parts).map(Plan::all),
-            Predicate::Or(parts) => each(parts).map(Plan::any),
+            Predicate::And(parts) => self.join(parts, Plan::all),
+            Predicate::Or(parts) => self.join(parts, Plan::any),
             Predicate::Not(inner) => self.compile(inner).map(Plan::not),
             Predicate::Test(test) => match self.segment.access(test.field) {
                 Access::Column(column) => self.test(column, test),
                 Access::Null | Access::Rows => Ok(Plan::constant(test.null)),
             },
         }
+    }
+
+    fn join(&mut self, parts: &[Predicate], join: fn(Vec<Plan>) -> Plan) -> Result<Plan, Damaged> {
+        let mut plans = Vec::new();
+        for part in parts {
+            if plans.len() == MOST_PARTS {
+                let joined = join(plans);
+                plans = vec![if self.guessed {
+                    guess(joined.share)
+                } else {
+                    joined.flatten(self.rows)
+                }];
+            }
+            plans.push(self.compile(part)?);
+        }
+        Ok(join(plans))
     }
 
     fn test(&mut self, column: &Column, test: &Test) -> Result<Plan, Damaged> {

@@ -3,8 +3,13 @@
 //! Evaluation *refines* a mask of some of the segment's words: it clears the rows that do not
 //! match. So stored bitmaps are read only where a search looks.
 
-use crate::bitmap;
 use crate::segment::bitmap::LoadedBitmap;
+use crate::{Hidden, bitmap};
+
+/// Working masks are on the stack: small ones for a cluster, which must start quickly, and larger
+/// ones for a pass over many rows.
+const CLUSTER_WORDS: usize = 16;
+const BATCH_WORDS: usize = 256;
 
 pub(crate) struct Plan {
     pub(super) rule: Rule,
@@ -83,14 +88,36 @@ impl Plan {
         }
     }
 
+    pub(super) fn marked(words: Vec<u64>, rows: u32) -> Self {
+        let share = f64::from(bitmap::count(&words)) / f64::from(rows);
+        Self { rule: Rule::Parity { marked: words, stored: Vec::new() }, share: share.min(1.0) }
+    }
+
+    /// The same set of the segment's `rows` rows, as one bitmap.
+    pub(super) fn flatten(self, rows: u32) -> Self {
+        let mut words = Hidden::default().live(rows);
+        self.refine(0, &mut words);
+        Self::marked(words, rows)
+    }
+
+    /// Clears the rows that do not match from `mask`, the words from `first_word` on.
+    pub(super) fn refine(&self, first_word: usize, mask: &mut [u64]) {
+        if mask.len() <= CLUSTER_WORDS {
+            self.keep::<CLUSTER_WORDS>(first_word, mask);
+        } else if !self.is_constant(true) {
+            let batches = mask.chunks_mut(BATCH_WORDS).zip((first_word..).step_by(BATCH_WORDS));
+            batches.for_each(|(batch, first)| self.keep::<BATCH_WORDS>(first, batch));
+        }
+    }
+
     pub(super) fn contains(&self, row: u32) -> bool {
         let mut mask = [1 << (row % 64)];
-        self.refine::<1>(row as usize / 64, &mut mask);
+        self.keep::<1>(row as usize / 64, &mut mask);
         mask[0] != 0
     }
 
-    /// Clears the rows that do not match from `mask`: at most `WORDS` words, from `first_word` on.
-    pub(super) fn refine<const WORDS: usize>(&self, first_word: usize, mask: &mut [u64]) {
+    /// As [`Self::refine`], for at most `WORDS` words.
+    fn keep<const WORDS: usize>(&self, first_word: usize, mask: &mut [u64]) {
         let mut room = [0; WORDS];
         let other = &mut room[..mask.len()];
         match &self.rule {
@@ -110,7 +137,7 @@ impl Plan {
                 bitmap::flip_all(other, marked.get(first_word..).unwrap_or_default());
                 bitmap::intersect(mask, other);
             }
-            Rule::And(parts) => parts.iter().for_each(|it| it.refine::<WORDS>(first_word, mask)),
+            Rule::And(parts) => parts.iter().for_each(|it| it.keep::<WORDS>(first_word, mask)),
             Rule::Or(parts) => {
                 other.copy_from_slice(mask);
                 parts.iter().for_each(|part| part.remove::<WORDS>(first_word, other));
@@ -125,7 +152,7 @@ impl Plan {
         let mut room = [0; WORDS];
         let matched = &mut room[..mask.len()];
         matched.copy_from_slice(mask);
-        self.refine::<WORDS>(first_word, matched);
+        self.keep::<WORDS>(first_word, matched);
         bitmap::subtract(mask, matched);
     }
 }

@@ -22,8 +22,11 @@ pub(crate) struct Prepared {
 impl Prepared {
     pub fn new(schema: &Schema, filter: Filter) -> Self {
         let predicate = Predicate::new(schema, &filter);
-        let mut attributes = Vec::new();
-        predicate.list_attributes(&mut attributes);
+        let attributes = predicate.tests().into_iter().filter_map(|test| match test.field {
+            Field::Id => None,
+            Field::Attribute(attribute) => Some(attribute),
+        });
+        let mut attributes: Vec<_> = attributes.collect();
         attributes.sort_unstable();
         attributes.dedup();
         Self { filter, predicate, attributes }
@@ -132,23 +135,11 @@ impl Predicate {
         if parts.len() == 1 { parts.remove(0) } else { Self::Or(parts) }
     }
 
-    fn list_attributes(&self, attributes: &mut Vec<AttributeId>) {
+    pub fn tests(&self) -> Vec<&Test> {
         match self {
-            Self::Test(Test { field: Field::Attribute(id), .. }) => attributes.push(*id),
-            Self::Test(_) => {}
-            Self::And(parts) | Self::Or(parts) => {
-                parts.iter().for_each(|part| part.list_attributes(attributes));
-            }
-            Self::Not(inner) => inner.list_attributes(attributes),
-        }
-    }
-
-    /// How many intervals its tests hold in all.
-    pub fn intervals(&self) -> u64 {
-        match self {
-            Self::Test(test) => test.intervals.len() as u64,
-            Self::And(parts) | Self::Or(parts) => parts.iter().map(Self::intervals).sum(),
-            Self::Not(inner) => inner.intervals(),
+            Self::Test(test) => vec![test],
+            Self::And(parts) | Self::Or(parts) => parts.iter().flat_map(Self::tests).collect(),
+            Self::Not(inner) => inner.tests(),
         }
     }
 

@@ -4,7 +4,7 @@ use freshet_format::{ReadError, Reader};
 use freshet_model::{Field, Schema};
 
 use super::compile::Compiler;
-use super::plan::{Plan, Rule};
+use super::plan::Plan;
 use super::{Predicate, Prepared, Test};
 use crate::Hidden;
 use crate::bitmap;
@@ -12,11 +12,6 @@ use crate::scan::{RowScan, Window};
 use crate::segment::{Access, Segment};
 use crate::snapshot::LiveSegment;
 use crate::vector::Candidates;
-
-/// Plans keep their working masks on the stack: small ones for a cluster, which must start quickly,
-/// and larger ones for a pass over many rows.
-const CLUSTER_WORDS: usize = 16;
-const BATCH_WORDS: usize = 256;
 
 /// One segment's part of a filter, which may take several rounds to get ready.
 pub(crate) enum Selection {
@@ -72,11 +67,7 @@ impl Selection {
                     }
                     Ok(())
                 })?;
-                let share = f64::from(bitmap::count(matched)) / f64::from(segment.rows());
-                Plan {
-                    rule: Rule::Parity { marked: std::mem::take(matched), stored: Vec::new() },
-                    share,
-                }
+                Plan::marked(std::mem::take(matched), segment.rows())
             }
         };
         *self = Self::Ready(plan);
@@ -163,12 +154,7 @@ impl Matches<'_> {
 
     fn evaluate(&self, first_word: usize, words: &mut [u64]) {
         self.hidden.fill_live(self.rows, first_word, words);
-        if words.len() <= CLUSTER_WORDS {
-            self.plan.refine::<CLUSTER_WORDS>(first_word, words);
-        } else if !self.plan.is_constant(true) {
-            let batches = words.chunks_mut(BATCH_WORDS).zip((first_word..).step_by(BATCH_WORDS));
-            batches.for_each(|(batch, first)| self.plan.refine::<BATCH_WORDS>(first, batch));
-        }
+        self.plan.refine(first_word, words);
     }
 }
 

@@ -20,9 +20,9 @@ use self::aggregate::Aggregates;
 use self::nearest::ByDistance;
 use self::ordered::ByField;
 pub(crate) use self::rows::Place;
-use self::rows::{Page, Ranked};
+use self::rows::{Page, Reading};
 use crate::Snapshot;
-use crate::filter::{Matches, Prepared, Selection};
+use crate::filter::{Matches, Prepared, Selection, Test};
 use crate::key::Key;
 use crate::scan::Window;
 use crate::segment::Access;
@@ -34,7 +34,8 @@ const RETURNED_ROW_NANOS: u64 = 400;
 const DECODED_ROW_NANOS: u64 = 150;
 const WALKED_ROW_NANOS: u64 = 4;
 const TAIL_ROW_NANOS: u64 = 15;
-const CHUNK_NANOS: u64 = 300;
+const FILTERED_ROWS_PER_NANO: u64 = 32;
+const TEST_NANOS: u64 = 100;
 const INTERVAL_NANOS: u64 = 100;
 
 /// One query in progress. It keeps its place between rounds, so a long scan pins few blocks.
@@ -47,9 +48,9 @@ enum Work {
     Nearest(Box<ByDistance>, Page),
     Ordered(ByField, Page),
     /// The ranking is done, and only the documents are left to read.
-    Ranked(Vec<Ranked>, Page),
+    Reading(Box<Reading>),
     Aggregates(Aggregates),
-    /// A vector ranking of a namespace without vectors.
+    /// No rows are asked for, or the namespace has no vectors to rank.
     Nothing,
 }
 
@@ -143,9 +144,12 @@ impl Search {
         let filtering = filter.as_ref().map_or(0, |filter| {
             let parts = (segments.len() + snapshot.tail().chunks().len()) as u64;
             let scans = filter.attributes.iter().map(|id| decoding(Field::Attribute(*id)));
-            parts * (CHUNK_NANOS + filter.predicate.intervals() * INTERVAL_NANOS)
-                + segment_rows / 32
-                + scans.max().unwrap_or(0)
+            let tests = filter.predicate.tests();
+            let test_nanos = |test: &&Test| {
+                parts * (TEST_NANOS + test.intervals.len() as u64 * INTERVAL_NANOS)
+                    + segment_rows / FILTERED_ROWS_PER_NANO
+            };
+            tests.iter().map(test_nanos).sum::<u64>() + scans.max().unwrap_or(0)
         });
         let reading = |field| decoding(field) + tail_rows * TAIL_ROW_NANOS;
         let work = match &self.work {
@@ -153,7 +157,6 @@ impl Search {
                 search.cost(segment_rows, tail_rows).as_nanos() as u64 + returning(page)
             }
             Work::Ordered(search, page) => reading(search.field()) + returning(page),
-            Work::Ranked(_, page) => returning(page),
             Work::Aggregates(aggregates) => aggregates
                 .iter()
                 .map(|aggregate| match aggregate {
@@ -161,7 +164,7 @@ impl Search {
                     Aggregate::Sum(field) => reading(field) + segment_rows * WALKED_ROW_NANOS,
                 })
                 .sum(),
-            Work::Nothing => 0,
+            Work::Reading(_) | Work::Nothing => 0,
         };
         Duration::from_nanos(filtering + work)
     }
@@ -176,9 +179,7 @@ impl Search {
         let (ranked, page) = match &mut self.work {
             Work::Nothing => return Ok(Answer::Rows(Vec::new())),
             Work::Aggregates(aggregates) => return aggregates.run(scope, reader),
-            Work::Ranked(ranked, page) => {
-                return page.read(ranked, &scope.snapshot, reader).map(Answer::Rows);
-            }
+            Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
             Work::Nearest(search, page) => (search.run(scope, reader)?, page),
             Work::Ordered(search, page)
                 if search.field() == Field::Id && page.projection == Projection::default() =>
@@ -190,7 +191,7 @@ impl Search {
             }
             Work::Ordered(search, page) => (search.run(scope, reader)?, page),
         };
-        self.work = Work::Ranked(ranked, std::mem::take(page));
+        self.work = Work::Reading(Box::new(Reading::new(ranked, std::mem::take(page))));
         self.advance(reader)
     }
 }

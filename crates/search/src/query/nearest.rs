@@ -6,7 +6,7 @@ use freshet_format::{Damaged, ReadError, Reader};
 use freshet_model::{Projection, Vector, VectorAttribute};
 
 use super::Scope;
-use super::rows::{Place, Ranked};
+use super::rows::{Place, Ranked, rank};
 use crate::filter::Matches;
 use crate::snapshot::LiveSegment;
 use crate::tail::TailMatches;
@@ -73,7 +73,10 @@ impl ByDistance {
                 segment.through(reader).want([store.blocks[store.block_of(row)]]);
             }
         }
-        Ok(rank(&found?))
+        let rows = found?.into_iter().map(|Neighbor { part, row, distance }| {
+            (distance, Place { part, row }, Some((distance as f32).min(f32::MAX)))
+        });
+        Ok(rank(rows).collect())
     }
 
     /// While filter data is missing, lets a throwaway search over made-up candidates note the
@@ -120,17 +123,6 @@ fn with_indexes<'a>(
 ) -> Result<Vec<(&'a Index, &'a dyn Candidates)>, Damaged> {
     let pairs = segments.iter().zip(candidates);
     pairs.map(|(live, rows)| Ok((live.segment.vectors()?, rows as &dyn Candidates))).collect()
-}
-
-fn rank(neighbors: &[Neighbor]) -> Vec<Ranked> {
-    let shown = |neighbor: &Neighbor| (neighbor.distance as f32).min(f32::MAX);
-    let mut previous = None;
-    let ranked = neighbors.iter().map(|neighbor| Ranked {
-        place: Place { part: neighbor.part, row: neighbor.row },
-        distance: Some(shown(neighbor)),
-        tied: previous.replace(neighbor.distance) == Some(neighbor.distance),
-    });
-    ranked.collect()
 }
 
 /// A chunk's candidates.

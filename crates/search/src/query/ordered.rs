@@ -10,7 +10,7 @@ use std::ops::{ControlFlow, Range};
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Field, Id};
 
-use super::rows::{Place, Ranked};
+use super::rows::{Place, Ranked, rank};
 use super::{Scope, SegmentScope, key_in_row};
 use crate::filter::{Predicate, Selection};
 use crate::key::{Cut, Key, OwnedKey};
@@ -84,14 +84,8 @@ impl ByField {
     /// The first rows, and any that tie with the last.
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
         let count = self.order.count;
-        let mut previous = None;
-        let ranked = self.merge(scope, reader)?.into_iter().map(|(key, place)| Ranked {
-            place,
-            distance: None,
-            tied: previous.replace(key) == Some(key),
-        });
-        let needed = ranked.enumerate().take_while(|(index, it)| *index < count || it.tied);
-        Ok(needed.map(|(_, ranked)| ranked).collect())
+        let rows = self.merge(scope, reader)?.into_iter().map(|(key, place)| (key, place, None));
+        Ok(rank(rows).take_while(|ranked| ranked.rank < count).collect())
     }
 
     /// The first ids of an order by id. The keys are all it takes, so it spares the row store.

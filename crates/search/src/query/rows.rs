@@ -1,13 +1,20 @@
 //! The last stage of a ranking: break ties by id, cut out the page, and read its documents.
 
+use std::ops::Range;
+
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Document, Projection, Row};
 
+use super::Scope;
+use crate::scan::Window;
 use crate::vector::Part;
 use crate::{Round, Snapshot};
 
+/// About the size of a block of full vectors, to judge how many rows a round may ask for.
+const VECTOR_BLOCK_BYTES: u64 = 48 << 10;
+
 /// Where a row is in a snapshot.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Place {
     pub part: Part,
     pub row: u32,
@@ -49,6 +56,77 @@ impl Place {
             }
         }
     }
+
+    /// About how many bytes of blocks it takes to read this row, beyond those of `previous`.
+    fn bytes_after(self, previous: Option<Self>, snapshot: &Snapshot, with_vector: bool) -> u64 {
+        let Part::Segment(index) = self.part else { return 0 };
+        let store = snapshot.live_segments()[index as usize].segment.store();
+        let block = store.block_of(self.row);
+        let previous = previous.filter(|previous| previous.part == self.part).map(|it| it.row);
+        let shared = previous.is_some_and(|row| store.rows_of(block).contains(&row));
+        let vector = snapshot.schema().vector.as_ref().filter(|_| with_vector);
+        let vector_bytes = vector.map_or(0, |vector| {
+            let gap = u64::from(self.row - previous.unwrap_or(0));
+            VECTOR_BLOCK_BYTES.min(gap * u64::from(vector.dimensions) * size_of::<f32>() as u64)
+        });
+        vector_bytes + if shared { 0 } else { store.blocks[block].payload_bytes.into() }
+    }
+}
+
+/// Reads the documents of some ranked rows, a window at a time: a page of an export lies all over
+/// its segments, and its blocks may be far larger than memory.
+struct Documents {
+    /// Those still to read, in order of place, each with its index in the ranking.
+    pending: Vec<(Place, usize)>,
+    read: Vec<(usize, Document)>,
+    /// Whether an earlier round pinned blocks for it.
+    waited: bool,
+}
+
+impl Documents {
+    fn new(ranked: &[Ranked], indexes: impl Iterator<Item = usize>) -> Self {
+        let mut pending: Vec<_> = indexes.map(|index| (ranked[index].place, index)).collect();
+        pending.sort_unstable();
+        Self { read: Vec::with_capacity(pending.len()), pending, waited: false }
+    }
+
+    /// The documents with their indexes, in the ranking's order with ties broken by id.
+    fn run(
+        &mut self,
+        ranked: &[Ranked],
+        projection: &Projection,
+        scope: &mut Scope,
+        reader: &Reader,
+    ) -> Result<Vec<(usize, Document)>, ReadError> {
+        let Scope { snapshot, window, .. } = scope;
+        let mut round = Round::default();
+        let (mut previous, mut missing_bytes) = (None, 0);
+        for (place, index) in std::mem::take(&mut self.pending) {
+            let before = previous.replace(place);
+            let bytes = || place.bytes_after(before, snapshot, projection.vector);
+            if missing_bytes >= Window::BYTES {
+                self.pending.push((place, index));
+            } else if let Some(document) =
+                round.attempt(place.document(snapshot, projection, reader))?
+            {
+                self.read.push((index, document));
+                window.consume(if self.waited { bytes() } else { 0 });
+            } else {
+                self.pending.push((place, index));
+                missing_bytes += bytes();
+            }
+        }
+        round.finish().inspect_err(|_| self.waited = true)?;
+        let order = |(index, document): &(usize, Document),
+                     (other_index, other): &(usize, Document)| {
+            ranked[*index]
+                .rank
+                .cmp(&ranked[*other_index].rank)
+                .then_with(|| document.id.cmp(&other.id))
+        };
+        self.read.sort_unstable_by(order);
+        Ok(std::mem::take(&mut self.read))
+    }
 }
 
 /// One row of a ranking whose ties are not yet broken.
@@ -56,8 +134,21 @@ impl Place {
 pub(super) struct Ranked {
     pub place: Place,
     pub distance: Option<f32>,
-    /// Whether it ranks equal to the row before it.
-    pub tied: bool,
+    /// How many rows rank strictly before it.
+    pub rank: usize,
+}
+
+/// Numbers `rows`, which are in order of their first part.
+pub(super) fn rank<T: PartialEq>(
+    rows: impl Iterator<Item = (T, Place, Option<f32>)>,
+) -> impl Iterator<Item = Ranked> {
+    let (mut previous, mut rank) = (None, 0);
+    rows.enumerate().map(move |(index, (value, place, distance))| {
+        if previous.as_ref() != Some(&value) {
+            (previous, rank) = (Some(value), index);
+        }
+        Ranked { place, distance, rank }
+    })
 }
 
 /// The part of a ranking that a query returns.
@@ -72,57 +163,44 @@ impl Page {
     pub fn end(&self) -> usize {
         self.offset.saturating_add(self.limit)
     }
-
-    /// The page's rows out of `ranked`, which holds every row that ties with the page's last.
-    pub fn read(
-        &self,
-        ranked: &[Ranked],
-        snapshot: &Snapshot,
-        reader: &Reader,
-    ) -> Result<Vec<Row>, ReadError> {
-        let mut round = Round::default();
-        let mut rows = Vec::with_capacity(self.limit.min(ranked.len()));
-        let mut passed = 0;
-        for tie in ranked.chunk_by(|_, next| next.tied) {
-            let start = self.offset.saturating_sub(passed);
-            let end = self.end().saturating_sub(passed).min(tie.len());
-            passed += tie.len();
-            if start >= end {
-                continue;
-            }
-            let sorted;
-            let mut wanted = tie;
-            if end - start < tie.len() {
-                let Some(by_id) = round.attempt(sort_by_id(tie, snapshot, reader))? else {
-                    continue;
-                };
-                sorted = by_id;
-                wanted = &sorted[start..end];
-            }
-            let first = rows.len();
-            for ranked in wanted {
-                let document = ranked.place.document(snapshot, &self.projection, reader);
-                let row = |document| Row { document, distance: ranked.distance };
-                rows.extend(round.attempt(document)?.map(row));
-            }
-            rows[first..].sort_unstable_by(|left, right| left.document.id.cmp(&right.document.id));
-        }
-        round.finish().map(|()| rows)
-    }
 }
 
-fn sort_by_id(
-    tie: &[Ranked],
-    snapshot: &Snapshot,
-    reader: &Reader,
-) -> Result<Vec<Ranked>, ReadError> {
-    let mut round = Round::default();
-    let mut by_id = Vec::with_capacity(tie.len());
-    for ranked in tie {
-        let document = ranked.place.document(snapshot, &Projection::default(), reader);
-        by_id.extend(round.attempt(document)?.map(|document| (document.id, *ranked)));
+/// Reads one page of a ranking.
+pub(super) struct Reading {
+    ranked: Vec<Ranked>,
+    /// The page's indexes in `ranked`.
+    wanted: Range<usize>,
+    projection: Projection,
+    /// The ties that the page's ends cut through, whose ids decide which rows are on it.
+    contested: Option<Documents>,
+    page: Option<Documents>,
+}
+
+impl Reading {
+    /// `ranked` holds every row that ties with the page's last.
+    pub fn new(ranked: Vec<Ranked>, page: Page) -> Self {
+        let wanted = page.offset.min(ranked.len())..page.end().min(ranked.len());
+        let cut = [wanted.start, wanted.end]
+            .map(|index| ranked.get(index).map(|it| it.rank).filter(|rank| *rank < index));
+        let tied = (0..ranked.len()).filter(|index| cut.contains(&Some(ranked[*index].rank)));
+        let contested = Some(Documents::new(&ranked, tied));
+        Self { ranked, wanted, projection: page.projection, contested, page: None }
     }
-    round.finish()?;
-    by_id.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-    Ok(by_id.into_iter().map(|(_, ranked)| ranked).collect())
+
+    pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Row>, ReadError> {
+        let Self { ranked, wanted, projection, contested, page } = self;
+        if let Some(ties) = contested {
+            let by_id = ties.run(ranked, &Projection::default(), scope, reader)?;
+            let settled: Vec<_> = by_id.iter().map(|(index, _)| ranked[*index]).collect();
+            for tie in settled.chunk_by(|left, right| left.rank == right.rank) {
+                ranked[tie[0].rank..][..tie.len()].copy_from_slice(tie);
+            }
+            *contested = None;
+        }
+        let page = page.get_or_insert_with(|| Documents::new(ranked, wanted.clone()));
+        let documents = page.run(ranked, projection, scope, reader)?.into_iter();
+        Ok(documents
+            .map(|(index, document)| Row { document, distance: ranked[index].distance })
+            .collect())
+    }
 }

@@ -4,8 +4,8 @@ use std::ops::Bound;
 use std::sync::{Arc, LazyLock};
 
 use freshet_model::{
-    Aggregate, Answer, AttributeId, Document, Field, Filter, Id, Output, Query, Ranking, Scalar,
-    ScalarType, Schema, Value, Vector,
+    Aggregate, Answer, AttributeId, Document, Field, Filter, Id, Output, Projection, Query,
+    Ranking, Scalar, ScalarType, Schema, Value, Vector,
 };
 use freshet_search::{Segment, Snapshot};
 use rand::RngExt;
@@ -148,4 +148,16 @@ fn a_scan_of_an_attribute_made_filterable_later_goes_window_by_window() {
         Answer::Aggregates(vec![("n".into(), freshet_model::Number::Integer(1000))])
     );
     assert!(fetches.largest_round_bytes < 35 << 20 && fetches.bytes < 101_000_000, "{fetches:?}");
+}
+
+#[test]
+fn a_long_page_of_whole_documents_goes_window_by_window() {
+    let ranking = Ranking::Field { field: Field::Id, descending: false };
+    let projection = Projection { vector: true, attributes: vec![AttributeId(2)] };
+    let output = Output::Rows { ranking, offset: 0, limit: 10_000, projection };
+    let query = Query { filter: None, output };
+    let (answer, fetches) = LARGE.query_from(LARGE.fronts(), &query);
+    crate::oracle::check(&LARGE.schema, &LARGE.documents, &query, &answer);
+    assert!(fetches.bytes > 50 << 20 && fetches.largest_round_bytes < 40 << 20, "{fetches:?}");
+    assert!(fetches.rounds <= 4, "{fetches:?}");
 }

@@ -178,7 +178,7 @@ impl Generator {
             4..=6 => Filter::Range(field, self.bound(field), self.bound(field)),
             7 | 8 => Filter::Not(Box::new(self.filter(depth - 1, favourite))),
             kind => {
-                let count = self.pick(&[0, 1, 2, 2, 2, 2, 3]);
+                let count = self.pick(&[0, 1, 2, 2, 2, 2, 3, if depth == 2 { 30 } else { 3 }]);
                 let parts = (0..count).map(|_| self.filter(depth - 1, favourite)).collect();
                 if kind % 2 == 0 { Filter::And(parts) } else { Filter::Or(parts) }
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_model::{Aggregate, Field, Filter, Id, Output, Query, ScalarType};
+use freshet_model::{Aggregate, Field, Filter, Id, Output, Precision, Query, ScalarType};
 use rand::RngExt;
 
 use crate::generate::{Generator, ID_TYPES, attribute};
@@ -156,4 +156,18 @@ fn every_subset_of_a_columns_outermost_values_selects_the_right_rows() {
             oracle::check(&table.schema, &table.documents, &query, &table.query(&query));
         }
     }
+}
+
+#[test]
+fn vectors_of_half_precision_survive_a_merge() {
+    let mut generator = Generator::new(0, ScalarType::Uint, Some(5), 300);
+    generator.schema.vector.as_mut().unwrap().precision = Precision::F16;
+    let mut table = Table::new(generator.schema.clone());
+    for _ in 0..2 {
+        let (upserts, deletes) = generator.changes(200, 0.1);
+        table.write(upserts, deletes);
+        table.fold_all();
+    }
+    table.merge(0..2);
+    check_queries(&table, &mut generator, 50);
 }
