@@ -23,7 +23,8 @@ mod scenarios;
 mod session;
 mod target;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
+use tokio::signal::unix::{SignalKind, signal};
 
 pub use arguments::Arguments;
 use report::Report;
@@ -59,9 +60,12 @@ async fn play(arguments: Arguments, cache_memory_bytes: u64) -> Result<(Report, 
     let scenario = arguments.scenario;
     let mut session =
         Session::open(scenario.plan().adjusted(&arguments), arguments, cache_memory_bytes).await?;
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let ended = tokio::select! {
         ended = scenario.play(&mut session) => ended,
-        _ = tokio::signal::ctrl_c() => Err(anyhow::anyhow!("interrupted")),
+        _ = interrupt.recv() => Err(anyhow!("interrupted")),
+        _ = terminate.recv() => Err(anyhow!("terminated")),
     };
     Ok((session.close(ended.is_ok()).await?, ended))
 }

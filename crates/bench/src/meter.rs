@@ -89,7 +89,7 @@ impl Reading {
             (cores(&now.nodes, &then.nodes), cores(&now.indexers, &then.indexers));
         run.note("node cores", nodes);
         run.note("indexer cores", indexers);
-        let answered = run.per_second(run.queries().answered());
+        let answered = run.per_second(run.queries_in_time);
         run.note("queries/s per core", nodes.zip(indexers).map(|(a, b)| answered / (a + b)));
         run.note("peak node MiB", now.nodes.peak_mebibytes());
         run.note("peak indexer MiB", now.indexers.peak_mebibytes());

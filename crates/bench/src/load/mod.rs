@@ -75,6 +75,7 @@ impl Running {
         warm_up: Micros,
     ) -> Result<Self> {
         let threads = threads.unwrap_or_else(|| default_threads(&streams, &target)).max(1);
+        let threads = if streams.iter().any(|stream| stream.rate > 0.0) { threads } else { 0 };
         let limits = [MAX_QUERIES_PER_NAMESPACE, MAX_WRITES_PER_NAMESPACE];
         let shared = Arc::new(Shared {
             in_flight: target.ledgers.iter().map(|_| limits.map(Semaphore::new)).collect(),

@@ -55,6 +55,14 @@ pub struct Record {
 }
 
 impl Record {
+    pub fn ended(&self) -> Micros {
+        self.due + Micros::from(self.latency)
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.outcome == Outcome::Answered
+    }
+
     pub fn is_query(&self) -> bool {
         matches!(self.purpose, Purpose::Query { .. })
     }

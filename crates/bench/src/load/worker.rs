@@ -26,7 +26,8 @@ use crate::data::filter::{CLASSES, Filter};
 
 /// A request not answered this long after it was sent is abandoned. Were it counted from the time it
 /// was due, a queue in the generator would send only requests about to expire, and never clear.
-const TIMEOUT: Micros = 10 * SECOND;
+/// It is longer than a node's own deadlines, so that a refusal is seen as one.
+const TIMEOUT: Micros = 30 * SECOND;
 /// A request that finds too many in flight for this long is not sent.
 const LONGEST_WAIT_TO_SEND: Micros = 5 * SECOND;
 /// Requests due within this of each other share a wake-up.

@@ -42,6 +42,8 @@ pub struct Run {
     pub seconds: f64,
     pub series: Vec<Series>,
     pub classes: Vec<Class>,
+    /// The queries answered before the run's end. Those that a queue held past it are not throughput.
+    pub queries_in_time: u64,
     /// How late the generator itself was in sending.
     pub lateness: Histogram,
     pub misses: Descriptions,
@@ -129,7 +131,10 @@ impl Run {
         series.push(Series::new("freshness probes", seen, |it| it.purpose == Purpose::Probe));
         let mut lateness = Histogram::default();
         seen.records.iter().for_each(|record| lateness.add(record.lateness));
+        let in_time =
+            |it: &&Record| it.is_query() && it.is_answered() && it.ended() < seen.span.end;
         Self {
+            queries_in_time: seen.records.iter().filter(in_time).count() as u64,
             name: name.to_owned(),
             seconds: clock::seconds(seen.span.end - seen.span.start),
             series,
@@ -172,6 +177,7 @@ impl Run {
             own.hot_recall.absorb(other.hot_recall);
             own.other_recall.absorb(other.other_recall);
         }
+        self.queries_in_time += other.queries_in_time;
         self.lateness.absorb(&other.lateness);
         self.misses.absorb(other.misses);
         self.wrong_answers.absorb(other.wrong_answers);

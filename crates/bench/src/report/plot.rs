@@ -11,7 +11,7 @@ use super::{Report, Run};
 const SIZE: (u32, u32) = (900, 460);
 const LOWEST_MS: f64 = 0.1;
 /// A quantile that falls among the misses is drawn here, above every real latency.
-const MISS_MS: f64 = 20_000.0;
+const MISS_MS: f64 = 50_000.0;
 const COLOURS: [RGBColor; 7] = [
     RGBColor(0, 114, 178),
     RGBColor(213, 94, 0),

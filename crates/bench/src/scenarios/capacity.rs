@@ -35,7 +35,7 @@ pub async fn overload(session: &mut Session) -> Result<()> {
         if session.wants(name) {
             let run = session.measure(name, &target, streams).await?;
             let queries = run.queries();
-            run.note("share of capacity kept", run.per_second(queries.answered()) / capacity);
+            run.note("share of capacity kept", run.per_second(run.queries_in_time) / capacity);
             run.note("p99 ms of answers", queries.latencies.quantile_ms(0.99));
             run.note("p99 ms of 429s", queries.refusal_latencies.quantile_ms(0.99));
             run.note("misses other than 429", (queries.missed() - queries.refused) as f64);

@@ -100,7 +100,10 @@ async fn first_queries(session: &mut Session, target: &Arc<Target>) -> Result<()
 fn sum_up(session: &mut Session) -> Result<()> {
     let mut rounds = std::mem::take(&mut session.report.runs).into_iter();
     let mut all: Run = rounds.next().context("no round was run")?;
-    rounds.for_each(|round| all.absorb(round));
+    for round in rounds {
+        all.seconds += round.seconds;
+        all.absorb(round);
+    }
     let latency = session.arguments.cluster.latency.to_string();
     let round_trip_ms = latency.split('-').flat_map(str::parse::<f64>).sum::<f64>() / 2.0;
     let queries = all.queries();

@@ -27,6 +27,9 @@ const OUTAGE: Duration = Duration::from_secs(30);
 /// After an outage, service is full once no request misses or takes longer than this.
 const SLOW: Micros = SECOND;
 
+/// With fewer requests after a fault, a namespace's gaps in service are mostly gaps in demand.
+const BUSY_REQUESTS: usize = 100;
+
 #[derive(Clone, Copy)]
 enum Fault {
     Kill,
@@ -121,7 +124,7 @@ pub async fn outage(session: &mut Session) -> Result<()> {
     };
     let Measured { run, seen, event: healed } =
         session.measure_during("outage", &target, session.plan.traffic(), event).await?;
-    let is_bad = |it: &&Record| it.outcome != Outcome::Answered || Micros::from(it.latency) > SLOW;
+    let is_bad = |it: &&Record| !it.is_answered() || Micros::from(it.latency) > SLOW;
     let last_bad = seen.records.iter().filter(is_bad).map(|record| record.due).max();
     run.note(
         "seconds to full service",
@@ -184,29 +187,28 @@ fn describe(Measured { run, seen, event: failure }: Measured<Failure>) {
         let includes = |it: &Record| it.is_query() && via_survivor(it) && is_lost(it) == lost;
         run.series.push(Series::new(name, &seen, includes));
     }
-    let missed =
-        |it: &&Record| it.is_query() && via_survivor(it) && it.outcome != Outcome::Answered;
+    let missed = |it: &&Record| it.is_query() && via_survivor(it) && !it.is_answered();
     run.note("queries missed through survivors", seen.records.iter().filter(missed).count() as f64);
     for (kind, is_kind) in
         [("query", Record::is_query as fn(&Record) -> bool), ("write", Record::is_write)]
     {
         let after = |it: &&Record| it.due > failure.time && is_lost(it) && is_kind(it);
         let gap = longest_gap(seen.records.iter().filter(after), seen.span.end);
-        run.note(format!("longest seconds a namespace served no {kind}"), clock::seconds(gap));
+        run.note(format!("longest seconds a busy namespace served no {kind}"), clock::seconds(gap));
     }
 }
 
-/// The longest that any namespace went from being asked to its next success.
+/// The longest that any busy namespace went from being asked to its next success.
 fn longest_gap<'a>(records: impl Iterator<Item = &'a Record>, end: Micros) -> Micros {
     let mut by_namespace: BTreeMap<u32, Vec<&Record>> = BTreeMap::new();
     records.for_each(|record| by_namespace.entry(record.namespace).or_default().push(record));
     let mut longest = 0;
-    for records in by_namespace.values_mut() {
+    for records in by_namespace.values_mut().filter(|records| records.len() >= BUSY_REQUESTS) {
         records.sort_by_key(|record| std::cmp::Reverse(record.due));
         let mut next_success = Micros::MAX;
         for record in records {
-            let ended = record.due + Micros::from(record.latency);
-            if record.outcome == Outcome::Answered {
+            let ended = record.ended();
+            if record.is_answered() {
                 next_success = next_success.min(ended);
             }
             longest = longest.max(next_success.min(end.max(ended)) - record.due);
