@@ -69,6 +69,10 @@ machine with a load average near 27:
 | 20,000 | 1.4 | 0.08 / 0.5 ms |
 | 100,000 | 4.2 | 0.11 / 10 ms |
 
+Against a real cluster, checking every answer (`freshet bench headline --rows 250000 --seconds 10`,
+load average 57), 20,000 queries and 4,100 batches a second took 1.7 cores. Lateness was 0.14 ms at
+p50 but 25 ms at p99: with no core to spare the generator waits like everything else, and says so.
+
 HTTP/1.1 needs a connection for each request in flight, so these are bounded: 12,000 in all, and
 2,000 queries and 4,000 writes for one namespace. Beyond that a request waits in the generator, on
 the clock. In a long stall the cluster therefore holds fewer requests than a real crowd would send
@@ -80,3 +84,7 @@ each request was sent just in time to be abandoned: 0 of 240,325 writes succeede
 would have kept it so whatever the server did. The timeout now starts at sending; latency still
 starts when the request was due. The same run helped fill the disk, as each of four nodes took half of it
 for its cache, so the nodes of a benchmark now share a fixed amount.
+
+**Another.** Throughput was first counted by when requests were due. A three-second run at twice the
+rate that a sweep had found then reported 203% of capacity kept, though answers were two seconds late
+and many came after the run had ended. Throughput now counts only answers that came before the end.
