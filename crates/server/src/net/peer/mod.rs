@@ -11,6 +11,7 @@ mod callee;
 mod caller;
 mod frame;
 mod handshake;
+pub(super) mod pooled;
 #[cfg(test)]
 mod tests;
 
