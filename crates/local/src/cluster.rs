@@ -249,7 +249,8 @@ impl LocalCluster {
         Ok(serde_json::from_value(self.control.get(path).await?.ok()?)?)
     }
 
-    fn define_node(&self, flags: &[&str]) -> Result<Arc<Process>> {
+    /// One more node, not yet started.
+    pub fn define_node(&self, flags: &[&str]) -> Result<Arc<Process>> {
         let mut nodes = self.nodes.lock();
         let port = match self.options.port {
             0 => None,
@@ -281,8 +282,7 @@ impl LocalCluster {
             access_key: name.clone(),
             secret_key: "unchecked".into(),
         });
-        let url = format!("http://{}", recipe.port.address);
-        let flags = ["--name", &name, "--advertise", &url, "--bucket", &bucket.location];
+        let flags = ["--name", &name, "--bucket", &bucket.location];
         recipe.arguments.extend(flags.map(OsString::from));
         let variables = [
             ("AWS_ENDPOINT_URL", bucket.endpoint.as_str()),

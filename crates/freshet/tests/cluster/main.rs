@@ -3,6 +3,7 @@
 //! They assert outcomes and counts, never speed. A failed test prints where its logs were kept.
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "tests of real processes")]
 
+mod access;
 mod backpressure;
 mod bench;
 mod caches;
@@ -14,4 +15,5 @@ mod failover;
 mod fixture;
 mod freshness;
 mod seaweedfs;
+mod serving;
 mod table;

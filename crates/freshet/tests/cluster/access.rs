@@ -1,0 +1,264 @@
+//! Keys and TLS: a caller can do only what its key allows, and learns nothing of other tenants.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+
+use freshet_local::{Client, Reply};
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
+
+use crate::fixture::{BINARY, Cluster, Folder, settled, until, until_true};
+
+const ROWS: &str =
+    r#"{"distance_metric":"cosine_distance","upsert_rows":[{"id":1,"vector":[1,2]}]}"#;
+const QUERY: &str = r#"{"rank_by":["vector","ANN",[1,2]],"top_k":1}"#;
+
+/// Every endpoint of a namespace: the method, the path, a body, and whether a reader may call it.
+const ENDPOINTS: [(&str, &str, &str, bool); 9] = [
+    ("POST", "/v2/namespaces/{}", ROWS, false),
+    ("POST", "/v2/namespaces/{}/query", QUERY, true),
+    ("GET", "/v1/namespaces/{}/metadata", "", true),
+    ("GET", "/v2/namespaces/{}/metadata", "", true),
+    ("GET", "/v1/namespaces/{}/schema", "", true),
+    ("POST", "/v1/namespaces/{}/schema", r#"{"title":"string"}"#, false),
+    ("GET", "/v1/namespaces/{}/hint_cache_warm", "", true),
+    ("POST", "/v1/namespaces/{}/_debug/recall", "{}", true),
+    ("DELETE", "/v2/namespaces/{}", "", false),
+];
+
+/// Two nodes, with a key file.
+struct Tenants {
+    cluster: Cluster,
+    folder: Folder,
+}
+
+impl Tenants {
+    async fn start() -> Self {
+        let folder = Folder::new();
+        let file = folder.0.path().join("keys.toml");
+        std::fs::write(&file, "").unwrap();
+        let flags = ["--keys-file", file.to_str().unwrap(), "--log=freshet=trace"];
+        Self { cluster: Cluster::start(2, &flags).await, folder }
+    }
+
+    /// Makes a key as an operator would, and waits until both nodes know it.
+    async fn mint(&self, flags: &str) -> String {
+        let mut command = Command::new(BINARY);
+        command.arg("key").args(flags.split(' ')).arg("--keys-file").arg(self.file());
+        let key = String::from_utf8(command.output().unwrap().stdout).unwrap().trim().to_owned();
+        self.until_status(&key, 404).await;
+        key
+    }
+
+    async fn until_status(&self, key: &str, status: u16) {
+        for node in 0..2 {
+            let client = self.client(node, key);
+            until_true("the key file is read", async || {
+                client.get("/nothing").await.is_ok_and(|reply| reply.status == status)
+            })
+            .await;
+        }
+    }
+
+    fn file(&self) -> std::path::PathBuf {
+        self.folder.0.path().join("keys.toml")
+    }
+
+    fn client(&self, node: usize, key: &str) -> Client {
+        Client::new(&self.cluster.urls()[node])
+            .with_header("authorization", &format!("Bearer {key}"))
+    }
+
+    async fn create(&self, names: &[&str]) {
+        let admin = self.cluster.client(0);
+        let create =
+            async |name| send(&admin, "POST", &format!("/v2/namespaces/{name}"), ROWS).await;
+        for reply in futures::future::join_all(names.iter().map(create)).await {
+            reply.ok().unwrap();
+        }
+    }
+}
+
+async fn send(client: &Client, method: &str, path: &str, body: &str) -> Reply {
+    let reply = settled(async || client.send(method, path, body.to_owned()).await).await;
+    if reply.status != 200 {
+        assert_eq!(serde_json::from_slice::<Value>(&reply.body).unwrap()["status"], "error");
+    }
+    reply
+}
+
+#[tokio::test]
+async fn each_endpoint_answers_each_kind_of_key_as_it_should() {
+    let tenants = Tenants::start().await;
+    let writer = tenants.mint("acme --access write --prefix acme-").await;
+    let reader = tenants.mint("acme --access read --prefix acme-").await;
+    let rival = tenants.mint("rival --access write --prefix rival-").await;
+    for node in 0..2 {
+        tenants.create(&["acme-a"]).await;
+        let (keyless, with) =
+            (Client::new(&tenants.cluster.urls()[node]), |key| tenants.client(node, key));
+        for (method, template, body, is_read) in ENDPOINTS {
+            let (path, absent) =
+                (template.replace("{}", "acme-a"), template.replace("{}", "acme-z"));
+            let status = async |client| send(&client, method, &path, body).await.status;
+            let refused = [status(keyless.clone()).await, status(with("wrong")).await];
+            assert_eq!(refused, [401, 401], "{method} {path}");
+            let (there, not_there) = (
+                send(&with(&rival), method, &path, body).await,
+                send(&with(&rival), method, &absent, body).await,
+            );
+            assert_eq!((there.status, &there.body), (403, &not_there.body), "{method} {path}");
+            assert_eq!(
+                status(with(&reader)).await,
+                if is_read { 200 } else { 403 },
+                "{method} {path}"
+            );
+            assert_eq!(status(with(&writer)).await, 200, "{method} {path}");
+        }
+        let callers =
+            [keyless, with("wrong"), with(&reader), with(&rival), tenants.cluster.client(node)];
+        for (path, expected) in [
+            ("/v1/namespaces", [401, 401, 200, 200, 200]),
+            ("/admin/status", [401, 401, 403, 403, 200]),
+            ("/metrics", [401, 401, 403, 403, 200]),
+            ("/nothing", [401, 401, 404, 404, 404]),
+            ("/_peer", [401; 5]),
+            ("/livez", [200; 5]),
+            ("/readyz", [200; 5]),
+            ("/openapi.json", [200; 5]),
+        ] {
+            for (client, expected) in callers.iter().zip(expected) {
+                assert_eq!(send(client, "GET", path, "").await.status, expected, "{path}");
+            }
+        }
+    }
+    let logs = tenants.cluster.nodes().into_iter().map(|node| std::fs::read_to_string(node.log()));
+    for text in logs.chain([std::fs::read_to_string(tenants.file())]).map(Result::unwrap) {
+        assert!(text.contains("rival") || text.contains("acme"));
+        assert!(
+            [&writer, &reader, &rival, tenants.cluster.api_key()]
+                .iter()
+                .all(|key| !text.contains(key))
+        );
+    }
+}
+
+#[tokio::test]
+async fn listing_and_copying_show_nothing_of_other_tenants() {
+    let tenants = Tenants::start().await;
+    let key =
+        tenants.mint("acme --access write --prefix d- --prefix b- --prefix b-1 --prefix f-").await;
+    tenants.create(&["a-1", "b-1", "b-2", "c-1", "d-1", "e-1", "g-1"]).await;
+    let client = tenants.client(1, &key);
+    let pages = async |parameters: &str| {
+        let (mut pages, mut cursor) = (Vec::new(), String::new());
+        loop {
+            let path = format!("/v1/namespaces?{parameters}&cursor={cursor}");
+            let page = send(&client, "GET", &path, "").await.ok().unwrap();
+            let names = page["namespaces"].as_array().unwrap().iter();
+            pages
+                .push(names.map(|name| name["id"].as_str().unwrap()).collect::<Vec<_>>().join(" "));
+            let Some(next) = page["next_cursor"].as_str() else { return pages };
+            cursor = next.to_owned();
+        }
+    };
+    let listed = tokio::join!(
+        pages("page_size=2"),
+        pages("page_size=3"),
+        pages("prefix=d"),
+        pages("prefix=c-")
+    );
+    assert_eq!(
+        (listed.0, listed.1),
+        (vec!["b-1 b-2".into(), "d-1".into()], vec!["b-1 b-2 d-1".into()])
+    );
+    assert_eq!((listed.2, listed.3), (vec!["d-1".into()], vec![String::new()]));
+
+    for node in 0..2 {
+        let client = tenants.client(node, &key);
+        let copy = async |source| {
+            let body = json!({"copy_from_namespace": source}).to_string();
+            send(&client, "POST", &format!("/v2/namespaces/f-{node}"), &body).await
+        };
+        let (there, not_there) = (copy("c-1").await, copy("c-2").await);
+        assert_eq!((there.status, there.body), (403, not_there.body));
+        assert_eq!(copy("b-1").await.status, 200);
+    }
+    let metrics = send(&tenants.cluster.client(1), "GET", "/metrics", "").await.body;
+    let metrics = String::from_utf8_lossy(&metrics);
+    assert!(
+        metrics.contains("freshet_requests_total{operation=\"list\"") && !metrics.contains("b-1")
+    );
+}
+
+#[tokio::test]
+async fn a_key_is_revoked_without_a_restart() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access read").await;
+    std::fs::write(tenants.file(), "").unwrap();
+    tenants.until_status(&key, 401).await;
+}
+
+#[test]
+fn a_node_refuses_to_start_unsafely_or_misconfigured() {
+    let folder = Folder::new();
+    let config = folder.0.path().join("freshet.toml");
+    let refusal = |settings: &str| {
+        std::fs::write(&config, format!("bucket = 's3://b'\n{settings}")).unwrap();
+        let output = Command::new(BINARY)
+            .env_clear()
+            .args(["node", "--config"])
+            .arg(&config)
+            .output()
+            .unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(refusal("listen = '0.0.0.0:0'").contains("without keys"));
+    assert!(refusal("listen = '0.0.0.0:0'\napi-key = ''").contains("is empty"));
+    assert!(refusal("listen = '0.0.0.0:0'\napi-key = 'k'").contains("--advertise"));
+    assert!(refusal("lisen = '0.0.0.0:0'").contains("unknown setting `lisen`"));
+}
+
+#[tokio::test]
+async fn nodes_serve_clients_and_each_other_over_tls() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let made = rcgen::generate_simple_self_signed(["search.example".into()]).unwrap();
+    let write = |name, text| {
+        std::fs::write(folder.0.path().join(name), text).unwrap();
+        format!("--tls-{name}={}", Path::display(&folder.0.path().join(name)))
+    };
+    let flags =
+        [write("certificate", made.cert.pem()), write("key", made.signing_key.serialize_pem())];
+    let secure = cluster.define_node(&[&flags[0], &flags[1]]).unwrap();
+    secure.spawn().unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(made.cert.der().clone()).unwrap();
+    let config =
+        ClientConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()));
+    let config =
+        config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(config.with_no_client_auth()));
+
+    let address = secure.url().replace("http://", "");
+    until("a client is answered over TLS", async || {
+        let socket = tokio::net::TcpStream::connect(&address).await.ok()?;
+        let mut session =
+            connector.connect("search.example".try_into().unwrap(), socket).await.ok()?;
+        session.write_all(b"GET /readyz HTTP/1.1\r\nConnection: close\r\n\r\n").await.ok()?;
+        let mut reply = String::new();
+        session.read_to_string(&mut reply).await.ok()?;
+        reply.starts_with("HTTP/1.1 200").then_some(())
+    })
+    .await;
+    assert!(Client::new(&secure.url()).get("/livez").await.is_err());
+    until("the other node gets its report", async || {
+        let status = cluster.client(0).get("/admin/status").await.ok()?.ok().ok()?;
+        let mut nodes = status["nodes"].as_array()?.iter();
+        let line = nodes.find(|node| node["address"] == format!("https://{address}"))?;
+        line["load"]["ready"].as_bool()
+    })
+    .await;
+}
