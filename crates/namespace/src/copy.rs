@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::Call;
-use crate::failure::{Failure, no_longer_owner, not_found};
+use crate::failure::{Failure, no_longer_owner, not_found, unavailable};
 use crate::head::Contents;
 use crate::index::{Indexer, Work};
 use crate::ownership::{Intent, Registry};
@@ -89,13 +89,22 @@ pub(crate) async fn copy(
         namespace.usage.note_request();
         namespace.build(source, work, Some(local))
     });
-    let products: Vec<_> = builds.buffered(CONCURRENT_JOBS).try_collect().await?;
+    // Neither the source's owner nor our successor keeps objects for a copy that outlasts them.
+    let overtaken = |error| match error {
+        Error::Damaged(reason) => {
+            unavailable(format!("the copy lost one of its objects: {reason}"))
+        }
+        error => error,
+    };
+    let products: Vec<_> =
+        builds.buffered(CONCURRENT_JOBS).try_collect().await.map_err(overtaken)?;
     let built = products.iter().filter_map(|product| product.segment.as_ref());
     let segments: Vec<SegmentInfo> = built.map(|segment| segment.info().clone()).collect();
     let now = context.host.wall_time();
     let live =
         Live::open(context, name, &Contents { schema, segments, created_at: now, updated_at: now })
-            .await?;
+            .await
+            .map_err(overtaken)?;
     let upserted = Some(Affected { rows: size.rows, ids: Vec::new() });
     let replacement = Replacement {
         documents: Documents::Live(live),

@@ -95,6 +95,11 @@ impl Head {
         self.position.epoch <= self.epoch
     }
 
+    /// Whether an owner would find nothing: no documents, and no receipt for a resent change.
+    pub fn is_blank(&self) -> bool {
+        self.contents.is_none() && !self.has_open_log() && self.receipts.is_empty()
+    }
+
     pub fn segments(&self) -> &[SegmentInfo] {
         self.contents.as_ref().map_or(&[], |contents| &contents.segments)
     }

@@ -68,6 +68,9 @@ async fn sweep(registry: &Arc<Registry>) -> Result<bool, Error> {
         }
     }
     let sweeps = stream::iter(markers).map(|(name, markers)| async move {
+        if !registry.has_room_to_sweep(&name) {
+            return false;
+        }
         let deadline = context.host.now() + OPEN_LIMIT;
         match registry.open(&name, Intent { may_claim: true, may_create: true }, deadline).await {
             Ok(namespace) => adopt(&namespace, markers).await.is_ok(),

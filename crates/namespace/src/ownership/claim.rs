@@ -39,7 +39,7 @@ pub(super) fn decide(
     now: Instant,
 ) -> Result<Claim, Failure> {
     let quarantine_ends = match head.owner {
-        None if head.contents.is_none() && !head.has_open_log() && !intent.may_create => {
+        None if head.is_blank() && !intent.may_create => {
             return Err(not_found(name).into());
         }
         None => now,

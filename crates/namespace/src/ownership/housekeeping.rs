@@ -88,7 +88,7 @@ fn tick(registry: &Registry, actions: &Arc<Semaphore>, is_draining: bool) {
     registry.handovers.expire(now);
     let with_record = |namespace: Arc<Namespace>| (namespace.usage.tick(now), namespace);
     let mut namespaces: Vec<_> = registry.all_serving().into_iter().map(with_record).collect();
-    namespaces.sort_by_key(|(record, _)| std::cmp::Reverse(record.last_used));
+    namespaces.sort_by_key(|(record, _)| (std::cmp::Reverse(record.last_used), record.first_seen));
     metrics::gauge!("freshet_open_namespaces").set(namespaces.len() as f64);
     metrics::gauge!("freshet_backlog_bytes")
         .set(context.backlog_bytes.load(Ordering::Relaxed) as f64);
@@ -100,7 +100,11 @@ fn tick(registry: &Registry, actions: &Arc<Semaphore>, is_draining: bool) {
         if record.is_acting || now < record.next_action {
             continue;
         }
-        let must_go = is_draining || rank >= context.settings.max_open_namespaces;
+        let places = match record.last_used {
+            Some(_) => context.settings.max_open_namespaces,
+            None => registry.places_with_sweeps(),
+        };
+        let must_go = is_draining || rank >= places;
         let Ok(Some(action)) = choose(&namespace, &record, &view, must_go, now) else { continue };
         let Ok(turn) = actions.clone().try_acquire_owned() else { return };
         namespace.usage.record.lock().is_acting = true;
@@ -142,6 +146,12 @@ fn retire_if_idle(namespace: &Namespace, record: &Record, now: Instant) -> Resul
     let is_idle = now >= idle_from;
     if namespace.retiring.swap(is_idle, Ordering::Relaxed) != is_idle {
         namespace.changed.notify_one();
+    }
+    // Every owner starts the receipts' window afresh, so one that a sweep sent must see them out.
+    if record.last_used.is_none()
+        && !namespace.head.try_lock().is_ok_and(|saved| saved.head.receipts.is_empty())
+    {
+        return Ok(now >= idle_from + namespace.context.settings.idempotency_window + PURGE_LIMIT);
     }
     Ok(is_idle && (namespace.read(State::is_purged)? || now >= idle_from + PURGE_LIMIT))
 }

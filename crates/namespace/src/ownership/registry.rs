@@ -62,6 +62,17 @@ impl Registry {
         self.held.read().is_empty()
     }
 
+    /// Sweeps have places beyond the setting, or on a busy node they would never finish.
+    pub(super) fn places_with_sweeps(&self) -> usize {
+        let places = self.context.settings.max_open_namespaces;
+        places.saturating_add(places.div_ceil(2))
+    }
+
+    pub fn has_room_to_sweep(&self, name: &Name) -> bool {
+        let held = self.held.read();
+        held.contains_key(name) || held.len() < self.places_with_sweeps()
+    }
+
     pub fn serving(&self, name: &Name) -> Option<Arc<Namespace>> {
         match self.held.read().get(name)? {
             Held::Owned(namespace) if namespace.is_serving() => Some(namespace.clone()),

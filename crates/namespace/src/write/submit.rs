@@ -62,6 +62,12 @@ impl Namespace {
         let batch = match self.bind(&request, &bound_to).await {
             Ok(Some(batch)) => batch,
             unwritten => {
+                // An earlier attempt may have been applied to a namespace that was deleted since.
+                if key.is_some()
+                    && let Some(outcome) = Box::pin(self.committed_receipt(call, key)).await?
+                {
+                    return Ok(outcome);
+                }
                 self.prove(call.deadline).await?;
                 return Ok(unwritten.map(|_| request.empty_outcome())?);
             }
