@@ -1,4 +1,23 @@
 //! Whole clusters on one thread, with seeded faults and checked histories.
+//!
+//! The real node, indexer and router code runs in a [`world`]. A seed draws a [`Plan`]; clients
+//! then work through every node while faults strike. What they sent and got back must be
+//! linearizable against a plain map, and once the faults stop the cluster must recover, finish
+//! indexing, rid the bucket of garbage, and survive the loss of every process and disk.
 #![allow(clippy::disallowed_methods, reason = "this crate is what stands behind Host")]
 
+mod aftermath;
+mod checker;
+pub mod client;
+mod faults;
+pub mod fleet;
+mod history;
+mod plan;
+pub mod reference;
+mod seeds;
+mod wire;
+mod workload;
 pub mod world;
+
+pub use plan::Plan;
+pub use seeds::{Failure, Summary, Tally, run_seed, run_seeds};

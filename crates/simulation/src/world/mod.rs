@@ -4,6 +4,7 @@
 //! so a run is a function of its seed and the code. Faults are guards: they last until dropped.
 
 mod dice;
+mod disk;
 mod machine;
 mod network;
 mod store;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, RngSeed};
 
 pub use dice::Dice;
+pub use disk::CacheDisk;
 pub use machine::{Computer, Pause, Temper};
 pub use network::{Cut, Network, Place};
 pub use store::{Request, Storage, Verb, Weather};

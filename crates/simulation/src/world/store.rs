@@ -3,6 +3,7 @@
 //! A write, once sent, has a life of its own: it may be applied after its sender was told that it
 //! failed, gave up, or died.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,12 +83,19 @@ pub struct Storage {
     pub objects: MemoryStore,
     weather: Mutex<Weather>,
     requests: Mutex<Vec<Request>>,
+    /// For each key, how long the PUT that made it travelled, if its sender never saw the reply.
+    strays: Mutex<BTreeMap<String, Duration>>,
 }
 
 impl Default for Storage {
     fn default() -> Self {
         let weather = Mutex::new(Weather::fair(100..=200));
-        Self { objects: MemoryStore::new(), weather, requests: Mutex::default() }
+        Self {
+            objects: MemoryStore::new(),
+            weather,
+            requests: Mutex::default(),
+            strays: Mutex::default(),
+        }
     }
 }
 
@@ -100,6 +108,12 @@ impl Storage {
     /// The requests sent since this was last called.
     pub fn take_requests(&self) -> Vec<Request> {
         std::mem::take(&mut self.requests.lock())
+    }
+
+    /// Whether the object was stored by a PUT that travelled for longer than `limit`, and that
+    /// its sender gave up on or did not live to see answered.
+    pub fn is_stray(&self, key: &str, limit: Duration) -> bool {
+        self.strays.lock().get(key).is_some_and(|&travelled| travelled > limit)
     }
 
     /// An object's body at this moment.
@@ -218,13 +232,19 @@ impl Store for Connection {
         let conflicts = when != Precondition::None && self.happens(|weather| weather.conflict);
         let Self { world, from } = self.clone();
         world.note(&body);
+        let (sent, name) = (world.now(), key.clone());
         let apply = async move {
             let put = world.storage.objects.put(&key, body, when);
             let outcome = if conflicts { Err(StoreError::Refused) } else { put.await };
+            if outcome.is_ok() {
+                world.storage.strays.lock().insert(key.clone(), world.now() - sent);
+            }
             tracing::debug!(?from, key, is_saved = outcome.is_ok(), "put");
             outcome
         };
-        self.write(legs, apply).await
+        let tag = self.write(legs, apply).await?;
+        self.world.storage.strays.lock().remove(&name);
+        Ok(tag)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

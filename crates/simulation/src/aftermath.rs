@@ -1,0 +1,117 @@
+//! What must come about once the faults have stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::reference::{Answer, Batch, Operation, Query};
+use crate::wire;
+use crate::workload::Workload;
+use crate::world::ms;
+
+/// How much longer than `purge_within` garbage may take to go, after faults.
+const COLLECTION_LIMIT: Duration = ms(1_200_000);
+
+/// Each namespace's rows, as `(born, id)`.
+type Marks = BTreeMap<String, BTreeSet<(u64, u64)>>;
+
+pub(crate) async fn check(workload: &Workload) {
+    let client = &workload.client;
+    let (fleet, world) = (&client.fleet, &client.fleet.world);
+    fleet.settle().await;
+    for namespace in &workload.namespaces {
+        if world.dice.chance(0.5) {
+            let batch = Batch { stamp: client.unique(), upserts: vec![0], ..Batch::default() };
+            client.perform(namespace, Operation::Write(batch)).await;
+        }
+        if world.dice.chance(0.5) {
+            client.await_index(namespace).await;
+        }
+    }
+    let marks = read_everything(workload).await;
+    client.check();
+    // Receipts, and so chores, last for minutes, which only some runs sit through.
+    let is_thorough = world.dice.chance(0.1);
+    await_collection(client, &marks, is_thorough).await;
+
+    fleet.replace_all().await;
+    world.storage.take_requests();
+    read_everything(workload).await;
+    client.check();
+    if is_thorough {
+        // A cold read of every row opens every segment that a head names.
+        let read: BTreeSet<_> =
+            world.storage.take_requests().into_iter().map(|it| it.key).collect();
+        let keys = world.storage.objects.contents().into_keys();
+        let mut segments =
+            keys.filter(|key| key.contains("/segments/") && marks.contains_key(owner(key)));
+        if let Some(orphan) = segments.find(|key| !read.contains(key) && !is_stray(client, key)) {
+            panic!("garbage: no head names {orphan}");
+        }
+    }
+}
+
+async fn read_everything(workload: &Workload) -> Marks {
+    let (client, read) = (&workload.client, Operation::Read(Query::All));
+    let mut marks = Marks::new();
+    for namespace in &workload.namespaces {
+        client.perform(namespace, Operation::Listed).await;
+        let live = marks.entry(namespace.clone()).or_default();
+        if let Answer::Rows(rows) = client.perform(namespace, read.clone()).await {
+            live.extend(rows.iter().map(|(id, row)| (row.born, *id)));
+        }
+    }
+    let frozen = workload.frozen.lock().clone();
+    for (namespace, rows) in frozen {
+        let (answer, _) = client.insist(0, &namespace, &read).await;
+        assert_eq!(answer, read.apply(&mut Some(rows.clone())), "`{namespace}` changed");
+        marks.insert(namespace, rows.iter().map(|(id, row)| (row.born, *id)).collect());
+    }
+    marks
+}
+
+/// With no further request, the bucket must come to hold each live row once, in a segment, and no
+/// trace of any other row.
+async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) {
+    let (world, settings) = (&client.fleet.world, &client.fleet.plan.settings);
+    let give_up = world.now() + settings.purge_within + COLLECTION_LIMIT;
+    while let Some(garbage) = find_garbage(client, live, is_thorough) {
+        assert!(world.now() < give_up, "garbage: {garbage}");
+        sleep(ms(2_000)).await;
+    }
+}
+
+fn find_garbage(client: &Client, live: &Marks, is_thorough: bool) -> Option<String> {
+    let mut unseen = live.clone();
+    let mut objects: Vec<_> = client.fleet.world.storage.objects.contents().into_iter().collect();
+    // Strays come last, so that a copy in one is not held against the segment in use.
+    objects.sort_by_key(|(key, _)| is_stray(client, key));
+    for (key, body) in objects {
+        let is_excused = is_stray(client, &key);
+        if is_thorough && (key.starts_with("chores/") || key.contains("/receipts/") && !is_excused)
+        {
+            return Some(format!("{key} is still there"));
+        }
+        let Some(unseen) = unseen.get_mut(owner(&key)) else { continue };
+        for mark in wire::marks(&body).collect::<BTreeSet<_>>() {
+            if !(key.contains("/segments/") && unseen.remove(&mark) || is_excused) {
+                return Some(format!("{key} still holds row {mark:?}"));
+            }
+        }
+    }
+    let lost = unseen.iter().find(|(_, marks)| !marks.is_empty());
+    lost.map(|(namespace, marks)| format!("no segment of `{namespace}` holds rows {marks:?}"))
+}
+
+/// Collection assumes that a PUT lands within the grace period or never. Runs break that on
+/// purpose, to show that it costs no answer; what it may cost is that one object's space.
+fn is_stray(client: &Client, key: &str) -> bool {
+    client.fleet.world.storage.is_stray(key, client.fleet.plan.settings.grace)
+}
+
+/// The namespace that an object belongs to.
+fn owner(key: &str) -> &str {
+    key.strip_prefix("namespaces/").and_then(|rest| rest.split('/').next()).unwrap_or("")
+}

@@ -1,0 +1,252 @@
+//! Sends operations to nodes, and records what came of them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_cluster::CallError;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+
+use crate::fleet::Fleet;
+use crate::history::{Event, History, Moment};
+use crate::reference::{Answer, Operation};
+use crate::wire::{self, Call};
+use crate::world::{Place, ms};
+use crate::{Tally, checker};
+
+/// A client that has resent a request for this long has shown that the cluster is stuck.
+pub(crate) const RESEND_LIMIT: Duration = ms(120_000);
+/// Long enough for any request in a cluster without faults.
+pub const CALM_PATIENCE: Duration = ms(30_000);
+const INDEXING_LIMIT: Duration = ms(60_000);
+
+/// What one attempt came to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Attempt<T> {
+    /// A final reply.
+    Answered(T),
+    /// Nothing was done, and the client should try again. The status is 0 if nothing listened.
+    Refused(u16),
+    /// It may have been done, or may yet be.
+    Unknown,
+}
+
+/// All of a run's clients.
+pub struct Client {
+    /// The cluster that they use.
+    pub fleet: Arc<Fleet>,
+    history: Mutex<History>,
+    counter: AtomicU64,
+    pub(crate) tally: Mutex<Tally>,
+}
+
+impl Client {
+    /// Clients with no history.
+    pub fn new(fleet: Arc<Fleet>) -> Self {
+        Self {
+            fleet,
+            history: Mutex::default(),
+            counter: AtomicU64::new(1),
+            tally: Mutex::default(),
+        }
+    }
+
+    /// A number that this run has not used.
+    pub fn unique(&self) -> u64 {
+        self.counter.fetch_add(1, Relaxed)
+    }
+
+    /// One attempt at one node, with no idempotency key, recorded.
+    pub async fn try_once(
+        &self,
+        node: usize,
+        namespace: &str,
+        operation: Operation,
+        patience: Duration,
+    ) -> Attempt<Answer> {
+        let began = self.moment();
+        let attempt = self.attempt(node, namespace, &operation, None, patience).await;
+        match &attempt {
+            Attempt::Answered(answer) => {
+                self.record(namespace, operation, began, Some(answer.clone()))
+            }
+            Attempt::Unknown if !operation.is_read() => {
+                self.record(namespace, operation, began, None)
+            }
+            _ => {}
+        }
+        attempt
+    }
+
+    /// Resends to any node, under one idempotency key, until there is an answer; recorded.
+    pub async fn perform(&self, namespace: &str, operation: Operation) -> Answer {
+        self.perform_under(self.unique(), namespace, operation).await
+    }
+
+    /// As [`Self::perform`], under the given key.
+    pub async fn perform_under(&self, key: u64, namespace: &str, operation: Operation) -> Answer {
+        let began = self.moment();
+        let (answer, had_doubt) = self.insist(key, namespace, &operation).await;
+        if had_doubt && !leaves_receipt(&operation, &answer) && !operation.is_read() {
+            self.record(namespace, operation.clone(), began, None);
+        }
+        self.record(namespace, operation, began, Some(answer.clone()));
+        answer
+    }
+
+    /// The answer, unrecorded, and whether an earlier attempt ended in doubt.
+    pub async fn insist(&self, key: u64, namespace: &str, operation: &Operation) -> (Answer, bool) {
+        let (world, mut had_doubt) = (&self.fleet.world, false);
+        let (give_up, mut patience) = (world.now() + RESEND_LIMIT, ms(300));
+        loop {
+            patience += world.dice.span(ms(4_000));
+            let node = self.any_node();
+            match self.attempt(node, namespace, operation, Some(key), patience).await {
+                Attempt::Answered(answer) => return (answer, had_doubt),
+                Attempt::Refused(_) => {}
+                Attempt::Unknown => had_doubt = true,
+            }
+            assert!(world.now() < give_up, "stuck: `{namespace}` never answered {operation:?}");
+            sleep(world.dice.span(ms(500))).await;
+        }
+    }
+
+    async fn attempt(
+        &self,
+        node: usize,
+        namespace: &str,
+        operation: &Operation,
+        key: Option<u64>,
+        patience: Duration,
+    ) -> Attempt<Answer> {
+        let attempt = match self.send(node, Call::of(namespace, operation), key, patience).await {
+            Attempt::Answered((status, reply)) => {
+                match wire::answer(namespace, operation, status, &reply) {
+                    Some(answer) => Attempt::Answered(answer),
+                    None => panic!("`{namespace}` replied to {operation:?} with {status} {reply}"),
+                }
+            }
+            Attempt::Refused(status) => Attempt::Refused(status),
+            Attempt::Unknown => Attempt::Unknown,
+        };
+        tracing::debug!(node, namespace, key, ?operation, ?attempt, "client");
+        attempt
+    }
+
+    /// One HTTP request, which the client hangs up on after `patience`.
+    pub(crate) async fn send(
+        &self,
+        node: usize,
+        Call { method, path, body }: Call,
+        key: Option<u64>,
+        patience: Duration,
+    ) -> Attempt<(u16, Value)> {
+        let mut request = http::Request::builder().method(method).uri(path);
+        if let Some(key) = key {
+            request = request.header("idempotency-key", key);
+        }
+        let body = body.map_or_else(Bytes::new, |body| body.to_string().into());
+        let request = request.body(body).expect("the request is well formed");
+        let (fleet, world) = (self.fleet.clone(), &self.fleet.world);
+        let accept = move || {
+            let (host, node) = (fleet.computer(node)?.host(), fleet.node(node)?);
+            Some((host, async move { node.handle(request).await }.boxed()))
+        };
+        let exchange = world.exchange(Place::Client, Place::Process(node), accept);
+        let response = match timeout(patience, exchange).await {
+            Ok(Ok(response)) => response,
+            Ok(Err(CallError::NotDelivered(_))) => return Attempt::Refused(0),
+            Ok(Err(CallError::NoReply(_))) | Err(_) => return Attempt::Unknown,
+        };
+        world.note(response.body());
+        let reply: Value = serde_json::from_slice(response.body()).expect("every reply is JSON");
+        // Stricter than the API, which lets any 5xx be applied: the router relies on the difference.
+        let is_in_doubt = reply["error"].as_str().is_some_and(|it| it.contains("may or may not"));
+        let status = response.status().as_u16();
+        self.count(match status {
+            429 => "replies of 429",
+            503 => "replies of 503",
+            _ => "final replies",
+        });
+        match status {
+            503 if is_in_doubt => Attempt::Unknown,
+            429 | 503 => Attempt::Refused(status),
+            _ => Attempt::Answered((status, reply)),
+        }
+    }
+
+    /// Waits until `namespace` says that its index is up to date, or does not exist.
+    pub async fn await_index(&self, namespace: &str) {
+        let give_up = self.fleet.world.now() + INDEXING_LIMIT;
+        loop {
+            let reply =
+                self.send(self.any_node(), Call::metadata(namespace), None, CALM_PATIENCE).await;
+            if let Attempt::Answered((status, metadata)) = &reply
+                && (*status == 404 || metadata["index"]["status"] == "up-to-date")
+            {
+                return;
+            }
+            assert!(
+                self.fleet.world.now() < give_up,
+                "stuck: `{namespace}` is not indexed: {reply:?}"
+            );
+            sleep(ms(500)).await;
+        }
+    }
+
+    /// The address of a node, running or not.
+    pub fn any_node(&self) -> usize {
+        self.fleet.world.dice.pick(&self.fleet.node_addresses())
+    }
+
+    pub(crate) fn writes_in_doubt(&self, namespace: &str) -> usize {
+        let history = self.history.lock();
+        history.get(namespace).into_iter().flatten().filter(|event| event.ended.is_none()).count()
+    }
+
+    pub(crate) fn count(&self, what: &'static str) {
+        *self.tally.lock().entry(what).or_default() += 1;
+    }
+
+    pub(crate) fn moment(&self) -> Moment {
+        Moment { time: self.fleet.world.now(), sequence: self.unique() }
+    }
+
+    pub(crate) fn record(
+        &self,
+        namespace: &str,
+        operation: Operation,
+        began: Moment,
+        answer: Option<Answer>,
+    ) {
+        self.count(match (&answer, operation.is_read()) {
+            (None, _) => "writes of unknown outcome",
+            (_, false) => "writes answered",
+            (_, true) => "reads answered",
+        });
+        let event = Event { operation, began, ended: answer.map(|answer| (self.moment(), answer)) };
+        self.history.lock().entry(namespace.into()).or_default().push(event);
+    }
+
+    /// Panics unless every namespace's history so far is linearizable. No write may be under way.
+    pub fn check(&self) {
+        for (namespace, events) in &*self.history.lock() {
+            checker::check(events).unwrap_or_else(|reason| panic!("`{namespace}`: {reason}"));
+        }
+    }
+}
+
+/// Whether the answer shows that the key is remembered. A namespace that does not exist, and a
+/// refusal, remember nothing, so an earlier attempt may still be applied after them.
+pub(crate) fn leaves_receipt(operation: &Operation, answer: &Answer) -> bool {
+    match (operation, answer) {
+        (Operation::Write(batch), Answer::Affected(ids)) => {
+            !batch.upserts.is_empty() || ids.iter().any(|ids| !ids.is_empty())
+        }
+        _ => *answer == Answer::Yes,
+    }
+}

@@ -1,0 +1,198 @@
+//! The cluster's processes: real nodes and indexers, each on its own simulated machine.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_bucket::{Cache, Disk};
+use freshet_cluster::{Callee, Cluster, ClusterConfig, JoinError, Role};
+use freshet_host::Host;
+use freshet_server::{IndexerNode, Keys, Limits, Node, NodeSettings, Parts};
+use parking_lot::Mutex;
+
+use crate::Plan;
+use crate::world::{CacheDisk, Computer, Temper, World};
+
+const INDEXER_MEMORY_BYTES: u64 = 1 << 30;
+/// Well beyond the longest back-off before rejoining.
+const SETTLING_LIMIT: Duration = Duration::from_secs(40);
+
+/// Every process, by address. Indexers come after the first nodes.
+pub struct Fleet {
+    /// Where they run.
+    pub world: Arc<World>,
+    /// How they are set up.
+    pub plan: Plan,
+    sites: Mutex<Vec<Site>>,
+}
+
+/// An address, and what outlives the processes that run there.
+struct Site {
+    role: Role,
+    disk: Arc<CacheDisk>,
+    computer: Option<Arc<Computer>>,
+    /// `None` until it has joined.
+    program: Option<Program>,
+}
+
+#[derive(Clone)]
+enum Program {
+    Node(Node),
+    Indexer(IndexerNode),
+}
+
+impl Fleet {
+    /// Starts the plan's processes, which join in their own time.
+    pub fn launch(world: &Arc<World>, plan: Plan) -> Arc<Self> {
+        world.storage.set_weather(plan.weather.clone());
+        let fleet = Arc::new(Self { world: world.clone(), plan, sites: Mutex::default() });
+        (0..fleet.plan.nodes).for_each(|_| fleet.start(fleet.add(Role::Node)));
+        (0..fleet.plan.indexers).for_each(|_| fleet.start(fleet.add(Role::Indexer)));
+        fleet
+    }
+
+    /// A new address, at which nothing runs yet.
+    pub fn add(&self, role: Role) -> usize {
+        let mut sites = self.sites.lock();
+        sites.push(Site { role, disk: CacheDisk::new(&self.world), computer: None, program: None });
+        sites.len() - 1
+    }
+
+    /// Starts a process at `address`, unless one runs there.
+    pub fn start(self: &Arc<Self>, address: usize) {
+        if self.computer(address).is_some() {
+            return;
+        }
+        let clock_rate = self.world.dice.pick(&self.plan.clock_rates);
+        let temper = Temper { clock_rate, ..self.plan.temper };
+        let computer = Computer::new(&self.world, &address.to_string(), temper);
+        let (fleet, host) = (self.clone(), computer.host());
+        self.sites.lock()[address].computer = Some(computer);
+        host.clone().detach(async move {
+            let program = fleet.boot(address, &host).await.expect("the process joins");
+            let callee: Arc<dyn Callee> = match program.clone() {
+                Program::Node(node) => Arc::new(node),
+                Program::Indexer(indexer) => Arc::new(indexer),
+            };
+            fleet.world.network.listen(address, host, callee);
+            fleet.sites.lock()[address].program = Some(program);
+        });
+    }
+
+    async fn boot(&self, address: usize, host: &Host) -> Result<Program, JoinError> {
+        let (world, plan, role) = (&self.world, &self.plan, self.sites.lock()[address].role);
+        let (host, bucket) = (host.clone(), world.bucket(address, host));
+        let (name, transport) = (format!("process-{address}"), world.transport(address));
+        let cluster = ClusterConfig {
+            name,
+            address: address.to_string(),
+            role,
+            weight: 1,
+            lease: plan.lease,
+        };
+        if role == Role::Indexer {
+            let indexer =
+                IndexerNode::start(host, bucket, transport, cluster, INDEXER_MEMORY_BYTES);
+            return indexer.await.map(Program::Indexer);
+        }
+        let disk = plan.has_disks.then(|| self.disk(address) as Arc<dyn Disk>);
+        let cache = Cache::new(host.clone(), bucket.clone(), plan.cache_bytes, disk);
+        let namespaces = plan.settings.clone();
+        let settings =
+            NodeSettings { cluster, namespaces, keys: Keys::open(), limits: Limits::default() };
+        Node::start(Parts { host, bucket, cache, transport }, settings).await.map(Program::Node)
+    }
+
+    /// `kill -9`.
+    pub fn kill(&self, address: usize) {
+        self.world.network.close(address);
+        let mut sites = self.sites.lock();
+        let (computer, _program) = (sites[address].computer.take(), sites[address].program.take());
+        drop(sites);
+        computer.inspect(|computer| computer.kill());
+    }
+
+    /// SIGTERM: completes when the process has ended.
+    pub async fn stop(&self, address: usize) {
+        let program = self.sites.lock()[address].program.clone();
+        if let (Some(computer), Some(program)) = (self.computer(address), program) {
+            let (stopped, ended) = tokio::sync::oneshot::channel();
+            computer.host().detach(async move {
+                match program {
+                    Program::Node(node) => node.stop().await,
+                    Program::Indexer(indexer) => indexer.stop().await,
+                }
+                let _ = stopped.send(());
+            });
+            if ended.await.is_err() {
+                return; // It was killed first, and another may run there by now.
+            }
+        }
+        self.kill(address);
+    }
+
+    /// Every address.
+    pub fn addresses(&self) -> std::ops::Range<usize> {
+        0..self.sites.lock().len()
+    }
+
+    /// The addresses of nodes, running or not.
+    pub fn node_addresses(&self) -> Vec<usize> {
+        self.addresses().filter(|&address| self.sites.lock()[address].role == Role::Node).collect()
+    }
+
+    /// The machine of the process at `address`, if one runs there.
+    pub fn computer(&self, address: usize) -> Option<Arc<Computer>> {
+        self.sites.lock()[address].computer.clone()
+    }
+
+    /// The cache disk at `address`.
+    pub fn disk(&self, address: usize) -> Arc<CacheDisk> {
+        self.sites.lock()[address].disk.clone()
+    }
+
+    /// The node at `address`, once it has joined.
+    pub fn node(&self, address: usize) -> Option<Node> {
+        match &self.sites.lock()[address].program {
+            Some(Program::Node(node)) => Some(node.clone()),
+            _ => None,
+        }
+    }
+
+    /// The membership of the process at `address`, once it has joined.
+    pub fn cluster(&self, address: usize) -> Option<Cluster> {
+        Some(match self.sites.lock()[address].program.as_ref()? {
+            Program::Node(node) => node.cluster().clone(),
+            Program::Indexer(indexer) => indexer.cluster().clone(),
+        })
+    }
+
+    /// The nodes that believe that they own `namespace`, or are opening it.
+    pub fn holders(&self, namespace: &str) -> Vec<usize> {
+        let Ok(name) = namespace.to_owned().try_into() else { return Vec::new() };
+        let holds = |node: Node| node.namespaces().holds(&name);
+        self.addresses().filter(|&address| self.node(address).is_some_and(holds)).collect()
+    }
+
+    /// Kills every process, wipes every disk, and starts afresh from the bucket alone.
+    pub async fn replace_all(self: &Arc<Self>) {
+        for address in self.addresses() {
+            self.kill(address);
+            self.disk(address).wipe();
+            self.start(address);
+        }
+        self.settle().await;
+    }
+
+    /// Waits until every running process is ready, and sees exactly the running processes.
+    pub async fn settle(&self) -> Duration {
+        let settled = self.world.wait_for(SETTLING_LIMIT, || self.is_settled()).await;
+        settled.expect("stuck: the processes never agreed on the roster")
+    }
+
+    fn is_settled(&self) -> bool {
+        let running: Vec<_> = self.addresses().filter(|&it| self.computer(it).is_some()).collect();
+        let is_settled =
+            |it: Cluster| it.is_ready() && it.view().roster.members.len() == running.len();
+        running.iter().all(|&address| self.cluster(address).is_some_and(is_settled))
+    }
+}

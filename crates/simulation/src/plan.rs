@@ -1,0 +1,141 @@
+//! The shape of one run, drawn from its seed.
+//!
+//! Each seed leaves out about half of the kinds of fault and operation and takes settings to
+//! extremes (swarm testing): a run that has everything a little has nothing often enough to matter.
+
+use std::time::Duration;
+
+use freshet_namespace::Settings;
+
+use crate::faults::Fault;
+use crate::workload::Action;
+use crate::world::{Dice, Temper, Weather, ms};
+
+/// What a run consists of.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Nodes at the start.
+    pub nodes: usize,
+    /// Indexers.
+    pub indexers: usize,
+    /// The cluster's lease.
+    pub lease: Duration,
+    /// Every node's settings.
+    pub settings: Settings,
+    /// Every node's memory cache.
+    pub cache_bytes: u64,
+    /// Whether nodes have a cache disk.
+    pub has_disks: bool,
+    /// Every machine's temper, but for its clock.
+    pub temper: Temper,
+    /// Each machine's clock runs at one of these rates.
+    pub clock_rates: Vec<f64>,
+    /// The bucket's conduct while faults last.
+    pub weather: Weather,
+    pub(crate) network_trouble: f64,
+    pub(crate) length: Duration,
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) fault_gap: Duration,
+    pub(crate) namespaces: usize,
+    /// Writes choose among this many ids.
+    pub(crate) ids: u64,
+    /// Further rows in the template, whose copies make segments that small merges leave out.
+    pub(crate) ballast: u64,
+    pub(crate) actions: Vec<Action>,
+    pub(crate) writers: usize,
+    pub(crate) write_gap: Duration,
+    pub(crate) read_gap: Duration,
+}
+
+impl Default for Plan {
+    /// Three nodes and an indexer, with the default settings, the reference bucket and no faults.
+    fn default() -> Self {
+        Self {
+            nodes: 3,
+            indexers: 1,
+            lease: ms(1_000),
+            settings: Settings::default(),
+            cache_bytes: 64 << 20,
+            has_disks: true,
+            temper: Temper::default(),
+            clock_rates: vec![1.0],
+            weather: Weather::fair(100..=200),
+            network_trouble: 0.0,
+            length: ms(10_000),
+            faults: Vec::new(),
+            fault_gap: ms(1_000),
+            namespaces: 1,
+            ids: 12,
+            ballast: 0,
+            actions: vec![Action::Upsert],
+            writers: 2,
+            write_gap: ms(100),
+            read_gap: ms(50),
+        }
+    }
+}
+
+impl Plan {
+    pub(crate) fn draw(dice: &Dice) -> Self {
+        let lease = ms(dice.pick(&[0, 300, 1_000, 1_000, 1_000, 3_000]));
+        let weather = draw_weather(dice);
+        let mut actions = vec![Action::Upsert; 3];
+        actions.extend(Action::ALL.iter().filter(|_| dice.chance(0.5)));
+        let mut faults = vec![dice.pick(&Fault::ALL)];
+        faults.extend(Fault::ALL.iter().filter(|_| dice.chance(0.3)));
+        Self {
+            nodes: dice.pick(&[1, 2, 3, 3, 3, 4, 5]),
+            indexers: dice.pick(&[1, 1, 2]),
+            lease,
+            settings: draw_settings(dice),
+            cache_bytes: dice.pick(&[4 << 10, 64 << 10, 64 << 20, 64 << 20]),
+            has_disks: dice.chance(0.7),
+            temper: Temper {
+                delay_chance: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
+                longest_delay: ms(dice.pick(&[10, 100])),
+                longest_computation: ms(dice.pick(&[1, 10, 100])),
+                ..Temper::default()
+            },
+            clock_rates: dice.pick(&[vec![1.0], vec![0.9, 1.0, 1.1], vec![0.9, 1.1]]),
+            weather,
+            network_trouble: dice.pick(&[0.0, 0.0, 0.002, 0.02]),
+            length: dice.millis(10_000..=40_000),
+            faults,
+            fault_gap: ms(dice.pick(&[500, 2_000, 5_000])),
+            namespaces: dice.pick(&[1, 1, 2, 4]),
+            ids: dice.pick(&[3, 12, 40]),
+            ballast: dice.pick(&[0, 0, 60]),
+            actions,
+            writers: dice.pick(&[1, 2, 4, 5]),
+            write_gap: ms(dice.pick(&[20, 200, 200, 2_000])),
+            read_gap: ms(dice.pick(&[30, 30, 100, 1_000])),
+        }
+    }
+}
+
+fn draw_weather(dice: &Dice) -> Weather {
+    let chance = || dice.pick(&[0.0, 0.0, 0.01, 0.1]);
+    Weather {
+        latency_ms: dice.pick(&[1..=5, 1..=5, 5..=50, 100..=200]),
+        slow: chance(),
+        unavailable: chance(),
+        conflict: chance(),
+        lost_reply: chance(),
+        late_landing: chance(),
+    }
+}
+
+fn draw_settings(dice: &Dice) -> Settings {
+    let usual = Settings::default();
+    Settings {
+        backlog_limit_bytes: dice.pick(&[24 << 10, usual.backlog_limit_bytes]),
+        grace: ms(dice.pick(&[0, 200, 3_000])),
+        purge_within: ms(dice.pick(&[2_000, 20_000, 60_000])),
+        idle_release: ms(dice.pick(&[100, 2_000, 900_000])),
+        max_open_namespaces: dice.pick(&[2, usual.max_open_namespaces, usual.max_open_namespaces]),
+        commit_interval: dice.pick(&[ms(1), usual.commit_interval]),
+        shed_above_cores: dice.pick(&[1e-5, usual.shed_above_cores]),
+        idempotency_window: crate::client::RESEND_LIMIT * 2,
+        ..usual
+    }
+}

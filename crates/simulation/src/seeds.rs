@@ -1,0 +1,91 @@
+//! One seed from start to verdict, and many seeds side by side.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::client::Client;
+use crate::fleet::Fleet;
+use crate::workload::Workload;
+use crate::world::{self, Weather};
+use crate::{Plan, aftermath, faults};
+
+/// Deep futures are built on the stack before they are boxed.
+const STACK_BYTES: usize = 16 << 20;
+
+/// How often things happened, to show that runs do what they are meant to.
+pub type Tally = BTreeMap<&'static str, u64>;
+
+/// A run that passed.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// Of every bucket request and every reply to a client, with their times.
+    pub digest: u64,
+    /// What happened.
+    pub tally: Tally,
+}
+
+/// A run that did not.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Failure {
+    /// Replays it, on the same code.
+    pub seed: u64,
+    /// The first thing that went wrong.
+    pub reason: String,
+}
+
+/// Runs one seed on this thread.
+pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
+    let outcome = world::run(seed, async |world| {
+        let plan = Plan::draw(&world.dice);
+        tracing::info!(?plan, "drawn");
+        let workload = Arc::new(Workload::prepare(Client::new(Fleet::launch(&world, plan))).await);
+        let (client, plan) = (&workload.client, &workload.client.fleet.plan);
+        let end = world.now() + plan.length;
+        let faults = async {
+            faults::run(&workload, end).await;
+            world.storage.set_weather(Weather::fair(plan.weather.latency_ms.clone()));
+            tracing::info!("the faults are over");
+        };
+        tokio::join!(biased; faults, workload.run(end));
+        aftermath::check(&workload).await;
+        let mut tally = client.tally.lock().clone();
+        tally.insert("simulated seconds", world.now().as_secs());
+        Summary { digest: world.digest(), tally }
+    });
+    outcome.map_err(|reason| Failure { seed, reason })
+}
+
+/// Runs seeds in order on `threads` threads, until they run out or `most_failures` have failed.
+pub fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: usize) -> (Tally, Vec<Failure>) {
+    let shared = Mutex::new((seeds, Tally::new(), Vec::new()));
+    let next = || {
+        let (seeds, _, failures) = &mut *shared.lock();
+        seeds.next().filter(|_| failures.len() < most_failures)
+    };
+    let work = || {
+        while let Some(seed) = next() {
+            let outcome = run_seed(seed);
+            let (_, total, failures) = &mut *shared.lock();
+            match outcome {
+                Ok(Summary { tally, .. }) => {
+                    for (what, count) in tally.into_iter().chain([("seeds passed", 1)]) {
+                        *total.entry(what).or_default() += count;
+                    }
+                }
+                Err(failure) => failures.push(failure),
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+            thread.spawn_scoped(scope, work).expect("threads can start");
+        }
+    });
+    let (_, tally, mut failures) = shared.into_inner();
+    failures.sort();
+    (tally, failures)
+}

@@ -1,0 +1,165 @@
+//! Operations as the HTTP API spells them, and replies as answers.
+//!
+//! A reply that no state could explain, such as a row whose vector belongs to another write,
+//! fails the run here.
+
+use std::collections::BTreeSet;
+
+use http::Method;
+use serde_json::{Value, json};
+
+use crate::reference::{Answer, Batch, Operation, Query, Row, distance, vector};
+
+/// Begins every row's mark, by which the row can be found in the bucket's raw bytes.
+const MARK: &str = "<mark:";
+const MARK_BYTES: usize = MARK.len() + 11;
+const ROW_LIMIT: u64 = 10_000;
+
+/// One HTTP request.
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub method: Method,
+    pub path: String,
+    pub body: Option<Value>,
+}
+
+impl Call {
+    pub fn get(path: String) -> Self {
+        Self { method: Method::GET, path, body: None }
+    }
+
+    pub fn post(path: String, body: Value) -> Self {
+        Self { method: Method::POST, path, body: Some(body) }
+    }
+
+    pub fn metadata(namespace: &str) -> Self {
+        Self::get(format!("/v1/namespaces/{namespace}/metadata"))
+    }
+
+    pub fn of(namespace: &str, operation: &Operation) -> Self {
+        let path = format!("/v2/namespaces/{namespace}");
+        match operation {
+            Operation::Write(batch) => Self::post(path, write_body(batch)),
+            Operation::Delete => Self { method: Method::DELETE, path, body: None },
+            Operation::Copy(source, _) => Self::post(path, json!({"copy_from_namespace": source})),
+            Operation::Read(query) => Self::post(path + "/query", query_body(query)),
+            Operation::Exists => Self::metadata(namespace),
+            Operation::Listed => Self::get(format!("/v1/namespaces?prefix={namespace}")),
+        }
+    }
+}
+
+fn document(id: u64, Row { born, stamp, score }: Row) -> Value {
+    let vector = vector(born, id).map(|coordinate| coordinate as f64);
+    let mark = format!("{MARK}{born:06}/{id:04}");
+    let mut document =
+        json!({"id": id, "vector": vector, "mark": mark, "stamp": stamp, "score": score});
+    // Now and then a write adds an attribute, so that changes of schema race everything else.
+    if born.is_multiple_of(5) {
+        document[format!("extra_{}", born % 7)] = born.into();
+    }
+    document
+}
+
+/// The `(born, id)` of every row whose mark is among the bytes.
+pub fn marks(bytes: &[u8]) -> impl Iterator<Item = (u64, u64)> {
+    bytes.windows(MARK_BYTES).filter_map(|window| {
+        let (born, id) =
+            str::from_utf8(window.strip_prefix(MARK.as_bytes())?).ok()?.split_once('/')?;
+        Some((born.parse().ok()?, id.parse().ok()?))
+    })
+}
+
+fn write_body(batch: &Batch) -> Value {
+    let Batch { stamp, score, .. } = *batch;
+    let mut body = json!({"return_affected_ids": true});
+    let upsert = |&id| document(id, Row { born: stamp, stamp, score });
+    let patch = |id| json!({"id": id, "stamp": stamp, "score": score});
+    let lists: [(_, _, Vec<Value>); 3] = [
+        ("upsert_rows", "upsert_condition", batch.upserts.iter().map(upsert).collect()),
+        ("patch_rows", "patch_condition", batch.patches.iter().map(patch).collect()),
+        ("deletes", "delete_condition", batch.deletes.iter().map(|&id| id.into()).collect()),
+    ];
+    for (field, condition, rows) in lists.into_iter().filter(|(.., rows)| !rows.is_empty()) {
+        body[field] = rows.into();
+        if let Some(limit) = batch.only_below {
+            body[condition] = score_below(limit);
+        }
+    }
+    if !batch.upserts.is_empty() {
+        body["distance_metric"] = "euclidean_squared".into();
+    }
+    if let Some(doomed) = batch.delete_where {
+        body["delete_by_filter"] = json!(["score", "Eq", doomed]);
+    }
+    if let Some(chosen) = batch.patch_where {
+        let patch = json!({"stamp": stamp, "score": score});
+        body["patch_by_filter"] = json!({"filters": ["score", "Eq", chosen], "patch": patch});
+    }
+    body
+}
+
+fn query_body(query: &Query) -> Value {
+    match *query {
+        Query::All => json!({"top_k": ROW_LIMIT, "include_attributes": true}),
+        Query::Count(limit) => {
+            json!({"aggregate_by": {"n": ["Count"]}, "filters": score_below(limit)})
+        }
+        Query::Nearest { to, limit, below, is_exact } => {
+            let rank_by = json!(["vector", if is_exact { "kNN" } else { "ANN" }, to]);
+            let mut body = json!({"rank_by": rank_by, "top_k": limit, "include_attributes": true});
+            if let Some(limit) = below {
+                body["filters"] = score_below(limit);
+            }
+            body
+        }
+    }
+}
+
+fn score_below(limit: u64) -> Value {
+    json!(["score", "Lt", limit])
+}
+
+/// What a final reply says; `None` if it makes no sense.
+pub fn answer(
+    namespace: &str,
+    operation: &Operation,
+    status: u16,
+    reply: &Value,
+) -> Option<Answer> {
+    Some(match (operation, status) {
+        (Operation::Write(batch), 200) => {
+            let ids = |field| {
+                let ids = reply[field].as_array().into_iter().flatten();
+                ids.map(Value::as_u64).collect::<Option<BTreeSet<_>>>()
+            };
+            batch.answer([ids("upserted_ids")?, ids("patched_ids")?, ids("deleted_ids")?])
+        }
+        (Operation::Read(Query::Count(_)), 200) => {
+            Answer::Count(reply["aggregations"]["n"].as_u64()?)
+        }
+        (Operation::Read(query), 200) => {
+            let rows = reply["rows"].as_array()?.iter().map(|row| parse_row(query, row));
+            Answer::Rows(rows.collect::<Option<_>>()?)
+        }
+        (Operation::Listed, 200) => {
+            let is_listed =
+                reply["namespaces"].as_array()?.iter().any(|line| line["id"] == namespace);
+            if is_listed { Answer::Yes } else { Answer::Absent }
+        }
+        (_, 200) => Answer::Yes,
+        (Operation::Copy(..), 400) => Answer::Occupied,
+        (_, 404) => Answer::Absent,
+        _ => return None,
+    })
+}
+
+fn parse_row(query: &Query, value: &Value) -> Option<(u64, Row)> {
+    let (born, id) = marks(value["mark"].as_str()?.as_bytes()).next()?;
+    let row = Row { born, stamp: value["stamp"].as_u64()?, score: value["score"].as_u64()? };
+    let mut expected = document(id, row);
+    if let Query::Nearest { to, .. } = *query {
+        expected["$dist"] = (distance(to, vector(born, id)) as f64).into();
+    }
+    (*value == expected).then_some((id, row))
+}

@@ -1,0 +1,258 @@
+//! What the clients do while the faults strike.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::Plan;
+use crate::client::{Attempt, Client, RESEND_LIMIT, leaves_receipt};
+use crate::reference::{Answer, Batch, Operation, Query, Rows, State, vector};
+use crate::wire::Call;
+use crate::world::Dice;
+
+const TEMPLATE: &str = "template";
+const SCORES: u64 = 4;
+/// Each write left in doubt doubles the checker's work; past this many in one namespace,
+/// writers resend under a key.
+const MAX_IN_DOUBT: usize = 4;
+const MAX_BACKUPS: usize = 3;
+
+/// Something that a writer does.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Action {
+    Upsert,
+    Remove,
+    Mixed,
+    Conditional,
+    ByFilter,
+    /// Sends an acknowledged write again, under its key.
+    Duplicate,
+    DeleteNamespace,
+    /// Deletes the namespace and copies the template into it.
+    Restore,
+    /// Copies the namespace to a new one.
+    BackUp,
+}
+
+impl Action {
+    pub(crate) const ALL: [Self; 8] = [
+        Self::Remove,
+        Self::Mixed,
+        Self::Conditional,
+        Self::ByFilter,
+        Self::Duplicate,
+        Self::DeleteNamespace,
+        Self::Restore,
+        Self::BackUp,
+    ];
+}
+
+struct Acknowledged {
+    key: u64,
+    sent: Duration,
+    namespace: String,
+    operation: Operation,
+    answer: Answer,
+}
+
+pub(crate) struct Workload {
+    pub(crate) client: Client,
+    /// Some names are prefixes of others.
+    pub(crate) namespaces: Vec<String>,
+    /// The template and the backups, which must hold these rows for ever.
+    pub(crate) frozen: Mutex<Vec<(String, Arc<Rows>)>>,
+    acknowledged: Mutex<Vec<Acknowledged>>,
+}
+
+impl Workload {
+    /// Writes the template.
+    pub(crate) async fn prepare(client: Client) -> Self {
+        let Plan { namespaces, ids, ballast, .. } = client.fleet.plan;
+        let upserts = (ids / 2..ids + ballast).collect();
+        let batch = Batch { stamp: client.unique(), score: SCORES, upserts, ..Batch::default() };
+        let (operation, mut state) = (Operation::Write(batch), State::None);
+        operation.apply(&mut state);
+        client.perform(TEMPLATE, operation).await;
+        Self {
+            client,
+            namespaces: (1..=namespaces).map(|length| "a".repeat(length)).collect(),
+            frozen: Mutex::new(vec![(TEMPLATE.into(), state.unwrap_or_default())]),
+            acknowledged: Mutex::default(),
+        }
+    }
+
+    /// Works until `end`, and then finishes what is under way.
+    pub(crate) async fn run(self: &Arc<Self>, end: Duration) {
+        let (world, plan) = (&self.client.fleet.world, self.plan());
+        let writer = async |_| {
+            while world.now() < end {
+                self.write(&world.dice.pick(&self.namespaces)).await;
+                sleep(world.dice.span(plan.write_gap * 4)).await;
+            }
+        };
+        // Reads do not wait for one another, so a node that hangs does not draw them all in.
+        let readers = async {
+            let mut reads = JoinSet::new();
+            while world.now() < end {
+                reads.spawn(self.clone().read());
+                sleep(world.dice.millis(0..=plan.read_gap.as_millis() as u64 * 2)).await;
+            }
+            while reads.join_next().await.is_some() {}
+        };
+        tokio::join!(biased; join_all((0..plan.writers).map(writer)), readers);
+    }
+
+    async fn read(self: Arc<Self>) {
+        let (client, dice) = (&self.client, self.dice());
+        let (namespace, patience) = (dice.pick(&self.namespaces), dice.millis(500..=12_000));
+        let node = self.choose_node(&namespace);
+        let operation = match dice.within(0..=19) {
+            0 => Operation::Listed,
+            1 => return self.hint(node, &namespace, patience).await,
+            2 => Operation::Exists,
+            3 | 4 => Operation::Read(Query::Count(dice.within(1..=SCORES))),
+            5..=11 => Operation::Read(Query::Nearest {
+                to: vector(dice.within(0..=999), 0),
+                limit: dice.within(1..=6) as usize,
+                below: dice.chance(0.6).then(|| dice.within(1..=SCORES)),
+                is_exact: dice.chance(0.5),
+            }),
+            _ => Operation::Read(Query::All),
+        };
+        client.try_once(node, &namespace, operation, patience).await;
+    }
+
+    /// Stale answers come from nodes that believe they are the owner, so those get extra traffic.
+    fn choose_node(&self, namespace: &str) -> usize {
+        let mut nodes = self.client.fleet.holders(namespace);
+        nodes.extend([self.client.any_node(), self.client.any_node()]);
+        self.dice().pick(&nodes)
+    }
+
+    async fn hint(&self, node: usize, namespace: &str, patience: Duration) {
+        let call = Call::get(format!("/v1/namespaces/{namespace}/hint_cache_warm"));
+        if let Attempt::Answered((status, reply)) =
+            self.client.send(node, call, None, patience).await
+        {
+            assert!(matches!(status, 200 | 404), "a warm hint got {status} {reply}");
+        }
+    }
+
+    async fn write(&self, namespace: &str) {
+        let dice = self.dice();
+        let plain = Batch { stamp: self.client.unique(), score: self.score(), ..Batch::default() };
+        let batch = match dice.pick(&self.plan().actions) {
+            Action::Upsert => Batch { upserts: self.ids(), ..plain },
+            Action::Remove => Batch { deletes: self.ids(), ..plain },
+            Action::Mixed => self.mixed(plain),
+            Action::Conditional => Batch { only_below: Some(self.score()), ..self.mixed(plain) },
+            Action::ByFilter => {
+                let maybe = || dice.chance(0.6).then(|| self.score());
+                Batch { delete_where: maybe(), patch_where: maybe(), ..self.mixed(plain) }
+            }
+            Action::Duplicate => return self.duplicate().await,
+            // These are rarer, to leave a namespace time to grow.
+            _ if dice.chance(0.7) => return,
+            Action::DeleteNamespace => return self.submit(namespace, Operation::Delete).await,
+            Action::Restore => {
+                self.submit(namespace, Operation::Delete).await;
+                let (template, rows) = self.frozen.lock()[0].clone();
+                return self.submit(namespace, Operation::Copy(template, rows)).await;
+            }
+            Action::BackUp => return self.back_up(namespace).await,
+        };
+        self.submit(namespace, Operation::Write(batch)).await;
+    }
+
+    async fn submit(&self, namespace: &str, mut operation: Operation) {
+        let (client, dice) = (&self.client, self.dice());
+        let may_be_left_in_doubt = client.writes_in_doubt(namespace) < MAX_IN_DOUBT;
+        if may_be_left_in_doubt && dice.chance(0.5) {
+            let (node, patience) = (self.choose_node(namespace), dice.millis(200..=8_000));
+            client.try_once(node, namespace, operation, patience).await;
+            return;
+        }
+        if let Operation::Write(batch) = &mut operation
+            && !may_be_left_in_doubt
+            && batch.upserts.is_empty()
+        {
+            // With an upsert it is sure to leave a receipt.
+            batch.upserts.push(self.plan().ids);
+        }
+        let (key, sent) = (client.unique(), client.fleet.world.now());
+        let answer = client.perform_under(key, namespace, operation.clone()).await;
+        if leaves_receipt(&operation, &answer) {
+            let namespace = namespace.into();
+            self.acknowledged.lock().push(Acknowledged { key, sent, namespace, operation, answer });
+        }
+    }
+
+    /// It is not recorded, so any effect that it has is a violation.
+    async fn duplicate(&self) {
+        let Acknowledged { key, sent, namespace, operation, answer } = {
+            let mut acknowledged = self.acknowledged.lock();
+            let Some(last) = acknowledged.len().checked_sub(1) else { return };
+            acknowledged.swap_remove(self.dice().within(0..=last as u64) as usize)
+        };
+        if self.client.fleet.world.now() - sent < RESEND_LIMIT / 2 {
+            let (again, _) = self.client.insist(key, &namespace, &operation).await;
+            assert_eq!(again, answer, "`{namespace}` answered a duplicate of {operation:?} anew");
+            self.client.count("duplicates answered");
+        }
+    }
+
+    /// What the backup holds counts as a read of its source, made while it was being copied.
+    async fn back_up(&self, source: &str) {
+        if self.frozen.lock().len() > MAX_BACKUPS {
+            return;
+        }
+        let (client, read) = (&self.client, Operation::Read(Query::All));
+        let (began, key) = (client.moment(), client.unique());
+        let (backup, copy) =
+            (format!("backup-{key}"), Operation::Copy(source.into(), Arc::default()));
+        let contents = match client.insist(key, &backup, &copy).await {
+            (Answer::Yes, _) => client.insist(key, &backup, &read).await.0,
+            (Answer::Absent, _) => return client.record(source, read, began, Some(Answer::Absent)),
+            (other, _) => other,
+        };
+        let Answer::Rows(rows) = &contents else { panic!("`{backup}` came out as {contents:?}") };
+        self.frozen.lock().push((backup, Arc::new(rows.iter().copied().collect())));
+        client.record(source, read, began, Some(contents));
+        client.count("backups");
+    }
+
+    fn mixed(&self, mut batch: Batch) -> Batch {
+        for id in self.ids() {
+            match self.dice().within(0..=2) {
+                0 => batch.upserts.push(id),
+                1 => batch.patches.push(id),
+                _ => batch.deletes.push(id),
+            }
+        }
+        batch
+    }
+
+    fn ids(&self) -> Vec<u64> {
+        let (dice, highest) = (self.dice(), self.plan().ids - 1);
+        let mut ids: Vec<_> = (0..dice.within(1..=5)).map(|_| dice.within(0..=highest)).collect();
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
+    fn score(&self) -> u64 {
+        self.dice().within(0..=SCORES - 1)
+    }
+
+    fn dice(&self) -> &Dice {
+        &self.client.fleet.world.dice
+    }
+
+    fn plan(&self) -> &Plan {
+        &self.client.fleet.plan
+    }
+}

@@ -1,0 +1,93 @@
+//! Whole clusters in staged stories. Every story ends with a check of its whole history.
+#![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
+
+mod regressions;
+mod traps;
+
+use std::time::Duration;
+
+use freshet_simulation::Plan;
+use freshet_simulation::client::{Attempt, CALM_PATIENCE, Client};
+use freshet_simulation::fleet::Fleet;
+use freshet_simulation::reference::{Answer, Batch, Operation, Query, vector};
+use freshet_simulation::world::{self, Place, Verb, Weather, ms};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+const NAME: &str = "tenant";
+const READ: Operation = Operation::Read(Query::All);
+/// In the default plan.
+const INDEXER: usize = 3;
+
+/// Tells `story` under several seeds, and then reads `NAME` from the bucket alone.
+fn tell(adjust: impl Fn(&mut Plan), story: impl AsyncFn(&Client)) {
+    for seed in 0..8 {
+        let told = world::run(seed, async |world| {
+            let mut plan = Plan::default();
+            plan.settings.grace = ms(200);
+            adjust(&mut plan);
+            let client = Client::new(Fleet::launch(&world, plan));
+            client.fleet.settle().await;
+            story(&client).await;
+            client.fleet.replace_all().await;
+            client.perform(NAME, READ).await;
+            client.check();
+        });
+        told.unwrap_or_else(|reason| panic!("seed {seed}: {reason}"));
+    }
+}
+
+fn upsert(client: &Client, ids: impl IntoIterator<Item = u64>, score: u64) -> Operation {
+    let upserts = ids.into_iter().collect();
+    Operation::Write(Batch { stamp: client.unique(), score, upserts, ..Batch::default() })
+}
+
+fn remove(id: u64) -> Operation {
+    Operation::Write(Batch { deletes: vec![id], ..Batch::default() })
+}
+
+/// Creates `NAME`, and gives its owner and another node.
+async fn create(client: &Client) -> (usize, usize) {
+    client.perform(NAME, upsert(client, 0..20, 0)).await;
+    let owner = client.fleet.holders(NAME)[0];
+    (owner, (owner + 1) % 3)
+}
+
+/// Through `node`, and with no resending.
+async fn succeed(client: &Client, node: usize, operation: Operation) {
+    let attempt = client.try_once(node, NAME, operation, CALM_PATIENCE).await;
+    assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+}
+
+#[test]
+fn a_cluster_of_256_starts_together_and_survives_losing_a_quarter() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.nodes, plan.indexers) = (256, 8);
+        let client = Client::new(Fleet::launch(&world, plan));
+        let joined = client.fleet.settle().await;
+        let names: Vec<_> = (0..256).map(|number| format!("tenant-{number}")).collect();
+        let write_all =
+            || join_all(names.iter().map(|name| client.perform(name, upsert(&client, 0..3, 0))));
+        write_all().await;
+        sleep(ms(3_000)).await;
+
+        // They lose power, so that no connection is even refused.
+        let lost = world.now();
+        let _cuts: Vec<_> =
+            (0..64).map(|it| world.sever(Place::Process(it), Place::Processes)).collect();
+        (0..64).for_each(|address| client.fleet.kill(address));
+        let read = |name| client.try_once(100, name, READ, CALM_PATIENCE);
+        let reads = join_all(names.iter().map(|name| read(name))).await;
+        assert!(reads.iter().all(|read| matches!(read, Attempt::Answered(_))));
+        client.fleet.settle().await;
+        let repaired: Duration = world.now() - lost;
+        println!(
+            "all joined in {joined:.2?}; every namespace answered {repaired:.2?} after the loss"
+        );
+        assert!(joined < ms(15_000) && repaired < ms(10_000));
+        write_all().await;
+        client.check();
+    });
+    told.unwrap();
+}

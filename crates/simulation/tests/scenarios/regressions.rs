@@ -1,0 +1,104 @@
+//! Bugs that random seeds found, each reduced to its story. See `journal/bugs.md`.
+
+use super::*;
+
+/// Waits until no key contains any of `parts`.
+async fn await_none_of(client: &Client, parts: &[&str], limit: Duration) {
+    let world = &client.fleet.world;
+    let give_up = world.now() + limit;
+    let is_unwanted = |key: &String| parts.iter().any(|part| key.contains(part));
+    while let Some(key) = world.storage.objects.contents().into_keys().find(is_unwanted) {
+        assert!(world.now() < give_up, "{key} is still there");
+        sleep(ms(1_000)).await;
+    }
+}
+
+#[test]
+fn receipts_expire_under_an_owner_that_only_a_sweep_wanted() {
+    tell(
+        |plan| plan.settings.idempotency_window = ms(20_000),
+        async |client| {
+            create(client).await;
+            client.fleet.replace_all().await;
+            await_none_of(client, &["chores/", "/receipts/"], ms(60_000)).await;
+        },
+    );
+}
+
+#[test]
+fn a_resent_change_gets_its_first_answer_after_its_namespace_is_deleted() {
+    tell(
+        |plan| plan.settings.idle_release = ms(2_000),
+        async |client| {
+            create(client).await;
+            let patch = Operation::Write(Batch { patches: vec![1], ..Batch::default() });
+            let changes = [(1_001, patch), (1_002, Operation::Delete)];
+            let mut answers = Vec::new();
+            for (key, change) in &changes {
+                answers.push(client.perform_under(*key, NAME, change.clone()).await);
+            }
+            // While the deleted namespace is still owned, and after it is released.
+            for wait in [ms(0), ms(10_000)] {
+                for ((key, change), answer) in changes.iter().zip(&answers) {
+                    sleep(wait).await;
+                    assert_eq!(client.insist(*key, NAME, change).await.0, *answer);
+                }
+            }
+        },
+    );
+}
+
+#[test]
+fn a_node_that_is_full_of_namespaces_in_use_still_sweeps() {
+    let adjust = |plan: &mut Plan| {
+        (plan.nodes, plan.settings.max_open_namespaces) = (1, 2);
+        plan.settings.idempotency_window = ms(20_000);
+    };
+    tell(adjust, async |client| {
+        client.perform(NAME, upsert(client, 0..20, 0)).await;
+        client.fleet.replace_all().await;
+        for name in ["busy-1", "busy-2"] {
+            client.perform(name, upsert(client, [0], 0)).await;
+        }
+        await_none_of(
+            client,
+            &["chores/tenant/", "tenant/log/0000000001/000000000000"],
+            ms(60_000),
+        )
+        .await;
+    });
+}
+
+#[test]
+fn a_copy_whose_output_is_collected_tries_again() {
+    tell(
+        |_| {},
+        async |client| {
+            let world = &client.fleet.world;
+            client.perform("source", upsert(client, 0..20, 0)).await;
+            // What a successor's sweep does to the output of the epoch before it.
+            let stall = async {
+                let is_built = || {
+                    world
+                        .storage
+                        .objects
+                        .contents()
+                        .keys()
+                        .any(|it| it.contains("tenant/segments/"))
+                };
+                world.wait_for(ms(10_000), is_built).await.unwrap();
+                let built = world
+                    .storage
+                    .objects
+                    .contents()
+                    .into_keys()
+                    .filter(|it| it.contains("tenant/segments/"));
+                built.for_each(|key| world.storage.overwrite(&key, None));
+            };
+            let copy = Operation::Copy("source".into(), Default::default());
+            let ((answer, _), ()) = tokio::join!(client.insist(1_001, NAME, &copy), stall);
+            assert_eq!(answer, Answer::Yes);
+            client.insist(1_002, NAME, &Operation::Delete).await;
+        },
+    );
+}

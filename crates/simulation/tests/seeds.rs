@@ -1,0 +1,32 @@
+//! A sample of seeds. `scripts/test simulation` runs more, some of them new each time.
+
+use freshet_simulation::{run_seed, run_seeds};
+
+#[test]
+fn the_first_seeds_pass() {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
+    let (tally, failures) = run_seeds(0..32, threads, 1);
+    assert_eq!(failures, []);
+    for what in ["faults", "writes answered", "writes of unknown outcome", "reads answered"] {
+        assert!(tally[what] > 32, "{tally:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 100..108 {
+        let elsewhere = std::thread::spawn(move || run_seed(seed));
+        assert_eq!(run_seed(seed), elsewhere.join().unwrap());
+    }
+}
+
+#[test]
+fn a_panic_in_any_task_fails_the_run() {
+    use freshet_simulation::world::{Computer, Temper, ms, run};
+    let outcome = run(0, async |world| {
+        let host = Computer::new(&world, "node", Temper::default()).host();
+        let _never_awaited = host.spawn(async { panic!("canary") });
+        host.sleep(ms(10)).await;
+    });
+    assert!(outcome.unwrap_err().contains("canary"));
+}

@@ -1,0 +1,12 @@
+# Bugs found by the checks
+
+Each with how it was found and the test that fails without its fix. A seed replays only on the code
+that it ran on, so the regression tests are staged stories. Unless a row says otherwise, they are in
+`crates/simulation/tests/scenarios/regressions.rs`.
+
+| Bug | Harm | Found by | Regression test |
+|---|---|---|---|
+| Every owner starts the receipts' window afresh, and one that a sweep had sent released the namespace long before its end. | After a crash, a namespace that had seen an `Idempotency-Key` was claimed and released by every sweep, for ever. | Simulation: chores never ended, in most of the first 48 seeds | `receipts_expire_under_an_owner_that_only_a_sweep_wanted` |
+| A change that finds no namespace was answered without a look at the receipts. | A resent patch reported 0 rows, and a resent deletion 404, though the first attempt had been applied. | Simulation: a duplicate's answer differed, in 2 of the first 48 seeds | `a_resent_change_gets_its_first_answer_after_its_namespace_is_deleted` |
+| On a node at its limit of open namespaces, one opened by a sweep ranked last and was released within a second. | A busy node never indexed or purged what a lost node had left, and claimed it again at every sweep. | Simulation: 2 of 120 seeds ran through hundreds of epochs | `a_node_that_is_full_of_namespaces_in_use_still_sweeps` |
+| A copy whose destination was released and swept while an indexer worked found its own output gone. | A 500 that reported damage where there was none. | Simulation: 1 of 400 seeds | `a_copy_whose_output_is_collected_tries_again` |
