@@ -202,10 +202,7 @@ impl Bench {
         );
         for (name, draw) in FILTERS.iter().filter(|it| only.is_none_or(|only| it.0.contains(only)))
         {
-            let count = |data: &mut Data| {
-                let output = Output::Aggregates(vec![(String::new(), Aggregate::Count)]);
-                Query { filter: Some(draw(&mut data.random)), output }
-            };
+            let count = |data: &mut Data| count(draw(&mut data.random));
             let counts = [segments, tail].map(|snapshot| self.time(snapshot, 1000, count));
             let nearest = self.time(both, if only.is_some() { 10_000 } else { 1000 }, |data| {
                 let ranking = Ranking::Nearest { vector: data.vector(), exact: false };
@@ -260,6 +257,13 @@ impl Bench {
     }
 }
 
+fn count(filter: Filter) -> Query {
+    Query {
+        filter: Some(filter),
+        output: Output::Aggregates(vec![(String::new(), Aggregate::Count)]),
+    }
+}
+
 fn rows(filter: Filter, ranking: Ranking, limit: usize) -> Query {
     let output = Output::Rows { ranking, offset: 0, limit, projection: Projection::default() };
     Query { filter: Some(filter), output }
@@ -293,5 +297,7 @@ fn main() {
         let backlog: Vec<_> = (0..4000).map(|_| bench.data.changes(100, false)).collect();
         let stalled = bench.append(&indexed, &backlog);
         bench.time_commits(&stalled, "4,000 entries of 100");
+        let count = bench.time(&stalled, 100, |data| count(court(&mut data.random)));
+        println!("count of 10% over those entries {count:.0} us");
     }
 }

@@ -1,5 +1,7 @@
 //! The rows of one segment that are live and pass a query's filter.
 
+use std::cell::{Cell, OnceCell};
+
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Field, Schema};
 
@@ -12,6 +14,10 @@ use crate::scan::{RowScan, Window};
 use crate::segment::{Access, Segment};
 use crate::snapshot::LiveSegment;
 use crate::vector::Candidates;
+
+/// A cluster on its own costs a cache miss in every bitmap, where a pass over all rows streams.
+/// So a search that has asked for one cluster for every this many words gets that pass instead.
+const WORDS_PER_LONE_FILL: usize = 256;
 
 /// One segment's part of a filter, which may take several rounds to get ready.
 pub(crate) enum Selection {
@@ -83,13 +89,13 @@ impl Selection {
         if compiler.guessed {
             return Err(ReadError::Missing);
         }
-        Ok(Matches { plan: &plan, hidden: &Hidden::default(), rows: segment.rows() }.to_bitmap())
+        Ok(Matches::new(&plan, &Hidden::default(), segment.rows()).to_bitmap())
     }
 
     /// The rows, if it is ready.
     pub fn matches<'a>(&'a self, live: &'a LiveSegment) -> Result<Matches<'a>, ReadError> {
         let Self::Ready(plan) = self else { return Err(ReadError::Missing) };
-        Ok(Matches { plan, hidden: &live.hidden, rows: live.segment.rows() })
+        Ok(Matches::new(plan, &live.hidden, live.segment.rows()))
     }
 
     /// Roughly how many rows match, unless that takes a scan to tell.
@@ -107,26 +113,33 @@ fn estimate(share: f64, live_rows: u32) -> u32 {
 }
 
 /// A ready selection.
-#[derive(Clone, Copy)]
 pub(crate) struct Matches<'a> {
     plan: &'a Plan,
     hidden: &'a Hidden,
     rows: u32,
+    /// How many more clusters are evaluated one at a time before all rows are, into `whole`.
+    lone_fills: Cell<usize>,
+    whole: OnceCell<Vec<u64>>,
 }
 
-impl Matches<'_> {
+impl<'a> Matches<'a> {
+    fn new(plan: &'a Plan, hidden: &'a Hidden, rows: u32) -> Self {
+        let lone_fills = Cell::new(bitmap::words_for(rows) / WORDS_PER_LONE_FILL);
+        Self { plan, hidden, rows, lone_fills, whole: OnceCell::new() }
+    }
+
     pub fn contains(&self, row: u32) -> bool {
         !self.hidden.contains(row) && self.plan.contains(row)
     }
 
-    pub fn to_bitmap(self) -> Vec<u64> {
+    pub fn to_bitmap(&self) -> Vec<u64> {
         let mut words = vec![0; bitmap::words_for(self.rows)];
         self.evaluate(0, &mut words);
         words
     }
 
     /// The rows, ascending.
-    pub fn to_list(self) -> Vec<u32> {
+    pub fn to_list(&self) -> Vec<u32> {
         let mut rows = Vec::new();
         if !self.list_if_short(&mut rows) {
             rows.extend(bitmap::ones(&self.to_bitmap()));
@@ -167,7 +180,13 @@ impl Candidates for Matches<'_> {
     }
 
     fn fill(&self, first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
-        self.evaluate(first_word, words);
+        let lone = self.lone_fills.replace(self.lone_fills.get().saturating_sub(1)) > 0;
+        if lone || self.plan.is_constant(true) {
+            self.evaluate(first_word, words);
+        } else {
+            let whole = self.whole.get_or_init(|| self.to_bitmap());
+            words.copy_from_slice(&whole[first_word..][..words.len()]);
+        }
         Ok(())
     }
 
