@@ -1,13 +1,16 @@
-//! Filters and conditions. Each level is split into its parts before any is read, so recursion
-//! stops at the depth limit whatever the text holds.
+//! Filters and conditions, read in one pass. Recursion stops at the depth limit whatever the text
+//! holds.
 
-use freshet_model::request::limits::{MAX_FILTER_BYTES, MAX_FILTER_CLAUSES, MAX_FILTER_DEPTH};
-use freshet_model::request::{Expression, Operand, excerpt, unsupported};
-use freshet_model::{Error, refuse};
-use serde::Deserialize;
+use std::fmt;
+
+use freshet_model::request::limits::{MAX_FILTER_CLAUSES, MAX_FILTER_DEPTH, MAX_QUERY_BYTES};
+use freshet_model::request::{Expression, Operand, unsupported};
+use freshet_model::{Error, Operator, refuse};
+use serde::de::{self, DeserializeSeed, IgnoredAny, IntoDeserializer, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use crate::json::{Elements, as_text, is_object, literal, parse_part};
+use crate::json::{Text, abort, is_object, literal, parse_part};
 
 const LATER_OPERATORS: [&str; 9] = [
     "Glob",
@@ -20,23 +23,15 @@ const LATER_OPERATORS: [&str; 9] = [
     "ContainsAnyToken",
     "ContainsTokenSequence",
 ];
-
-/// Some operators that are not built take options as a fourth part.
-const MAX_CLAUSE_PARTS: usize = 4;
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Reference {
-    #[serde(rename = "$ref_new")]
-    attribute: String,
-}
+const FORMS: &str =
+    r#"[attribute, operator, operand], ["And", [...]], ["Or", [...]] or ["Not", filter]"#;
 
 /// Parses the filter or condition in the request's `field`.
 pub fn parse_filter(field: &str, raw: &RawValue) -> Result<Expression, Error> {
-    if raw.get().len() > MAX_FILTER_BYTES {
-        refuse!("{field}: a filter may be at most {MAX_FILTER_BYTES} bytes long");
+    if raw.get().len() > MAX_QUERY_BYTES {
+        refuse!("{field}: a filter may be at most {MAX_QUERY_BYTES} bytes long");
     }
-    Parser { field, clauses: 0 }.clause(raw, 0)
+    parse_part(field, raw).map(|Root(expression)| expression)
 }
 
 /// As [`parse_filter`], for a field that may be left out.
@@ -44,75 +39,139 @@ pub fn optional_filter(field: &str, raw: Option<&RawValue>) -> Result<Option<Exp
     raw.map(|raw| parse_filter(field, raw)).transpose()
 }
 
-struct Parser<'a> {
-    field: &'a str,
-    clauses: usize,
+struct Root(Expression);
+
+impl<'de> Deserialize<'de> for Root {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Clause { depth: 0, count: &mut 0 }.deserialize(deserializer).map(Self)
+    }
 }
 
-impl Parser<'_> {
-    /// `depth` counts the connectives around `raw`.
-    fn clause(&mut self, raw: &RawValue, depth: usize) -> Result<Expression, Error> {
-        let field = self.field;
-        self.clauses += 1;
-        if self.clauses > MAX_FILTER_CLAUSES {
-            refuse!("{field}: a filter may have at most {MAX_FILTER_CLAUSES} clauses");
-        }
-        let Elements::<&RawValue, MAX_CLAUSE_PARTS>(parts) = parse_part(field, raw)?;
-        let first = parts.first().and_then(|first| as_text(first));
-        match (first.as_deref(), parts.as_slice()) {
-            (Some("And" | "Or" | "Not"), [_, _]) if depth == MAX_FILTER_DEPTH => {
-                refuse!("{field}: And, Or and Not may be nested at most {MAX_FILTER_DEPTH} deep")
-            }
-            (Some("And"), [_, list]) => self.list(list, depth + 1).map(Expression::And),
-            (Some("Or"), [_, list]) => self.list(list, depth + 1).map(Expression::Or),
-            (Some("Not"), [_, inner]) => Ok(Expression::Not(self.clause(inner, depth + 1)?.into())),
-            (Some(name), [_, operator, operand, options @ ..]) => {
-                refuse_later_operator(operator)?;
-                if options.is_empty() {
-                    self.comparison(name, operator, operand)
-                } else {
-                    Err(self.misshapen(raw))
-                }
-            }
-            _ => Err(self.misshapen(raw)),
-        }
+/// Reads one filter.
+struct Clause<'a> {
+    /// The connectives around it.
+    depth: usize,
+    /// The clauses read so far, in the whole filter.
+    count: &'a mut usize,
+}
+
+impl<'de> DeserializeSeed<'de> for Clause<'_> {
+    type Value = Expression;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Expression, D::Error> {
+        deserializer.deserialize_seq(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Clause<'_> {
+    type Value = Expression;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(FORMS)
     }
 
-    fn list(&mut self, raw: &RawValue, depth: usize) -> Result<Vec<Expression>, Error> {
-        let Elements::<&RawValue, MAX_FILTER_CLAUSES>(clauses) = parse_part(self.field, raw)?;
-        clauses.into_iter().map(|clause| self.clause(clause, depth)).collect()
-    }
-
-    fn comparison(
-        &self,
-        name: &str,
-        operator: &RawValue,
-        operand: &RawValue,
-    ) -> Result<Expression, Error> {
-        let operator = parse_part(self.field, operator)?;
-        let operand = if is_object(operand) {
-            Operand::New(parse_part::<Reference>(self.field, operand)?.attribute)
-        } else {
-            Operand::Literal(literal(name, operand)?)
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Expression, A::Error> {
+        *self.count += 1;
+        self.check_limits().map_err(abort)?;
+        let Text(first) = parts.next_element()?.ok_or_else(misshapen)?;
+        let second = SecondPart { first: &first, clause: self };
+        let expression = match parts.next_element_seed(second)?.ok_or_else(misshapen)? {
+            Second::Connected(expression) => expression,
+            Second::Operator(operator) => {
+                let operand = parts.next_element()?.ok_or_else(misshapen)?;
+                let operand = parse_operand(&first, operand).map_err(abort)?;
+                Expression::Compare(first.into(), operator, operand)
+            }
         };
-        Ok(Expression::Compare(name.into(), operator, operand))
-    }
-
-    fn misshapen(&self, raw: &RawValue) -> Error {
-        Error::WrongShape(format!(
-            "{}: expected [attribute, operator, operand], [\"And\", [...]], [\"Or\", [...]] or \
-             [\"Not\", filter], but got {}",
-            self.field,
-            excerpt(raw.get())
-        ))
+        match parts.next_element()? {
+            Some(IgnoredAny) => Err(misshapen()),
+            None => Ok(expression),
+        }
     }
 }
 
-fn refuse_later_operator(operator: &RawValue) -> Result<(), Error> {
-    match as_text(operator) {
-        Some(name) if LATER_OPERATORS.contains(&&*name) => {
-            Err(unsupported(&format!("the filter operator `{name}`")))
+impl Clause<'_> {
+    fn check_limits(&self) -> Result<(), Error> {
+        if self.depth > MAX_FILTER_DEPTH {
+            refuse!("And, Or and Not may be nested at most {MAX_FILTER_DEPTH} deep");
         }
-        _ => Ok(()),
+        if *self.count > MAX_FILTER_CLAUSES {
+            refuse!("a filter may have at most {MAX_FILTER_CLAUSES} clauses");
+        }
+        Ok(())
     }
+
+    fn inner(&mut self) -> Clause<'_> {
+        Clause { depth: self.depth + 1, count: self.count }
+    }
+}
+
+/// Only a clause's second part tells its form, since an attribute may be named `And`.
+struct SecondPart<'a> {
+    first: &'a str,
+    clause: Clause<'a>,
+}
+
+enum Second {
+    Operator(Operator),
+    Connected(Expression),
+}
+
+impl<'de> DeserializeSeed<'de> for SecondPart<'_> {
+    type Value = Second;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Second, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for SecondPart<'_> {
+    type Value = Second;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(FORMS)
+    }
+
+    fn visit_str<E: de::Error>(self, name: &str) -> Result<Second, E> {
+        if LATER_OPERATORS.contains(&name) {
+            return Err(abort(unsupported(&format!("the filter operator `{name}`"))));
+        }
+        Operator::deserialize(name.into_deserializer()).map(Second::Operator)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut parts: A) -> Result<Second, A::Error> {
+        // Checked here as well, since an empty `And` has no clause inside to check it.
+        self.clause.inner().check_limits().map_err(abort)?;
+        let connect = match self.first {
+            "And" => Expression::And,
+            "Or" => Expression::Or,
+            "Not" => {
+                let negated = self.clause.inner().visit_seq(parts)?;
+                return Ok(Second::Connected(Expression::Not(negated.into())));
+            }
+            _ => return Err(misshapen()),
+        };
+        let mut clauses = Vec::new();
+        while let Some(clause) = parts.next_element_seed(self.clause.inner())? {
+            clauses.push(clause);
+        }
+        Ok(Second::Connected(connect(clauses)))
+    }
+}
+
+fn parse_operand(name: &str, raw: &RawValue) -> Result<Operand, Error> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Reference {
+        #[serde(rename = "$ref_new")]
+        attribute: String,
+    }
+    if is_object(raw) {
+        return Ok(Operand::New(parse_part::<Reference>(name, raw)?.attribute));
+    }
+    literal(name, raw).map(Operand::Literal)
+}
+
+fn misshapen<E: de::Error>() -> E {
+    E::custom(format_args!("expected {FORMS}"))
 }

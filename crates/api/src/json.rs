@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
 
-use freshet_model::request::limits::MAX_ARRAY_ELEMENTS;
+use freshet_model::request::limits::{MAX_ARRAY_ELEMENTS, MAX_STRING_TEXT_BYTES};
 use freshet_model::request::{
     Literal, excerpt, unsupported, vector_from_base64, vector_from_numbers,
 };
@@ -23,6 +23,7 @@ const MAX_MESSAGE_BYTES: usize = 1024;
 
 /// Parses a request's body, which must be an object.
 pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Error> {
+    check_string_lengths(body)?;
     let text = str::from_utf8(body).map_err(not_json)?;
     match parse_text::<Object<T>>(text) {
         Ok(Object(parsed)) => Ok(parsed),
@@ -42,25 +43,45 @@ pub fn parse_part<'a, T: Deserialize<'a>>(field: &str, raw: &'a RawValue) -> Res
 }
 
 fn parse_text<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, Error> {
-    let error = match serde_json::from_str(text) {
+    let message = match serde_json::from_str(text) {
         Ok(parsed) => return Ok(parsed),
-        Err(error) if error.is_data() => error.to_string(),
+        Err(error) if error.is_data() => shorten(error),
         Err(error) => return Err(not_json(error)),
     };
     // Tracking the path allocates for every key, so only a request that has failed pays for it.
     let mut again = serde_json::Deserializer::from_str(text);
     let path = match serde_path_to_error::deserialize::<_, T>(&mut again) {
-        Err(error) if error.path().iter().len() > 0 => format!("{}: ", error.path()),
+        Err(error) if error.path().iter().len() > 0 => shorten(error.path()) + ": ",
         _ => String::new(),
     };
-    Err(match error.strip_prefix(BROKEN_RULE) {
-        Some(rule) => Error::Invalid(format!("{}{}", shorten(&path), shorten(rule))),
-        None => Error::WrongShape(format!("{}{}", shorten(&path), shorten(&error))),
+    Err(match message.strip_prefix(BROKEN_RULE) {
+        Some(rule) => Error::Invalid(path + rule),
+        None => Error::WrongShape(path + &message),
     })
 }
 
-fn shorten(message: &str) -> &str {
-    &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)]
+fn shorten(message: impl fmt::Display) -> String {
+    let message = message.to_string();
+    message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into()
+}
+
+/// serde copies a string that it did not expect into its error, at up to six times the size.
+fn check_string_lengths(body: &[u8]) -> Result<(), Error> {
+    if body.len() <= MAX_STRING_TEXT_BYTES {
+        return Ok(());
+    }
+    let (mut opened, mut escaped) = (None, None);
+    let marks = memchr::memchr2_iter(b'"', b'\\', body).map(|place| (place, body[place]));
+    for (place, mark) in marks {
+        match (mark, opened) {
+            _ if escaped == Some(place) => {}
+            (b'\\', _) => escaped = Some(place + 1),
+            (_, None) => opened = Some(place + 1),
+            (_, Some(start)) if place - start <= MAX_STRING_TEXT_BYTES => opened = None,
+            (_, Some(_)) => refuse!("a string may be at most {MAX_STRING_TEXT_BYTES} bytes long"),
+        }
+    }
+    Ok(())
 }
 
 fn not_json(error: impl fmt::Display) -> Error {
@@ -226,9 +247,13 @@ pub fn literal(name: &str, raw: &RawValue) -> Result<Literal, Error> {
     let Some(inside) = inside_array(raw).map(str::trim_ascii) else {
         return scalar(name, raw);
     };
-    // Well-formed JSON made of only these bytes is numbers with commas between them.
+    // Well-formed JSON made of only these bytes is numbers with commas between them. The test
+    // does not stop early, so that it compiles to vector instructions.
     let numeric = |byte| matches!(byte, 0..=b' ' | b'+'..=b'9' | b'e' | b'E');
-    if !inside.is_empty() && inside.bytes().all(numeric) {
+    if !inside.is_empty() && inside.bytes().fold(true, |all, byte| all & numeric(byte)) {
+        if memchr::memchr_iter(b',', inside.as_bytes()).count() >= MAX_ARRAY_ELEMENTS {
+            refuse!("{}: at most {MAX_ARRAY_ELEMENTS} entries are allowed", excerpt(name));
+        }
         return Ok(Literal::Numbers(inside.into()));
     }
     let Elements::<&RawValue, MAX_ARRAY_ELEMENTS>(elements) = parse_part(name, raw)?;

@@ -1,7 +1,8 @@
 //! The bodies of queries, multi-queries and recall measurements.
 
 use freshet_model::request::limits::{
-    MAX_AGGREGATES, MAX_ATTRIBUTES, MAX_QUERY_ROWS, MAX_RECALL_SAMPLES, MAX_SUBQUERIES,
+    MAX_AGGREGATES, MAX_ATTRIBUTES, MAX_QUERY_BYTES, MAX_QUERY_ROWS, MAX_RECALL_SAMPLES,
+    MAX_SUBQUERIES,
 };
 use freshet_model::request::{
     AggregateRequest, Attributes, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
@@ -100,6 +101,11 @@ struct RecallBody<'a> {
 
 /// Parses the body of a query or a multi-query.
 pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
+    if body.len() > MAX_QUERY_BYTES {
+        return Err(Error::TooLarge(format!(
+            "a query may be at most {MAX_QUERY_BYTES} bytes long"
+        )));
+    }
     let mut query: QueryBody = parse_body(body)?;
     if let Some(Object(Consistency { level, max_staleness_seconds })) = query.consistency.take()
         && max_staleness_seconds.is_some()

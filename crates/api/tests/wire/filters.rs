@@ -88,10 +88,12 @@ fn bad_filters_are_refused() {
         422 | unknown variant `eq` | ["year", "eq", 1]
         422 | expected [attribute | ["year", "Eq"]
         422 | expected [attribute | ["year", "Eq", 1, 2]
-        422 | expected [attribute | [["year", "Eq", 1]]
+        422 | expected a string | [["year", "Eq", 1]]
         422 | expected [attribute | []
-        422 | expected a sequence | ["And", ["year", "Eq", 1]]
-        422 | expected a sequence | {"year": 1}
+        422 | expected [attribute | ["Not", ["And", []], 1]
+        422 | expected [attribute | ["Xor", []]
+        422 | expected [attribute | ["And", ["year", "Eq", 1]]
+        422 | expected [attribute | {"year": 1}
         422 | unknown field | ["year", "Eq", {"a": 1}]"#;
     let library = Namespace::with(LIBRARY);
     assert_refusals(table, |filter| bind(&library, filter));
@@ -141,4 +143,15 @@ fn conditions_compare_the_stored_document_with_the_incoming_row() {
         400 | expects int, but got `title` | ["year", "Lt", {"$ref_new": "title"}]
         400 | expects int, but got `pages` | ["year", "Lt", {"$ref_new": "pages"}]"#;
     assert_refusals(table, condition);
+}
+
+#[test]
+fn the_size_of_a_filter_is_bounded() {
+    let library = Namespace::with(LIBRARY);
+    let clauses = |count| format!(r#"["Or",[{}]]"#, vec![r#"["id","Eq",1]"#; count].join(","));
+    assert!(bind(&library, &clauses(16_383)).is_ok());
+    assert_refusals("400 | at most 16384 clauses |", |_| bind(&library, &clauses(16_384)));
+    let list = |count: &str| format!(r#"["id","In",[{}1]]"#, "1,".repeat(count.parse().unwrap()));
+    let table = "400 | at most 2097152 entries | 2097152 \n 413 | at most 16777216 bytes | 9000000";
+    assert_refusals(table, |count| bind(&library, &list(count)));
 }

@@ -133,3 +133,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn only_a_string_longer_than_any_supported_value_is_refused_for_its_length() {
+    let half = "x".repeat(25 << 20);
+    let body = |between| typed("[]string", &format!(r#"["{half}{between}{half}"]"#));
+    assert!(Namespace::default().bind(body(r#"\\",""#)).is_ok());
+    assert_refusals("400 | a string may be at most |", |_| {
+        Namespace::default().bind(body(r#"\""#))
+    });
+}

@@ -26,8 +26,10 @@ pub const MAX_PAGE_SIZE: usize = 1000;
 pub const MAX_FILTER_DEPTH: usize = 32;
 /// Comparisons and connectives in a filter, each of which may cost a pass over the namespace.
 pub const MAX_FILTER_CLAUSES: usize = 16_384;
-/// A filter's JSON text, which is scanned once for each level of nesting.
-pub const MAX_FILTER_BYTES: usize = 8 << 20;
+/// The JSON text of a query request, or of one filter in a write.
+pub const MAX_QUERY_BYTES: usize = 16 << 20;
+/// The JSON text of one string: the 8 MiB that a value may hold, with every byte escaped.
+pub const MAX_STRING_TEXT_BYTES: usize = 48 << 20;
 /// Elements in an array: as many of the shortest strings as fit the 8 MiB that a value may hold.
 pub const MAX_ARRAY_ELEMENTS: usize = 2 << 20;
 /// Rows in one list of upserts, patches or deletes.
