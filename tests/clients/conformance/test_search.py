@@ -42,6 +42,9 @@ class Corpus:
         """Random filters, each with the documents that it matches in order of id."""
         random = Random(count)
         for _ in range(count):
+            # An idle namespace is soon indexed, so only more writes keep a tail beside the segments.
+            if not self.namespace.indexed:
+                self.churn(random, 8)
             filter = random_filter(random, IDS)
             yield random, filter, [row for _, row in sorted(self.documents.items()) if matches(row, filter)]
 
@@ -50,7 +53,7 @@ class Corpus:
 def corpus(request):
     metric = "euclidean_squared" if request.param == "both" else "cosine_distance"
     corpus, random = Corpus(Namespace(indexed=request.param != "tail"), metric, {}), Random(0)
-    corpus.churn(random, 400 if request.param == "tail" else 4000)
+    corpus.churn(random, 4000)
     corpus.churn(random, 600)
     corpus.namespace.indexed = request.param == "indexed"
     corpus.churn(random, 200)
