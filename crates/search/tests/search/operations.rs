@@ -9,7 +9,7 @@ use crate::generate::{Generator, ID_TYPES, attribute};
 use crate::oracle;
 use crate::table::{Merged, Table};
 
-/// Up to this many rows, an approximate search promises the exact answer.
+/// Up to this many rows, an approximate search finds the nearest.
 const EXACT_ROWS: u32 = 1000;
 
 fn check_queries(table: &Table, generator: &mut Generator, count: usize) {
@@ -114,7 +114,7 @@ fn the_tail_alone_equals_brute_force_with_ties_and_near_duplicates() {
             table.write(upserts, deletes);
         }
         for _ in 0..100 {
-            let query = generator.query(true);
+            let query = generator.query(false);
             oracle::check(&table.schema, &table.documents, &query, &table.query(&query));
         }
     }

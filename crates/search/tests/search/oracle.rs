@@ -1,13 +1,14 @@
 //! What a query should return, by brute force over a plain map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_model::{
     Aggregate, Answer, Document, Id, Metric, Number, Output, Projection, Query, Ranking, Row,
     Scalar, Schema, Vector,
 };
 
-/// Checks `answer` to `query`. ANN must be exact too, which it is over few enough rows.
+/// Checks `answer` to `query`. ANN is given few enough rows to find the nearest, but of many equal
+/// vectors it may miss one.
 pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query, answer: &Answer) {
     let passes = |document: &&Document| query.filter.as_ref().is_none_or(|it| it.matches(document));
     let mut matches: Vec<&Document> = documents.values().filter(passes).collect();
@@ -39,8 +40,16 @@ pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query,
             let page = matches.iter().skip(*offset).take(*limit);
             let row =
                 |it: &&Document| Row { document: project(it, projection), distance: distance(it) };
-            let expected: Vec<_> = page.map(row).collect();
+            let mut expected: Vec<_> = page.map(row).collect();
             assert_eq!(rows.len(), expected.len(), "{query:?}");
+            if let Ranking::Nearest { exact: false, .. } = ranking {
+                let distances =
+                    |rows: &[Row]| rows.iter().map(|it| it.distance).collect::<Vec<_>>();
+                assert_eq!(distances(rows), distances(&expected), "{query:?}");
+                let returned: BTreeSet<_> = rows.iter().map(|row| &row.document.id).collect();
+                expected = matches.iter().filter(|it| returned.contains(&it.id)).map(row).collect();
+                assert_eq!(rows.len(), expected.len(), "{query:?}");
+            }
             rows.iter()
                 .zip(&expected)
                 .for_each(|(row, expected)| assert_eq!(row, expected, "{query:?}"));
