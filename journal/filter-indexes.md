@@ -49,7 +49,7 @@ With 16, 32 and 64 steps the 800,000-row segment took 608, 613 and 622 MB, and t
 
 The aim was a few tens of microseconds. Single tests meet it, ranges and combinations do not: their corrections are
 about 15,000 scattered bit flips for each range. A second level of steps would remove most of them; it was not built, because the
-filter is now a few percent of a top-10 query.
+filter is now 2 to 7% of a top-10 query (9% for a 0.1% range, and a fifth for the 0.1% combination).
 
 ## A wrong guess: evaluating only the probed clusters
 

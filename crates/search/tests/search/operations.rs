@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_model::{Aggregate, Field, Filter, Id, Output, Precision, Query, ScalarType};
+use freshet_model::{Aggregate, Field, Filter, Id, Output, Precision, Query, Ranking, ScalarType};
 use rand::RngExt;
 
 use crate::generate::{Generator, ID_TYPES, attribute};
@@ -114,8 +114,14 @@ fn the_tail_alone_equals_brute_force_with_ties_and_near_duplicates() {
             table.write(upserts, deletes);
         }
         for _ in 0..100 {
-            let query = generator.query(false);
-            oracle::check(&table.schema, &table.documents, &query, &table.query(&query));
+            let mut query = generator.query(true);
+            let answer = table.query(&query);
+            // In the tail, an approximate search is held to the standard of an exact one.
+            if let Output::Rows { ranking: Ranking::Nearest { exact, .. }, .. } = &mut query.output
+            {
+                *exact = true;
+            }
+            oracle::check(&table.schema, &table.documents, &query, &answer);
         }
     }
 }
