@@ -174,6 +174,28 @@ impl Search {
         self.advance(reader).inspect_err(|_| self.scope.window.slide(reader))
     }
 
+    /// [Runs](Self::run) each of `searches` with its reader. Those that rank by distance share one
+    /// pass over the chunks that their tails have in common, which pays when a tail is too large
+    /// for the processor's cache. They need not have the same snapshot.
+    pub fn run_together(searches: &mut [(&mut Self, &Reader)]) -> Vec<Result<Answer, ReadError>> {
+        let mut sharing = Vec::new();
+        let started = searches.iter_mut().map(|(Self { scope, work }, reader)| {
+            if let Work::Nearest(search, _) = work {
+                search
+                    .search_segments(scope, reader)
+                    .inspect_err(|_| scope.window.slide(reader))?;
+                sharing.push((&mut **search, &scope.snapshot));
+            }
+            Ok(())
+        });
+        let started: Vec<Result<(), ReadError>> = started.collect();
+        ByDistance::share_tails(sharing);
+        let finished = searches.iter_mut().zip(started);
+        finished
+            .map(|((search, reader), started)| started.and_then(|()| search.run(reader)))
+            .collect()
+    }
+
     fn advance(&mut self, reader: &Reader) -> Result<Answer, ReadError> {
         let scope = &mut self.scope;
         let (ranked, page) = match &mut self.work {

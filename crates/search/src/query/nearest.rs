@@ -10,7 +10,7 @@ use super::rows::{Place, Ranked, rank};
 use crate::filter::Matches;
 use crate::snapshot::LiveSegment;
 use crate::tail::TailMatches;
-use crate::vector::{Candidates, Index, Nearest, Neighbor, Parts};
+use crate::vector::{Candidates, Index, Nearest, Neighbor, Parts, TailVectors};
 use crate::{Round, Snapshot, bitmap};
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
@@ -36,6 +36,37 @@ impl ByDistance {
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
+        let found = self.with_parts(scope, reader, Nearest::run)?;
+        let rows = found.into_iter().map(|Neighbor { part, row, distance }| {
+            (distance, Place { part, row }, Some((distance as f32).min(f32::MAX)))
+        });
+        Ok(rank(rows).collect())
+    }
+
+    /// The part of [`Self::run`] that comes before the tail.
+    pub fn search_segments(&mut self, scope: &mut Scope, reader: &Reader) -> Result<(), ReadError> {
+        self.with_parts(scope, reader, Nearest::search_segments)
+    }
+
+    /// Scans the tails of searches that are through their segments, in one pass.
+    pub fn share_tails(searches: Vec<(&mut Self, &Snapshot)>) {
+        let ready = searches.into_iter().filter_map(|(Self { nearest, tail, .. }, snapshot)| {
+            Some((nearest, masks(tail.as_ref()?, snapshot).ok()?))
+        });
+        let (searches, masks): (Vec<_>, Vec<_>) = ready.unzip();
+        let tails: Vec<_> = masks.iter().map(|masks| as_candidates(masks)).collect();
+        Nearest::share_tails(&mut Vec::from_iter(
+            searches.into_iter().zip(tails.iter().map(Vec::as_slice)),
+        ));
+    }
+
+    /// Selects every part's candidates, and takes a `step` of the vector search over them.
+    fn with_parts<T>(
+        &mut self,
+        scope: &mut Scope,
+        reader: &Reader,
+        step: impl FnOnce(&mut Nearest, &Parts<'_>, &Reader) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
         let mut round = Round::default();
         for index in 0..scope.selections.len() {
             round.attempt(scope.segment(index, reader).matches().map(drop))?;
@@ -57,15 +88,10 @@ impl ByDistance {
             Some(tail) => tail,
             unset => unset.insert(snapshot.tail().select(filter.as_ref())?),
         };
-        let masks: Vec<_> =
-            tail.by_chunk(snapshot.tail()).map(|(it, mask)| (it, Mask(mask))).collect();
-        let mut chunks = Vec::with_capacity(masks.len());
-        for (chunk, mask) in &masks {
-            chunks.push((chunk.vectors()?, mask as &dyn Candidates));
-        }
-
-        let found = self.nearest.run(&Parts { segments: &segments, tail: &chunks }, reader);
-        if found == Err(ReadError::Missing) {
+        let masks = masks(tail, snapshot)?;
+        let parts = Parts { segments: &segments, tail: &as_candidates(&masks) };
+        let found = step(&mut self.nearest, &parts, reader);
+        if matches!(found, Err(ReadError::Missing)) {
             // The documents come in the same round as the full vectors.
             for (index, row) in self.nearest.shortlist() {
                 let segment = &live[index as usize].segment;
@@ -73,10 +99,7 @@ impl ByDistance {
                 segment.through(reader).want([store.blocks[store.block_of(row)]]);
             }
         }
-        let rows = found?.into_iter().map(|Neighbor { part, row, distance }| {
-            (distance, Place { part, row }, Some((distance as f32).min(f32::MAX)))
-        });
-        Ok(rank(rows).collect())
+        found
     }
 
     /// While filter data is missing, lets a throwaway search over made-up candidates note the
@@ -123,6 +146,22 @@ fn with_indexes<'a>(
 ) -> Result<Vec<(&'a Index, &'a dyn Candidates)>, Damaged> {
     let pairs = segments.iter().zip(candidates);
     pairs.map(|(live, rows)| Ok((live.segment.vectors()?, rows as &dyn Candidates))).collect()
+}
+
+fn masks<'a>(
+    matches: &'a TailMatches,
+    snapshot: &'a Snapshot,
+) -> Result<Vec<(&'a TailVectors, Mask<'a>)>, Damaged> {
+    matches
+        .by_chunk(snapshot.tail())
+        .map(|(chunk, mask)| Ok((chunk.vectors()?, Mask(mask))))
+        .collect()
+}
+
+fn as_candidates<'a>(
+    masks: &'a [(&'a TailVectors, Mask<'a>)],
+) -> Vec<(&'a TailVectors, &'a dyn Candidates)> {
+    masks.iter().map(|(vectors, mask)| (*vectors, mask as &dyn Candidates)).collect()
 }
 
 /// A chunk's candidates.

@@ -6,17 +6,15 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
 
-use super::codes::RoundedQuery;
 use super::kmeans::Cluster;
-use super::points::Points;
+use super::points::{Points, distances, whole_batch};
 
 /// How many of the segment's own rows stand in for queries.
-const QUERIES: usize = 48;
+const QUERIES: usize = 96;
 /// The share of their neighbours that the budget reaches. It is above the recall that we promise,
 /// because real queries are less like the stored rows than those are like each other.
-const COVERAGE: f64 = 0.97;
-/// A filter that excludes the query's neighbourhood leaves neighbours that are harder to find.
-const HEADROOM: f64 = 2.0;
+const COVERAGE: f64 = 0.95;
+
 /// The numbers of neighbours for which the budget is measured.
 const COUNTS: [usize; 2] = [10, 100];
 /// The budget is at least this, which costs little and makes small segments exact.
@@ -39,13 +37,10 @@ impl Budget {
         let sample = rand::seq::index::sample(&mut random, points.rows, QUERIES);
         let sample: Vec<u32> = sample.iter().map(|row| row as u32).collect();
         let centroids = points.encode(clusters.iter().map(|cluster| &cluster.centroid));
-        let all: Vec<u32> = (0..clusters.len() as u32).collect();
-        let mut scores = vec![0.0; all.len()];
+
         let mut depths = [Vec::new(), Vec::new()];
         for (&row, neighbors) in sample.iter().zip(neighbors(points, clusters, &sample)) {
-            let query = RoundedQuery::new(&points.mean(&[row]));
-            centroids.rows().score(query.weights(0.0), &all, &mut scores);
-            let depth = depth_of_each(clusters, &scores);
+            let depth = depth_of_each(clusters, &distances(&points.mean(&[row]), &centroids));
             for (depths, count) in depths.iter_mut().zip(COUNTS) {
                 depths.extend(neighbors.iter().take(count).map(|&cluster| depth[cluster as usize]));
             }
@@ -61,7 +56,7 @@ impl Budget {
         let [few, many] = self.0.map(|rows| f64::from(rows).max(MIN_ROWS));
         let growth = (many / few).log10().clamp(MIN_GROWTH, 1.0);
         let ratio = (count as f64 / COUNTS[0] as f64).max(1.0);
-        (HEADROOM * few * ratio.powf(growth)) as usize + 4 * count
+        (few * ratio.powf(growth)) as usize + 4 * count
     }
 }
 
@@ -81,7 +76,7 @@ fn depth_of_each(clusters: &[Cluster], scores: &[f32]) -> Vec<u32> {
 /// For each of `sample`, the clusters of the other rows that are nearest to it, nearest first.
 fn neighbors(points: &Points, clusters: &[Cluster], sample: &[u32]) -> Vec<Vec<u32>> {
     let queries = points.encode(sample.iter().map(|&row| points.mean(&[row])));
-    let all: Vec<u32> = (0..sample.len() as u32).collect();
+
     let keep_nearest = |found: &mut Vec<(f32, u32)>| {
         found.sort_by(|left, right| left.0.total_cmp(&right.0));
         found.truncate(COUNTS[1]);
@@ -89,13 +84,12 @@ fn neighbors(points: &Points, clusters: &[Cluster], sample: &[u32]) -> Vec<Vec<u
     let found = points.map((0..TASKS).collect(), |task| {
         let mut found = vec![Vec::new(); sample.len()];
         let mut limits = [f32::INFINITY; QUERIES];
-        let mut scores = [0.0; QUERIES];
+        let queries = whole_batch(&queries);
         for (index, cluster) in clusters.iter().enumerate().skip(task).step_by(TASKS) {
             for (&row, weights) in cluster.rows.iter().zip(points.each(&cluster.rows)) {
-                queries.rows().score(weights, &all, &mut scores);
-                let squared_length = points.squared_length(row);
-                for query in 0..QUERIES {
-                    let distance = scores[query] + squared_length;
+                let mut scores = [points.squared_length(row); QUERIES];
+                queries.score(weights, &mut scores);
+                for (query, distance) in scores.into_iter().enumerate() {
                     if distance < limits[query] && row != sample[query] {
                         found[query].push((distance, index as u32));
                         if found[query].len() == 2 * COUNTS[1] {

@@ -11,7 +11,7 @@ use zerocopy::IntoBytes;
 use super::budget::Budget;
 use super::codes::{Codes, NEGLIGIBLE_LENGTH};
 use super::frame::{COORDINATE_LIMIT, Frame};
-use super::index::{CENTROID_WIDTH, Directory};
+use super::index::Directory;
 use super::kernels::{Width, floats};
 use super::kmeans;
 use super::points::{Points, map_tasks};
@@ -26,6 +26,18 @@ const BLOCKS_AT_ONCE: usize = 128;
 /// clusters that it probes, and these balance near a multiple of the square root.
 fn cluster_rows(rows: usize) -> usize {
     (rows.isqrt() / 4).clamp(64, 512)
+}
+
+/// Scanning is bound by memory, so codes are as short as will keep the shortlist to a few times the
+/// answer, which takes about 256 bits a row. A small segment is scanned so fast that the shortlist
+/// is the greater cost.
+fn code_width(rows: usize, dimensions: usize) -> Width {
+    match dimensions {
+        _ if rows * dimensions <= 512 << 10 => Width::Four,
+        ..=64 => Width::Four,
+        65..=256 => Width::Two,
+        _ => Width::One,
+    }
 }
 
 /// Clusters vectors, then writes their index.
@@ -45,7 +57,7 @@ impl<'a> IndexBuilder<'a> {
         let clusters = kmeans::cluster(&points, cluster_rows(vectors.len()), seed);
         let mut directory = Directory {
             precision: attribute.precision,
-            width: Width::Eight,
+            width: code_width(vectors.len(), attribute.dimensions as usize),
             beyond_codes: beyond_codes(&frame, vectors),
             frame,
             code_error: 0.0,
@@ -59,7 +71,7 @@ impl<'a> IndexBuilder<'a> {
         for kmeans::Cluster { mut centroid, rows } in clusters {
             order.extend(rows);
             directory.starts.push(order.len() as u32);
-            centroid.resize(directory.padded_dimensions(), 0.0);
+            centroid.resize(directory.code_shape().dimensions(), 0.0);
             rotate(&mut centroid);
             centroids.push(centroid);
         }
@@ -99,36 +111,36 @@ impl<'a> IndexBuilder<'a> {
     /// Each centroid is replaced by its own code, so that coding it adds no error to any row.
     fn write_centroids(&mut self, writer: &mut BlockWriter) {
         self.directory.centroids_offset = writer.offset();
-        let dimensions = self.directory.padded_dimensions();
         for clusters in self.directory.centroids().ranges() {
-            let mut codes = Codes::with_capacity(CENTROID_WIDTH, dimensions, clusters.len());
+            let mut codes = Codes::with_capacity(self.directory.centroid_shape(), clusters.len());
             for cluster in clusters {
-                let centroid = &mut self.centroids[cluster as usize];
-                let (factors, odd) = codes.push(centroid);
-                centroid.fill(0.0);
-                floats::add_scaled(centroid, odd, factors.scale);
-                factors.bias = floats::dot(centroid, centroid);
+                let decoded = &mut self.centroids[cluster as usize];
+                let centroid = std::mem::replace(decoded, vec![0.0; decoded.len()]);
+                codes.push(&centroid, |_, scale, odd| {
+                    floats::add_scaled(decoded, odd, scale);
+                    floats::dot(decoded, decoded)
+                });
             }
-            writer.push(&codes.into_payload());
+            writer.push(codes.rows().bytes);
         }
     }
 
     fn write_codes(&mut self, writer: &mut BlockWriter) {
         self.directory.codes_offset = writer.offset();
-        let numbers = self.order.len() * self.directory.padded_dimensions();
+        let numbers = self.order.len() * self.directory.code_shape().dimensions();
         let ranges: Vec<_> = self.directory.codes().ranges().collect();
         for ranges in ranges.chunks(BLOCKS_AT_ONCE) {
             for codes in map_tasks(numbers, ranges.to_vec(), |rows| self.encode(rows)) {
                 self.directory.code_error += codes.total_error / self.order.len() as f32;
-                writer.push(&codes.into_payload());
+                writer.push(codes.rows().bytes);
             }
         }
     }
 
     fn encode(&self, rows: Range<u32>) -> Codes {
-        let Directory { frame, width, starts, .. } = &self.directory;
-        let mut point = vec![0.0; self.directory.padded_dimensions()];
-        let mut codes = Codes::with_capacity(*width, point.len(), rows.len());
+        let Directory { frame, starts, .. } = &self.directory;
+        let mut point = vec![0.0; self.directory.code_shape().dimensions()];
+        let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
         let mut cluster = starts.partition_point(|&start| start <= rows.start) - 1;
         for row in rows.clone() {
             if row + 2 < rows.end {
@@ -139,8 +151,9 @@ impl<'a> IndexBuilder<'a> {
             let surcharge = frame.place(self.vector(row), &mut point);
             rotate(&mut point);
             floats::add_scaled(&mut point, centroid, -1.0);
-            let (factors, odd) = codes.push(&point);
-            factors.bias += surcharge + 2.0 * factors.scale * floats::dot(centroid, odd);
+            codes.push(&point, |squared_length, scale, odd| {
+                squared_length + surcharge + 2.0 * scale * floats::dot(centroid, odd)
+            });
         }
         codes
     }

@@ -46,15 +46,6 @@ pub fn list_range(
     Ok(())
 }
 
-/// The positions of the bits that are set, in ascending order.
-pub fn ones(mut word: u64) -> impl Iterator<Item = usize> {
-    (0..word.count_ones()).map(move |_| {
-        let position = word.trailing_zeros();
-        word &= word - 1;
-        position as usize
-    })
-}
-
 /// Runs a step that may lack blocks, and notes that in `complete` instead of stopping, so that
 /// one round asks for everything that it can foresee.
 pub fn attempt<T>(step: Result<T, ReadError>, complete: &mut bool) -> Result<Option<T>, ReadError> {

@@ -9,15 +9,12 @@
 //! is then off by `2 (p - c - r) . (r - scale v)`: at most twice the error's length times the
 //! *true* distance, so the nearest rows have the best estimates. The middle term is the row's bias.
 
-use super::kernels::{CodeRows, Factors, LANE_BYTES, Weights, Width, floats};
+use zerocopy::IntoBytes;
+
+use super::kernels::{CodeRows, Factors, Shape, Weights, Width, floats};
 
 /// A vector shorter than this is coded as zero, since its squares would underflow.
 pub const NEGLIGIBLE_LENGTH: f32 = 1e-15;
-
-/// `dimensions`, rounded up to fill whole lanes of codes.
-pub fn padded_dimensions(dimensions: usize, width: Width) -> usize {
-    dimensions.next_multiple_of(LANE_BYTES * width.fields())
-}
 
 /// The step with which signed bytes span `point`.
 pub fn byte_step(point: &[f32]) -> f32 {
@@ -59,12 +56,10 @@ impl RoundedQuery {
     }
 }
 
-/// Rows' codes as they are built.
+/// Coded rows as they are built.
 pub struct Codes {
-    width: Width,
-    code_bytes: usize,
-    codes: Vec<u8>,
-    factors: Vec<Factors>,
+    shape: Shape,
+    bytes: Vec<u8>,
     /// The integers of the last row's code.
     odd: Vec<f32>,
     /// The greatest length of a row's error, in units of its scale.
@@ -74,84 +69,51 @@ pub struct Codes {
 }
 
 impl Codes {
-    /// Room for `rows` codes of `dimensions`, which are already padded.
-    pub fn with_capacity(width: Width, dimensions: usize, rows: usize) -> Self {
-        let code_bytes = dimensions / width.fields();
-        Self {
-            width,
-            code_bytes,
-            codes: Vec::with_capacity(rows * code_bytes),
-            factors: Vec::with_capacity(rows),
-            odd: vec![0.0; dimensions],
-            worst_error: 0.0,
-            total_error: 0.0,
-        }
+    pub fn with_capacity(shape: Shape, rows: usize) -> Self {
+        let bytes = Vec::with_capacity(rows * shape.row_bytes());
+        let odd = vec![0.0; shape.dimensions()];
+        Self { shape, bytes, odd, worst_error: 0.0, total_error: 0.0 }
     }
 
-    /// Appends a row, whose bias is its squared length. Returns its factors, to be adjusted, and
-    /// the integers of its code.
-    pub fn push(&mut self, residual: &[f32]) -> (&mut Factors, &[f32]) {
+    /// Appends a row. `bias` is given its squared length, its scale and the integers of its code.
+    pub fn push(&mut self, residual: &[f32], bias: impl FnOnce(f32, f32, &[f32]) -> f32) {
+        let (width, code_bytes) = (self.shape.width, self.shape.code_bytes());
         let squared_length = floats::dot(residual, residual);
-        let start = self.codes.len();
-        self.codes.resize(start + self.code_bytes, 0);
+        let start = self.bytes.len();
+        self.bytes.resize(start + code_bytes, 0);
         let mut scale = 0.0;
         if squared_length >= NEGLIGIBLE_LENGTH * NEGLIGIBLE_LENGTH {
-            let (unit, top) = (self.unit(residual, squared_length), self.width.top() as f32);
-            let fields = residual.chunks(self.code_bytes).zip(self.odd.chunks_mut(self.code_bytes));
-            for (field, (values, odd)) in fields.enumerate() {
-                let shift = field as u32 * self.width as u32;
-                floats::round_to_field(values, unit, top, shift, odd, &mut self.codes[start..]);
+            let (unit, top) = (unit(width, residual, squared_length), width.top() as f32);
+            let fields = residual.chunks(code_bytes).zip(self.odd.chunks_mut(code_bytes));
+            for ((values, odd), shift) in fields.zip((0..).step_by(width as usize)) {
+                floats::round_to_field(values, unit, top, shift, odd, &mut self.bytes[start..]);
             }
             scale = squared_length / floats::dot(residual, &self.odd);
-            let error = floats::squared_error(residual, &self.odd, scale).sqrt();
-            self.worst_error = self.worst_error.max(error / scale);
-            self.total_error += error / scale;
+            let error = floats::squared_error(residual, &self.odd, scale).sqrt() / scale;
+            self.worst_error = self.worst_error.max(error);
+            self.total_error += error;
         }
-        (self.factors.push_mut(Factors { bias: squared_length, scale }), &self.odd)
+        let factors = Factors { bias: bias(squared_length, scale, &self.odd), scale };
+        self.bytes.extend_from_slice(factors.as_bytes());
     }
 
-    /// Half the spacing of the levels. Bytes span the whole range; narrower fields use the spacing
-    /// that is best for normally distributed values (Max, 1960), which rotation provides.
-    fn unit(&self, residual: &[f32], squared_length: f32) -> f32 {
-        let deviation = (squared_length / residual.len() as f32).sqrt();
-        match self.width {
-            Width::One => 0.798 * deviation,
-            Width::Two => 0.498 * deviation,
-            Width::Four => 0.168 * deviation,
-            Width::Eight => floats::largest(residual) / 255.0,
-        }
+    pub fn count(&self) -> usize {
+        self.bytes.len() / self.shape.row_bytes()
     }
 
     pub fn rows(&self) -> CodeRows<'_> {
-        let Self { width, code_bytes, .. } = *self;
-        CodeRows { width, code_bytes, first_row: 0, codes: &self.codes, factors: &self.factors }
-    }
-
-    /// The stored form: the codes, then the factors.
-    pub fn into_payload(mut self) -> Vec<u8> {
-        self.codes.extend_from_slice(zerocopy::IntoBytes::as_bytes(&self.factors[..]));
-        self.codes
+        CodeRows { shape: self.shape, first_row: 0, bytes: &self.bytes }
     }
 }
 
-impl<'a> CodeRows<'a> {
-    /// The bytes that each row takes in the stored form.
-    pub fn stored_bytes(width: Width, dimensions: usize) -> usize {
-        dimensions / width.fields() + size_of::<Factors>()
-    }
-
-    /// Views the stored form, which holds a whole number of rows.
-    pub fn stored(
-        width: Width,
-        dimensions: usize,
-        first_row: u32,
-        block: &'a freshet_format::Block,
-    ) -> Self {
-        let code_bytes = dimensions / width.fields();
-        let rows = block.len() / Self::stored_bytes(width, dimensions);
-        let (codes, factors) = block.split_at(rows * code_bytes);
-        let (factors, _) = zerocopy::FromBytes::ref_from_prefix_with_elems(factors, rows)
-            .expect("blocks are aligned, and codes are whole lanes");
-        Self { width, code_bytes, first_row, codes, factors }
+/// Half the spacing of the levels. Bytes span the whole range; narrower fields use the spacing that
+/// is best for normally distributed values (Max, 1960), which rotation provides.
+fn unit(width: Width, residual: &[f32], squared_length: f32) -> f32 {
+    let deviation = (squared_length / residual.len() as f32).sqrt();
+    match width {
+        Width::One => 0.798 * deviation,
+        Width::Two => 0.498 * deviation,
+        Width::Four => 0.168 * deviation,
+        Width::Eight => floats::largest(residual) / 255.0,
     }
 }

@@ -14,16 +14,14 @@ use zerocopy::FromBytes;
 
 use super::MAX_DIMENSIONS;
 use super::budget::Budget;
-use super::codes::padded_dimensions;
 use super::frame::Frame;
-use super::kernels::{CodeRows, Width};
+use super::kernels::{Shape, Width};
 use super::strip::Strip;
 
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
 /// Small, because a query needs a row or two from each.
 const VECTOR_BLOCK_BYTES: usize = 48 << 10;
-pub(super) const CENTROID_WIDTH: Width = Width::Eight;
 
 /// Where a segment's vector blocks lie, and how to read them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,9 +42,12 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// The dimensions of the points that are coded.
-    pub(super) fn padded_dimensions(&self) -> usize {
-        padded_dimensions(self.frame.center.len(), self.width)
+    pub(super) fn code_shape(&self) -> Shape {
+        Shape::new(self.width, self.frame.center.len())
+    }
+
+    pub(super) fn centroid_shape(&self) -> Shape {
+        Shape::new(Width::Eight, self.code_shape().dimensions())
     }
 
     pub(super) fn rows(&self) -> u32 {
@@ -58,12 +59,12 @@ impl Directory {
     }
 
     pub(super) fn centroids(&self) -> Strip {
-        let row_bytes = CodeRows::stored_bytes(CENTROID_WIDTH, self.padded_dimensions());
+        let row_bytes = self.centroid_shape().row_bytes();
         Strip::new(self.centroids_offset, self.clusters(), row_bytes, CODE_BLOCK_BYTES)
     }
 
     pub(super) fn codes(&self) -> Strip {
-        let row_bytes = CodeRows::stored_bytes(self.width, self.padded_dimensions());
+        let row_bytes = self.code_shape().row_bytes();
         Strip::new(self.codes_offset, self.rows(), row_bytes, CODE_BLOCK_BYTES)
     }
 
@@ -135,18 +136,6 @@ impl Index {
         reader: &Reader,
     ) -> Result<Block, ReadError> {
         reader.get(self.object, strip.block_of(row)?)
-    }
-
-    /// Views the block of centroids that holds `cluster`.
-    pub(super) fn centroid_rows<'a>(&self, cluster: u32, block: &'a Block) -> CodeRows<'a> {
-        let first = self.centroids.rows_around(cluster).start;
-        CodeRows::stored(CENTROID_WIDTH, self.directory.padded_dimensions(), first, block)
-    }
-
-    /// Views the block of codes that holds `row`.
-    pub(super) fn code_rows<'a>(&self, row: u32, block: &'a Block) -> CodeRows<'a> {
-        let first = self.codes.rows_around(row).start;
-        CodeRows::stored(self.directory.width, self.directory.padded_dimensions(), first, block)
     }
 
     /// Views whole rows from a block of full vectors, through `widened` if they are stored narrow.

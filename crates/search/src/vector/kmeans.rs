@@ -7,9 +7,10 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 
-use super::codes::{Codes, RoundedQuery};
-use super::kernels::floats;
-use super::points::{Points, TASK_ROWS};
+use super::codes::Codes;
+use super::kernels::Panel;
+use super::points::{Points, TASK_ROWS, distances};
+use super::ranking::Ranking;
 
 /// The most parts into which one k-means run splits its rows.
 const MAX_BRANCHES: usize = 64;
@@ -18,11 +19,12 @@ const SAMPLE_PER_CENTROID: usize = 40;
 const TRAINING_PASSES: usize = 4;
 /// Rows that this many splits have not separated are cut up as they come.
 const MAX_DEPTH: usize = 16;
-/// How many clusters a row may move to in one pass of refinement.
-const NEIGHBORS: usize = 48;
-const REFINING_PASSES: usize = 2;
+/// About how many clusters a row may move to in one pass of refinement. Stranded rows decide how
+/// far a search must go, so this is worth its cost.
+const NEIGHBORS: usize = 256;
+const REFINING_PASSES: usize = 4;
 /// No cluster ends up with more than this many times the target size.
-pub const MAX_IMBALANCE: usize = 3;
+const MAX_IMBALANCE: usize = 3;
 
 pub struct Cluster {
     pub centroid: Vec<f32>,
@@ -94,7 +96,7 @@ impl Splitter<'_> {
 
 /// `rows` grouped by their nearest centroid, without the empty groups.
 fn assign(points: &Points, rows: &[u32], centroids: &Codes) -> Vec<Vec<u32>> {
-    let all: Vec<u32> = (0..centroids.rows().factors.len() as u32).collect();
+    let all: Vec<u32> = (0..centroids.count() as u32).collect();
     let tasks = rows.chunks(TASK_ROWS).collect();
     let choices = points.map(tasks, |rows| choose(points, rows, centroids, &all));
     let mut parts = vec![Vec::new(); all.len()];
@@ -107,32 +109,30 @@ fn assign(points: &Points, rows: &[u32], centroids: &Codes) -> Vec<Vec<u32>> {
 
 /// For each of `rows`, the nearest centroid among `options`; the earliest, if several are.
 fn choose(points: &Points, rows: &[u32], centroids: &Codes, options: &[u32]) -> Vec<u32> {
-    let mut scores = vec![0.0; options.len()];
-    let nearest = points.each(rows).map(|weights| {
-        centroids.rows().score(weights, options, &mut scores);
-        options[floats::least(&scores)]
-    });
-    nearest.collect()
+    let mut panel = Panel::new(centroids.rows(), options);
+    let mut choices = Vec::with_capacity(rows.len() + Panel::ROWS);
+    let mut each = points.each(rows);
+    while let Some(first) = each.next() {
+        let mut group = [first; Panel::ROWS];
+        group[1..].iter_mut().zip(&mut each).for_each(|(slot, weights)| *slot = weights);
+        choices.extend(panel.nearest(&group).map(|place| options[place]));
+    }
+    choices.truncate(rows.len());
+    choices
 }
 
 /// Each cluster's rows after every row has moved to the nearest centroid in its neighbourhood.
 fn refine(points: &Points, clusters: &[Cluster]) -> Vec<Vec<u32>> {
     let centroids = points.encode(clusters.iter().map(|cluster| &cluster.centroid));
-    let all: Vec<u32> = (0..clusters.len() as u32).collect();
-    let choices = points.map(all.clone(), |own| {
-        let Cluster { centroid, rows } = &clusters[own as usize];
-        let mut scores = vec![0.0; all.len()];
-        centroids.rows().score(RoundedQuery::new(centroid).weights(0.0), &all, &mut scores);
+    let choices = points.map(clusters.iter().zip(0..).collect(), |(cluster, own)| {
+        let mut ranking = Ranking::new(distances(&cluster.centroid, &centroids));
+        let mut options = Vec::new();
+        ranking.take(NEIGHBORS, &mut options);
         // Its own centroid comes first, so that duplicates stay spread over their clusters.
-        scores[own as usize] = f32::NEG_INFINITY;
-        let by_score = |&a: &u32, &b: &u32| scores[a as usize].total_cmp(&scores[b as usize]);
-        let mut options = all.clone();
-        if options.len() > NEIGHBORS {
-            options.select_nth_unstable_by(NEIGHBORS, by_score);
-            options.truncate(NEIGHBORS);
-        }
-        options.sort_by(by_score);
-        choose(points, rows, &centroids, &options)
+        options.retain(|&option| option != own);
+        options.truncate(2 * NEIGHBORS);
+        options.insert(0, own);
+        choose(points, &cluster.rows, &centroids, &options)
     });
     let mut moved = vec![Vec::new(); clusters.len()];
     for (cluster, choices) in clusters.iter().zip(choices) {

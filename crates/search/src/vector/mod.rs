@@ -17,6 +17,8 @@ mod index;
 mod kernels;
 mod kmeans;
 mod nearest;
+
+mod effort;
 mod points;
 mod probe;
 mod ranking;
@@ -24,6 +26,7 @@ mod rotation;
 mod shortlist;
 mod strip;
 mod tail;
+mod target;
 #[cfg(test)]
 mod tests;
 
@@ -41,9 +44,12 @@ const MAX_DIMENSIONS: usize = 16_384;
 pub struct Parts<'a> {
     /// The segments, each with its candidates.
     pub segments: &'a [(&'a Index, &'a dyn Candidates)],
-    /// The tail's chunks, each with its candidates.
-    pub tail: &'a [(&'a TailVectors, &'a dyn Candidates)],
+    /// The tail.
+    pub tail: &'a Chunks<'a>,
 }
+
+/// A tail's chunks, each with its candidates.
+pub type Chunks<'a> = [(&'a TailVectors, &'a dyn Candidates)];
 
 /// A place in [`Parts`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -13,7 +13,8 @@ use super::kernels::floats;
 use super::probe::probe;
 use super::shortlist::{Entry, rerank};
 use super::tail::TailScan;
-use super::{Neighbor, Part, Parts};
+use super::target::Target;
+use super::{Candidates, Chunks, Neighbor, Part, Parts, TailVectors};
 
 enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for, from this one on.
@@ -22,13 +23,13 @@ enum Stage {
     Rerank(Vec<Entry>),
     /// Last, so that the segments' answer lets it skip nearly every row.
     Tail,
+    Done(Result<(), Damaged>),
 }
 
 /// One nearest-neighbour search in progress. It keeps its place between rounds.
 pub struct Nearest {
     best: Best,
     exact: bool,
-    empty: bool,
     stage: Stage,
 }
 
@@ -40,8 +41,11 @@ impl Nearest {
         Self {
             best: Best::new(attribute.metric, query, count.max(1)),
             exact: exact || clamped,
-            empty: count == 0,
-            stage: Stage::Exact(0, ExactScan::default()),
+            stage: if count == 0 {
+                Stage::Done(Ok(()))
+            } else {
+                Stage::Exact(0, ExactScan::default())
+            },
         }
     }
 
@@ -64,20 +68,46 @@ impl Nearest {
     /// Call it again after [`ReadError::Missing`], but not after it has succeeded.
     /// An exact search calls [`Reader::unpin_all`] as it goes.
     pub fn run(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<Vec<Neighbor>, ReadError> {
-        if self.empty {
-            return Ok(Vec::new());
-        }
         self.search_segments(parts, reader)?;
-        let mut scan = TailScan::default();
-        for (chunk, &(vectors, candidates)) in parts.tail.iter().enumerate() {
-            if candidates.estimate() > 0 {
-                scan.scan(Part::Chunk(chunk as u32), vectors, candidates, &mut self.best)?;
+        if matches!(self.stage, Stage::Tail) {
+            let mut scan = TailScan::new();
+            for chunk @ (_, vectors, _) in chunks(parts.tail) {
+                vectors
+                    .windows()
+                    .try_for_each(|window| scan.scan(chunk, window, &mut self.best))?;
             }
         }
         Ok(self.best.take())
     }
 
-    fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
+    /// Scans the tails of those `searches` that are [through their segments](Self::search_segments),
+    /// reading each chunk from memory once for all that have it. Each is then [run](Self::run).
+    pub fn share_tails(searches: &mut [(&mut Self, &Chunks<'_>)]) {
+        let mut visits = Vec::new();
+        for (search, (nearest, tail)) in searches.iter_mut().enumerate() {
+            if matches!(nearest.stage, Stage::Tail) {
+                nearest.stage = Stage::Done(Ok(()));
+                visits.extend(chunks(tail).map(|chunk| (search, chunk)));
+            }
+        }
+        // The order of the chunks changes no answer, so their addresses will do to group them.
+        visits.sort_by_key(|(_, (_, vectors, _))| std::ptr::from_ref(*vectors));
+        let mut scans: Vec<_> = searches.iter().map(|_| TailScan::new()).collect();
+        for group in visits.chunk_by(|(_, left), (_, right)| std::ptr::eq(left.1, right.1)) {
+            let (_, (_, vectors, _)) = group[0];
+            for window in vectors.windows() {
+                for &(search, chunk) in group {
+                    let Self { best, stage, .. } = &mut *searches[search].0;
+                    if let Err(damaged) = scans[search].scan(chunk, window.clone(), best) {
+                        *stage = Stage::Done(Err(damaged));
+                    }
+                }
+            }
+        }
+    }
+
+    /// The part of [`Self::run`] that may wait for blocks.
+    pub fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
         let Self { best, stage, exact, .. } = self;
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
@@ -97,16 +127,20 @@ impl Nearest {
                 },
                 Stage::Probe => {
                     let segments = (0..).zip(parts.segments);
-                    let segments = segments
+                    let targets: Vec<_> = segments
                         .filter(|(_, (index, rows))| !is_exact(index) && rows.estimate() > 0)
-                        .map(|(segment, &(index, candidates))| (segment, index, candidates));
-                    Stage::Rerank(probe(segments, best, reader)?)
+                        .map(|(segment, &(index, candidates))| {
+                            Target::new(segment, index, candidates, best)
+                        })
+                        .collect();
+                    Stage::Rerank(probe(&targets, best.count, reader)?)
                 }
                 Stage::Rerank(entries) => {
                     rerank(entries, |segment| parts.segments[segment as usize].0, best, reader)?;
                     Stage::Tail
                 }
                 Stage::Tail => return Ok(()),
+                Stage::Done(outcome) => return Ok(outcome.clone()?),
             };
         }
     }
@@ -126,4 +160,13 @@ impl Nearest {
             entries.iter().map(|entry| (entry.segment, entry.row)).chain(found)
         })
     }
+}
+
+/// The chunks that have candidates.
+fn chunks<'a>(
+    tail: &Chunks<'a>,
+) -> impl Iterator<Item = (Part, &'a TailVectors, &'a dyn Candidates)> {
+    let numbered =
+        tail.iter().zip(0..).map(|(&(vectors, rows), at)| (Part::Chunk(at), vectors, rows));
+    numbered.filter(|(_, _, candidates)| candidates.estimate() > 0)
 }

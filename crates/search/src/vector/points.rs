@@ -2,9 +2,9 @@
 
 use rayon::prelude::*;
 
-use super::codes::{Codes, padded_dimensions};
+use super::codes::{Codes, RoundedQuery, byte_step};
 use super::frame::Frame;
-use super::kernels::{Weights, Width, floats};
+use super::kernels::{Batch, Shape, Weights, Width, floats};
 
 /// A build of more numbers than this uses every core. The result is the same either way.
 const PARALLEL_NUMBERS: usize = 16 << 20;
@@ -32,14 +32,14 @@ pub struct Points {
 
 impl Points {
     pub fn new(frame: &Frame, vectors: &[&[f32]]) -> Self {
-        let dimensions = padded_dimensions(frame.center.len(), Width::Eight);
+        let dimensions = Shape::new(Width::Eight, frame.center.len()).dimensions();
         let mut points = Self { dimensions, rows: vectors.len(), pages: Vec::new() };
         points.pages = points.map(vectors.chunks(TASK_ROWS).collect(), |vectors| {
             let mut point = vec![0.0; dimensions];
             let mut values = vec![0; vectors.len() * dimensions];
             let rows = vectors.iter().zip(values.chunks_mut(dimensions)).map(|(vector, values)| {
                 frame.place(vector, &mut point);
-                let step = super::codes::byte_step(&point);
+                let step = byte_step(&point);
                 let (sum, squares, _) = floats::round_to_bytes(&point, step, values);
                 Summary { step, sum, squared_length: step * step * squares as f32 }
             });
@@ -78,7 +78,7 @@ impl Points {
     /// The weights of each of `rows`, loaded from memory ahead of their use.
     pub fn each(&self, rows: &[u32]) -> impl Iterator<Item = Weights<'_>> {
         rows.iter().enumerate().map(|(index, &row)| {
-            if let Some(&later) = rows.get(index + 4) {
+            if let Some(&later) = rows.get(index + 8) {
                 let values = self.weights(later).values;
                 super::kernels::prefetch(zerocopy::IntoBytes::as_bytes(values));
             }
@@ -88,8 +88,9 @@ impl Points {
 
     /// Codes of whole bytes for `points`, to score rows against.
     pub fn encode(&self, points: impl ExactSizeIterator<Item = impl AsRef<[f32]>>) -> Codes {
-        let mut codes = Codes::with_capacity(Width::Eight, self.dimensions, points.len());
-        points.for_each(|point| _ = codes.push(point.as_ref()));
+        let mut codes =
+            Codes::with_capacity(Shape::new(Width::Eight, self.dimensions), points.len());
+        points.for_each(|point| codes.push(point.as_ref(), |squared_length, _, _| squared_length));
         codes
     }
 }
@@ -105,4 +106,19 @@ pub fn map_tasks<T: Send, U: Send>(
     } else {
         tasks.into_iter().map(work).collect()
     }
+}
+
+/// The distance of `point` from each of `codes`.
+pub fn distances(point: &[f32], codes: &Codes) -> Vec<f32> {
+    let query = RoundedQuery::new(point);
+    let mut distances = vec![query.squared_length; codes.count()];
+    whole_batch(codes).score(query.weights(0.0), &mut distances);
+    distances
+}
+
+/// All of `codes`.
+pub fn whole_batch(codes: &Codes) -> Batch<'_> {
+    let mut batch = Batch::new(codes.rows().shape);
+    batch.push(codes.rows(), &Vec::from_iter(0..codes.count() as u32));
+    batch
 }

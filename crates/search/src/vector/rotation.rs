@@ -14,15 +14,18 @@ static SIGNS: LazyLock<Vec<f32>> = LazyLock::new(|| {
         state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
         if state >> 63 == 0 { 1.0 } else { -1.0 }
     };
-    (0..2 * MAX_DIMENSIONS).map(sign).collect()
+    (0..4 * MAX_DIMENSIONS).map(sign).collect()
 });
 
 /// Rotates `point`, whose length is a multiple of [`floats::LANES`].
 pub fn rotate(point: &mut [f32]) {
     // The transform needs a power of two, so it covers the start and then the end, which overlap.
+    // Each is done twice: after one pass an axis has equal coordinates, which round all one way.
     let span = 1 << point.len().ilog2();
     let scale = 1.0 / (span as f32).sqrt();
-    for (start, signs) in [0, point.len() - span].into_iter().zip(SIGNS.chunks(MAX_DIMENSIONS)) {
+    let end = point.len() - span;
+    let starts: &[usize] = if end == 0 { &[0, 0] } else { &[0, end, 0, end] };
+    for (&start, signs) in starts.iter().zip(SIGNS.chunks(MAX_DIMENSIONS)) {
         floats::hadamard(&mut point[start..start + span], signs, scale);
     }
 }

@@ -83,7 +83,7 @@ impl Shortlist {
 
     fn prune(&mut self) {
         self.entries.retain(|entry| entry.within(self.radius));
-        self.entries.sort_by(|left, right| left.estimate.total_cmp(&right.estimate));
+        self.entries.sort_unstable_by_key(|entry| entry.estimate.max(f32::MIN_POSITIVE).to_bits());
         self.entries.truncate(self.capacity);
     }
 

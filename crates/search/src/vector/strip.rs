@@ -34,6 +34,15 @@ impl Strip {
         start..start.saturating_add(1 << self.shift).min(self.rows)
     }
 
+    pub fn block_count(&self) -> usize {
+        self.rows.div_ceil(1 << self.shift) as usize
+    }
+
+    /// The place among the blocks of the one that holds `row`.
+    pub fn block_number(&self, row: u32) -> usize {
+        (row >> self.shift) as usize
+    }
+
     /// The block that holds `row`.
     pub fn block_of(&self, row: u32) -> Result<BlockRef, Damaged> {
         if row >= self.rows {
@@ -67,10 +76,13 @@ impl Strip {
     pub fn runs<'a>(&self, mut rows: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
         std::iter::from_fn(move || {
             let block = rows.first()? >> self.shift;
-            let length = match rows.last() {
-                Some(last) if last >> self.shift == block => rows.len(),
-                _ => rows.partition_point(|row| row >> self.shift <= block),
-            };
+            let inside = |row: &u32| row >> self.shift <= block;
+            // Galloping: a run is usually far shorter than all the rows.
+            let mut reach = 8;
+            while rows.get(reach).is_some_and(inside) {
+                reach *= 4;
+            }
+            let length = rows[..reach.min(rows.len())].partition_point(inside);
             rows.split_off(..length)
         })
     }

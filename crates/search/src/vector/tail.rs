@@ -1,25 +1,33 @@
 //! The exact scan of the tail.
 //!
-//! A row is skipped only if a lower bound on its distance, worked out from its code, is beyond
-//! the answer so far. Every other row is measured in full, so the result is that of brute force.
+//! A row is skipped only if a lower bound on its distance, worked out from a code, is beyond the
+//! answer so far. Every other row is measured in full, so the result is that of brute force. The
+//! scan is bound by memory, so rows pass through a coarse sieve first and a fine one after it.
 //!
 //! Let `t` be the answer's radius plus the error of rounding the query. A row within the radius is
 //! within `t` of the rounded query, so its estimate is at most `t^2 + 2 t * error` (see `codes`).
 
-use freshet_format::{Damaged, ReadError};
+use std::ops::Range;
+
+use freshet_format::Damaged;
 use freshet_model::{Vector, VectorAttribute};
+use zerocopy::IntoBytes;
 
 use super::best::Best;
-use super::candidates::{Candidates, list_range, ones};
-use super::codes::{Codes, NEGLIGIBLE_LENGTH, RoundedQuery, padded_dimensions};
+use super::candidates::{Candidates, list_range};
+use super::codes::{Codes, NEGLIGIBLE_LENGTH, RoundedQuery};
 use super::frame::Frame;
-use super::kernels::{Width, floats};
+use super::kernels::{Batch, Shape, Width, floats, prefetch, select};
+use super::rotation::rotate;
 use super::{MAX_DIMENSIONS, Part};
 
-/// The rows that are filtered and scored in one step.
-const WINDOW_ROWS: u32 = 1024;
-/// Measuring this many rows in full costs no more than rounding the query for their chunk.
-const FEW_ROWS: usize = 2;
+/// A window's fine codes are at most this large, so that they stay in the processor's cache for
+/// the other searches that share a pass.
+const WINDOW_BYTES: usize = 512 << 10;
+/// Each sieve is used on no fewer rows than this, which cost as much as preparing the query for it.
+const SIEVE_ROWS: [usize; 2] = [48, 3];
+/// After the coarse sieve has let most rows through, it is left out for this many windows.
+const REST_WINDOWS: u32 = 7;
 /// Widens each computed error, whose own sum was rounded.
 const ERROR_SLACK: f32 = 1.01;
 /// Beyond this radius, squares overflow and nothing is skipped.
@@ -29,7 +37,8 @@ const MAX_RADIUS: f32 = 1e18;
 pub struct TailVectors {
     vectors: Vec<Vector>,
     frame: Frame,
-    codes: Codes,
+    /// Codes of the rotated points, coarse and then fine.
+    sieves: [Codes; 2],
 }
 
 impl TailVectors {
@@ -43,101 +52,135 @@ impl TailVectors {
             return Err(Damaged::new("vector does not fit the schema"));
         }
         let frame = Frame::around(attribute.metric, dimensions, &floats);
-        let mut point = vec![0.0; padded_dimensions(dimensions, Width::Eight)];
-        let mut codes = Codes::with_capacity(Width::Eight, point.len(), vectors.len());
+        let coarse = Shape::new(Width::Four, dimensions);
+        let fine = Shape::new(Width::Eight, coarse.dimensions());
+        let mut sieves = [coarse, fine].map(|shape| Codes::with_capacity(shape, vectors.len()));
+        let mut point = vec![0.0; fine.dimensions()];
         for vector in floats {
             let surcharge = frame.place(vector, &mut point);
-            let (factors, _) = codes.push(&point);
-            factors.bias = discounted(factors.bias + surcharge, point.len());
+            rotate(&mut point);
+            for codes in &mut sieves {
+                codes.push(&point, |squared_length, _, _| {
+                    discounted(squared_length + surcharge, point.len())
+                });
+            }
         }
-        Ok(Self { vectors, frame, codes })
+        Ok(Self { vectors, frame, sieves })
+    }
+
+    /// The ranges of rows in which it is scanned.
+    pub(super) fn windows(&self) -> impl Iterator<Item = Range<u32>> {
+        let rows = self.vectors.len() as u32;
+        let step = (WINDOW_BYTES / self.frame.center.len()).clamp(64, 1024) as u32;
+        (0..rows).step_by(step as usize).map(move |start| start..rows.min(start + step))
     }
 }
 
 /// Lowers a squared length by more than all the `f32` rounding in an estimate can raise it. Each
-/// such error is a few units in the last place, or one for each term in a lane of a sum, of the
-/// row's squared length or the query's.
+/// error is a unit in the last place of the row's squared length or the query's: one for each term
+/// in a lane of a sum, one for each of the rotation's up to 56 steps, and a few more.
 fn discounted(squared_length: f32, dimensions: usize) -> f32 {
-    squared_length * (1.0 - 4.0 * (dimensions / floats::LANES + 32) as f32 * f32::EPSILON)
+    squared_length * (1.0 - 4.0 * (dimensions / floats::LANES + 96) as f32 * f32::EPSILON)
 }
 
-/// One query's scan of the tail, with the buffers that it reuses from chunk to chunk.
-#[derive(Default)]
-pub struct TailScan {
+/// One search's scan of the tail, with the buffers that it reuses from window to window.
+pub struct TailScan<'a> {
+    /// The chunk in whose frame `query` is.
+    prepared: Option<Part>,
     point: Vec<f32>,
     query: RoundedQuery,
+    /// For how many more windows the coarse sieve is left out.
+    resting: u32,
     rows: Vec<u32>,
+    batch: Batch<'a>,
     scores: Vec<f32>,
+    places: Vec<u32>,
 }
 
-impl TailScan {
-    /// Offers `best` every candidate of the chunk that could be in the answer.
+impl<'a> TailScan<'a> {
+    pub fn new() -> Self {
+        let (point, query, rows, scores, places) = Default::default();
+        let batch = Batch::new(Shape::new(Width::Eight, 1));
+        Self { prepared: None, point, query, resting: 0, rows, batch, scores, places }
+    }
+
+    /// Offers `best` every candidate in one window of a chunk that could be in the answer.
     pub fn scan(
         &mut self,
-        part: Part,
-        chunk: &TailVectors,
-        candidates: &dyn Candidates,
+        (part, chunk, candidates): (Part, &'a TailVectors, &dyn Candidates),
+        window: Range<u32>,
         best: &mut Best,
-    ) -> Result<(), ReadError> {
+    ) -> Result<(), Damaged> {
         if chunk.frame.center.len() != best.query.0.len() {
-            return Err(Damaged::new("log entry differs from the schema in its dimensions").into());
+            return Err(Damaged::new("log entry differs from the schema in its dimensions"));
         }
-        let rows = chunk.vectors.len() as u32;
-        let mut rounded = false;
-        for start in (0..rows).step_by(WINDOW_ROWS as usize) {
-            self.rows.clear();
-            // The tail is in memory. Stopping here to be run again would offer rows twice.
-            list_range(candidates, start..rows.min(start + WINDOW_ROWS), &mut self.rows)
-                .map_err(Damaged::new)?;
-            if self.rows.len() <= FEW_ROWS && !rounded {
-                for &row in &self.rows {
-                    best.offer(part, row, &chunk.vectors[row as usize].0)?;
+        self.rows.clear();
+        // The tail is in memory, so this is never told to wait.
+        list_range(candidates, window, &mut self.rows).map_err(Damaged::new)?;
+        // A bound needs a full answer to compare with.
+        for row in self.rows.drain(..best.lacking().min(self.rows.len())) {
+            best.offer(part, row, &chunk.vectors[row as usize].0)?;
+        }
+        let [coarse, fine] = &chunk.sieves;
+        let before = self.rows.len();
+        if before >= SIEVE_ROWS[0] && self.resting == 0 {
+            self.sift(part, chunk, coarse, best);
+            self.resting = if 2 * self.rows.len() > before { REST_WINDOWS } else { 0 };
+        } else {
+            self.resting = self.resting.saturating_sub(1);
+        }
+        if self.rows.len() < SIEVE_ROWS[1] {
+            self.rows.iter().for_each(|&row| prefetch(chunk.vectors[row as usize].0.as_bytes()));
+            return self
+                .rows
+                .iter()
+                .try_for_each(|&row| best.offer(part, row, &chunk.vectors[row as usize].0));
+        }
+
+        let mut limit = self.sift(part, chunk, fine, best);
+        for (&row, &place) in self.rows.iter().zip(&self.places) {
+            if self.scores[place as usize] <= limit {
+                best.offer(part, row, &chunk.vectors[row as usize].0)?;
+                // The radius only shrinks, so the margin in the scores stays wide enough.
+                if limit.is_finite() {
+                    limit = self.bound(fine, best).1;
                 }
-                continue;
             }
-            chunk.codes.rows().prefetch(&self.rows);
-            if !std::mem::replace(&mut rounded, true) {
-                self.point.resize(padded_dimensions(best.query.0.len(), Width::Eight), 0.0);
-                chunk.frame.place_scaled(&best.query.0, best.query_scale, &mut self.point);
-                self.query.set(&self.point);
-            }
-            self.score(part, chunk, best)?;
         }
         Ok(())
     }
 
-    fn score(&mut self, part: Part, chunk: &TailVectors, best: &mut Best) -> Result<(), Damaged> {
-        let codes = chunk.codes.rows();
-        // A bound needs a full answer to compare with.
-        let (unbounded, rows) = self.rows.split_at(best.lacking().min(self.rows.len()));
-        for &row in unbounded {
-            best.offer(part, row, &chunk.vectors[row as usize].0)?;
+    /// Drops the rows that `codes` rule out, and returns the limit that the others' scores met.
+    fn sift(&mut self, part: Part, chunk: &TailVectors, codes: &'a Codes, best: &Best) -> f32 {
+        let shape = codes.rows().shape;
+        self.batch.reset(shape);
+        self.batch.push(codes.rows(), &self.rows);
+        if self.prepared.replace(part) != Some(part) {
+            self.batch.prefetch();
+            self.point.resize(shape.dimensions(), 0.0);
+            chunk.frame.place_scaled(&best.query.0, best.query_scale, &mut self.point);
+            rotate(&mut self.point);
+            self.query.set(&self.point);
         }
-        // The radius only shrinks, so this margin stays wide enough as the limit falls.
-        let (margin, mut limit) = self.bound(chunk, best);
-        self.scores.resize(rows.len(), 0.0);
-        codes.score(self.query.weights(margin), rows, &mut self.scores);
-        for (rows, scores) in rows.chunks(64).zip(self.scores.chunks(64)) {
-            for index in ones(floats::not_above(scores, limit)) {
-                if scores[index] > limit {
-                    continue;
-                }
-                best.offer(part, rows[index], &chunk.vectors[rows[index] as usize].0)?;
-                if margin > 0.0 {
-                    limit = self.bound(chunk, best).1;
-                }
-            }
+        let (margin, limit) = self.bound(codes, best);
+        self.scores.clear();
+        self.scores.resize(self.rows.len(), 0.0);
+        self.batch.score(self.query.weights(margin), &mut self.scores);
+        select(&self.scores, (f32::NEG_INFINITY, limit), &mut self.places);
+        for (kept, &place) in self.places.iter().enumerate() {
+            self.rows[kept] = self.rows[place as usize];
         }
-        Ok(())
+        self.rows.truncate(self.places.len());
+        limit
     }
 
     /// A margin, and a limit that no row in the answer scores above under that or a wider margin.
-    fn bound(&self, chunk: &TailVectors, best: &Best) -> (f32, f32) {
+    fn bound(&self, codes: &Codes, best: &Best) -> (f32, f32) {
         let radius = best.radius() + ERROR_SLACK * self.query.error + 4.0 * NEGLIGIBLE_LENGTH;
         if radius > MAX_RADIUS {
             return (0.0, f32::INFINITY);
         }
-        let margin = 2.0 * radius * ERROR_SLACK * chunk.codes.worst_error;
+        let margin = 2.0 * radius * ERROR_SLACK * codes.worst_error;
         (margin, radius * radius - discounted(self.query.squared_length, self.point.len()))
     }
 }

@@ -8,4 +8,5 @@ mod operations;
 mod oracle;
 mod stored_format;
 mod table;
+mod together;
 mod traps;

@@ -2,39 +2,13 @@
 
 use std::ops::Add;
 
-use super::Simd;
+use super::{Simd, vectorised};
 
 /// Sums are kept in this many independent lanes, whatever the width of the registers.
 pub const LANES: usize = 16;
 /// Adding this leaves a small number's nearest integer in the low bits. A cast would saturate,
 /// which does not vectorise.
 const ROUNDER: f32 = 12_582_912.0;
-
-/// Compiles each function once for each instruction set, and calls the fastest.
-macro_rules! vectorised {
-    ($($(#[$doc:meta])* pub fn $name:ident($($arg:ident: $type:ty),* $(,)?) $(-> $out:ty)? $body:block)*) => {$(
-        $(#[$doc])*
-        pub fn $name($($arg: $type),*) $(-> $out)? {
-            #[inline(always)]
-            fn portable($($arg: $type),*) $(-> $out)? $body
-            #[cfg(target_arch = "x86_64")]
-            #[target_feature(enable = "avx2")]
-            fn avx2($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
-            #[cfg(target_arch = "x86_64")]
-            #[target_feature(enable = "avx512f,avx512bw,avx512vl")]
-            fn avx512($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
-            match Simd::fastest() {
-                Simd::Portable => portable($($arg),*),
-                // SAFETY: the processor has AVX2.
-                #[cfg(target_arch = "x86_64")]
-                Simd::Avx2 => unsafe { avx2($($arg),*) },
-                // SAFETY: the processor has AVX-512.
-                #[cfg(target_arch = "x86_64")]
-                Simd::Avx512 => unsafe { avx512($($arg),*) },
-            }
-        }
-    )*};
-}
 
 /// The sum of `term` over the pairs.
 #[inline(always)]
@@ -172,24 +146,5 @@ vectorised! {
             }
             stride *= 2;
         }
-    }
-
-    /// A bit for each of up to 64 `scores`, set unless it is above `limit`.
-    pub fn not_above(scores: &[f32], limit: f32) -> u64 {
-        let mut above = 0u64;
-        for (index, &score) in scores.iter().enumerate().take(64) {
-            above |= u64::from(score > limit) << index;
-        }
-        !above & u64::MAX.unbounded_shr(64u32.saturating_sub(scores.len() as u32))
-    }
-
-    /// The index of the first of the least of `scores`.
-    pub fn least(scores: &[f32]) -> usize {
-        let ordered = |score: f32| {
-            let bits = score.to_bits() as i32;
-            bits ^ ((bits >> 31) & i32::MAX)
-        };
-        let keys = scores.iter().enumerate().map(|(at, &score)| i64::from(ordered(score)) << 32 | at as i64);
-        keys.fold(i64::MAX, i64::min) as u32 as usize
     }
 }

@@ -4,22 +4,27 @@
 //! fixed order without fused operations. So a build does not depend on the machine that ran it.
 #![allow(unsafe_code, reason = "SIMD kernels")]
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod batch;
 pub mod floats;
+mod panel;
 #[cfg(test)]
 mod tests;
-#[cfg(target_arch = "x86_64")]
-mod x86;
 
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+pub use batch::Batch;
+pub use panel::Panel;
 
 /// A row's code is a whole number of these many bytes.
 pub const LANE_BYTES: usize = 16;
 const LINE_BYTES: usize = 64;
-/// How far ahead of a scan its codes are requested from memory.
-const PREFETCH_BYTES: usize = 2048;
 
 /// An instruction set that this processor has. Only [`Simd::available`] makes one.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +61,33 @@ impl Simd {
     }
 }
 
+/// Compiles each function once for each instruction set, and calls the fastest.
+macro_rules! vectorised {
+    ($($(#[$doc:meta])* pub fn $name:ident($($arg:ident: $type:ty),* $(,)?) $(-> $out:ty)? $body:block)*) => {$(
+        $(#[$doc])*
+        pub fn $name($($arg: $type),*) $(-> $out)? {
+            #[inline(always)]
+            fn portable($($arg: $type),*) $(-> $out)? $body
+            #[cfg(target_arch = "x86_64")]
+            #[target_feature(enable = "avx2")]
+            fn avx2($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
+            #[cfg(target_arch = "x86_64")]
+            #[target_feature(enable = "avx512f,avx512bw,avx512vl")]
+            fn avx512($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
+            match Simd::fastest() {
+                Simd::Portable => portable($($arg),*),
+                // SAFETY: the processor has AVX2.
+                #[cfg(target_arch = "x86_64")]
+                Simd::Avx2 => unsafe { avx2($($arg),*) },
+                // SAFETY: the processor has AVX-512.
+                #[cfg(target_arch = "x86_64")]
+                Simd::Avx512 => unsafe { avx512($($arg),*) },
+            }
+        }
+    )*};
+}
+use vectorised;
+
 /// The bits that a code spends on each dimension.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Width {
@@ -79,7 +111,7 @@ impl Width {
 }
 
 /// What turns a row's integer dot product into a distance.
-#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Factors {
     /// The part of the distance that does not depend on the query.
@@ -88,19 +120,55 @@ pub struct Factors {
     pub scale: f32,
 }
 
-/// Consecutive rows' codes and factors.
-#[derive(Clone, Copy)]
-pub struct CodeRows<'a> {
+/// The layout of a coded row: its code, then its [`Factors`]. Keeping them together makes a row
+/// that a filter picks out cost the fewest cache lines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
     pub width: Width,
-    /// The size of each row's code: a multiple of [`LANE_BYTES`].
-    pub code_bytes: usize,
-    /// The number of the first row.
-    pub first_row: u32,
-    pub codes: &'a [u8],
-    pub factors: &'a [Factors],
+    lanes: usize,
 }
 
-/// The query's side of [`CodeRows::score`].
+impl Shape {
+    /// The smallest that holds `dimensions`.
+    pub fn new(width: Width, dimensions: usize) -> Self {
+        Self { width, lanes: dimensions.div_ceil(LANE_BYTES * width.fields()) }
+    }
+
+    /// The dimensions that it codes, padding included.
+    pub fn dimensions(self) -> usize {
+        self.code_bytes() * self.width.fields()
+    }
+
+    pub fn code_bytes(self) -> usize {
+        self.lanes * LANE_BYTES
+    }
+
+    pub fn row_bytes(self) -> usize {
+        self.code_bytes() + size_of::<Factors>()
+    }
+}
+
+/// Consecutive coded rows.
+#[derive(Clone, Copy)]
+pub struct CodeRows<'a> {
+    pub shape: Shape,
+    /// The number of the first row.
+    pub first_row: u32,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> CodeRows<'a> {
+    fn row(&self, row: u32) -> &'a [u8] {
+        let row_bytes = self.shape.row_bytes();
+        &self.bytes[(row - self.first_row) as usize * row_bytes..][..row_bytes]
+    }
+}
+
+fn split_row(row: &[u8]) -> (&[u8], Factors) {
+    Factors::read_from_suffix(row).expect("a row ends with its factors")
+}
+
+/// The query's side of a score, which is `bias - scale * (gain * dot + margin)`.
 #[derive(Clone, Copy)]
 pub struct Weights<'a> {
     /// One for each dimension of the codes.
@@ -111,146 +179,17 @@ pub struct Weights<'a> {
     pub margin: f32,
 }
 
-impl CodeRows<'_> {
-    /// Sets `scores` to `bias - scale * (gain * dot + margin)` for each of `rows`.
-    pub fn score(&self, weights: Weights<'_>, rows: &[u32], scores: &mut [f32]) {
-        self.score_on(Simd::fastest(), weights, rows, scores);
-    }
-
-    /// The factors of `row`.
-    #[inline(always)]
-    pub fn factors(&self, row: u32) -> Factors {
-        self.factors[(row - self.first_row) as usize]
-    }
-
-    /// Starts to load the first of `rows`; [`Self::score`] keeps ahead of itself from there.
-    pub fn prefetch(&self, rows: &[u32]) {
-        rows.iter().take(self.rows_ahead()).for_each(|&row| self.prefetch_row(row));
-    }
-
-    #[inline(always)]
-    fn rows_ahead(&self) -> usize {
-        (PREFETCH_BYTES / self.code_bytes).max(4)
-    }
-
-    #[inline(always)]
-    fn prefetch_row(&self, row: u32) {
-        let index = row.wrapping_sub(self.first_row) as usize;
-        let code = self.codes.as_ptr().wrapping_add(index * self.code_bytes);
-        (0..self.code_bytes)
-            .step_by(LINE_BYTES)
-            .for_each(|at| prefetch_line(code.wrapping_add(at)));
-        prefetch_line(self.factors.as_ptr().wrapping_add(index).cast());
-    }
-
-    fn score_on(&self, simd: Simd, weights: Weights<'_>, rows: &[u32], scores: &mut [f32]) {
-        // The kernels' loads rely on these.
-        assert!(self.code_bytes > 0 && self.code_bytes.is_multiple_of(LANE_BYTES));
-        assert_eq!(self.codes.len(), self.factors.len() * self.code_bytes);
-        assert_eq!(weights.values.len(), self.code_bytes * self.width.fields());
-        assert_eq!(rows.len(), scores.len());
-        match self.width {
-            Width::One => self.score_fields::<8>(simd, weights, rows, scores),
-            Width::Two => self.score_fields::<4>(simd, weights, rows, scores),
-            Width::Four => self.score_fields::<2>(simd, weights, rows, scores),
-            Width::Eight => self.score_fields::<1>(simd, weights, rows, scores),
-        }
-    }
-
-    fn score_fields<const FIELDS: usize>(
-        &self,
-        simd: Simd,
-        weights: Weights<'_>,
-        rows: &[u32],
-        scores: &mut [f32],
-    ) {
-        match simd {
-            Simd::Portable => self.score_with(weights, rows, scores, |codes| {
-                codes.map(|code| portable_dot::<FIELDS>(weights.values, code))
-            }),
-            // SAFETY: the processor has AVX2, and `score_on` checked the lengths.
-            #[cfg(target_arch = "x86_64")]
-            Simd::Avx2 => unsafe { x86::score_avx2::<FIELDS>(self, weights, rows, scores) },
-            // SAFETY: the processor has AVX-512 with VNNI, and `score_on` checked the lengths.
-            #[cfg(target_arch = "x86_64")]
-            Simd::Avx512 => unsafe { x86::score_avx512::<FIELDS>(self, weights, rows, scores) },
-        }
-    }
-
-    /// Scores four rows at a time, given their fields' dot products with the weights.
-    #[inline(always)]
-    fn score_with(
-        &self,
-        weights: Weights<'_>,
-        rows: &[u32],
-        scores: &mut [f32],
-        dots: impl Fn([&[u8]; 4]) -> [i32; 4],
-    ) {
-        let offset = self.width.top() * weights.sum;
-        let ahead = self.rows_ahead();
-        let mut last = [0.0; 4];
-        let (whole, rest) = scores.as_chunks_mut::<4>();
-        let groups = whole.iter_mut().chain((!rest.is_empty()).then_some(&mut last));
-        for (group, scores) in groups.enumerate() {
-            let at = group * 4;
-            if let Some(&[a, b, c, d]) = rows.get(at + ahead..at + ahead + 4) {
-                self.prefetch_row(a);
-                self.prefetch_row(b);
-                self.prefetch_row(c);
-                self.prefetch_row(d);
-            }
-            let four = match rows[at..] {
-                [a, b, c, d, ..] => [a, b, c, d],
-                [a, b, c] => [a, b, c, c],
-                [a, b] => [a, b, b, b],
-                _ => [rows[at]; 4],
-            };
-            let [a, b, c, d] = four;
-            let factors = [self.factors(a), self.factors(b), self.factors(c), self.factors(d)];
-            let dots = dots([self.code(a), self.code(b), self.code(c), self.code(d)]);
-            for lane in 0..4 {
-                let dot = (2 * dots[lane] - offset) as f32;
-                let Factors { bias, scale } = factors[lane];
-                scores[lane] = bias - scale * (weights.gain * dot + weights.margin);
-            }
-        }
-        rest.iter_mut().zip(last).for_each(|(score, value)| *score = value);
-    }
-
-    #[inline(always)]
-    fn code(&self, row: u32) -> &[u8] {
-        let start = (row - self.first_row) as usize * self.code_bytes;
-        &self.codes[start..start + self.code_bytes]
-    }
-}
-
-#[inline(always)]
-fn portable_dot<const FIELDS: usize>(weights: &[i8], code: &[u8]) -> i32 {
-    let bits = 8 / FIELDS;
-    let mut sum = 0i32;
-    for field in 0..FIELDS {
-        for (&byte, &weight) in code.iter().zip(&weights[field * code.len()..]) {
-            let value = (byte >> (field * bits)) & (u8::MAX >> (8 - bits));
-            sum = sum.wrapping_add(i32::from(value) * i32::from(weight));
-        }
-    }
-    sum
-}
-
 /// Starts to load `bytes` into the processor's cache.
-pub fn prefetch(bytes: &[u8]) {
-    bytes.iter().step_by(LINE_BYTES).for_each(|byte| prefetch_line(byte));
-}
-
 #[inline(always)]
-fn prefetch_line(address: *const u8) {
+pub fn prefetch(bytes: &[u8]) {
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is a hint that cannot fault, whatever the address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    for byte in bytes.iter().step_by(LINE_BYTES).chain(bytes.last()) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch is only a hint, and SSE is part of the baseline.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) };
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
+    let _ = (bytes, LINE_BYTES);
 }
 
 /// Appends `first` plus the position of each bit that is set in `words`.
@@ -262,10 +201,37 @@ fn list_bits_on(simd: Simd, words: &[u64], first: u32, rows: &mut Vec<u32>) {
     match simd {
         // SAFETY: the processor has AVX-512, and with it POPCNT.
         #[cfg(target_arch = "x86_64")]
-        Simd::Avx512 => unsafe { x86::list_bits(words, first, rows) },
+        Simd::Avx512 => unsafe { avx512::list_bits(words, first, rows) },
         _ => {
-            for (&word, first) in words.iter().zip((first..).step_by(64)) {
-                rows.extend(super::candidates::ones(word).map(|bit| first + bit as u32));
+            for (mut word, first) in words.iter().copied().zip((first..).step_by(64)) {
+                rows.extend((0..word.count_ones()).map(|_| {
+                    let bit = word.trailing_zeros();
+                    word &= word - 1;
+                    first + bit
+                }));
+            }
+        }
+    }
+}
+
+/// Sets `places` to the indexes of the `scores` that are above `low` and at most `high`.
+pub fn select(scores: &[f32], (low, high): (f32, f32), places: &mut Vec<u32>) {
+    select_on(Simd::fastest(), scores, (low, high), places);
+}
+
+fn select_on(simd: Simd, scores: &[f32], (low, high): (f32, f32), places: &mut Vec<u32>) {
+    places.clear();
+    match simd {
+        // SAFETY: the processor has AVX-512, and with it POPCNT.
+        #[cfg(target_arch = "x86_64")]
+        Simd::Avx512 => unsafe { avx512::select(scores, (low, high), places) },
+        _ => {
+            let within = |score: &f32| (low < *score) & (*score <= high);
+            for (scores, first) in scores.chunks(16).zip((0..).step_by(16)) {
+                if scores.iter().fold(false, |any, score| any | within(score)) {
+                    places
+                        .extend((first..).zip(scores).filter(|(_, s)| within(s)).map(|(at, _)| at));
+                }
             }
         }
     }

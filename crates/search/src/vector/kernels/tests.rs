@@ -3,6 +3,8 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 
+const ROWS: u32 = 50;
+
 fn scalar_dot(width: Width, weights: &[i8], code: &[u8]) -> i32 {
     let odd = |dimension: usize| {
         let field = code[dimension % code.len()] >> (dimension / code.len() * width as usize);
@@ -11,40 +13,77 @@ fn scalar_dot(width: Width, weights: &[i8], code: &[u8]) -> i32 {
     weights.iter().enumerate().map(|(dimension, &weight)| i32::from(weight) * odd(dimension)).sum()
 }
 
+/// Random rows, or the ones whose sums are likeliest to overflow, and weights to match.
+fn sample(shape: Shape, extreme: bool, random: &mut Xoshiro256PlusPlus) -> (Vec<u8>, Vec<i8>) {
+    let mut bytes = Vec::new();
+    for _ in 0..ROWS {
+        bytes.extend((0..shape.code_bytes()).map(|_| if extreme { 255 } else { random.random() }));
+        bytes.extend(Factors { bias: random.random(), scale: random.random() }.as_bytes());
+    }
+    let weight = |_| if extreme { -127 } else { random.random_range(-127..=127) };
+    (bytes, (0..shape.dimensions()).map(weight).collect())
+}
+
+fn weights(values: &[i8], margin: f32) -> Weights<'_> {
+    Weights { values, sum: values.iter().copied().map(i32::from).sum(), gain: 0.3, margin }
+}
+
+fn scalar_score(codes: CodeRows<'_>, row: u32, weights: Weights<'_>) -> f32 {
+    let (code, Factors { bias, scale }) = split_row(codes.row(row));
+    let dot = scalar_dot(codes.shape.width, weights.values, code) as f32;
+    bias - scale * (weights.gain * dot + weights.margin)
+}
+
 #[test]
 fn every_instruction_set_scores_as_scalar_code_does() {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     for width in [Width::One, Width::Two, Width::Four, Width::Eight] {
-        let longest = 10_752 / width.fields();
-        for (code_bytes, extreme) in [16, 48, 64, 96, 128, 384, longest]
-            .into_iter()
-            .flat_map(|code_bytes| [(code_bytes, false), (code_bytes, true)])
-        {
-            let codes: Vec<u8> =
-                (0..50 * code_bytes).map(|_| if extreme { 255 } else { random.random() }).collect();
-            let values: Vec<i8> = (0..code_bytes * width.fields())
-                .map(|_| if extreme { -127 } else { random.random_range(-127..=127) })
-                .collect();
-            let factors: Vec<_> = (0..50)
-                .map(|_| Factors { bias: random.random(), scale: random.random() })
-                .collect();
-            let block =
-                CodeRows { width, code_bytes, first_row: 7, codes: &codes, factors: &factors };
-            let sum = values.iter().copied().map(i32::from).sum();
-            let weights = Weights { values: &values, sum, gain: 0.3, margin: 0.1 };
-            for count in [0, 1, 2, 3, 4, 5, 150] {
-                let rows: Vec<u32> = (0..count).map(|_| random.random_range(7..57)).collect();
-                let expected = rows.iter().map(|&row| {
-                    let dot = scalar_dot(width, &values, block.code(row)) as f32;
-                    block.factors(row).bias - block.factors(row).scale * (0.3 * dot + 0.1)
-                });
-                let expected: Vec<f32> = expected.collect();
-                for simd in Simd::available() {
-                    let mut scores = vec![0.0; count];
-                    block.score_on(simd, weights, &rows, &mut scores);
-                    assert_eq!(scores, expected, "{simd:?}, {width:?}, {code_bytes} bytes");
+        for dimensions in [1, 48, 128, 384, 512, 768, 1536, 16_384] {
+            for extreme in [false, true] {
+                let shape = Shape::new(width, dimensions);
+                let (bytes, values) = sample(shape, extreme, &mut random);
+                let (codes, weights) =
+                    (CodeRows { shape, first_row: 7, bytes: &bytes }, weights(&values, 0.1));
+                for count in [0, 1, 3, 4, 15, 16, 17, 150] {
+                    let rows: Vec<u32> =
+                        (0..count).map(|_| random.random_range(7..7 + ROWS)).collect();
+                    let expected: Vec<_> =
+                        rows.iter().map(|&row| 2.0 + scalar_score(codes, row, weights)).collect();
+                    let mut batch = Batch::new(shape);
+                    batch.push(codes, &rows);
+                    for simd in Simd::available() {
+                        let mut scores = vec![2.0; count];
+                        batch.score_on(simd, weights, &mut scores);
+                        assert_eq!(scores, expected, "{simd:?}, {shape:?}");
+                    }
                 }
             }
+        }
+    }
+}
+
+#[test]
+#[should_panic = "row outside its codes"]
+fn a_batch_refuses_a_row_that_its_codes_lack() {
+    let shape = Shape::new(Width::Eight, 16);
+    Batch::new(shape).push(CodeRows { shape, first_row: 7, bytes: &[0; 48] }, &[7, 8, 9]);
+}
+
+#[test]
+fn every_instruction_set_finds_the_first_nearest_centroid() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    for (dimensions, count) in [(16, 1), (16, 200), (128, 16), (768, 37)] {
+        let shape = Shape::new(Width::Eight, dimensions);
+        let samples: [_; Panel::ROWS] = std::array::from_fn(|_| sample(shape, false, &mut random));
+        let codes = CodeRows { shape, first_row: 0, bytes: &samples[0].0 };
+        let rows = samples.each_ref().map(|(_, values)| weights(values, 0.0));
+        let options: Vec<u32> = (0..count).map(|_| random.random_range(0..ROWS)).collect();
+        let expected = rows.map(|row| {
+            let score = |place: &usize| scalar_score(codes, options[*place], row);
+            (0..count).min_by(|left, right| score(left).total_cmp(&score(right))).unwrap()
+        });
+        for simd in Simd::available() {
+            assert_eq!(Panel::new_on(simd, codes, &options).nearest(&rows), expected, "{simd:?}");
         }
     }
 }
@@ -62,12 +101,14 @@ fn sums_include_the_dimensions_beyond_the_last_whole_lane() {
 }
 
 #[test]
-fn selection_handles_negative_scores_and_ties() {
-    let scores = [3.0, -1.0, -2.0, 0.0, -2.0];
-    assert_eq!(floats::least(&scores), 2);
-    assert_eq!(floats::not_above(&scores, -1.0), 0b10110);
-    assert_eq!(floats::not_above(&[0.0; 64], 0.0), u64::MAX);
-    assert_eq!(floats::not_above(&[], 0.0), 0);
+fn every_instruction_set_selects_the_same_scores() {
+    let scores = [3.0, -1.0, f32::NAN, 0.0, -2.0].repeat(7);
+    let expected: Vec<u32> = (0..35).filter(|place| [1, 3].contains(&(place % 5))).collect();
+    for simd in Simd::available() {
+        let mut places = vec![99];
+        select_on(simd, &scores, (-2.0, 0.0), &mut places);
+        assert_eq!(places, expected, "{simd:?}");
+    }
 }
 
 #[test]

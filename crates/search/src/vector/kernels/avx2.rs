@@ -1,0 +1,66 @@
+//! Scoring with AVX2: each half of a register holds a lane of one code.
+
+use std::arch::x86_64::*;
+
+use super::{Batch, LANE_BYTES, Weights};
+
+/// # Safety
+/// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`.
+#[target_feature(enable = "avx2")]
+pub unsafe fn score<const FIELDS: usize>(
+    batch: &Batch<'_>,
+    weights: Weights<'_>,
+    scores: &mut [f32],
+) {
+    let code_bytes = batch.shape.code_bytes();
+    batch.score_fours(weights, scores, |[a, b, c, d]| {
+        let mut sums = [_mm256_setzero_si256(); 2];
+        for lane in 0..code_bytes / LANE_BYTES {
+            let at = lane * LANE_BYTES;
+            for (sum, (low, high)) in sums.iter_mut().zip([(a, c), (b, d)]) {
+                // SAFETY: each load ends within its code, or within that field's weights.
+                let products = unsafe {
+                    let (low, high) = (low.as_ptr().add(at), high.as_ptr().add(at));
+                    let bytes = _mm256_loadu2_m128i(high.cast(), low.cast());
+                    products::<FIELDS>(bytes, weights.values.as_ptr().add(at), code_bytes)
+                };
+                *sum = _mm256_add_epi32(*sum, products);
+            }
+        }
+        let pairs = _mm256_hadd_epi32(sums[0], sums[1]);
+        let (low, high) = (_mm256_castsi256_si128(pairs), _mm256_extracti128_si256::<1>(pairs));
+        zerocopy::transmute!(_mm_hadd_epi32(low, high))
+    });
+}
+
+/// Partial sums for one lane of two codes. Whole bytes go a nibble at a time, since `maddubs`
+/// would saturate; sums of narrower fields stay below 2 * 2 * 15 * 128.
+///
+/// # Safety
+/// `weights` must have a lane at each of `FIELDS` steps of `code_bytes`.
+#[inline(always)]
+unsafe fn products<const FIELDS: usize>(
+    bytes: __m256i,
+    weights: *const i8,
+    code_bytes: usize,
+) -> __m256i {
+    // SAFETY: the caller vouches for the weights.
+    unsafe {
+        let bits = (8 / FIELDS).min(4);
+        let mask = _mm256_set1_epi8((1 << bits) - 1);
+        let mut sum = _mm256_setzero_si256();
+        let mut high_nibbles = _mm256_setzero_si256();
+        for part in 0..8 / bits {
+            let weights = _mm_loadu_si128(weights.add(part % FIELDS * code_bytes).cast());
+            let shifted = _mm256_srl_epi16(bytes, _mm_cvtsi32_si128((part * bits) as i32));
+            let values = _mm256_and_si256(shifted, mask);
+            let pairs = _mm256_maddubs_epi16(values, _mm256_broadcastsi128_si256(weights));
+            if part < FIELDS {
+                sum = _mm256_add_epi16(sum, pairs);
+            } else {
+                high_nibbles = _mm256_madd_epi16(pairs, _mm256_set1_epi16(16));
+            }
+        }
+        _mm256_add_epi32(_mm256_madd_epi16(sum, _mm256_set1_epi16(1)), high_nibbles)
+    }
+}

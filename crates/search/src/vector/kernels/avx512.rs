@@ -1,0 +1,293 @@
+//! The kernels for AVX-512 with VNNI, whose `dpbusd` multiplies and adds 64 pairs of bytes.
+
+use std::arch::x86_64::*;
+
+use super::batch::STEP_ROWS;
+use super::panel::Line;
+use super::{Batch, Factors, LANE_BYTES, LINE_BYTES, Panel, Weights};
+
+/// # Safety
+/// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`, and
+/// `scores` an element for each row.
+#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vnni")]
+pub unsafe fn score<const FIELDS: usize>(
+    batch: &Batch<'_>,
+    weights: Weights<'_>,
+    scores: &mut [f32],
+) {
+    // SAFETY: the caller vouches for the sizes.
+    unsafe {
+        // A constant size unrolls the loops and keeps the weights in registers. Codes of 128
+        // dimensions are short enough for that to matter.
+        match batch.shape.code_bytes() {
+            bytes if bytes == 128 / FIELDS => {
+                score_sized::<FIELDS>(batch, 128 / FIELDS, weights, scores)
+            }
+            bytes => score_sized::<FIELDS>(batch, bytes, weights, scores),
+        }
+    }
+}
+
+/// # Safety
+/// As [`score`], and `code_bytes` must be the shape's.
+#[inline(always)]
+unsafe fn score_sized<const FIELDS: usize>(
+    batch: &Batch<'_>,
+    code_bytes: usize,
+    weights: Weights<'_>,
+    scores: &mut [f32],
+) {
+    let (whole, rest) = batch.starts.as_chunks::<STEP_ROWS>();
+    let last = rest.first().map(|&first| std::array::from_fn(|at| *rest.get(at).unwrap_or(&first)));
+    let ahead = batch.rows_ahead();
+    // SAFETY: each start is that of a whole row, and the mask keeps stores within `scores`.
+    unsafe {
+        let offset = _mm512_set1_epi32(batch.shape.width.top() * weights.sum);
+        for (step, starts) in whole.iter().chain(&last).enumerate() {
+            let mut partial = [_mm512_setzero_si512(); 4];
+            for (quarter, four) in starts.as_chunks::<4>().0.iter().enumerate() {
+                let next = step * STEP_ROWS + 4 * quarter + ahead;
+                for &start in batch.starts.get(next..next + 4).unwrap_or(&[]) {
+                    prefetch_row(start, code_bytes + size_of::<Factors>());
+                }
+                partial[quarter] = if code_bytes.is_multiple_of(LINE_BYTES) {
+                    wide_sums::<FIELDS>(weights.values.as_ptr(), *four, code_bytes)
+                } else {
+                    lane_sums::<FIELDS>(weights.values.as_ptr(), *four, code_bytes)
+                };
+            }
+            let dots = add_within_lanes(partial);
+            let dots = _mm512_cvtepi32_ps(_mm512_sub_epi32(_mm512_add_epi32(dots, dots), offset));
+            let (bias, scale) = factors(starts, code_bytes);
+            let gained = _mm512_mul_ps(_mm512_set1_ps(weights.gain), dots);
+            let gained = _mm512_add_ps(gained, _mm512_set1_ps(weights.margin));
+            let score = _mm512_sub_ps(bias, _mm512_mul_ps(scale, gained));
+            let mask = first_lanes(scores.len() - step * STEP_ROWS);
+            let out = scores.as_mut_ptr().add(step * STEP_ROWS);
+            _mm512_mask_storeu_ps(
+                out,
+                mask,
+                _mm512_add_ps(_mm512_maskz_loadu_ps(mask, out), score),
+            );
+        }
+    }
+}
+
+#[inline(always)]
+fn first_lanes(count: usize) -> __mmask16 {
+    ((1u32 << count.min(16)) - 1) as u16
+}
+
+#[inline(always)]
+fn prefetch_row(start: *const u8, row_bytes: usize) {
+    // SAFETY: a prefetch is only a hint, whatever the address.
+    let line = |at: usize| unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(at).cast()) };
+    (0..row_bytes / LINE_BYTES + 1).for_each(|index| line(index * LINE_BYTES));
+    line(row_bytes - 1);
+}
+
+/// The biases and the scales of 16 rows.
+///
+/// # Safety
+/// Each start must be that of a whole row.
+#[inline(always)]
+unsafe fn factors(starts: &[*const u8; STEP_ROWS], code_bytes: usize) -> (__m512, __m512) {
+    let mut pairs = [0u64; STEP_ROWS];
+    // SAFETY: a row's factors follow its code.
+    unsafe {
+        for (pair, start) in pairs.iter_mut().zip(starts) {
+            *pair = start.add(code_bytes).cast::<u64>().read_unaligned();
+        }
+        let [low, high]: [__m512; 2] = zerocopy::transmute!(pairs);
+        let even = _mm512_add_epi32(lane_numbers(), lane_numbers());
+        let odd = _mm512_add_epi32(even, _mm512_set1_epi32(1));
+        (_mm512_permutex2var_ps(low, even, high), _mm512_permutex2var_ps(low, odd, high))
+    }
+}
+
+/// Four partial dot products for each of four codes, in a 128-bit lane each. It gives each code a
+/// register of its own.
+///
+/// # Safety
+/// The codes must have `code_bytes`, a multiple of [`LINE_BYTES`], with `FIELDS` weights a byte.
+#[inline(always)]
+unsafe fn wide_sums<const FIELDS: usize>(
+    weights: *const i8,
+    codes: [*const u8; 4],
+    code_bytes: usize,
+) -> __m512i {
+    let bits = 8 / FIELDS;
+    // SAFETY: each load ends within its code, or within that field's weights.
+    unsafe {
+        let mask = _mm512_set1_epi8((u8::MAX >> (8 - bits)) as i8);
+        let mut sums = [[_mm512_setzero_si512(); 2]; 4];
+        for line in 0..code_bytes / LINE_BYTES {
+            let at = line * LINE_BYTES;
+            for (sums, code) in sums.iter_mut().zip(codes) {
+                let bytes = _mm512_loadu_si512(code.add(at).cast());
+                for field in 0..FIELDS {
+                    let weights = _mm512_loadu_si512(weights.add(field * code_bytes + at).cast());
+                    let shifted = _mm512_srl_epi16(bytes, _mm_cvtsi32_si128((field * bits) as i32));
+                    let sum = &mut sums[field % 2];
+                    *sum = _mm512_dpbusd_epi32(*sum, _mm512_and_si512(shifted, mask), weights);
+                }
+            }
+        }
+        let both = |code: usize| _mm512_add_epi32(sums[code][0], sums[code][1]);
+        let fold = |left, right| {
+            let even = _mm512_shuffle_i32x4::<0b10_00_10_00>(left, right);
+            _mm512_add_epi32(even, _mm512_shuffle_i32x4::<0b11_01_11_01>(left, right))
+        };
+        fold(fold(both(0), both(1)), fold(both(2), both(3)))
+    }
+}
+
+/// As [`wide_sums`], but the codes share a register, which wastes nothing on short ones. Fields
+/// are masked where they lie, and their sums are shifted down once at the end.
+///
+/// # Safety
+/// The codes must have `code_bytes`, a multiple of [`LANE_BYTES`], with `FIELDS` weights a byte.
+#[inline(always)]
+unsafe fn lane_sums<const FIELDS: usize>(
+    weights: *const i8,
+    codes: [*const u8; 4],
+    code_bytes: usize,
+) -> __m512i {
+    let bits = 8 / FIELDS;
+    // SAFETY: each load ends within its code, or within that field's weights.
+    unsafe {
+        let mut sums = [_mm512_setzero_si512(); FIELDS];
+        for lane in 0..code_bytes / LANE_BYTES {
+            let at = lane * LANE_BYTES;
+            let load = |code: *const u8| _mm_loadu_si128(code.add(at).cast());
+            let bytes = _mm512_castsi128_si512(load(codes[0]));
+            let bytes = _mm512_inserti32x4::<1>(bytes, load(codes[1]));
+            let bytes = _mm512_inserti32x4::<2>(bytes, load(codes[2]));
+            let bytes = _mm512_inserti32x4::<3>(bytes, load(codes[3]));
+            for (field, sum) in sums.iter_mut().enumerate() {
+                let weights = _mm_loadu_si128(weights.add(field * code_bytes + at).cast());
+                let mask = _mm512_set1_epi8((u8::MAX >> (8 - bits) << (field * bits)) as i8);
+                let values = _mm512_and_si512(bytes, mask);
+                *sum = _mm512_dpbusd_epi32(*sum, values, _mm512_broadcast_i32x4(weights));
+            }
+        }
+        let mut total = sums[0];
+        for (field, &sum) in sums.iter().enumerate().skip(1) {
+            let shift = _mm_cvtsi32_si128((field * bits) as i32);
+            total = _mm512_add_epi32(total, _mm512_sra_epi32(sum, shift));
+        }
+        total
+    }
+}
+
+/// The sum of each 128-bit lane of each register, in that order.
+///
+/// # Safety
+/// The processor must have AVX-512.
+#[inline(always)]
+unsafe fn add_within_lanes([a, b, c, d]: [__m512i; 4]) -> __m512i {
+    // SAFETY: no memory is touched.
+    unsafe {
+        let ab = _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
+        let cd = _mm512_add_epi32(_mm512_unpacklo_epi32(c, d), _mm512_unpackhi_epi32(c, d));
+        let all = _mm512_add_epi32(_mm512_unpacklo_epi64(ab, cd), _mm512_unpackhi_epi64(ab, cd));
+        let order = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
+        _mm512_permutexvar_epi32(order, all)
+    }
+}
+
+#[inline(always)]
+fn lane_numbers() -> __m512i {
+    zerocopy::transmute!([0i32, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15])
+}
+
+/// See [`Panel::nearest`].
+///
+/// # Safety
+/// Each of `rows` must have `dimensions` values, a multiple of four.
+#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vnni")]
+pub unsafe fn nearest(
+    panel: &[Line],
+    dimensions: usize,
+    rows: &[Weights<'_>; Panel::ROWS],
+) -> [usize; Panel::ROWS] {
+    let mut least = [_mm512_set1_ps(f32::INFINITY); Panel::ROWS];
+    let mut places = [_mm512_setzero_si512(); Panel::ROWS];
+    // SAFETY: a line is an aligned register's worth of bytes.
+    let load = |line: &Line| unsafe { _mm512_load_si512(std::ptr::from_ref(line).cast()) };
+    for (group, lines) in panel.chunks_exact(dimensions / 4 + 2).enumerate() {
+        let [codes @ .., bias, scale] = lines else { continue };
+        let mut sums = [_mm512_setzero_si512(); Panel::ROWS];
+        for (word, line) in codes.iter().enumerate() {
+            for (sum, row) in sums.iter_mut().zip(rows) {
+                // SAFETY: there is a line for each four of a row's values.
+                let weights =
+                    unsafe { row.values.as_ptr().cast::<i32>().add(word).read_unaligned() };
+                *sum = _mm512_dpbusd_epi32(*sum, load(line), _mm512_set1_epi32(weights));
+            }
+        }
+        let here = _mm512_add_epi32(lane_numbers(), _mm512_set1_epi32((group * STEP_ROWS) as i32));
+        let (bias, scale) = (_mm512_castsi512_ps(load(bias)), _mm512_castsi512_ps(load(scale)));
+        for (index, row) in rows.iter().enumerate() {
+            let twice = _mm512_add_epi32(sums[index], sums[index]);
+            let dots =
+                _mm512_cvtepi32_ps(_mm512_sub_epi32(twice, _mm512_set1_epi32(255 * row.sum)));
+            let gained = _mm512_mul_ps(_mm512_set1_ps(row.gain), dots);
+            let score = _mm512_sub_ps(bias, _mm512_mul_ps(scale, gained));
+            let better = _mm512_cmp_ps_mask::<_CMP_LT_OQ>(score, least[index]);
+            least[index] = _mm512_mask_mov_ps(least[index], better, score);
+            places[index] = _mm512_mask_mov_epi32(places[index], better, here);
+        }
+    }
+    std::array::from_fn(|index| {
+        let overall = _mm512_set1_ps(_mm512_reduce_min_ps(least[index]));
+        let winners = _mm512_cmp_ps_mask::<_CMP_EQ_OQ>(least[index], overall);
+        _mm512_mask_reduce_min_epu32(winners, places[index]) as usize
+    })
+}
+
+/// See [`super::list_bits`].
+#[target_feature(enable = "avx512f,popcnt")]
+pub fn list_bits(words: &[u64], first: u32, rows: &mut Vec<u32>) {
+    let masks = words.iter().flat_map(|&word| [0, 16, 32, 48].map(|bit| (word >> bit) as u16));
+    rows.reserve(words.len() * 64);
+    // SAFETY: there is room for every bit.
+    unsafe { append_ones(masks, first, rows) };
+}
+
+/// See [`super::select`].
+#[target_feature(enable = "avx512f,popcnt")]
+pub fn select(scores: &[f32], (low, high): (f32, f32), places: &mut Vec<u32>) {
+    let masks = scores.chunks(16).map(|scores| {
+        let present = first_lanes(scores.len());
+        // SAFETY: the mask keeps the load within `scores`.
+        let scores = unsafe { _mm512_maskz_loadu_ps(present, scores.as_ptr()) };
+        let above = _mm512_mask_cmp_ps_mask::<_CMP_GT_OQ>(present, scores, _mm512_set1_ps(low));
+        _mm512_mask_cmp_ps_mask::<_CMP_LE_OQ>(above, scores, _mm512_set1_ps(high))
+    });
+    places.reserve(scores.len().next_multiple_of(16));
+    // SAFETY: there is room for every bit.
+    unsafe { append_ones(masks, 0, places) };
+}
+
+/// Appends `first` plus the position of each bit that is set, without a branch.
+///
+/// # Safety
+/// `out` must have room for 16 more elements for each mask.
+#[inline(always)]
+unsafe fn append_ones(masks: impl Iterator<Item = u16>, first: u32, out: &mut Vec<u32>) {
+    // SAFETY: each store starts at most 16 elements after the last, and initialises what it counts.
+    unsafe {
+        let (start, mut length) = (out.as_mut_ptr(), out.len());
+        let mut numbers = _mm512_add_epi32(lane_numbers(), _mm512_set1_epi32(first as i32));
+        for mask in masks {
+            _mm512_storeu_si512(
+                start.add(length).cast(),
+                _mm512_maskz_compress_epi32(mask, numbers),
+            );
+            length += mask.count_ones() as usize;
+            numbers = _mm512_add_epi32(numbers, _mm512_set1_epi32(16));
+        }
+        out.set_len(length);
+    }
+}

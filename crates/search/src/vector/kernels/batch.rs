@@ -1,0 +1,155 @@
+//! Coded rows from anywhere in memory, scored in one pass that loads ahead of itself.
+//!
+//! A selective filter leaves a row or two in each cluster. Scoring those cluster by cluster would
+//! wait for memory each time.
+
+use std::marker::PhantomData;
+use std::mem::MaybeUninit;
+
+use super::{CodeRows, Factors, Shape, Simd, Weights, Width, prefetch, split_row, vectorised};
+
+/// The kernels take this many rows at a time.
+pub(super) const STEP_ROWS: usize = 16;
+/// How far ahead of a scan its rows are requested from memory.
+const PREFETCH_BYTES: usize = 3072;
+
+pub struct Batch<'a> {
+    pub(super) shape: Shape,
+    /// Each points to a whole row of `shape` that lives for `'a`.
+    pub(super) starts: Vec<*const u8>,
+    rows: PhantomData<&'a [u8]>,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(shape: Shape) -> Self {
+        Self { shape, starts: Vec::new(), rows: PhantomData }
+    }
+
+    /// Empties it, to take rows of `shape`.
+    pub fn reset(&mut self, shape: Shape) {
+        self.shape = shape;
+        self.starts.clear();
+    }
+
+    /// Appends `rows`, which must be among `codes`.
+    #[inline]
+    pub fn push(&mut self, codes: CodeRows<'a>, rows: &[u32]) {
+        assert_eq!(codes.shape, self.shape);
+        self.starts.reserve(rows.len());
+        let room = &mut self.starts.spare_capacity_mut()[..rows.len()];
+        let end = locate(codes, rows, room);
+        assert!(rows.is_empty() || end <= codes.bytes.len(), "row outside its codes");
+        // SAFETY: `locate` wrote a start for each row.
+        unsafe { self.starts.set_len(self.starts.len() + rows.len()) };
+    }
+
+    /// The factors of the row that was pushed at `place`.
+    #[inline]
+    pub fn factors(&self, place: usize) -> Factors {
+        split_row(self.row(place)).1
+    }
+
+    #[inline(always)]
+    pub(super) fn row(&self, place: usize) -> &'a [u8] {
+        // SAFETY: `push` checked that a whole row starts there.
+        unsafe { std::slice::from_raw_parts(self.starts[place], self.shape.row_bytes()) }
+    }
+
+    /// Starts to load the first rows. Scoring keeps ahead of itself from there.
+    pub fn prefetch(&self) {
+        (0..self.rows_ahead().min(self.starts.len())).for_each(|place| prefetch(self.row(place)));
+    }
+
+    /// Adds each row's score to its element of `scores`.
+    pub fn score(&self, weights: Weights<'_>, scores: &mut [f32]) {
+        self.score_on(Simd::fastest(), weights, scores);
+    }
+
+    pub(super) fn score_on(&self, simd: Simd, weights: Weights<'_>, scores: &mut [f32]) {
+        // The kernels' loads and stores rely on these.
+        assert_eq!(weights.values.len(), self.shape.dimensions());
+        assert_eq!(self.starts.len(), scores.len());
+        self.prefetch();
+        match self.shape.width {
+            Width::One => self.score_fields::<8>(simd, weights, scores),
+            Width::Two => self.score_fields::<4>(simd, weights, scores),
+            Width::Four => self.score_fields::<2>(simd, weights, scores),
+            Width::Eight => self.score_fields::<1>(simd, weights, scores),
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn rows_ahead(&self) -> usize {
+        (PREFETCH_BYTES / self.shape.row_bytes()).max(4)
+    }
+
+    fn score_fields<const FIELDS: usize>(
+        &self,
+        simd: Simd,
+        weights: Weights<'_>,
+        scores: &mut [f32],
+    ) {
+        match simd {
+            Simd::Portable => self.score_fours(weights, scores, |codes| {
+                codes.map(|code| portable_dot::<FIELDS>(weights.values, code))
+            }),
+            // SAFETY: the processor has AVX2, and `score_on` checked the lengths.
+            #[cfg(target_arch = "x86_64")]
+            Simd::Avx2 => unsafe { super::avx2::score::<FIELDS>(self, weights, scores) },
+            // SAFETY: the processor has AVX-512 with VNNI, and `score_on` checked the lengths.
+            #[cfg(target_arch = "x86_64")]
+            Simd::Avx512 => unsafe { super::avx512::score::<FIELDS>(self, weights, scores) },
+        }
+    }
+
+    /// Scores four rows at a time, given their fields' dot products with the weights.
+    #[inline(always)]
+    pub(super) fn score_fours(
+        &self,
+        weights: Weights<'_>,
+        scores: &mut [f32],
+        dots: impl Fn([&[u8]; 4]) -> [i32; 4],
+    ) {
+        let offset = self.shape.width.top() * weights.sum;
+        let (ahead, rows) = (self.rows_ahead(), scores.len());
+        for (scores, at) in scores.chunks_mut(4).zip((0..).step_by(4)) {
+            (at + ahead..rows.min(at + ahead + 4)).for_each(|place| prefetch(self.row(place)));
+            let row = |lane: usize| split_row(self.row((at + lane).min(rows - 1)));
+            let four = [row(0), row(1), row(2), row(3)];
+            let dots = dots([four[0].0, four[1].0, four[2].0, four[3].0]);
+            for ((score, dot), (_, Factors { bias, scale })) in
+                scores.iter_mut().zip(dots).zip(four)
+            {
+                *score +=
+                    bias - scale * (weights.gain * (2 * dot - offset) as f32 + weights.margin);
+            }
+        }
+    }
+}
+
+vectorised! {
+    /// Writes where each of `rows` starts, and returns the offset at which the furthest ends.
+    pub fn locate(codes: CodeRows<'_>, rows: &[u32], starts: &mut [MaybeUninit<*const u8>]) -> usize {
+        let row_bytes = codes.shape.row_bytes() as u32;
+        let mut furthest = 0;
+        for (start, row) in starts.iter_mut().zip(rows) {
+            let index = row.wrapping_sub(codes.first_row);
+            furthest = furthest.max(index);
+            start.write(codes.bytes.as_ptr().wrapping_add(index as usize * row_bytes as usize));
+        }
+        (furthest as usize + 1) * row_bytes as usize
+    }
+}
+
+#[inline(always)]
+fn portable_dot<const FIELDS: usize>(weights: &[i8], code: &[u8]) -> i32 {
+    let bits = 8 / FIELDS;
+    let mut sum = 0i32;
+    for field in 0..FIELDS {
+        for (&byte, &weight) in code.iter().zip(&weights[field * code.len()..]) {
+            let value = (byte >> (field * bits)) & (u8::MAX >> (8 - bits));
+            sum = sum.wrapping_add(i32::from(value) * i32::from(weight));
+        }
+    }
+    sum
+}

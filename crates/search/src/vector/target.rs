@@ -1,0 +1,112 @@
+//! One segment as one approximate search sees it: the query in its frame, and its candidates.
+
+use std::cell::OnceCell;
+
+use freshet_format::{Block, Damaged, ReadError, Reader};
+
+use super::best::Best;
+use super::candidates::{Candidates, attempt, list_range};
+use super::codes::RoundedQuery;
+use super::index::Index;
+use super::kernels::{Batch, CodeRows, Shape};
+use super::rotation::rotate;
+use super::strip::Strip;
+
+pub struct Target<'a> {
+    pub segment: u32,
+    pub index: &'a Index,
+    pub candidates: &'a dyn Candidates,
+    pub query: RoundedQuery,
+    /// Each block of codes is looked up at most once. `None` is one that is not in memory.
+    blocks: Vec<OnceCell<Option<Block>>>,
+}
+
+impl<'a> Target<'a> {
+    pub fn new(
+        segment: u32,
+        index: &'a Index,
+        candidates: &'a dyn Candidates,
+        best: &Best,
+    ) -> Self {
+        let mut point = vec![0.0; index.directory.code_shape().dimensions()];
+        index.directory.frame.place_scaled(&best.query.0, best.query_scale, &mut point);
+        rotate(&mut point);
+        let blocks = vec![OnceCell::new(); index.codes.block_count()];
+        Self { segment, index, candidates, query: RoundedQuery::new(&point), blocks }
+    }
+
+    /// Appends the distance of the centroid of each of `clusters`, which never descend.
+    pub fn measure(
+        &self,
+        clusters: &[u32],
+        distances: &mut Vec<f32>,
+        reader: &Reader,
+    ) -> Result<(), ReadError> {
+        let (strip, shape) = (&self.index.centroids, self.index.directory.centroid_shape());
+        let mut complete = true;
+        for run in strip.runs(clusters) {
+            let start = distances.len();
+            distances.resize(start + run.len(), self.query.squared_length);
+            if let Some(block) = attempt(self.index.block(strip, run[0], reader), &mut complete)? {
+                let mut batch = Batch::new(shape);
+                batch.push(view(strip, shape, run[0], &block), run);
+                batch.score(self.query.weights(0.0), &mut distances[start..]);
+            }
+        }
+        if complete { Ok(()) } else { Err(ReadError::Missing) }
+    }
+
+    /// Appends every candidate.
+    pub fn list_all(&self, rows: &mut Vec<u32>) -> Result<(), ReadError> {
+        if !self.candidates.list(rows)? {
+            list_range(self.candidates, 0..self.index.directory.rows(), rows)?;
+        }
+        if !rows.is_sorted() || rows.last() >= Some(&self.index.directory.rows()) {
+            return Err(Damaged::new("filter lists rows that its segment lacks").into());
+        }
+        Ok(())
+    }
+
+    /// Sets `clusters` to the cluster of each of ascending `rows`.
+    pub fn clusters_of(&self, rows: &[u32], clusters: &mut Vec<u32>) {
+        let ends = &self.index.directory.starts[1..];
+        let mut cluster = 0;
+        clusters.clear();
+        clusters.extend(rows.iter().map(|&row| {
+            while ends[cluster] <= row {
+                // Counting several at once saves a mispredicted branch for each.
+                let next = ends[cluster..].first_chunk::<8>();
+                cluster += next.map_or(1, |next| next.iter().filter(|&&end| end <= row).count());
+            }
+            cluster as u32
+        }));
+    }
+
+    /// Sets `batch` to the codes of ascending `rows`.
+    pub fn gather<'t>(
+        &'t self,
+        rows: &[u32],
+        batch: &mut Batch<'t>,
+        reader: &Reader,
+    ) -> Result<(), ReadError> {
+        let (strip, shape) = (&self.index.codes, self.index.directory.code_shape());
+        let mut complete = true;
+        batch.reset(shape);
+        for run in strip.runs(rows) {
+            let cell = &self.blocks[strip.block_number(run[0])];
+            if cell.get().is_none() {
+                let _ = cell.set(attempt(self.index.block(strip, run[0], reader), &mut complete)?);
+            }
+            match cell.get() {
+                Some(Some(block)) => batch.push(view(strip, shape, run[0], block), run),
+                _ => complete = false,
+            }
+        }
+        if complete { Ok(()) } else { Err(ReadError::Missing) }
+    }
+}
+
+/// Views the block of `strip` that holds `row`.
+fn view<'a>(strip: &Strip, shape: Shape, row: u32, block: &'a Block) -> CodeRows<'a> {
+    CodeRows { shape, first_row: strip.rows_around(row).start, bytes: block }
+}
