@@ -7,8 +7,9 @@ use freshet_cluster::Cluster;
 use freshet_host::{Host, Instant};
 use freshet_model::{Answer, Error, QueryOutcome};
 use freshet_namespace::{Call, Failure, IdempotencyKey, Namespaces};
+use futures::FutureExt;
 
-use crate::admission::Admission;
+use crate::admission::{Admission, Admitted};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::gzip;
@@ -55,10 +56,9 @@ impl Owner {
         let work = Work { request, call, attempt, began };
         // Boxed, the rarer operations do not swell the future that every query moves about.
         let reply = match request.operation {
-            Operation::Query => self.admitted(&work, || self.query(&work)).await,
-            Operation::Recall => Box::pin(self.admitted(&work, || self.manage(&work))).await,
-            Operation::Write => Box::pin(self.write(&work)).await,
-            _ => Box::pin(self.manage(&work)).await,
+            Operation::Query => self.query(&work).await,
+            Operation::Write => self.write(&work).boxed().await,
+            _ => self.manage(&work).boxed().await,
         };
         match reply {
             Ok(reply) => Outcome::Replied(compress(&self.host, reply, request.accepts_gzip).await),
@@ -66,18 +66,15 @@ impl Owner {
         }
     }
 
-    async fn admitted<F: Future<Output = Result<Reply, Failure>>>(
-        &self,
-        work: &Work<'_>,
-        search: impl FnOnce() -> F,
-    ) -> Result<Reply, Failure> {
+    fn admit(&self, work: &Work<'_>) -> Result<Admitted, Failure> {
         let Request { tenant, name, .. } = work.request;
-        self.admission.admit(*tenant, name, work.began, search).map_err(Failure::Error)?.await
+        self.admission.admit(*tenant, name, work.began).map_err(Failure::Error)
     }
 
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
+        let admitted = self.admit(work)?;
         let ((query, options), _memory) = self.parse(work, api::parse_query).await?;
-        let outcome = self.namespaces.query(&work.call, &query).await?;
+        let outcome = admitted.run(self.namespaces.query(&work.call, &query)).await?;
         let execution = self.host.now() - work.began;
         let timing = api::Timing { execution, total: work.attempt.waited + execution };
         let size = rendered_bytes(&outcome);
@@ -96,7 +93,7 @@ impl Owner {
                 if !work.request.grant.as_ref().is_some_and(|grant| grant.covers(&source)) {
                     return Ok(Reply::forbidden());
                 }
-                Box::pin(self.namespaces.copy(&work.call, &source, work.key())).await?
+                self.namespaces.copy(&work.call, &source, work.key()).boxed().await?
             }
         };
         let total = work.attempt.waited + (self.host.now() - work.began);
@@ -127,8 +124,9 @@ impl Owner {
             Operation::Metadata => api::render_metadata(&namespaces.metadata(call).await?),
             Operation::Warm => namespaces.warm(call).await.map(|()| api::render_warm())?,
             Operation::Recall => {
+                let admitted = self.admit(work)?;
                 let (request, _memory) = self.parse(work, api::parse_recall).await?;
-                api::render_recall(&namespaces.recall(call, &request).await?)
+                api::render_recall(&admitted.run(namespaces.recall(call, &request)).await?)
             }
             Operation::Query | Operation::Write => unreachable!("`attempt` does these itself"),
         };

@@ -10,6 +10,7 @@ use std::time::Duration;
 use freshet_cluster::{Incarnation, Standing, View};
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
+use futures::FutureExt;
 
 use crate::admission::{Refusals, too_many_queries};
 use crate::courier::Courier;
@@ -119,8 +120,7 @@ impl Router {
             if request.operation == Operation::Query { QUERY_OVERRUN } else { LONG_OVERRUN };
         let limit = progress.deadline + overrun;
         let outcome = if view.me == Some(target.node) {
-            host.until(limit, Box::pin(self.owner.attempt(request, attempt, progress.received)))
-                .await
+            host.until(limit, self.owner.attempt(request, attempt, progress.received).boxed()).await
         } else {
             host.until(limit, self.courier.deliver(request, attempt, target.node)).await
         };

@@ -67,19 +67,18 @@ impl Admission {
         Arc::new(Self { machine: host.machine(), lane: Arc::new(lane), spare_threads })
     }
 
-    /// Runs `query` with its searches on the share of `tenant` and `name`, unless that is full.
-    pub(crate) fn admit<F: Future>(
+    /// Lets a query in, unless the share of `tenant` and `name` is full.
+    pub(crate) fn admit(
         &self,
         tenant: Tenant,
         name: &Name,
         now: Instant,
-        query: impl FnOnce() -> F,
-    ) -> Result<impl Future<Output = F::Output>, Error> {
+    ) -> Result<Admitted, Error> {
         let share = (tenant, (Some(name.clone()), ()));
         if self.queued() > 0 && self.lane.searches.lock().refuses(&share, now) {
             return Err(too_many_queries());
         }
-        Ok(SHARE.scope(share, query()))
+        Ok(Admitted(share))
     }
 
     /// The searches that are waiting for a thread.
@@ -90,6 +89,16 @@ impl Admission {
     /// The time that threads have spent searching since the node started.
     pub(crate) fn busy(&self) -> Duration {
         Duration::from_micros(self.lane.busy_microseconds.load(Relaxed))
+    }
+}
+
+/// A query that has been let in.
+pub(crate) struct Admitted(Share);
+
+impl Admitted {
+    /// Runs `query`, whose searches then count against its share.
+    pub(crate) fn run<F: Future>(self, query: F) -> impl Future<Output = F::Output> {
+        SHARE.scope(self.0, query)
     }
 }
 

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::connection::{self, Sweep};
 use super::peer::Called;
+use super::repoll::repolling;
 use super::site::{Process, Site};
 use super::tls::Tls;
 use crate::{IndexerNode, Keys, Node};
@@ -141,7 +142,8 @@ impl Port {
                 Ok(Some(socket)) => {
                     let (site, sweeps) = (self.site.clone(), self.sweeps.subscribe());
                     let opened = listener.found_empty;
-                    tokio::spawn(connection::serve(site, socket, opened, sweeps, place));
+                    let serve = Box::pin(connection::serve(site, socket, opened, sweeps, place));
+                    tokio::spawn(repolling(serve));
                     tokio::task::consume_budget().await;
                 }
                 Ok(None) => {}

@@ -5,6 +5,7 @@ mod body;
 mod connection;
 mod listener;
 mod peer;
+mod repoll;
 mod site;
 mod tls;
 
