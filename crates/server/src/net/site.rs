@@ -47,10 +47,6 @@ impl Site {
         connection: &Connection,
     ) -> Response<Bytes> {
         let (head, mut body) = request.into_parts();
-        if let (peer::pooled::PATH, Some(process)) = (head.uri.path(), self.process.get()) {
-            let answer = peer::pooled::answer(&head, body, &process.called).await;
-            return answer.unwrap_or_else(|| not_ready().into_response());
-        }
         let mut response = match self.answer_at_once(&head) {
             Some(response) => response,
             None if head.uri.path() == peer::PATH => return self.upgrade(head, connection),

@@ -43,13 +43,12 @@ pub struct Peers {
     host: Host,
     /// For each kind of traffic, by address.
     links: [Arc<Links>; 3],
-    pool: super::pooled::Pool,
 }
 
 impl Peers {
     /// A transport with no links yet.
     pub fn new(host: Host) -> Self {
-        Self { host, links: Default::default(), pool: Default::default() }
+        Self { host, links: Default::default() }
     }
 
     /// The link to `address`, and whether it has only now been opened.
@@ -77,9 +76,6 @@ impl Transport for Peers {
         service: Service,
         body: Bytes,
     ) -> Result<Bytes, CallError> {
-        if *super::pooled::CHOSEN {
-            return self.pool.call(to, secret, service, body).await;
-        }
         let began = self.host.now();
         let traffic = match service {
             Service::Cluster => Traffic::Membership,

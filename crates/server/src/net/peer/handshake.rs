@@ -109,7 +109,7 @@ async fn upgraded(upgrade: OnUpgrade) -> io::Result<Box<dyn Io>> {
     Ok(parts.io.into_inner())
 }
 
-pub(super) fn proof(secret: &Secret, role: &[u8], transcript: &[Token; 3]) -> Token {
+fn proof(secret: &Secret, role: &[u8], transcript: &[Token; 3]) -> Token {
     let mac = Hmac::<Sha256>::new_from_slice(&secret.0).expect("HMAC takes a key of any size");
     mac.chain_update(role).chain_update(transcript.as_flattened()).finalize().into_bytes().into()
 }

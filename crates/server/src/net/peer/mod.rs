@@ -11,7 +11,6 @@ mod callee;
 mod caller;
 mod frame;
 mod handshake;
-pub(super) mod pooled;
 #[cfg(test)]
 mod tests;
 
