@@ -12,7 +12,8 @@ mod arguments;
 mod check;
 mod client;
 mod clock;
-mod data;
+#[doc(hidden)]
+pub mod data;
 mod load;
 mod meter;
 mod plan;

@@ -34,6 +34,7 @@ pub use all_vectors::AllVectors;
 pub use build::IndexBuilder;
 pub use candidates::Candidates;
 pub use index::{Directory, Index};
+pub use kernels::floats::dot;
 pub use nearest::Nearest;
 pub use tail::TailVectors;
 

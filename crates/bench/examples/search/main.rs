@@ -1,0 +1,84 @@
+//! Search alone, on one core, with no cluster: the recall, time and cold reads of each class of
+//! filter, or with `--scan` the speed of the tail's exact scan. Rows and filters are the headline's.
+//!
+//! `cargo run --release -p freshet-bench --example search -- --help`
+
+mod classes;
+mod scan;
+mod table;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Parser;
+use freshet_bench::data::metric::Metric;
+use freshet_bench::data::{Dataset, Source};
+use rustix::time::{ClockId, clock_gettime};
+
+use table::Table;
+
+/// As in a node. Its huge pages matter to a search that jumps about in memory.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Options {
+    /// The rows of each segment, oldest first; 0 for none.
+    #[arg(long, value_delimiter = ',', default_value = "1000000")]
+    segments: Vec<u32>,
+    /// Rows in the tail, in entries of 500.
+    #[arg(long, default_value_t = 0)]
+    tail: u32,
+    /// Hide every second row of the segments.
+    #[arg(long)]
+    hide_half: bool,
+    #[arg(long, default_value_t = 128)]
+    dimensions: usize,
+    #[arg(long, default_value = "cosine")]
+    metric: Metric,
+    /// Gaussian noise rather than topics.
+    #[arg(long)]
+    noise: bool,
+    /// A `.npy` file of vectors rather than generated ones.
+    #[arg(long)]
+    vectors: Option<PathBuf>,
+    /// A `.npy` file of held-out queries.
+    #[arg(long, requires = "vectors")]
+    queries: Option<PathBuf>,
+    #[arg(long, default_value_t = 10)]
+    top_k: usize,
+    /// Queries in each class.
+    #[arg(long, default_value_t = 200)]
+    samples: usize,
+    /// Only these classes of filter.
+    #[arg(long, value_delimiter = ',')]
+    classes: Vec<String>,
+    /// Compare the tail's scan, alone and shared, with a scan of full vectors.
+    #[arg(long)]
+    scan: bool,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+fn main() -> Result<()> {
+    let options = Options::parse();
+    let Options { dimensions, .. } = options;
+    let source = match options.vectors.clone() {
+        Some(vectors) => {
+            Source::File { vectors, queries: options.queries.clone(), attributes: None }
+        }
+        None if options.noise => Source::Gaussian { dimensions },
+        None => Source::Generated { dimensions },
+    };
+    let rows = options.segments.iter().sum::<u32>() + options.tail;
+    let table = Table::load(Dataset::new(&source, vec![rows], options.seed)?, &options)?;
+    if options.scan { scan::compare(&table, &options) } else { classes::measure(&table, &options) }
+}
+
+/// What `work` returns, and the seconds that it takes by `clock`.
+fn timed<T>(clock: ClockId, work: impl FnOnce() -> T) -> (T, f64) {
+    let start = clock_gettime(clock);
+    let output = work();
+    let spent = clock_gettime(clock) - start;
+    (output, spent.tv_sec as f64 + spent.tv_nsec as f64 * 1e-9)
+}

@@ -1,0 +1,118 @@
+//! One namespace's snapshot, with every block in memory.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use freshet_bench::data::filter::Filter;
+use freshet_bench::data::{Dataset, RowKey};
+use freshet_format::{Block, BlockKey, ObjectId, Reader};
+use freshet_model::{Changes, Document, Id, Name, Query, Scalar, Schema};
+use freshet_search::{Chunk, Segment, Snapshot, fold};
+use rayon::prelude::*;
+use rustix::time::ClockId;
+
+use crate::{Options, timed};
+
+const ENTRY_ROWS: u32 = 500;
+
+pub type Blocks = foldhash::HashMap<BlockKey, Block>;
+
+pub struct Table {
+    pub data: Dataset,
+    pub snapshot: Snapshot,
+    pub blocks: Arc<Blocks>,
+    /// What a cold open would have fetched.
+    pub fronts: Arc<Blocks>,
+}
+
+impl Table {
+    pub fn load(data: Dataset, options: &Options) -> Result<Self> {
+        let (schema, _) = write(&data, options, 0..1, None)?;
+        let entries = |ids: Range<u32>| -> Result<Vec<Changes>> {
+            let starts = ids.clone().into_par_iter().step_by(ENTRY_ROWS as usize);
+            let entry = |start: u32| {
+                let ids = start..ids.end.min(start + ENTRY_ROWS);
+                let (_, upserts) = write(&data, options, ids, Some(&schema))?;
+                Ok(Changes { upserts, deletes: Vec::new() })
+            };
+            starts.map(entry).collect()
+        };
+        let (mut blocks, mut fronts) = (Blocks::default(), Blocks::default());
+        let (mut infos, mut indexed) = (Vec::new(), 0);
+        for (object, &rows) in (0..).map(ObjectId).zip(&options.segments) {
+            let changes = entries(indexed..indexed + rows)?;
+            let folding = || fold(object, &schema, changes, false);
+            let (built, seconds) = timed(ClockId::ProcessCPUTime, folding);
+            let Some(built) = built? else { continue };
+            println!(
+                "segment of {rows} rows: {} MB, {seconds:.2} s of CPU",
+                built.info.bytes >> 20
+            );
+            for (key, block) in Block::split(BlockKey { object, offset: 0 }, &built.bytes)? {
+                if built.info.front.iter().any(|range| range.contains(&key.offset)) {
+                    fronts.insert(key, block.clone());
+                }
+                blocks.insert(key, block);
+            }
+            infos.push(built.info);
+            indexed += rows;
+        }
+        let mut tail = entries(indexed..indexed + options.tail)?;
+        if options.hide_half {
+            let deletes =
+                (0..u64::from(indexed)).step_by(2).map(|id| Id(Scalar::Uint(id))).collect();
+            tail.push(Changes { upserts: Vec::new(), deletes });
+        }
+        let chunks: Result<Vec<_>, _> =
+            tail.into_par_iter().map(|changes| Chunk::new(&schema, changes)).collect();
+
+        let (blocks, fronts) = (Arc::new(blocks), Arc::new(fronts));
+        let reader = Reader::new(blocks.clone());
+        let segments: Result<_, _> =
+            infos.iter().map(|info| Segment::open(info, &reader)).collect();
+        let snapshot = Snapshot::open(schema.clone(), segments?, &reader)?
+            .append(schema, &chunks?, &reader)?;
+        Ok(Self { data, snapshot, blocks, fronts })
+    }
+
+    /// The query that a client would make, with `ANN` or `kNN` as its `kind`.
+    pub fn query(
+        &self,
+        kind: &str,
+        vector: &[f32],
+        filter: &Filter,
+        top_k: usize,
+    ) -> Result<Query> {
+        let filters = match filter {
+            Filter::All => String::new(),
+            filter => format!(r#","filters":{filter}"#),
+        };
+        let body =
+            format!(r#"{{"rank_by":["vector","{kind}",{vector:?}],"top_k":{top_k}{filters}}}"#);
+        let (request, _) = freshet_api::parse_query(body.as_bytes())?;
+        request.bind(self.snapshot.schema())?.pop().context("no query")
+    }
+}
+
+/// The rows with `ids`, as a client's write would give them, and the schema afterwards.
+fn write(
+    data: &Dataset,
+    options: &Options,
+    ids: Range<u32>,
+    schema: Option<&Arc<Schema>>,
+) -> Result<(Arc<Schema>, Vec<Document>)> {
+    let mut vector = Vec::new();
+    let rows = ids.map(|id| {
+        let key = RowKey { namespace: 0, id, version: 0 };
+        data.vector(key, &mut vector);
+        format!(r#"{{"id":{id},"vector":{vector:?},{}}}"#, data.attributes(key))
+    });
+    let (rows, metric) = (rows.collect::<Vec<_>>().join(","), options.metric.wire_name());
+    let body = format!(r#"{{"distance_metric":"{metric}","upsert_rows":[{rows}]}}"#);
+    let freshet_api::Write::Batch(request) = freshet_api::parse_write(body.as_bytes())? else {
+        bail!("not a write of rows");
+    };
+    let batch = request.bind(&Name::new("search")?, schema)?.context("nothing to write")?;
+    Ok((batch.schema, batch.upserts))
+}
