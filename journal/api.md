@@ -3,8 +3,9 @@
 ## The problem
 
 A JSON value has no type until it meets a schema, and the schema that counts is the one at the write's place in the log.
-`[1, 2]` may be a vector, `[]int`, `[]uint` or `[]float`; a string may be text, a uuid, a date or a base64 vector. So some
-work has to happen in the namespace's serial commit path, 4,000 times a second, and it should be as little as possible.
+`[1, 2]` may be a vector, `[]int`, `[]uint` or `[]float`; a string may be text, a uuid, a date or a base64 vector. A write
+is bound before it queues, and again in the namespace's serial commit path if the schema has changed meanwhile, so binding
+should be as little work as possible.
 
 A request is therefore read twice. **Parsing** runs on the connection's thread and checks all that needs no schema.
 **Binding** types the values and hands out `Arc`s. Rows are held by column, so an attribute is looked up once for each
@@ -21,7 +22,7 @@ them. A query has a two-clause filter; a write has 10 rows of 3 attributes. In m
 | Query, only as a `serde_json::Value` | 0.8 | 5.6 | 1.3 | 29 |
 | Write: parse | 14 | 90 | 31 | 550 |
 | Write, only as a `serde_json::Value` | 5.9 | 57 | 13 | 366 |
-| **Write: bind, in the serial path** | **3.1** | **3.2** | **3.4** | **3.2** |
+| **Write: bind** | **3.1** | **3.2** | **3.4** | **3.2** |
 | Reply of 10 rows | 1.1 | 1.1 | 1.1 | 1.2 |
 
 Binding does not grow with the vectors, and 4,000 such batches take 1.3% of a core. (`f16` vectors are the exception:
@@ -56,9 +57,10 @@ through `parse_*` and `bind` in a throwaway release program; memory is the rise 
 The first parser split each level of a filter into raw parts, which is simple and rescans the text once for each level.
 It is now one visitor. The second row is serde quoting the unexpected string, escaped, into its error.
 
-**The last row is still true.** Two bytes of JSON become a 32-byte cell and then a 32-byte attribute, and about two seconds
-of that are in the commit path. The bound on values caps it for each list of a write, but a node counts only the body's
-bytes against its memory. A lower bound would refuse honest batches of a million rows.
+**The last row is still true.** Two bytes of JSON become a 32-byte cell and then a 32-byte attribute. The bound on values
+caps that for each list of a write, and a lower one would refuse honest batches of a million rows. A node used to count
+only the body's 38 MiB against its memory; it now counts an estimate of the parsed write, up to the size of the largest
+body, so such writes take turns. Nothing is counted while one is still being parsed.
 
 ## What the contract leaves open
 
@@ -96,6 +98,6 @@ schemathesis validates every reply against it.
   with extreme values, of which at least a quarter must succeed.
 - **The SDKs' own live tests** were run once, and are not kept here. Of TypeScript's 23, 13 pass. Six need text search;
   the other four expect the hosted service's defaults for `full_text_search` (two), ten existing namespaces, and a query
-  slower than 2 ms. Python's failures were text search, customer-managed keys, billing figures, and tests of the client alone.
+  slower than 2 ms. Python's failures were text search, customer-managed keys, billing figures, tests of the client alone, and one module that did not import.
 - LlamaIndex's store could not be installed from the package index, so only its `full_text_search` declaration is tested.
 - A request that is not valid HTTP is answered by hyper with an empty 400, not with our error body.

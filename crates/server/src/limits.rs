@@ -65,11 +65,21 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
-    /// Refuses a body that could never be accepted.
-    pub(crate) fn check_size(&self, bytes: u64) -> Result<(), Error> {
+    fn largest_body_bytes(&self) -> u64 {
         let Limits { max_body_bytes, body_memory_bytes, .. } = self.memory.limits;
         // A compressed body and its inflated copy must both fit in one key's half.
-        let limit = max_body_bytes.min(body_memory_bytes / 4);
+        max_body_bytes.min(body_memory_bytes / 4)
+    }
+
+    /// Covers what a body was parsed into. It counts as no more than the largest body, so that a
+    /// request of an allowed size is accepted at least when it is alone.
+    pub(crate) fn cover_parsed(&mut self, bytes: u64) -> Result<(), Error> {
+        self.grow_to(bytes.min(self.largest_body_bytes()) as usize)
+    }
+
+    /// Refuses a body that could never be accepted.
+    pub(crate) fn check_size(&self, bytes: u64) -> Result<(), Error> {
+        let limit = self.largest_body_bytes();
         if bytes > limit {
             return Err(Error::TooLarge(format!("the request body is over {limit} bytes")));
         }
@@ -117,6 +127,21 @@ mod tests {
     use super::*;
 
     const MIB: usize = 1 << 20;
+
+    #[test]
+    fn small_bodies_that_parse_into_much_memory_take_turns() {
+        let memory = BodyMemory::new(Limits { body_memory_bytes: 4 << 20, ..Limits::default() });
+        let columns: String = (0..1000).map(|name| format!(r#","{name}":{:?}"#, [0; 30])).collect();
+        let ids: Vec<_> = (0..30).collect();
+        let body = format!(r#"{{"upsert_columns":{{"id":{ids:?}{columns}}}}}"#);
+        let Ok(freshet_api::Write::Batch(write)) = freshet_api::parse_write(body.as_bytes()) else {
+            panic!("a valid write");
+        };
+        let mut reservations = [(); 3].map(|()| memory.reserve(Tenant(1)));
+        let covered = reservations.each_mut().map(|it| it.cover_parsed(write.memory_bytes()));
+        assert!(body.len() < MIB / 10);
+        assert!(matches!(covered, [Ok(()), Ok(()), Err(Error::Overloaded { .. })]));
+    }
 
     #[test]
     fn one_key_cannot_take_all_the_memory_for_bodies() {

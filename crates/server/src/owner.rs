@@ -83,10 +83,11 @@ impl Owner {
     }
 
     async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
-        let (write, _memory) = self.parse(work, api::parse_write).await?;
+        let (write, mut memory) = self.parse(work, api::parse_write).await?;
         self.check_awake(work)?;
         let outcome = match write {
             api::Write::Batch(batch) => {
+                memory.cover_parsed(batch.memory_bytes()).map_err(Failure::Error)?;
                 self.namespaces.write(&work.call, batch, work.key()).await?
             }
             api::Write::Copy(source) => {

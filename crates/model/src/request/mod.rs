@@ -1,7 +1,7 @@
 //! Requests as clients send them, and their binding to a schema.
 //!
 //! A request is checked twice. Whatever can be judged without a schema is judged when it is built,
-//! on the connection's thread. *Binding* does the rest, and for a write runs in the namespace's
+//! on the connection's thread. *Binding* does the rest, and for a write may run in the namespace's
 //! serial commit path, so it mostly hands out `Arc`s that were filled earlier.
 
 mod declaration;

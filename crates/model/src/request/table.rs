@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use super::limits::{MAX_ATTRIBUTES, MAX_ID_BYTES, MAX_WRITE_ROWS, MAX_WRITE_VALUES};
 use super::vector::vector_from_literal;
 use super::{Literal, check_attribute_name};
-use crate::{Error, Id, Scalar, ScalarType, Vector, refuse};
+use crate::{AttributeId, Document, Error, Id, Scalar, ScalarType, Value, Vector, refuse};
 
 /// A column whose first cell is at least this long may be a vector under a name of its own.
 const LIKELY_VECTOR_BYTES: u64 = 128;
@@ -118,7 +118,7 @@ impl Table {
     }
 
     /// Reads as vectors the columns that look like them. Only the schema can say which one is,
-    /// and by then the write holds up its namespace's commit path.
+    /// and by then the write may hold up its namespace's commit path.
     pub(super) fn prepare_vectors(&self) {
         for column in &self.columns {
             let first = column.cells.first().map(|(_, value)| value);
@@ -126,6 +126,18 @@ impl Table {
                 let _ = column.vectors();
             }
         }
+    }
+
+    /// Roughly what these rows take, here and again in the batch that they are bound to.
+    pub(super) fn memory_bytes(&self) -> u64 {
+        let row_bytes = size_of::<Id>() + size_of::<Document>();
+        let value_bytes = size_of::<(usize, Literal)>() + size_of::<(AttributeId, Value)>();
+        let numbers = self.columns.iter().flat_map(Column::values);
+        let numbers = numbers.filter(|value| matches!(value, Literal::Numbers(_)));
+        let numbers: usize = numbers.filter_map(Literal::array_length).sum();
+        let overhead =
+            self.rows() * row_bytes + self.values * value_bytes + numbers * size_of::<Scalar>();
+        self.logical_bytes + overhead as u64
     }
 
     pub(super) fn find(&self, name: &str) -> Option<&Column> {

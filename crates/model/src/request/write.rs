@@ -109,6 +109,12 @@ impl WriteRequest {
     pub fn logical_bytes(&self) -> u64 {
         self.0.tables().map(|table| table.logical_bytes).sum()
     }
+
+    /// Roughly the memory that the request takes once it is bound. With many small values that is
+    /// thirty times its body.
+    pub fn memory_bytes(&self) -> u64 {
+        self.0.tables().map(Table::memory_bytes).sum()
+    }
 }
 
 impl Operations {
