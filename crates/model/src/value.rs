@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ScalarType;
+
 /// One value. Values of one type are ordered as the API orders them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Scalar {
@@ -25,6 +27,19 @@ pub enum Scalar {
 }
 
 impl Scalar {
+    /// Its type.
+    pub fn scalar_type(&self) -> ScalarType {
+        match self {
+            Self::Bool(_) => ScalarType::Bool,
+            Self::Int(_) => ScalarType::Int,
+            Self::Uint(_) => ScalarType::Uint,
+            Self::Float(_) => ScalarType::Float,
+            Self::String(_) => ScalarType::String,
+            Self::Uuid(_) => ScalarType::Uuid,
+            Self::Datetime(_) => ScalarType::Datetime,
+        }
+    }
+
     /// The size that billing and backlog limits count.
     pub fn logical_bytes(&self) -> u64 {
         match self {

@@ -3,8 +3,6 @@
 use freshet_format::Damaged;
 use freshet_model::{AttributeId, Changes, Id, Scalar, Schema, Value};
 
-use crate::key::type_of;
-
 /// Checks everything about `changes` but that their ids are distinct.
 pub(crate) fn check_changes(schema: &Schema, changes: &Changes) -> Result<(), Damaged> {
     let dimensions = schema.vector.as_ref().map(|vector| vector.dimensions as usize);
@@ -25,7 +23,7 @@ pub(crate) fn check_changes(schema: &Schema, changes: &Changes) -> Result<(), Da
 }
 
 pub(crate) fn check_id(schema: &Schema, id: &Id) -> Result<(), Damaged> {
-    if type_of(&id.0) == schema.id { Ok(()) } else { Err(Damaged::new("id of the wrong type")) }
+    if id.0.scalar_type() == schema.id { Ok(()) } else { Err(Damaged::new("id of the wrong type")) }
 }
 
 pub(crate) fn check_value(
@@ -34,7 +32,7 @@ pub(crate) fn check_value(
     value: &Value,
 ) -> Result<(), Damaged> {
     let fits = schema.attributes.get(usize::from(attribute.0)).is_some_and(|declared| {
-        let fits = |scalar: &Scalar| type_of(scalar) == declared.element;
+        let fits = |scalar: &Scalar| scalar.scalar_type() == declared.element;
         declared.array == matches!(value, Value::Array(_)) && value.elements().iter().all(fits)
     });
     if fits { Ok(()) } else { Err(Damaged::new("attribute does not fit the schema")) }

@@ -69,18 +69,6 @@ pub(crate) fn float_of(number: u64) -> f64 {
     f64::from_bits(if number & SIGN == 0 { !number } else { number ^ SIGN })
 }
 
-pub(crate) fn type_of(scalar: &Scalar) -> ScalarType {
-    match scalar {
-        Scalar::Bool(_) => ScalarType::Bool,
-        Scalar::Int(_) => ScalarType::Int,
-        Scalar::Uint(_) => ScalarType::Uint,
-        Scalar::Float(_) => ScalarType::Float,
-        Scalar::String(_) => ScalarType::String,
-        Scalar::Uuid(_) => ScalarType::Uuid,
-        Scalar::Datetime(_) => ScalarType::Datetime,
-    }
-}
-
 /// A [`Key`] that borrows nothing.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum OwnedKey {

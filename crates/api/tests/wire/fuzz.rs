@@ -4,7 +4,7 @@
 //! `FRESHET_FUZZ_CASES` and `FRESHET_FUZZ_SEED` make the run longer or different.
 
 use freshet_api::{parse_recall, parse_schema_update};
-use freshet_model::{Batch, Document, Error, Name, Output, Query, Ranking, Scalar, ScalarType};
+use freshet_model::{Batch, Document, Error, Name, Output, Query, Ranking};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -80,29 +80,19 @@ fn mutate(requests: &[Value], rng: &mut StdRng) -> Vec<u8> {
     body
 }
 
-fn type_of(scalar: &Scalar) -> ScalarType {
-    match scalar {
-        Scalar::Bool(_) => ScalarType::Bool,
-        Scalar::Int(_) => ScalarType::Int,
-        Scalar::Uint(_) => ScalarType::Uint,
-        Scalar::Float(_) => ScalarType::Float,
-        Scalar::String(_) => ScalarType::String,
-        Scalar::Uuid(_) => ScalarType::Uuid,
-        Scalar::Datetime(_) => ScalarType::Datetime,
-    }
-}
-
 fn check_batch(batch: Batch, before: &Namespace) {
     let schema = &batch.schema;
     let patches = batch.patches.iter().map(|(id, patch)| patch.as_row(id.clone()));
     let rows: Vec<Document> = batch.upserts.iter().cloned().chain(patches).collect();
     for row in &rows {
-        assert_eq!(type_of(&row.id.0), schema.id);
+        assert_eq!(row.id.0.scalar_type(), schema.id);
         assert!(row.attributes.is_sorted_by(|left, right| left.0 < right.0));
         for (id, value) in &row.attributes {
             let attribute = &schema.attributes[usize::from(id.0)];
             assert_eq!(matches!(value, freshet_model::Value::Array(_)), attribute.array);
-            assert!(value.elements().iter().all(|scalar| type_of(scalar) == attribute.element));
+            assert!(
+                value.elements().iter().all(|scalar| scalar.scalar_type() == attribute.element)
+            );
         }
         for (condition, stored) in batch.patch_condition.iter().zip(&before.documents) {
             condition.holds(stored, Some(row));
