@@ -10,3 +10,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A change that finds no namespace was answered without a look at the receipts. | A resent patch reported 0 rows, and a resent deletion 404, though the first attempt had been applied. | Simulation: a duplicate's answer differed, in 2 of the first 48 seeds | `a_resent_change_gets_its_first_answer_after_its_namespace_is_deleted` |
 | On a node at its limit of open namespaces, one opened by a sweep ranked last and was released within a second. | A busy node never indexed or purged what a lost node had left, and claimed it again at every sweep. | Simulation: 2 of 120 seeds ran through hundreds of epochs | `a_node_that_is_full_of_namespaces_in_use_still_sweeps` |
 | A copy whose destination was released and swept while an indexer worked found its own output gone. | A 500 that reported damage where there was none. | Simulation: 1 of 400 seeds | `a_copy_whose_output_is_collected_tries_again` |
+| Nothing bounded the blocks that concurrent queries pin. | Overloaded on data larger than its cache, a node took ten times its memory limit, and its writes waited for seconds. | A benchmark with a 256 MiB cache ([memory.md](memory.md)) | `newcomers_wait_while_earlier_queries_fill_the_limit` in `crates/namespace/src/pins.rs` covers the bound; only that benchmark covers its use |

@@ -55,3 +55,9 @@ and before its reply; when it heals, changes already received are applied, howev
 - **No orphans.** A child that watched a pipe could not notice anything while paused. So each child asks Linux for SIGKILL
   at its parent's death. That signal follows the parent *thread*, so one thread that never ends starts all children. On
   other systems, children outlive a launcher that is killed outright.
+
+## End-to-end tests (`crates/freshet/tests/cluster`)
+Each test has its own cluster with the bucket at 100-200 ms, and compares a namespace with a plain map. They poll for outcomes with
+a patience of two minutes and never assert speed; a panic in any process's log fails the test. On the system's first run, 35 of 36
+passed. Two tests were wrong: one watched for a takeover through the very node it had cut off, and one gave the disk cache 8 MiB,
+below the size at which it is switched on, so its limit could not be exceeded. What they missed is in [memory.md](memory.md).

@@ -1,0 +1,40 @@
+# A node's memory when the data does not fit
+
+## The problem
+The caches kept their limits and every test passed, but a node with `--cache-memory 256MiB` over 1.1 GB of vectors
+grew to 1.9 GB once queries came faster than its disk cache could feed them, and its writes timed out. A query pins the
+blocks it fetches, about 10 MB here, so that it makes progress however small the cache. Nothing bounded how many queries did
+so at once, and a commit's own lookups queued behind all their reads.
+
+## What was built
+A query that misses memory waits its turn until the pinned total is under an eighth of the cache, or 64 MiB
+(`crates/namespace/src/pins.rs`); after 5 s it gets a 429. It waits only before its first fetch, because queries that waited
+while holding blocks could deadlock. Warm queries and writes never wait there. A plain count of queries was not built: one
+query pins anything from kilobytes to a scan's 64 MiB window.
+
+## Measured
+One run each, on 32 shared cores with a load average of about 45. The limits add up to 352 MiB (cache 256, pins 64, backlog 32).
+
+    freshet bench headline --nodes 1 --indexers 1 --namespaces 4 --rows 2200000 --largest 1000000 \
+      --query-rate Q --write-rate 400 --warm-up 4 --seconds 10 --keep DIR --node-flags "--cache-memory 256MiB \
+      --cache-disk 4GiB --backlog-limit 32MiB --node-backlog-limit 32MiB --threads 4 --grace 3000"
+
+| Queries a second | | Peak MiB | Query p50 / p99 ms | Write p50 / p99 ms |
+|---|---|---|---|---|
+| 400 (overload) | no bound | 2,655 | 1,376 / 3,834 | 6,029 / 10,748 |
+| 400 | **bounded** | 596 | 3,178 / 3,670 | 211 / 365 |
+| 60 | no bound | 547 | 11 / 385 | 182 / 244 |
+| 60 | **bounded** | 527 | 12 / 397 | 184 / 283 |
+| 60 | bounded, `MIMALLOC_ALLOW_THP=0` | 451 | 34 / 397 | 213 / 2,261 |
+| 60 | bounded, that and `MIMALLOC_PURGE_DELAY=0` | 370 | 12 / 215 | 186 / 246 |
+
+No answer was wrong or missed. The one slow write figure is unexplained; the disk was shared with builds.
+
+## What is still wrong
+- **The target of staying within 25% of the limits (440 MiB) is missed with the default allocator settings.** I guessed that pins
+  were the whole excess, but at a light load they are none of it: it is freed memory that mimalloc keeps. The two variables above
+  bring it within the target. They are not the default, since their cost to warm queries was not measured.
+- Under a small cache the bound throttles cold queries too. With this cache, an empty disk and larger (8-bit) codes than above,
+  the node answered 20 to 50 queries a second while it warmed, refused the rest, and peaked at up to 1.1 GB.
+- Straight after loading, with 1.7 GB stored and a 4 GiB disk cache, queries still made 312 bucket reads a second. The likely
+  cause, not confirmed: the disk reuses space oldest first, so short-lived segments push out the large old ones.
