@@ -1,0 +1,177 @@
+//! What a ledger would do if it served one request at a time, as the API describes it.
+//!
+//! Some steps have several legal results, so the checker's state is the set of those still open.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde::Deserialize;
+
+use crate::request::{Batch, Condition};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Row {
+    pub stamp: u64,
+    pub tag: u64,
+    pub patched: Option<u64>,
+}
+
+pub type Rows = BTreeMap<u64, Row>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Contents {
+    pub rows: Rows,
+    pub markers: u64,
+}
+
+/// `None` while the namespace does not exist.
+type Ledger = Option<Contents>;
+
+/// What a write says it did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default)]
+pub struct Counts {
+    rows_upserted: u64,
+    rows_patched: u64,
+    rows_deleted: u64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// A change by filter may miss the `racing` rows, which others wrote meanwhile.
+    Write {
+        batch: Batch,
+        counts: Option<Counts>,
+        racing: BTreeSet<u64>,
+    },
+    Drop,
+    Exists(bool),
+    Listed(bool),
+    All(Contents),
+    Markers(u64),
+    Tagged(u64, Rows),
+    Sum(u64),
+}
+
+#[derive(Clone, Debug)]
+pub struct Step {
+    pub action: Action,
+    /// It may never have happened.
+    pub in_doubt: bool,
+    /// Set once the search has found a place for it, which locates a violation.
+    pub placed: Arc<AtomicBool>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Model;
+
+impl porcupine_rs::Model for Model {
+    type State = BTreeSet<Ledger>;
+    type Op = Step;
+    /// The step's line in the record.
+    type Metadata = usize;
+
+    fn init() -> Self::State {
+        BTreeSet::from([None])
+    }
+
+    fn step(before: &Self::State, step: &Step) -> (bool, Self::State) {
+        let mut after = if step.in_doubt { before.clone() } else { BTreeSet::new() };
+        after.extend(before.iter().flat_map(|ledger| step.action.results(ledger)));
+        step.placed.fetch_or(!after.is_empty(), Ordering::Relaxed);
+        (!after.is_empty(), after)
+    }
+}
+
+impl Action {
+    fn results(&self, ledger: &Ledger) -> Vec<Ledger> {
+        let legal = match (self, ledger) {
+            (Self::Write { batch, counts, racing }, _) => {
+                let outcomes = write(ledger.clone().unwrap_or_default(), batch, racing);
+                let agrees = |did: &Counts| counts.is_none_or(|said| said.describes(*did, batch));
+                let outcomes = outcomes.into_iter().filter(|(_, did)| agrees(did));
+                return outcomes.map(|(contents, _)| Some(contents)).collect();
+            }
+            (Self::Exists(exists) | Self::Listed(exists), _) => *exists == ledger.is_some(),
+            (_, None) => false,
+            (Self::Drop, Some(_)) => return vec![None],
+            (Self::All(seen), Some(contents)) => seen == contents,
+            (Self::Markers(seen), Some(contents)) => *seen == contents.markers,
+            (Self::Tagged(tag, seen), Some(Contents { rows, .. })) => {
+                rows.iter().filter(|(_, row)| row.tag == *tag).eq(seen)
+            }
+            (Self::Sum(sum), Some(Contents { rows, .. })) => {
+                *sum == rows.values().map(|row| row.stamp).sum::<u64>()
+            }
+        };
+        if legal { vec![ledger.clone()] } else { Vec::new() }
+    }
+}
+
+impl Counts {
+    /// An unconditional delete by id may count a row that was not there.
+    fn describes(self, did: Self, batch: &Batch) -> bool {
+        let unread = if batch.change_if_tagged.is_none() { batch.deletes.len() as u64 } else { 0 };
+        (self.rows_upserted, self.rows_patched) == (did.rows_upserted, did.rows_patched)
+            && (did.rows_deleted..=did.rows_deleted + unread).contains(&self.rows_deleted)
+    }
+}
+
+/// One outcome for each choice of the racing rows that the filters miss.
+fn write(contents: Contents, batch: &Batch, racing: &BTreeSet<u64>) -> Vec<(Contents, Counts)> {
+    let mut choices = vec![Vec::new()];
+    for (id, row) in contents.rows.iter().filter(|(id, _)| racing.contains(id)) {
+        if [batch.delete_tagged, batch.patch_tagged].contains(&Some(row.tag)) {
+            let with_it: Vec<_> = choices.iter().map(|ids| [ids, &[*id][..]].concat()).collect();
+            choices.extend(with_it);
+        }
+    }
+    choices.iter().map(|missed| apply(contents.clone(), batch, missed)).collect()
+}
+
+fn apply(
+    Contents { mut rows, markers }: Contents,
+    batch: &Batch,
+    missed: &[u64],
+) -> (Contents, Counts) {
+    let mut counts = Counts { rows_upserted: 1, ..Counts::default() };
+    let Batch { stamp, tag, .. } = *batch;
+    let tagged = |rows: &Rows, old: Option<u64>| -> Vec<u64> {
+        let matching = rows.iter().filter(|(id, row)| Some(row.tag) == old && !missed.contains(id));
+        matching.map(|(id, _)| *id).collect()
+    };
+    let named = |rows: &Rows, ids: &[u64]| -> Vec<u64> {
+        let passes = |row: &Row| batch.change_if_tagged.is_none_or(|old| row.tag == old);
+        ids.iter().copied().filter(|id| rows.get(id).is_some_and(passes)).collect()
+    };
+    let mut delete = |rows: &mut Rows, ids: Vec<u64>| {
+        counts.rows_deleted += ids.len() as u64;
+        rows.retain(|id, _| !ids.contains(id));
+    };
+    let mut patch = |rows: &mut Rows, ids: Vec<u64>| {
+        counts.rows_patched += ids.len() as u64;
+        for (_, row) in rows.iter_mut().filter(|(id, _)| ids.contains(id)) {
+            (row.tag, row.patched) = (tag, Some(stamp));
+        }
+    };
+    let ids = tagged(&rows, batch.delete_tagged);
+    delete(&mut rows, ids);
+    let ids = tagged(&rows, batch.patch_tagged);
+    patch(&mut rows, ids);
+    let (deletes, patches) = (named(&rows, &batch.deletes), named(&rows, &batch.patches));
+    delete(&mut rows, deletes);
+    patch(&mut rows, patches);
+    for id in &batch.upserts {
+        let applies = rows.get(id).zip(batch.upsert_if).is_none_or(|(row, test)| match test {
+            Condition::Absent => false,
+            Condition::Older => row.stamp < stamp,
+            Condition::Tagged(old) => row.tag == old,
+        });
+        if applies {
+            rows.insert(*id, Row { stamp, tag, patched: None });
+            counts.rows_upserted += 1;
+        }
+    }
+    (Contents { rows, markers: markers + 1 }, counts)
+}

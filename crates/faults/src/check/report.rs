@@ -1,0 +1,90 @@
+//! What the checks found: violations, and how much there was to judge.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+
+use super::Promise;
+use crate::record::{Exchange, SECOND};
+
+/// How many violations of each promise are printed.
+const SHOWN: usize = 10;
+
+pub const ACKNOWLEDGED: &str = "ledger writes acknowledged";
+pub const LEDGER_READS: &str = "ledger reads checked";
+pub const EXACT_SEARCHES: &str = "exact searches checked";
+pub const INDEXED_SEARCHES: &str = "ANN searches of a mostly indexed corpus";
+pub const TAIL_ROWS: &str = "unindexed neighbours that ANN had to find";
+pub const BACKLOG_REFUSALS: &str = "writes refused with 429";
+pub const AUDITS: &str = "audits";
+/// A run in which one of these is zero has not tested what it claims to.
+const REQUIRED: [&str; 7] = [
+    ACKNOWLEDGED,
+    LEDGER_READS,
+    EXACT_SEARCHES,
+    INDEXED_SEARCHES,
+    TAIL_ROWS,
+    BACKLOG_REFUSALS,
+    AUDITS,
+];
+
+#[derive(Default)]
+pub struct Report {
+    pub violations: BTreeMap<Promise, Vec<String>>,
+    counts: BTreeMap<String, usize>,
+    figures: Vec<String>,
+}
+
+impl Report {
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty()
+    }
+
+    pub fn violate(&mut self, promise: Promise, what: impl Display) {
+        self.violations.entry(promise).or_default().push(what.to_string());
+    }
+
+    pub fn violate_at(&mut self, promise: Promise, exchange: &Exchange, what: impl Display) {
+        let Exchange { line, namespace, node, sent, .. } = exchange;
+        let seconds = *sent as f64 / SECOND as f64;
+        self.violate(
+            promise,
+            format!("line {line}, {seconds:.3} s, {namespace}, node {node}: {what}"),
+        );
+    }
+
+    pub fn count(&mut self, what: &str, more: usize) {
+        *self.counts.entry(what.to_owned()).or_default() += more;
+    }
+
+    pub fn figure(&mut self, text: String) {
+        self.figures.push(text);
+    }
+
+    pub fn absorb(&mut self, other: Self) {
+        for (promise, violations) in other.violations {
+            self.violations.entry(promise).or_default().extend(violations);
+        }
+        other.counts.iter().for_each(|(what, more)| self.count(what, *more));
+        self.figures.extend(other.figures);
+    }
+
+    pub fn require_coverage(&mut self) {
+        for what in REQUIRED {
+            if self.counts.get(what).is_none_or(|count| *count == 0) {
+                self.violate(Promise::Progress, format!("the run had no {what}"));
+            }
+        }
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.counts.iter().try_for_each(|(what, count)| writeln!(out, "{count:>9}  {what}"))?;
+        self.figures.iter().try_for_each(|figure| writeln!(out, "{figure}"))?;
+        for (promise, violations) in &self.violations {
+            writeln!(out, "VIOLATED: {promise:?}, {} times", violations.len())?;
+            violations.iter().take(SHOWN).try_for_each(|what| writeln!(out, "  {what}"))?;
+        }
+        if self.passed() { writeln!(out, "Every promise was kept.") } else { Ok(()) }
+    }
+}

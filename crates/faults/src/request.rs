@@ -1,0 +1,266 @@
+//! The requests that clients make, and their form on the wire.
+//!
+//! A **ledger** is a namespace of a few contended rows, with several writers. A **corpus** is a
+//! large one with a single writer. A **stamp** is a number that no other write of the run has.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::documents::Document;
+
+/// A ledger's contended rows have ids below this, and stamps begin here.
+pub const LEDGER_ROWS: u64 = 6;
+pub const TAGS: u64 = 3;
+pub const TOP_K: usize = 10;
+/// The most rows that a query may return.
+const LIMIT: usize = 10_000;
+/// The nodes' limit. Every batch is under half of it.
+pub const BACKLOG_LIMIT: u64 = 512 << 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    Write(Batch),
+    Read(Read),
+    /// Lists a ledger's markers.
+    Markers,
+    Load(Load),
+    Search(Search),
+    Metadata,
+    List,
+    Drop,
+    /// Copies the namespace to the one named.
+    Copy(String),
+}
+
+/// A write to a ledger.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub stamp: u64,
+    /// The id of a further row, which nothing else touches, and so shows that the batch was
+    /// applied. Resends under a key share it, and other resends each have their own.
+    pub marker: u64,
+    /// Whether it carries an `Idempotency-Key`.
+    pub keyed: bool,
+    /// What upserts and patches set the tag to.
+    pub tag: u64,
+    pub delete_tagged: Option<u64>,
+    pub patch_tagged: Option<u64>,
+    pub upserts: Vec<u64>,
+    pub patches: Vec<u64>,
+    pub deletes: Vec<u64>,
+    pub upsert_if: Option<Condition>,
+    /// Patches and deletes by id apply only to rows with this tag.
+    pub change_if_tagged: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Absent,
+    Older,
+    Tagged(u64),
+}
+
+/// A query of a ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Read {
+    /// The contended rows and the number of markers, from one snapshot.
+    All,
+    /// A filtered ANN query with room for every match.
+    Tagged(u64),
+    /// The sum of the contended rows' stamps.
+    Sum,
+}
+
+/// A write to a corpus. It always carries a key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub stamp: u64,
+    pub upserts: Range<u64>,
+    pub deletes: Range<u64>,
+    /// Further bytes in each row.
+    pub padding: usize,
+}
+
+/// A query of a corpus.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Search {
+    pub ranking: Ranking,
+    /// The id and stamp of the row that the query vector lies near.
+    pub aim: (u64, u64),
+    pub filter: Filter,
+    /// Also counts and sums the whole corpus in the same snapshot, which exposes a partial batch.
+    pub totals: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ranking {
+    Approximate,
+    Exact,
+    ById,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Filter {
+    None,
+    GroupBelow(u64),
+    Group(u64),
+    NotGroup(u64),
+    Ids(Range<u64>),
+}
+
+impl Request {
+    /// The method, the path and the body.
+    pub fn render(&self, namespace: &str) -> (&'static str, String, String) {
+        let path = format!("/v2/namespaces/{namespace}");
+        let query = |body: Value| ("POST", format!("{path}/query"), body.to_string());
+        let write = |path: &str, body: Value| ("POST", path.to_owned(), body.to_string());
+        match self {
+            Self::Write(batch) => write(&path, batch.render()),
+            Self::Load(load) => write(&path, load.render()),
+            Self::Read(read) => query(read.render()),
+            Self::Search(search) => query(search.render()),
+            Self::Markers => query(json!({"filters": ["id", "Gte", LEDGER_ROWS], "limit": LIMIT})),
+            Self::Metadata => ("GET", format!("{path}/metadata"), String::new()),
+            Self::List => ("GET", format!("/v1/namespaces?prefix={namespace}"), String::new()),
+            Self::Drop => ("DELETE", path, String::new()),
+            Self::Copy(to) => {
+                write(&format!("/v2/namespaces/{to}"), json!({"copy_from_namespace": namespace}))
+            }
+        }
+    }
+
+    /// What the attempts at one write have in common, if together they apply at most once.
+    pub fn identity(&self) -> Option<u64> {
+        match self {
+            Self::Write(batch) => Some(batch.marker),
+            Self::Load(load) => Some(load.stamp),
+            _ => None,
+        }
+    }
+
+    pub fn idempotency_key(&self) -> Option<u64> {
+        self.identity().filter(|_| !matches!(self, Self::Write(Batch { keyed: false, .. })))
+    }
+}
+
+fn tagged(tag: u64) -> Value {
+    json!(["tag", "Eq", tag])
+}
+
+impl Batch {
+    fn render(&self) -> Value {
+        let Self { stamp, tag, .. } = *self;
+        let row = |id, tag| json!({"id": id, "vector": [stamp, 1], "stamp": stamp, "tag": tag});
+        let upserts = self.upserts.iter().map(|&id| row(id, tag));
+        let mut body = json!({
+            "distance_metric": "euclidean_squared",
+            "schema": {"stamp": "int", "tag": "int", "patched": "int"},
+            "upsert_rows": upserts.chain([row(self.marker, TAGS)]).collect::<Value>(),
+        });
+        if let Some(old) = self.delete_tagged {
+            body["delete_by_filter"] = tagged(old);
+        }
+        if let Some(old) = self.patch_tagged {
+            body["patch_by_filter"] =
+                json!({"filters": tagged(old), "patch": {"patched": stamp, "tag": tag}});
+        }
+        if let Some(condition) = self.upsert_if {
+            body["upsert_condition"] = match condition {
+                Condition::Absent => json!(["id", "Eq", null]),
+                Condition::Older => json!(["stamp", "Lt", {"$ref_new": "stamp"}]),
+                Condition::Tagged(old) => tagged(old),
+            };
+        }
+        let patch = |id| json!({"id": id, "patched": stamp, "tag": tag});
+        let changes: [(_, _, Vec<Value>); 2] = [
+            ("patch_rows", "patch_condition", self.patches.iter().map(patch).collect()),
+            ("deletes", "delete_condition", self.deletes.iter().map(|id| json!(id)).collect()),
+        ];
+        for (field, condition, rows) in changes.into_iter().filter(|change| !change.2.is_empty()) {
+            body[field] = rows.into();
+            if let Some(old) = self.change_if_tagged {
+                body[condition] = tagged(old);
+            }
+        }
+        body
+    }
+}
+
+impl Read {
+    fn render(self) -> Value {
+        let contended = json!(["id", "Lt", LEDGER_ROWS]);
+        match self {
+            Self::All => json!({"queries": [
+                {"filters": contended, "limit": TOP_K, "include_attributes": true},
+                {"filters": ["Not", contended], "aggregate_by": {"count": ["Count"]}},
+            ]}),
+            Self::Tagged(tag) => json!({
+                "rank_by": ["vector", "ANN", [0, 1]],
+                "filters": tagged(tag),
+                "limit": TOP_K,
+                "include_attributes": true,
+            }),
+            Self::Sum => json!({"filters": contended, "aggregate_by": {"sum": ["Sum", "stamp"]}}),
+        }
+    }
+}
+
+impl Load {
+    fn render(&self) -> Value {
+        let row = |id| {
+            let Document { stamp, group, vector } = Document::new(id, self.stamp);
+            let padding = "x".repeat(self.padding);
+            json!({"id": id, "vector": vector, "stamp": stamp, "group": group, "padding": padding})
+        };
+        let mut body = json!({
+            "distance_metric": "euclidean_squared",
+            "schema": {"padding": {"type": "string", "filterable": false}},
+            "upsert_rows": self.upserts.clone().map(row).collect::<Value>(),
+        });
+        if !self.deletes.is_empty() {
+            body["deletes"] = self.deletes.clone().collect();
+        }
+        body
+    }
+}
+
+impl Search {
+    pub fn limit(&self) -> usize {
+        if self.ranking == Ranking::ById { LIMIT } else { TOP_K }
+    }
+
+    fn render(&self) -> Value {
+        let vector = Document::new(self.aim.0, self.aim.1).query();
+        let rank_by = match self.ranking {
+            Ranking::Approximate => json!(["vector", "ANN", vector]),
+            Ranking::Exact => json!(["vector", "kNN", vector]),
+            Ranking::ById => json!(["id", "asc"]),
+        };
+        let mut query =
+            json!({"rank_by": rank_by, "limit": self.limit(), "include_attributes": ["stamp"]});
+        if let Some(filter) = self.filter.render() {
+            query["filters"] = filter;
+        }
+        let totals = json!({"aggregate_by": {"count": ["Count"], "sum": ["Sum", "stamp"]}});
+        if self.totals { json!({"queries": [query, totals]}) } else { query }
+    }
+}
+
+impl Filter {
+    fn render(&self) -> Option<Value> {
+        Some(match self {
+            Self::None => return None,
+            Self::GroupBelow(bound) => json!(["group", "Lt", bound]),
+            Self::Group(group) => json!(["group", "Eq", group]),
+            Self::NotGroup(group) => json!(["Not", ["group", "In", [group]]]),
+            Self::Ids(ids) => json!(["And", [["id", "Gte", ids.start], ["id", "Lt", ids.end]]]),
+        })
+    }
+}
