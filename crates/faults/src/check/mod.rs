@@ -8,6 +8,8 @@ mod ledger;
 mod model;
 mod report;
 mod service;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
