@@ -21,7 +21,7 @@ pub const SECOND: Micros = 1_000_000;
 pub enum Line {
     Setup(Setup),
     Event(Micros, Event),
-    Exchange(Exchange),
+    Exchange(Box<Exchange>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,7 +121,7 @@ impl Record {
             match serde_json::from_str(&text?).with_context(|| format!("line {line}"))? {
                 Line::Setup(first) => setup = Some(first),
                 Line::Event(time, event) => events.push((time, event)),
-                Line::Exchange(exchange) => exchanges.push(Exchange { line, ..exchange }),
+                Line::Exchange(exchange) => exchanges.push(Exchange { line, ..*exchange }),
             }
         }
         let Some(setup) = setup else { bail!("{} is not a record", path.display()) };

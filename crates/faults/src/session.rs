@@ -128,7 +128,7 @@ impl Session {
         let reply = reply.ok().map(keep);
         let exchange = Exchange { sent, returned, node, namespace, request, reply, line: 0 };
         self.remember(&exchange);
-        self.append(&Line::Exchange(exchange.clone()));
+        self.append(&Line::Exchange(exchange.clone().into()));
         exchange
     }
 

@@ -93,7 +93,7 @@ impl History<'_> {
             self.report.count(ACKNOWLEDGED, 1);
             self.report.count("resends under a key", live.len() - 1);
             let counts = Some(acknowledged.body().unwrap_or_default());
-            return self.add(first, acknowledged.returned, write(counts), false);
+            return self.add(first, acknowledged.returned, Step::new(first, write(counts)));
         }
         let census = census.filter(|census| census.sent > last.returned);
         let applied = census.map(|census| census.markers.contains(&batch.marker));
@@ -104,44 +104,41 @@ impl History<'_> {
         };
         self.report.count(outcome, 1);
         if applied != Some(false) {
-            self.add(first, self.last_chance(last), write(None), applied.is_none());
+            self.add_abandoned(first, last, write(None), applied.is_none());
         }
     }
 
-    /// An abandoned attempt must come before any write that is sent once the late window is over.
-    fn last_chance(&self, attempt: &Exchange) -> Micros {
-        let closed = attempt.returned + self.late_window;
-        let later = &self.exchanges[self.exchanges.partition_point(|e| e.sent < closed)..];
-        let is_new = |write: &Exchange| {
-            !self.exchanges.iter().any(|e| e.sent < closed && e.request == write.request)
-        };
+    /// An abandoned request must come before any write that is sent once the late window is over,
+    /// so it ends no later than the first of those.
+    fn add_abandoned(&mut self, first: &Exchange, last: &Exchange, action: Action, in_doubt: bool) {
+        let expires = last.returned + self.late_window;
+        let (earlier, later) =
+            self.exchanges.split_at(self.exchanges.partition_point(|e| e.sent <= expires));
+        let is_new = |write: &Exchange| earlier.iter().all(|e| e.request != write.request);
         let mut writes = later.iter().filter(|e| matches!(e.request, Request::Write(_)));
-        writes.find(|write| write.succeeded() && is_new(write)).map_or(Micros::MAX, |e| e.returned)
+        let fence = writes.find(|write| write.succeeded() && is_new(write));
+        let step = Step { in_doubt, expires, ..Step::new(first, action) };
+        self.add(first, fence.map_or(Micros::MAX, |write| write.returned), step);
     }
 
     fn add_other(&mut self, exchange: &Exchange) {
         if exchange.request == Request::Drop && exchange.in_doubt() {
-            return self.add(exchange, self.last_chance(exchange), Action::Drop, true);
+            return self.add_abandoned(exchange, exchange, Action::Drop, true);
         }
         match observe(exchange) {
             Ok(Some(action)) => {
                 let dropped = matches!(action, Action::Drop);
                 self.report.count(if dropped { "ledgers deleted" } else { LEDGER_READS }, 1);
-                self.add(exchange, exchange.returned, action, false);
+                self.add(exchange, exchange.returned, Step::new(exchange, action));
             }
             Ok(None) => {}
             Err(error) => self.report.violate_at(Promise::Exact, exchange, error),
         }
     }
 
-    fn add(&mut self, first: &Exchange, return_time: Micros, action: Action, in_doubt: bool) {
-        self.operations.push(Operation {
-            client_id: None,
-            call_time: first.sent,
-            return_time,
-            op: Step { action, in_doubt, placed: Default::default() },
-            metadata: Some(first.line),
-        });
+    fn add(&mut self, first: &Exchange, return_time: Micros, op: Step) {
+        let (call_time, metadata) = (first.sent, Some(first.line));
+        self.operations.push(Operation { client_id: None, call_time, return_time, op, metadata });
     }
 
     /// Tells each write by filter which rows other writes may have changed while it ran.

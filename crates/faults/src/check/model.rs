@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Deserialize;
 
+use crate::record::{Exchange, Micros};
 use crate::request::{Batch, Condition};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,28 +60,49 @@ pub struct Step {
     pub action: Action,
     /// It may never have happened.
     pub in_doubt: bool,
+    pub sent: Micros,
+    /// If the client gave up on it, it cannot follow a write that was sent after this.
+    pub expires: Micros,
     /// Set once the search has found a place for it, which locates a violation.
     pub placed: Arc<AtomicBool>,
+}
+
+impl Step {
+    pub fn new(first: &Exchange, action: Action) -> Self {
+        let (sent, expires) = (first.sent, Micros::MAX);
+        Self { action, in_doubt: false, sent, expires, placed: Arc::default() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    possible: BTreeSet<Ledger>,
+    /// The latest time at which a write that has been applied was sent.
+    newest_write: Micros,
 }
 
 #[derive(Clone, Debug)]
 pub struct Model;
 
 impl porcupine_rs::Model for Model {
-    type State = BTreeSet<Ledger>;
+    type State = State;
     type Op = Step;
     /// The step's line in the record.
     type Metadata = usize;
 
-    fn init() -> Self::State {
-        BTreeSet::from([None])
+    fn init() -> State {
+        State { possible: BTreeSet::from([None]), newest_write: 0 }
     }
 
-    fn step(before: &Self::State, step: &Step) -> (bool, Self::State) {
-        let mut after = if step.in_doubt { before.clone() } else { BTreeSet::new() };
-        after.extend(before.iter().flat_map(|ledger| step.action.results(ledger)));
-        step.placed.fetch_or(!after.is_empty(), Ordering::Relaxed);
-        (!after.is_empty(), after)
+    fn step(before: &State, step: &Step) -> (bool, State) {
+        let mut possible = if step.in_doubt { before.possible.clone() } else { BTreeSet::new() };
+        if before.newest_write <= step.expires {
+            possible.extend(before.possible.iter().flat_map(|ledger| step.action.results(ledger)));
+        }
+        let wrote = matches!(step.action, Action::Write { .. }) && !step.in_doubt;
+        let newest_write = before.newest_write.max(if wrote { step.sent } else { 0 });
+        step.placed.fetch_or(!possible.is_empty(), Ordering::Relaxed);
+        (!possible.is_empty(), State { possible, newest_write })
     }
 }
 
