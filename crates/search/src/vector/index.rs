@@ -23,6 +23,11 @@ const CODE_BLOCK_BYTES: usize = 320 << 10;
 /// Small, because a query needs a row or two from each.
 const VECTOR_BLOCK_BYTES: usize = 48 << 10;
 
+/// Vectors this short are no larger than their codes, and their codes' errors are far from normally
+/// distributed. This few of them are scanned, which keeps a small search exact.
+const SHORT_DIMENSIONS: usize = 16;
+const FEW_SHORT_ROWS: u32 = 1024;
+
 /// Where a segment's vector blocks lie, and how to read them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Directory {
@@ -44,6 +49,18 @@ pub struct Directory {
 impl Directory {
     pub(super) fn code_shape(&self) -> Shape {
         Shape::new(self.width, self.frame.center.len())
+    }
+
+    /// The dimensions that a code's error is spread over. Padding adds none: rotating a short
+    /// vector repeats its values, and so their rounding errors.
+    pub(super) fn error_dimensions(&self) -> usize {
+        self.code_shape().dimensions().min(self.frame.center.len().next_power_of_two())
+    }
+
+    /// Whether even an approximate search should read the full vectors and leave the codes.
+    pub(super) fn is_better_scanned(&self) -> bool {
+        self.beyond_codes
+            || self.frame.center.len() <= SHORT_DIMENSIONS && self.rows() <= FEW_SHORT_ROWS
     }
 
     pub(super) fn centroid_shape(&self) -> Shape {

@@ -112,7 +112,7 @@ impl Nearest {
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
         }
-        let is_exact = |index: &Index| *exact || index.directory.beyond_codes;
+        let is_exact = |index: &Index| *exact || index.directory.is_better_scanned();
         loop {
             *stage = match stage {
                 Stage::Exact(segment, scan) => match parts.segments.get(*segment) {

@@ -179,8 +179,7 @@ impl<'a> Probe<'a> {
         let (rows, scores) = (&self.rows[part.clone()], &mut self.scores[part]);
 
         // An error of unit length moves an estimate by this much for each unit of distance.
-        let reach =
-            2.0 * self.deviations / (index.directory.code_shape().dimensions() as f32).sqrt();
+        let reach = 2.0 * self.deviations / (index.directory.error_dimensions() as f32).sqrt();
         let (code_doubt, query_doubt) = (reach * index.directory.code_error, reach * query.error);
         let radius = self.shortlist.radius();
         let reserve = if radius.is_finite() { radius + query.error } else { 0.0 };

@@ -90,3 +90,17 @@ fn every_row_that_ties_with_the_last_is_returned() {
         assert!(found.iter().all(|(position, _)| position % 10 == 3));
     }
 }
+
+#[test]
+fn an_approximate_search_of_few_short_vectors_is_exact_too() {
+    for (dimensions, seed) in
+        [2, 4, 8, 17].into_iter().flat_map(|it| (0..100).map(move |seed| (it, seed)))
+    {
+        let attribute = attribute(dimensions, Metric::EuclideanSquared);
+        let fixture = Fixture::new(attribute, noise(30, dimensions, seed), &[30]);
+        for query in noise(200, dimensions, !seed) {
+            let recall = fixture.recall((&query, &fixture.distances(&query)), 1, false, &|_| true);
+            assert_eq!(recall, 1.0, "{dimensions} dimensions, seed {seed}");
+        }
+    }
+}
