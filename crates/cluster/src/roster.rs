@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use freshet_format::envelope::Stored;
+use freshet_format::Damaged;
+use freshet_format::envelope::{self, Stored};
 use serde::{Deserialize, Serialize};
 
 /// Where the roster is stored.
@@ -96,6 +97,14 @@ impl Roster {
         Self { version, lease, secret, members, has_lost_nodes: false, scribe: 0, nonce: 0 }
     }
 
+    /// Members are looked up by binary search, so one out of order would pass for evicted.
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Damaged> {
+        let roster: Self = envelope::decode(bytes)?;
+        let is_sound = roster.members.is_sorted_by(|a, b| a.incarnation < b.incarnation)
+            && roster.members.last().is_none_or(|it| it.incarnation.admitted <= roster.version);
+        if is_sound { Ok(roster) } else { Err(Damaged::new("the members are out of order")) }
+    }
+
     pub(crate) fn member(&self, incarnation: Incarnation) -> Option<&Member> {
         let found = self.members.binary_search_by_key(&incarnation, |member| member.incarnation);
         found.ok().map(|index| &self.members[index])
@@ -151,7 +160,11 @@ impl Roster {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use freshet_host::Instant;
+    use freshet_model::Name;
+
     use super::*;
+    use crate::View;
 
     pub(crate) fn admit(name: &str, token: u64, seen: &Roster) -> Change {
         Change::Admit(Member {
@@ -176,6 +189,27 @@ pub(crate) mod tests {
 
     pub(crate) fn evict(member: u64, by: u64) -> Change {
         Change::Evict { member: founder(member), by: founder(by) }
+    }
+
+    #[test]
+    fn the_stored_form_has_not_changed() {
+        let bytes = envelope::encode(&roster_of(2));
+        assert_eq!((bytes.len(), crc32fast::hash(&bytes[..bytes.len() - 4])), (73, 2_670_890_734));
+    }
+
+    #[test]
+    fn any_byte_changed_under_a_good_checksum_gives_an_error_or_a_usable_roster() {
+        let (sound, name) = (envelope::encode(&roster_of(3)), Name::new("tenant").unwrap());
+        for (place, byte) in (0..sound.len() - 4).flat_map(|at| (0..=255).map(move |it| (at, it))) {
+            let mut bytes = sound[..sound.len() - 4].to_vec();
+            bytes[place] = byte;
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+            let Ok(roster) = Roster::decode(&bytes) else { continue };
+            let next = roster.after(&[admit("new", 999, &roster)], 0, 0).unwrap();
+            let view = View::new(None, next, None, Instant::default());
+            assert!(view.preferred(&name).is_some());
+            assert!(roster.members.iter().all(|it| view.member(it.incarnation) == Some(it)));
+        }
     }
 
     #[test]

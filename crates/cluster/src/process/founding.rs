@@ -33,7 +33,7 @@ pub(super) async fn find_or_found(
         let sent = host.now();
         match (bucket.get(ROSTER_KEY).await, has_heads) {
             (Ok(Some(object)), _) => {
-                let roster = envelope::decode(&object.body)
+                let roster = Roster::decode(&object.body)
                     .map_err(|error| JoinError(format!("the roster is unreadable: {error}")))?;
                 break Reading { sent, roster, tag: object.tag };
             }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use freshet_format::envelope;
 use freshet_host::Instant;
 
 use super::state::Shared;
@@ -37,7 +36,7 @@ pub(super) async fn read(shared: &Shared) {
     if object.tag == known_tag {
         return shared.take_in(sent, &known.roster, object.tag);
     }
-    match envelope::decode::<Roster>(&object.body) {
+    match Roster::decode(&object.body) {
         Err(error) => distrust(&error.to_string()),
         Ok(roster) if roster.secret.0 != known.roster.secret.0 => distrust("it was replaced"),
         Ok(roster)
