@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 
 use crate::Settings;
 use crate::pins::Pins;
+use crate::write::InheritedReceipts;
 
 /// Namespaces warmed in the background at once. More would only share the same bandwidth.
 const CONCURRENT_WARMINGS: usize = 8;
@@ -36,6 +37,7 @@ pub(crate) struct Context {
     pub backlog_bytes: Arc<AtomicU64>,
     pub warming: Semaphore,
     pub pins: Pins,
+    pub inherited_receipts: InheritedReceipts,
 }
 
 impl Context {
@@ -48,7 +50,18 @@ impl Context {
     ) -> Self {
         let (backlog_bytes, warming) = (Arc::default(), Semaphore::new(CONCURRENT_WARMINGS));
         let pins = Pins::new(cache.memory_bytes());
-        Self { host, bucket, cache, cluster, settings, backlog_bytes, pins, warming }
+        let inherited_receipts = InheritedReceipts::default();
+        Self {
+            host,
+            bucket,
+            cache,
+            cluster,
+            settings,
+            backlog_bytes,
+            pins,
+            warming,
+            inherited_receipts,
+        }
     }
 
     /// Frees the memory of replaced segments, once the queries that hold them have had time to finish.

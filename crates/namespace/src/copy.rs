@@ -76,14 +76,22 @@ pub(crate) async fn copy(
     if let Some(outcome) = namespace.committed_receipt(call, key).await? {
         return Ok(outcome);
     }
-    let Description { schema, size, works } = ask_owner(registry, source).await?;
     let is_empty = |documents: &Documents| match documents.existing()? {
         Some(live) if live.snapshot.size().rows > 0 => Err(Error::Invalid(format!(
             "`copy_from_namespace`: the destination '{name}' already has documents"
         ))),
         _ => Ok(()),
     };
-    is_empty(&namespace.fresh_documents(call.deadline).await?)?;
+    let described = async {
+        let description = ask_owner(registry, source).await?;
+        is_empty(&namespace.fresh_documents(call.deadline).await?)?;
+        Ok::<_, Failure>(description)
+    };
+    let Description { schema, size, works } = match described.await {
+        Ok(description) => description,
+        // An earlier attempt under this key may have finished meanwhile.
+        Err(failure) => return namespace.committed_receipt(call, key).await?.ok_or(failure),
+    };
 
     let builds = stream::iter(works).map(|work| {
         namespace.usage.note_request();

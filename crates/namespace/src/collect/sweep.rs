@@ -68,8 +68,9 @@ async fn sweep(registry: &Arc<Registry>) -> Result<bool, Error> {
         }
     }
     let sweeps = stream::iter(markers).map(|(name, markers)| async move {
-        if !registry.has_room_to_sweep(&name) {
-            return false;
+        // Skipping it instead would let those before it take the room in every sweep.
+        while !registry.has_room_to_sweep(&name) {
+            context.host.sleep(LEAST_PAUSE).await;
         }
         let deadline = context.host.now() + OPEN_LIMIT;
         match registry.open(&name, Intent { may_claim: true, may_create: true }, deadline).await {

@@ -103,8 +103,8 @@ impl Publisher {
                 self.start_merge(snapshot, &shapes, now);
             }
         }
-        self.is_new = false;
         let expired = self.expired_receipts(&receipts, now);
+        self.is_new = false;
         let is_behind_seals = state.tail.is_empty() && position != state.end;
         drop(state);
         let (finished, any_failed) = self.take_finished(now);
@@ -278,9 +278,13 @@ impl Publisher {
     }
 
     fn expired_receipts(&mut self, listed: &[ObjectId], now: Instant) -> Vec<ObjectId> {
-        let window = self.namespace.context.settings.idempotency_window;
+        let context = &self.namespace.context;
+        let mut first_expiry = now + context.settings.idempotency_window;
+        if let Some(&newest) = listed.last().filter(|_| self.is_new) {
+            first_expiry = context.inherited_receipts.expiry(newest, first_expiry);
+        }
         let known = std::mem::take(&mut self.receipt_expiries);
-        let expiry = |id: &ObjectId| (*id, known.get(id).copied().unwrap_or(now + window));
+        let expiry = |id: &ObjectId| (*id, known.get(id).copied().unwrap_or(first_expiry));
         let expiries: BTreeMap<_, _> = listed.iter().map(expiry).collect();
         let expired = expiries.iter().filter(|(_, time)| self.is_due(**time, now));
         let expired = expired.map(|(id, _)| *id).collect();

@@ -147,12 +147,6 @@ fn retire_if_idle(namespace: &Namespace, record: &Record, now: Instant) -> Resul
     if namespace.retiring.swap(is_idle, Ordering::Relaxed) != is_idle {
         namespace.changed.notify_one();
     }
-    // Every owner starts the receipts' window afresh, so one that a sweep sent must see them out.
-    if record.last_used.is_none()
-        && !namespace.head.try_lock().is_ok_and(|saved| saved.head.receipts.is_empty())
-    {
-        return Ok(now >= idle_from + namespace.context.settings.idempotency_window + PURGE_LIMIT);
-    }
     Ok(is_idle && (namespace.read(State::is_purged)? || now >= idle_from + PURGE_LIMIT))
 }
 

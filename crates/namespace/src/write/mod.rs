@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 
 pub(crate) use backlog::{Backlog, backlog_bytes};
 pub use receipts::IdempotencyKey;
-pub(crate) use receipts::{Receipt, read_receipts, store_receipts};
+pub(crate) use receipts::{InheritedReceipts, Receipt, read_receipts, store_receipts};
 pub(crate) use replace::Replacement;
 pub(crate) use sequence::Sequencer;
 pub(crate) use submit::Submission;

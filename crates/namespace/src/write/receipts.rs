@@ -12,6 +12,7 @@ use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
 use freshet_host::Instant;
 use freshet_model::{Error, Name, WriteOutcome};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{damaged, missing, unreachable};
@@ -19,6 +20,9 @@ use crate::keys::Part;
 
 /// The memory of one namespace's receipts: over a million, if they list no ids.
 const MAX_RECEIPT_BYTES: usize = 256 << 20;
+
+/// Several times the namespaces that a lost node can leave to be swept.
+const MAX_INHERITED: usize = 1 << 16;
 
 /// The SHA-256 of an `Idempotency-Key` header, cut to 128 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,6 +62,27 @@ pub(crate) async fn read_receipts(
     let ReceiptFile(receipts) =
         envelope::decode(&object.body).map_err(|error| damaged(&key, error))?;
     Ok(receipts)
+}
+
+/// When the receipts that this node found in a head may go. A sweep owns a namespace for less than
+/// a window, so they would never expire if each visit started the window afresh.
+#[derive(Default)]
+pub(crate) struct InheritedReceipts(Mutex<(BTreeMap<ObjectId, Instant>, VecDeque<ObjectId>)>);
+
+impl InheritedReceipts {
+    /// The expiry of the `newest` object and those before it: `fresh`, unless they were seen before.
+    pub fn expiry(&self, newest: ObjectId, fresh: Instant) -> Instant {
+        let (expiries, arrivals) = &mut *self.0.lock();
+        if let Some(&expiry) = expiries.get(&newest) {
+            return expiry;
+        }
+        if arrivals.len() >= MAX_INHERITED {
+            arrivals.pop_front().map(|oldest| expiries.remove(&oldest));
+        }
+        arrivals.push_back(newest);
+        expiries.insert(newest, fresh);
+        fresh
+    }
 }
 
 /// The receipts within their window.

@@ -13,10 +13,17 @@ async fn await_none_of(client: &Client, parts: &[&str], limit: Duration) {
     }
 }
 
+fn built_segments(client: &Client) -> Vec<String> {
+    let keys = client.fleet.world.storage.objects.contents().into_keys();
+    keys.filter(|key| key.contains("tenant/segments/")).collect()
+}
+
 #[test]
-fn receipts_expire_under_an_owner_that_only_a_sweep_wanted() {
+fn receipts_expire_though_no_owner_stays_for_their_window() {
     tell(
-        |plan| plan.settings.idempotency_window = ms(20_000),
+        |plan| {
+            (plan.settings.idempotency_window, plan.settings.purge_within) = (ms(20_000), ms(8_000))
+        },
         async |client| {
             create(client).await;
             client.fleet.replace_all().await;
@@ -52,7 +59,7 @@ fn a_resent_change_gets_its_first_answer_after_its_namespace_is_deleted() {
 fn a_node_that_is_full_of_namespaces_in_use_still_sweeps() {
     let adjust = |plan: &mut Plan| {
         (plan.nodes, plan.settings.max_open_namespaces) = (1, 2);
-        plan.settings.idempotency_window = ms(20_000);
+        (plan.settings.idempotency_window, plan.settings.purge_within) = (ms(20_000), ms(8_000));
     };
     tell(adjust, async |client| {
         client.perform(NAME, upsert(client, 0..20, 0)).await;
@@ -78,22 +85,8 @@ fn a_copy_whose_output_is_collected_tries_again() {
             client.perform("source", upsert(client, 0..20, 0)).await;
             // What a successor's sweep does to the output of the epoch before it.
             let stall = async {
-                let is_built = || {
-                    world
-                        .storage
-                        .objects
-                        .contents()
-                        .keys()
-                        .any(|it| it.contains("tenant/segments/"))
-                };
-                world.wait_for(ms(10_000), is_built).await.unwrap();
-                let built = world
-                    .storage
-                    .objects
-                    .contents()
-                    .into_keys()
-                    .filter(|it| it.contains("tenant/segments/"));
-                built.for_each(|key| world.storage.overwrite(&key, None));
+                world.wait_for(ms(10_000), || !built_segments(client).is_empty()).await.unwrap();
+                built_segments(client).iter().for_each(|key| world.storage.overwrite(key, None));
             };
             let copy = Operation::Copy("source".into(), Default::default());
             let ((answer, _), ()) = tokio::join!(client.insist(1_001, NAME, &copy), stall);
@@ -101,4 +94,44 @@ fn a_copy_whose_output_is_collected_tries_again() {
             client.insist(1_002, NAME, &Operation::Delete).await;
         },
     );
+}
+
+#[test]
+fn a_resent_copy_is_not_refused_for_the_documents_of_its_own_first_attempt() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            client.perform("origin", upsert(client, 0..20, 0)).await;
+            let copy = Operation::Copy("origin".into(), Default::default());
+            // The second attempt waits for the source's owner while the first finishes.
+            let resend = async {
+                world.wait_for(ms(10_000), || !built_segments(client).is_empty()).await.unwrap();
+                let [from, to] =
+                    [NAME, "origin"].map(|name| Place::Process(fleet.holders(name)[0]));
+                assert_ne!(from, to);
+                let cut = world.cut(from, to);
+                let heal = async { (sleep(ms(1_500)).await, drop(cut)) };
+                tokio::join!(join_all((0..8).map(|_| client.insist(1_001, NAME, &copy))), heal).0
+            };
+            let (first, resent) = tokio::join!(client.insist(1_001, NAME, &copy), resend);
+            assert!(resent.iter().chain([&first]).all(|(answer, _)| *answer == Answer::Yes));
+            client.insist(1_002, NAME, &Operation::Delete).await;
+        },
+    );
+}
+
+#[test]
+fn receipts_that_have_yet_to_expire_hold_up_no_other_namespaces_sweep() {
+    let adjust = |plan: &mut Plan| {
+        (plan.nodes, plan.settings.max_open_namespaces, plan.settings.purge_within) =
+            (1, 2, ms(8_000));
+    };
+    tell(adjust, async |client| {
+        for name in ["a", "b", "c", "d", NAME] {
+            client.perform(name, upsert(client, [0], 0)).await;
+        }
+        client.fleet.replace_all().await;
+        await_none_of(client, &["tenant/log/0000000001/000000000000"], ms(60_000)).await;
+    });
 }
