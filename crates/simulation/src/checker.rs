@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use crate::history::Event;
 use crate::reference::{Operation, State};
 
-/// Past this the history counts as failed: no verdict is never a pass.
-const MAX_POSSIBILITIES: usize = 500_000;
+/// After trying this many in all, the history counts as failed: no verdict is never a pass.
+const MAX_POSSIBILITIES: usize = 3_000_000;
 
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Possibility {
@@ -36,11 +36,12 @@ pub(crate) fn check(events: &[Event]) -> Result<(), String> {
     timeline.sort();
     // The possibilities before each step so far, and the steps that may use unknown writes.
     let (mut trail, mut thorough) = (vec![vec![Possibility::default()]], 0..0);
+    let mut budget = MAX_POSSIBILITIES;
     while let Some(&(_, is_ending, index)) = timeline.get(trail.len() - 1) {
         let step = trail.len() - 1;
         let mut next = trail[step].clone();
         match is_ending {
-            true => next = force(events, next, index, thorough.contains(&step))?,
+            true => next = force(events, next, index, thorough.contains(&step), &mut budget)?,
             false => next.iter_mut().for_each(|possibility| possibility.begin(events, index)),
         }
         if !next.is_empty() {
@@ -63,6 +64,7 @@ fn force(
     possibilities: Vec<Possibility>,
     due: usize,
     is_thorough: bool,
+    budget: &mut usize,
 ) -> Result<Vec<Possibility>, String> {
     if possibilities.iter().all(|possibility| !possibility.owed.contains(&due)) {
         return Ok(possibilities);
@@ -88,9 +90,8 @@ fn force(
             .filter(is_tried)
             .filter_map(|index| possibility.after(events, index));
         open.extend(steps.map(|step| (step.optional.len(), step)));
-        if seen.len() > MAX_POSSIBILITIES {
-            return Err(format!("no verdict: too many orders to try at {}", events[due]));
-        }
+        let no_verdict = || format!("no verdict: too many orders to try at {}", events[due]);
+        *budget = budget.checked_sub(1).ok_or_else(no_verdict)?;
     }
     Ok(survivors)
 }

@@ -34,12 +34,14 @@ pub(crate) enum Fault {
     Depose,
     /// As `Depose`, and its successor is struck while it takes over.
     DeposeTwice,
+    /// A process reaches everything but the roster, while its peers come back as newcomers.
+    StaleRoster,
     WallClockJump,
     DiskDamage,
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 13] = [
+    pub(crate) const ALL: [Self; 14] = [
         Self::Crash,
         Self::CrashAll,
         Self::Stop,
@@ -51,6 +53,7 @@ impl Fault {
         Self::WrongEviction,
         Self::Depose,
         Self::DeposeTwice,
+        Self::StaleRoster,
         Self::WallClockJump,
         Self::DiskDamage,
     ];
@@ -108,6 +111,7 @@ impl Strike {
             Fault::WrongEviction => world.evict(victim),
             Fault::Depose => self.depose().await,
             Fault::DeposeTwice => _ = tokio::join!(biased; self.depose(), self.strike_successor()),
+            Fault::StaleRoster => self.stale_roster().await,
             Fault::WallClockJump => {
                 let error_ms = dice.pick(&[-1, 1]) * dice.span(ms(1 << 36)).as_millis() as i64;
                 fleet.computer(victim).inspect(|computer| computer.set_wall_error(error_ms));
@@ -161,6 +165,15 @@ impl Strike {
         let lease_ms = self.fleet.plan.lease.as_millis() as u64;
         sleep(world.dice.millis(0..=lease_ms * 2 + 500)).await;
         drop(replies);
+        self.linger().await;
+    }
+
+    async fn stale_roster(&self) {
+        let world = self.world();
+        let _deaf = world.cut(Place::Roster, Place::Process(self.victim));
+        let peers = self.fleet.addresses().filter(|_| world.dice.chance(0.6));
+        peers.for_each(|peer| world.evict(peer));
+        self.linger().await;
         self.linger().await;
     }
 

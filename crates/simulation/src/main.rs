@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::process::ExitCode;
 
 use clap::Parser;
-use freshet_simulation::run_seeds;
+use freshet_simulation::{Failure, Summary, Tally, run_seeds};
 use tracing_subscriber::fmt::format::Writer;
 
 /// Runs whole clusters under seeded faults, and checks what their clients saw.
@@ -21,8 +21,8 @@ struct Arguments {
     #[arg(long)]
     threads: Option<NonZero<usize>>,
     /// Stop after this many failures.
-    #[arg(long, default_value_t = 1)]
-    failures: usize,
+    #[arg(long, default_value = "1")]
+    failures: NonZero<usize>,
     /// Print the log of one seed, with a filter such as `info` or `debug`.
     #[arg(long, conflicts_with = "seeds")]
     log: Option<String>,
@@ -43,20 +43,27 @@ fn main() -> ExitCode {
         log.with_ansi(false).with_target(false).init();
     }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-    let began = std::time::Instant::now();
-    let (tally, failures) = run_seeds(first..first.saturating_add(seeds), threads, failures);
-    tally.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
-    failures.iter().for_each(|failure| println!("seed {}: {}", failure.seed, failure.reason));
-    let passed = tally.get("seeds passed").unwrap_or(&0);
-    println!("{passed} passed, {} failed in {:.1}s", failures.len(), began.elapsed().as_secs_f64());
-    match failures.first() {
-        Some(failure) => {
-            println!(
-                "replay: cargo run -p freshet-simulation -- --first {} --log debug",
-                failure.seed
-            );
-            ExitCode::FAILURE
+    let (began, mut total) = (std::time::Instant::now(), Tally::new());
+    let (mut passed, mut failed) = (0, 0);
+    for outcome in run_seeds(first..first.saturating_add(seeds), threads) {
+        match outcome {
+            Ok(Summary { tally, .. }) => {
+                tally
+                    .into_iter()
+                    .for_each(|(what, count)| *total.entry(what).or_default() += count);
+                passed += 1;
+            }
+            Err(Failure { seed, reason }) => {
+                println!("seed {seed}: {reason}");
+                println!("replay: cargo run -p freshet-simulation -- --first {seed} --log debug");
+                failed += 1;
+            }
         }
-        None => ExitCode::SUCCESS,
+        if failed >= failures.get() {
+            break;
+        }
     }
+    total.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
+    println!("{passed} passed, {failed} failed in {:.1}s", began.elapsed().as_secs_f64());
+    if passed == seeds { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -39,8 +39,8 @@ pub struct Plan {
     pub(crate) namespaces: usize,
     /// Writes choose among this many ids.
     pub(crate) ids: u64,
-    /// Further rows in the template, whose copies make segments that small merges leave out.
-    pub(crate) ballast: u64,
+    /// Whether namespaces start as copies of a template with one very large row.
+    pub(crate) has_ballast: bool,
     pub(crate) actions: Vec<Action>,
     pub(crate) writers: usize,
     pub(crate) write_gap: Duration,
@@ -66,7 +66,7 @@ impl Default for Plan {
             fault_gap: ms(1_000),
             namespaces: 1,
             ids: 12,
-            ballast: 0,
+            has_ballast: false,
             actions: vec![Action::Upsert],
             writers: 2,
             write_gap: ms(100),
@@ -83,6 +83,9 @@ impl Plan {
         actions.extend(Action::ALL.iter().filter(|_| dice.chance(0.5)));
         let mut faults = vec![dice.pick(&Fault::ALL)];
         faults.extend(Fault::ALL.iter().filter(|_| dice.chance(0.3)));
+        let writers = dice.pick(&[1, 2, 4, 5]);
+        // The order of many writers' batches stays open until a read, which costs the checker dear.
+        let longest_read_gap = if writers > 2 { 100 } else { 1_000 };
         Self {
             nodes: dice.pick(&[1, 2, 3, 3, 3, 4, 5]),
             indexers: dice.pick(&[1, 1, 2]),
@@ -104,11 +107,11 @@ impl Plan {
             fault_gap: ms(dice.pick(&[500, 2_000, 5_000])),
             namespaces: dice.pick(&[1, 1, 2, 4]),
             ids: dice.pick(&[3, 12, 40]),
-            ballast: dice.pick(&[0, 0, 60]),
+            has_ballast: dice.chance(0.2),
             actions,
-            writers: dice.pick(&[1, 2, 4, 5]),
+            writers,
             write_gap: ms(dice.pick(&[20, 200, 200, 2_000])),
-            read_gap: ms(dice.pick(&[30, 30, 100, 1_000])),
+            read_gap: ms(dice.pick(&[30, 30, 100, longest_read_gap])),
         }
     }
 }
@@ -128,7 +131,7 @@ fn draw_weather(dice: &Dice) -> Weather {
 fn draw_settings(dice: &Dice) -> Settings {
     let usual = Settings::default();
     Settings {
-        backlog_limit_bytes: dice.pick(&[24 << 10, usual.backlog_limit_bytes]),
+        backlog_limit_bytes: dice.pick(&[8 << 10, 24 << 10, usual.backlog_limit_bytes]),
         grace: ms(dice.pick(&[0, 200, 3_000])),
         purge_within: ms(dice.pick(&[2_000, 20_000, 60_000])),
         idle_release: ms(dice.pick(&[100, 2_000, 900_000])),

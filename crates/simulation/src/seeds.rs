@@ -2,12 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
 
-use crate::client::Client;
-use crate::fleet::Fleet;
 use crate::workload::Workload;
 use crate::world::{self, Weather};
 use crate::{Plan, aftermath, faults};
@@ -41,7 +39,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     let outcome = world::run(seed, async |world| {
         let plan = Plan::draw(&world.dice);
         tracing::info!(?plan, "drawn");
-        let workload = Arc::new(Workload::prepare(Client::new(Fleet::launch(&world, plan))).await);
+        let workload = Arc::new(Workload::prepare(&world, plan).await);
         let (client, plan) = (&workload.client, &workload.client.fleet.plan);
         let end = world.now() + plan.length;
         let faults = async {
@@ -58,34 +56,20 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     outcome.map_err(|reason| Failure { seed, reason })
 }
 
-/// Runs seeds in order on `threads` threads, until they run out or `most_failures` have failed.
-pub fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: usize) -> (Tally, Vec<Failure>) {
-    let shared = Mutex::new((seeds, Tally::new(), Vec::new()));
-    let next = || {
-        let (seeds, _, failures) = &mut *shared.lock();
-        seeds.next().filter(|_| failures.len() < most_failures)
-    };
-    let work = || {
-        while let Some(seed) = next() {
-            let outcome = run_seed(seed);
-            let (_, total, failures) = &mut *shared.lock();
-            match outcome {
-                Ok(Summary { tally, .. }) => {
-                    for (what, count) in tally.into_iter().chain([("seeds passed", 1)]) {
-                        *total.entry(what).or_default() += count;
-                    }
-                }
-                Err(failure) => failures.push(failure),
-            }
-        }
-    };
-    std::thread::scope(|scope| {
-        for _ in 0..threads {
-            let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
-            thread.spawn_scoped(scope, work).expect("threads can start");
-        }
-    });
-    let (_, tally, mut failures) = shared.into_inner();
-    failures.sort();
-    (tally, failures)
+/// Runs seeds in order on `threads` threads, and gives each outcome as soon as it is known.
+/// Dropping the iterator stops the threads after their current seeds.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    threads: usize,
+) -> impl Iterator<Item = Result<Summary, Failure>> {
+    let (seeds, (sender, outcomes)) = (Arc::new(Mutex::new(seeds)), mpsc::sync_channel(0));
+    for _ in 0..threads {
+        let (seeds, sender) = (seeds.clone(), sender.clone());
+        let work = move || {
+            std::iter::from_fn(|| seeds.lock().next())
+                .try_for_each(|seed| sender.send(run_seed(seed)))
+        };
+        std::thread::Builder::new().stack_size(STACK_BYTES).spawn(work).expect("threads can start");
+    }
+    outcomes.into_iter()
 }

@@ -14,6 +14,9 @@ use crate::reference::{Answer, Batch, Operation, Query, Row, distance, vector};
 const MARK: &str = "<mark:";
 const MARK_BYTES: usize = MARK.len() + 11;
 const ROW_LIMIT: u64 = 10_000;
+/// As the last of a batch's upserts, this row is so large that small merges leave its segment out.
+pub const BALLAST_ID: u64 = 9_999;
+const BALLAST_BYTES: usize = 1_200_000;
 
 /// One HTTP request.
 #[derive(Clone, Debug)]
@@ -63,9 +66,10 @@ fn document(id: u64, Row { born, stamp, score }: Row) -> Value {
 
 /// The `(born, id)` of every row whose mark is among the bytes.
 pub fn marks(bytes: &[u8]) -> impl Iterator<Item = (u64, u64)> {
-    bytes.windows(MARK_BYTES).filter_map(|window| {
-        let (born, id) =
-            str::from_utf8(window.strip_prefix(MARK.as_bytes())?).ok()?.split_once('/')?;
+    let starts = bytes.iter().enumerate().filter(|(_, byte)| **byte == MARK.as_bytes()[0]);
+    starts.filter_map(|(start, _)| {
+        let mark = bytes.get(start..start + MARK_BYTES)?.strip_prefix(MARK.as_bytes())?;
+        let (born, id) = str::from_utf8(mark).ok()?.split_once('/')?;
         Some((born.parse().ok()?, id.parse().ok()?))
     })
 }
@@ -89,6 +93,10 @@ fn write_body(batch: &Batch) -> Value {
     if !batch.upserts.is_empty() {
         body["distance_metric"] = "euclidean_squared".into();
     }
+    if batch.upserts.last() == Some(&BALLAST_ID) {
+        body["schema"] = json!({"ballast": {"type": "string", "filterable": false}});
+        body["upsert_rows"][batch.upserts.len() - 1]["ballast"] = "-".repeat(BALLAST_BYTES).into();
+    }
     if let Some(doomed) = batch.delete_where {
         body["delete_by_filter"] = json!(["score", "Eq", doomed]);
     }
@@ -101,13 +109,14 @@ fn write_body(batch: &Batch) -> Value {
 
 fn query_body(query: &Query) -> Value {
     match *query {
-        Query::All => json!({"top_k": ROW_LIMIT, "include_attributes": true}),
+        Query::All => json!({"top_k": ROW_LIMIT, "exclude_attributes": ["ballast"]}),
         Query::Count(limit) => {
             json!({"aggregate_by": {"n": ["Count"]}, "filters": score_below(limit)})
         }
         Query::Nearest { to, limit, below, is_exact } => {
             let rank_by = json!(["vector", if is_exact { "kNN" } else { "ANN" }, to]);
-            let mut body = json!({"rank_by": rank_by, "top_k": limit, "include_attributes": true});
+            let mut body =
+                json!({"rank_by": rank_by, "top_k": limit, "exclude_attributes": ["ballast"]});
             if let Some(limit) = below {
                 body["filters"] = score_below(limit);
             }

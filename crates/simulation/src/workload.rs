@@ -10,9 +10,10 @@ use tokio::time::sleep;
 
 use crate::Plan;
 use crate::client::{Attempt, Client, RESEND_LIMIT, leaves_receipt};
+use crate::fleet::Fleet;
 use crate::reference::{Answer, Batch, Operation, Query, Rows, State, vector};
-use crate::wire::Call;
-use crate::world::Dice;
+use crate::wire::{BALLAST_ID, Call};
+use crate::world::{Dice, World};
 
 const TEMPLATE: &str = "template";
 const SCORES: u64 = 4;
@@ -69,18 +70,35 @@ pub(crate) struct Workload {
 }
 
 impl Workload {
-    /// Writes the template.
-    pub(crate) async fn prepare(client: Client) -> Self {
-        let Plan { namespaces, ids, ballast, .. } = client.fleet.plan;
-        let upserts = (ids / 2..ids + ballast).collect();
-        let batch = Batch { stamp: client.unique(), score: SCORES, upserts, ..Batch::default() };
-        let (operation, mut state) = (Operation::Write(batch), State::None);
-        operation.apply(&mut state);
-        client.perform(TEMPLATE, operation).await;
+    /// Writes the template, and starts the cluster.
+    pub(crate) async fn prepare(world: &Arc<World>, plan: Plan) -> Self {
+        let (ids, has_ballast) = (plan.ids, plan.has_ballast);
+        let upserts = (ids / 2..ids).chain(has_ballast.then_some(BALLAST_ID)).collect();
+        let write = Operation::Write(Batch { score: SCORES, upserts, ..Batch::default() });
+        let mut template = State::None;
+        write.apply(&mut template);
+        let template = template.unwrap_or_default();
+        if has_ballast {
+            // The plan's backlog limit may be too small for it.
+            let founder =
+                Plan { nodes: 1, indexers: 0, settings: Default::default(), ..plan.clone() };
+            let founder = Client::new(Fleet::launch(world, founder));
+            founder.perform(TEMPLATE, write.clone()).await;
+            founder.fleet.kill(0);
+        }
+        let namespaces: Vec<_> = (1..=plan.namespaces).map(|length| "a".repeat(length)).collect();
+        let client = Client::new(Fleet::launch(world, plan));
+        if has_ballast {
+            for namespace in &namespaces {
+                client.perform(namespace, Operation::Copy(TEMPLATE.into(), template.clone())).await;
+            }
+        } else {
+            client.perform(TEMPLATE, write).await;
+        }
         Self {
             client,
-            namespaces: (1..=namespaces).map(|length| "a".repeat(length)).collect(),
-            frozen: Mutex::new(vec![(TEMPLATE.into(), state.unwrap_or_default())]),
+            namespaces,
+            frozen: Mutex::new(vec![(TEMPLATE.into(), template)]),
             acknowledged: Mutex::default(),
         }
     }
@@ -157,6 +175,8 @@ impl Workload {
             Action::Duplicate => return self.duplicate().await,
             // These are rarer, to leave a namespace time to grow.
             _ if dice.chance(0.7) => return,
+            // And even under a key they can be left in doubt.
+            _ if self.client.writes_in_doubt(namespace) >= 2 * MAX_IN_DOUBT => return,
             Action::DeleteNamespace => return self.submit(namespace, Operation::Delete).await,
             Action::Restore => {
                 self.submit(namespace, Operation::Delete).await;

@@ -28,6 +28,8 @@ pub enum Place {
     Processes,
     /// The bucket.
     Bucket,
+    /// In a cut, the bucket's replies to reads of the roster alone, as when one key is throttled.
+    Roster,
     /// Every client.
     Client,
 }
@@ -181,7 +183,8 @@ impl Transport for Dialer {
         service: Service,
         body: Bytes,
     ) -> Result<Bytes, CallError> {
-        let address = to.address.parse().expect("simulated addresses are numbers");
+        let address =
+            to.address.parse().map_err(|_| CallError::NotDelivered("no such address".into()))?;
         let (world, incarnation) = (self.world.clone(), to.incarnation);
         let accept = move || {
             let (host, callee) = world.network.listeners.lock().get(&address).cloned()?;

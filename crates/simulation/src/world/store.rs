@@ -224,7 +224,12 @@ impl Store for Connection {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, StoreError> {
-        self.round_trip(self.send(Verb::Get, key), self.world.storage.objects.get(key, range)).await
+        let get = self.world.storage.objects.get(key, range);
+        let outcome = self.round_trip(self.send(Verb::Get, key), get).await;
+        if key == ROSTER_KEY {
+            self.world.network.cross(Place::Roster, self.from).await;
+        }
+        outcome
     }
 
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {

@@ -1,7 +1,9 @@
 //! Joins and evictions: quick when they are due, and absent when they are not.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 
+use freshet_format::envelope::{self, Stored};
 use freshet_simulation::world::{Place, Weather};
 
 use super::*;
@@ -215,5 +217,27 @@ fn a_call_learns_of_a_new_callee_and_ends_with_its_eviction() {
         assert_eq!(members.cluster(0).view().roster.version, stranger.admitted);
         let _pause = members.processes[&1].computer.pause();
         assert!(tokio::time::timeout(EVICTION_LIMIT, call(members.me(1))).await.unwrap().is_err());
+    });
+}
+
+#[test]
+fn garbled_messages_from_a_peer_never_cause_a_panic() {
+    /// Has a request's framing, and any body.
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Garbled([u8; 32]);
+    impl Stored for Garbled {
+        const MAGIC: [u8; 4] = *b"FMRQ";
+        const VERSION: u16 = 1;
+    }
+    tell(1, async |members| {
+        members.start(0..2).await;
+        let dice = &members.world.dice;
+        let mut replies = BTreeSet::new();
+        for _ in 0..20_000 {
+            let body = std::array::from_fn(|_| dice.pick(&[0, 1, 2, 255, dice.bits() as u8]));
+            replies.insert(members.cluster(0).handle(envelope::encode(&Garbled(body))).await);
+            sleep(ms(1)).await;
+        }
+        assert!(replies.len() > 2, "some of them are understood");
     });
 }
