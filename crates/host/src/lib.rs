@@ -32,6 +32,10 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs CPU-bound work away from the async threads.
     fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>);
+    /// Whether the async threads have fallen behind.
+    fn is_congested(&self) -> bool {
+        false
+    }
 }
 
 /// Which threads run a piece of CPU-bound work. Lanes never queue behind one another.

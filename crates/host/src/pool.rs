@@ -9,10 +9,15 @@ type Work = Box<dyn FnOnce() + Send>;
 pub(crate) struct Pool(Sender<Work>);
 
 impl Pool {
-    pub(crate) fn start(name: &str, threads: usize, niceness: i32) -> Self {
+    pub(crate) fn start(
+        name: &str,
+        threads: usize,
+        niceness: i32,
+        before_each: impl Fn() + Clone + Send + 'static,
+    ) -> Self {
         let (sender, receiver) = crossbeam_channel::unbounded::<Work>();
         for _ in 0..threads.max(1) {
-            let receiver = receiver.clone();
+            let (receiver, before_each) = (receiver.clone(), before_each.clone());
             let serve = move || {
                 // Linux keeps niceness per thread; elsewhere this would slow the whole process.
                 if cfg!(target_os = "linux")
@@ -20,7 +25,10 @@ impl Pool {
                 {
                     tracing::debug!(%error, "could not lower a thread's priority");
                 }
-                receiver.iter().for_each(|work| work());
+                for work in receiver {
+                    before_each();
+                    work();
+                }
             };
             std::thread::Builder::new().name(name.into()).spawn(serve).expect("threads can start");
         }

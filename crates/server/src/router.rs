@@ -72,7 +72,7 @@ impl Router {
     pub(crate) async fn route(&self, request: &Request, arrival: Arrival) -> Reply {
         let Owner { host, cluster, namespaces, .. } = &self.owner;
         let is_query = request.operation == Operation::Query;
-        if is_query && self.refusals.stands(request.tenant, &request.name, arrival.received) {
+        if is_query && self.refusals.refuses(request.tenant, &request.name, arrival.received) {
             return too_many_queries().into();
         }
         let mut progress = Progress::new(request, arrival.received);
@@ -144,12 +144,12 @@ impl Router {
     /// the owner has warmed its successor and points there.
     fn learn(&self, request: &Request, asked: Target, outcome: &Outcome) {
         let name = &request.name;
+        if let (Operation::Query, Outcome::Replied(reply)) = (request.operation, outcome) {
+            let note =
+                if reply.status == 429 { Refusals::note_refusal } else { Refusals::note_answer };
+            note(&self.refusals, request.tenant, name, self.owner.host.now());
+        }
         match outcome {
-            Outcome::Replied(Reply { status: 429, .. })
-                if request.operation == Operation::Query =>
-            {
-                self.refusals.note(request.tenant, name, self.owner.host.now());
-            }
             Outcome::Replied(reply) if reply.status == 200 => self.remembered.set(name, asked.node),
             Outcome::Elsewhere(Some(owner)) => self.remembered.set(name, *owner),
             Outcome::Elsewhere(None) => self.remembered.forget(name),

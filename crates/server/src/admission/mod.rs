@@ -5,7 +5,9 @@
 //! no refusal. Queries are refused only on arrival, before any work is spent on them.
 //!
 //! A [`Lane::Brief`] search skips the queue while that is empty and async threads are to spare.
+//! While those are behind, the machine holds the lane back, so that too shows here as a queue.
 
+mod line;
 mod queue;
 mod refusals;
 #[cfg(test)]
@@ -21,7 +23,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::keys::Tenant;
-use queue::{Line, Queue, Round};
+use line::Line;
+use queue::{Queue, Round};
 pub(crate) use refusals::Refusals;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
@@ -112,7 +115,7 @@ impl FairLane {
         let (share, work) = self.searches.lock().pop(began).expect("each call follows a push");
         self.queued.fetch_sub(1, Relaxed);
         let cost = self.timed(began, work);
-        self.searches.lock().charge(&share, cost);
+        self.searches.lock().charge(&share, cost, began + cost);
     }
 
     fn timed(&self, began: Instant, work: impl FnOnce()) -> Duration {
@@ -133,6 +136,7 @@ impl Machine for Admission {
         let take = |spare: usize| spare.checked_sub(1);
         if lane == Lane::Brief
             && self.queued() == 0
+            && !self.machine.is_congested()
             && self.spare_threads.fetch_update(Relaxed, Relaxed, take).is_ok()
         {
             self.lane.timed(self.now(), || self.machine.compute(lane, work));

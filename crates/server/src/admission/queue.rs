@@ -4,21 +4,16 @@
 //! themselves: a round of keys, each a round of namespaces, each a [`Line`] of searches. A search's
 //! cost is known only afterwards, so a costly one is paid for with later turns.
 
-use std::collections::VecDeque;
 use std::hash::Hash;
 use std::time::Duration;
 
 use foldhash::HashMap;
 use freshet_host::Instant;
 
+use super::line::{Line, PATIENCE};
+
 /// What a turn is worth. Cheaper searches count as this much.
 const TURN: Duration = Duration::from_micros(100);
-/// A wait up to this long is taken for a burst, or for clients that slow down by themselves.
-pub(super) const TOLERATED_WAIT: Duration = Duration::from_millis(200);
-/// Once the wait has been longer, the overload is real, and a long queue only adds latency.
-pub(super) const OVERLOADED_WAIT: Duration = Duration::from_millis(25);
-/// How long after its last refusal a queue still counts as overloaded.
-pub(super) const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
 
 pub(super) trait Queue: Default {
     /// Says which member, and which member of that, an item belongs to.
@@ -28,38 +23,11 @@ pub(super) trait Queue: Default {
     fn push(&mut self, path: &Self::Path, item: Self::Item, now: Instant);
     fn pop(&mut self, now: Instant) -> Option<(Self::Path, Self::Item)>;
     /// Must follow each `pop`, once the item is done.
-    fn charge(&mut self, path: &Self::Path, cost: Duration);
+    fn charge(&mut self, path: &Self::Path, cost: Duration, now: Instant);
     /// Whether to refuse a newcomer. Only the queues on its own path count.
     fn refuses(&mut self, path: &Self::Path, now: Instant) -> bool;
-}
-
-/// Judges a queue by how long its first item has waited.
-#[derive(Default)]
-pub(super) struct Gate {
-    overloaded_until: Instant,
-}
-
-impl Gate {
-    pub(super) fn refuses(&mut self, waiting_since: Option<Instant>, now: Instant) -> bool {
-        let limit = if now < self.overloaded_until { OVERLOADED_WAIT } else { TOLERATED_WAIT };
-        let refuses = waiting_since.is_some_and(|since| now - since > limit);
-        if refuses {
-            self.overloaded_until = now + OVERLOAD_MEMORY;
-        }
-        refuses
-    }
-}
-
-/// First come, first served.
-pub(super) struct Line<T> {
-    items: VecDeque<(T, Instant)>,
-    gate: Gate,
-}
-
-impl<T> Default for Line<T> {
-    fn default() -> Self {
-        Self { items: VecDeque::new(), gate: Gate::default() }
-    }
+    /// Of an empty queue: whether it has nothing to remember either.
+    fn is_forgettable(&mut self, now: Instant) -> bool;
 }
 
 impl<T> Queue for Line<T> {
@@ -67,26 +35,30 @@ impl<T> Queue for Line<T> {
     type Item = T;
 
     fn push(&mut self, (): &(), item: T, now: Instant) {
-        self.items.push_back((item, now));
+        self.join(item, now);
     }
 
-    fn pop(&mut self, _: Instant) -> Option<((), T)> {
-        self.items.pop_front().map(|(item, _)| ((), item))
+    fn pop(&mut self, now: Instant) -> Option<((), T)> {
+        self.serve(now).map(|item| ((), item))
     }
 
-    fn charge(&mut self, (): &(), _: Duration) {}
+    fn charge(&mut self, (): &(), _: Duration, _: Instant) {}
 
     fn refuses(&mut self, (): &(), now: Instant) -> bool {
-        self.gate.refuses(self.items.front().map(|(_, since)| *since), now)
+        self.is_full(now)
+    }
+
+    fn is_forgettable(&mut self, now: Instant) -> bool {
+        !self.is_overloaded(now)
     }
 }
 
-/// Members take turns. One with nothing queued or running costs no memory.
+/// Members take turns. An idle one costs no memory, unless it was overloaded a moment ago.
 pub(super) struct Round<K, Q> {
     members: HashMap<K, Member<Q>>,
-    /// The members with something queued, and since when each has waited for its turn.
-    turns: VecDeque<(K, Instant)>,
-    gate: Gate,
+    /// The members with something queued.
+    turns: Line<K>,
+    next_tidying: Instant,
 }
 
 #[derive(Default)]
@@ -97,9 +69,28 @@ struct Member<Q> {
     debt: Duration,
 }
 
+impl<Q: Queue> Member<Q> {
+    fn is_forgettable(&mut self, now: Instant) -> bool {
+        self.queued + self.running == 0 && self.queue.is_forgettable(now)
+    }
+}
+
 impl<K, Q> Default for Round<K, Q> {
     fn default() -> Self {
-        Self { members: HashMap::default(), turns: VecDeque::new(), gate: Gate::default() }
+        Self {
+            members: HashMap::default(),
+            turns: Line::default(),
+            next_tidying: Instant::default(),
+        }
+    }
+}
+
+impl<K, Q: Queue> Round<K, Q> {
+    fn tidy(&mut self, now: Instant) {
+        if now >= self.next_tidying {
+            self.members.retain(|_, member| !member.is_forgettable(now));
+            self.next_tidying = now + PATIENCE;
+        }
     }
 }
 
@@ -112,43 +103,49 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
         member.queue.push(path, item, now);
         member.queued += 1;
         if member.queued == 1 {
-            self.turns.push_back((key.clone(), now));
+            self.turns.join(key.clone(), now);
         }
     }
 
     fn pop(&mut self, now: Instant) -> Option<(Self::Path, Q::Item)> {
         loop {
-            let (key, _) = self.turns.pop_front()?;
+            let key = self.turns.serve(now)?;
             let member = self.members.get_mut(&key).expect("whoever has a turn is a member");
             if self.turns.is_empty() {
                 // Time that nobody else wanted is free.
                 member.debt = Duration::ZERO;
             } else if member.debt >= TURN {
                 member.debt -= TURN;
-                self.turns.push_back((key, now));
+                self.turns.join(key, now);
                 continue;
             }
             let (path, item) = member.queue.pop(now).expect("whoever has a turn has an item");
             (member.queued, member.running) = (member.queued - 1, member.running + 1);
             if member.queued > 0 {
-                self.turns.push_back((key.clone(), now));
+                self.turns.join(key.clone(), now);
             }
             return Some(((key, path), item));
         }
     }
 
-    fn charge(&mut self, (key, path): &Self::Path, cost: Duration) {
+    fn charge(&mut self, (key, path): &Self::Path, cost: Duration, now: Instant) {
         let member = self.members.get_mut(key).expect("whoever is running is a member");
-        member.queue.charge(path, cost);
+        member.queue.charge(path, cost, now);
         member.debt += cost.saturating_sub(TURN);
         member.running -= 1;
-        if member.queued + member.running == 0 {
+        if member.is_forgettable(now) {
             self.members.remove(key);
         }
+        self.tidy(now);
     }
 
     fn refuses(&mut self, (key, path): &Self::Path, now: Instant) -> bool {
-        self.gate.refuses(self.turns.front().map(|(_, since)| *since), now)
+        self.turns.is_full(now)
             || self.members.get_mut(key).is_some_and(|member| member.queue.refuses(path, now))
+    }
+
+    fn is_forgettable(&mut self, now: Instant) -> bool {
+        self.tidy(now);
+        self.members.is_empty() && !self.turns.is_overloaded(now)
     }
 }

@@ -1,23 +1,24 @@
-//! Lets a router refuse queries itself for a moment after their owner has.
+//! Lets a router refuse by itself most of the queries that their owner would refuse.
 //!
-//! A refusal that crosses to the owner and back costs both nodes a good part of what an answer
-//! would have. The owner's queue holds more than that moment's work, so its threads stay busy.
+//! A refusal that crosses to the owner and back costs the two nodes a good part of what an answer
+//! would have. So each one lowers the share of that key's queries to that namespace that the router
+//! passes on, and each answer raises it, until the owner refuses about one in six.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use foldhash::HashMap;
 use freshet_host::Instant;
 use freshet_model::Name;
 use parking_lot::Mutex;
 
-use super::queue::OVERLOADED_WAIT;
+use super::RETRY_AFTER;
 use crate::keys::Tenant;
 
-const MOMENT: Duration = Duration::from_millis(10);
-const _: () = assert!(2 * MOMENT.as_millis() <= OVERLOADED_WAIT.as_millis());
-/// Forgetting a refusal early costs only a trip to the owner.
-const MOST_REFUSALS: usize = 4096;
+const AFTER_REFUSAL: f32 = 0.95;
+const AFTER_ANSWER: f32 = 1.01;
+const LEAST_PASSED: f32 = 0.05;
+/// Forgetting a throttle early costs only trips to the owner.
+const MOST_THROTTLES: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Refusals {
@@ -28,27 +29,89 @@ pub(crate) struct Refusals {
 
 #[derive(Default)]
 struct Standing {
-    until: HashMap<(Tenant, Name), Instant>,
+    throttles: HashMap<(Tenant, Name), Throttle>,
     last_ends: Instant,
 }
 
+#[derive(Default)]
+struct Throttle {
+    passed: f32,
+    /// A query passes when this reaches one.
+    credit: f32,
+    /// When the client that was last refused by the owner has been told to come back.
+    ends: Instant,
+}
+
 impl Refusals {
-    pub(crate) fn note(&self, tenant: Tenant, name: &Name, now: Instant) {
+    pub(crate) fn note_refusal(&self, tenant: Tenant, name: &Name, now: Instant) {
         let mut standing = self.standing.lock();
-        if standing.until.len() >= MOST_REFUSALS {
-            standing.until.clear();
+        if standing.throttles.len() >= MOST_THROTTLES {
+            standing.throttles.clear();
         }
-        standing.last_ends = now + MOMENT;
-        standing.until.insert((tenant, name.clone()), now + MOMENT);
+        standing.last_ends = now + RETRY_AFTER;
+        let throttle = standing.throttles.entry((tenant, name.clone())).or_default();
+        let passed = if now < throttle.ends { throttle.passed } else { 1.0 };
+        throttle.passed = LEAST_PASSED.max(passed * AFTER_REFUSAL);
+        throttle.ends = now + RETRY_AFTER;
         self.any.store(true, Relaxed);
     }
 
-    pub(crate) fn stands(&self, tenant: Tenant, name: &Name, now: Instant) -> bool {
+    pub(crate) fn note_answer(&self, tenant: Tenant, name: &Name, now: Instant) {
+        self.with_throttle(tenant, name, now, |throttle| {
+            throttle.passed = (throttle.passed * AFTER_ANSWER).min(1.0);
+        });
+    }
+
+    pub(crate) fn refuses(&self, tenant: Tenant, name: &Name, now: Instant) -> bool {
+        let refuses = self.with_throttle(tenant, name, now, |throttle| {
+            let credit = throttle.credit + throttle.passed;
+            throttle.credit = credit.fract();
+            credit < 1.0
+        });
+        refuses == Some(true)
+    }
+
+    fn with_throttle<T>(
+        &self,
+        tenant: Tenant,
+        name: &Name,
+        now: Instant,
+        action: impl FnOnce(&mut Throttle) -> T,
+    ) -> Option<T> {
         if !self.any.load(Relaxed) {
-            return false;
+            return None;
         }
-        let standing = self.standing.lock();
+        let mut standing = self.standing.lock();
         self.any.store(now < standing.last_ends, Relaxed);
-        standing.until.get(&(tenant, name.clone())).is_some_and(|until| now < *until)
+        let throttle = standing.throttles.get_mut(&(tenant, name.clone()))?;
+        (now < throttle.ends).then(|| action(throttle))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_router_spares_the_owner_most_refusals_and_keeps_it_busy() {
+        let (refusals, tenant, name) = (Refusals::default(), Tenant(1), Name::new("a").unwrap());
+        let (mut room, mut answered, mut bounced, mut now) = (0.0_f32, 0, 0, Instant::default());
+        // The owner can answer a quarter of them, and queue a few.
+        for _ in 0..10_000 {
+            (room, now) = ((room + 0.25).min(10.0), now + Duration::from_millis(1));
+            if refusals.refuses(tenant, &name, now) {
+                assert!(!refusals.refuses(Tenant(2), &name, now));
+            } else if room >= 1.0 {
+                (room, answered) = (room - 1.0, answered + 1);
+                refusals.note_answer(tenant, &name, now);
+            } else {
+                bounced += 1;
+                refusals.note_refusal(tenant, &name, now);
+            }
+        }
+        assert!(answered > 2_450 && bounced < 600, "{answered} {bounced}");
+        assert!(!refusals.refuses(tenant, &name, now + RETRY_AFTER));
     }
 }

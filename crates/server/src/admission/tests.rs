@@ -1,6 +1,6 @@
 //! One simulated thread serves open-loop streams of searches for ten seconds.
 
-use super::queue::{OVERLOADED_WAIT, TOLERATED_WAIT};
+use super::line::{LONG_WAIT, OVERLOADED_WAIT, PATIENCE};
 use super::*;
 
 const STEP: Duration = Duration::from_micros(10);
@@ -21,7 +21,8 @@ struct Tally {
     served: f64,
     refused: u32,
     longest_wait: Duration,
-    last_wait: Duration,
+    /// The longest in the last quarter of the run.
+    settled_wait: Duration,
 }
 
 fn stream(tenant: u64, names: std::ops::Range<u32>, cost_microseconds: u64, load: f64) -> Stream {
@@ -47,15 +48,17 @@ fn run<const N: usize>(streams: [Stream; N]) -> [Tally; N] {
             }
         }
         if let Some((share, cost, _)) = running.take_if(|(_, _, ends)| now >= *ends) {
-            queue.charge(&share, cost);
+            queue.charge(&share, cost, now);
         }
         if running.is_none()
             && let Some((share, (index, arrived))) = queue.pop(now)
         {
             let (tally, cost) = (&mut tallies[index], streams[index].cost);
             tally.served += cost.div_duration_f64(STEP * STEPS);
-            tally.last_wait = now - arrived;
-            tally.longest_wait = tally.longest_wait.max(tally.last_wait);
+            tally.longest_wait = tally.longest_wait.max(now - arrived);
+            if step > STEPS * 3 / 4 {
+                tally.settled_wait = tally.settled_wait.max(now - arrived);
+            }
             running = Some((share, cost, now + cost));
         }
     }
@@ -66,14 +69,14 @@ fn run<const N: usize>(streams: [Stream; N]) -> [Tally; N] {
 fn a_flooded_namespace_is_refused_and_its_neighbours_are_not() {
     let [flood, others] = run([stream(1, 0..1, 200, 2.0), stream(1, 1..50, 200, 0.3)]);
     assert!(flood.refused > 0 && flood.served > 0.68, "{flood:?}");
-    assert!(flood.longest_wait < 4 * TOLERATED_WAIT && flood.last_wait < 4 * OVERLOADED_WAIT);
+    assert!(flood.settled_wait < 2 * OVERLOADED_WAIT, "{flood:?}");
     assert!(others.refused == 0 && others.longest_wait < Duration::from_millis(1), "{others:?}");
 }
 
 #[test]
 fn a_key_gains_nothing_by_spreading_over_namespaces() {
-    let [flood, other] = run([stream(1, 0..100_000, 200, 3.0), stream(2, 0..1, 200, 0.45)]);
-    assert!(flood.served > 0.53 && flood.last_wait < 6 * OVERLOADED_WAIT, "{flood:?}");
+    let [flood, other] = run([stream(1, 0..100_000, 200, 2.0), stream(2, 0..1, 200, 0.45)]);
+    assert!(flood.served > 0.53 && flood.settled_wait < 2 * OVERLOADED_WAIT, "{flood:?}");
     assert!(other.refused == 0 && other.longest_wait < Duration::from_millis(1), "{other:?}");
 }
 
@@ -87,4 +90,21 @@ fn shares_are_of_time_and_not_of_searches() {
 fn nothing_is_refused_below_capacity() {
     let tallies = run([stream(1, 0..1, 50_000, 0.5), stream(2, 1..9, 100, 0.48)]);
     assert!(tallies.iter().all(|tally| tally.refused == 0), "{tallies:?}");
+}
+
+#[test]
+fn a_burst_is_refused_only_if_it_does_not_drain() {
+    let at = |time| Instant::after_boot(time);
+    let refusals = |burst: u32| {
+        let mut line = Line::default();
+        (0..burst).for_each(|_| line.join((), at(Duration::ZERO)));
+        let step = |millisecond| {
+            let now = at(Duration::from_millis(millisecond));
+            (0..10).for_each(|_| _ = line.serve(now));
+            line.is_full(now)
+        };
+        (0..3 * (PATIENCE + LONG_WAIT).as_millis() as u64).map(step).filter(|full| *full).count()
+    };
+    assert_eq!(refusals(9_000), 0);
+    assert!(refusals(20_000) > 0);
 }

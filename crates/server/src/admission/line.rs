@@ -1,0 +1,82 @@
+//! A first-come queue that knows when it is overloaded, and how short to keep itself then.
+//!
+//! A long queue is not yet an overload. It may be a burst, such as the queries held during a
+//! takeover, or come from a few clients that each wait for an answer and so slow down by themselves.
+//! Only one that *stays* long is. From then on, length adds nothing but latency.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use freshet_host::Instant;
+
+/// A line is long if its first item has waited for longer than this,
+pub(super) const LONG_WAIT: Duration = Duration::from_millis(200);
+/// or if it has more items than any one client has connections.
+const LONG_LINE: usize = 512;
+/// It is overloaded once it has been long for this time, and until it has refused nothing for as long.
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
+/// An overloaded line takes only what it can serve in this time.
+pub(super) const OVERLOADED_WAIT: Duration = Duration::from_millis(20);
+
+pub(super) struct Line<T> {
+    waiting: VecDeque<Waiting<T>>,
+    /// How long the last item served had waited, for each place in front of it and its own.
+    pace: Duration,
+    long_since: Option<Instant>,
+    overloaded_until: Instant,
+}
+
+struct Waiting<T> {
+    item: T,
+    since: Instant,
+    place: u32,
+}
+
+impl<T> Default for Line<T> {
+    fn default() -> Self {
+        let (pace, overloaded_until) = Default::default();
+        Self { waiting: VecDeque::new(), pace, long_since: None, overloaded_until }
+    }
+}
+
+impl<T> Line<T> {
+    pub(super) fn join(&mut self, item: T, now: Instant) {
+        let place = self.waiting.len() as u32 + 1;
+        self.waiting.push_back(Waiting { item, since: now, place });
+    }
+
+    pub(super) fn serve(&mut self, now: Instant) -> Option<T> {
+        let Waiting { item, since, place } = self.waiting.pop_front()?;
+        self.pace = (now - since) / place;
+        if !self.is_long(now) {
+            self.long_since = None;
+        }
+        Some(item)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub(super) fn is_overloaded(&self, now: Instant) -> bool {
+        now < self.overloaded_until
+    }
+
+    /// Whether a newcomer should be refused.
+    pub(super) fn is_full(&mut self, now: Instant) -> bool {
+        let is_full = if self.is_overloaded(now) {
+            self.is_long(now) || self.pace * self.waiting.len() as u32 > OVERLOADED_WAIT
+        } else {
+            self.is_long(now) && now - *self.long_since.get_or_insert(now) >= PATIENCE
+        };
+        if is_full {
+            self.overloaded_until = now + PATIENCE;
+        }
+        is_full
+    }
+
+    fn is_long(&self, now: Instant) -> bool {
+        self.waiting.len() > LONG_LINE
+            || self.waiting.front().is_some_and(|first| now - first.since > LONG_WAIT)
+    }
+}
