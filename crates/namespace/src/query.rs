@@ -131,22 +131,13 @@ impl Namespace {
         };
         match loader.run(Some(lane), timed).await {
             // A query that outlasts the grace period finds its segments collected. That is no damage.
-            Err(Error::Damaged(_)) if !self.still_has_segments_of(call, snapshot).await? => {
+            Err(Error::Damaged(_))
+                if !self.fresh_documents(call.deadline).await?.has_segments_of(snapshot) =>
+            {
                 Err(unavailable("the query outlasted its snapshot").into())
             }
             answer => Ok(answer?),
         }
-    }
-
-    async fn still_has_segments_of(
-        &self,
-        call: &Call,
-        snapshot: &Snapshot,
-    ) -> Result<bool, Failure> {
-        let current = self.fresh_documents(call.deadline).await?.segments();
-        Ok(snapshot
-            .segments()
-            .all(|(old, _)| current.iter().any(|segment| segment.info() == old.info())))
     }
 }
 

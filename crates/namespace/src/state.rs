@@ -77,6 +77,12 @@ impl Documents {
         Some(&self.existing().ok()??.snapshot)
     }
 
+    /// If not, a segment of `older` that has left the bucket was collected, which is no damage.
+    pub fn has_segments_of(&self, older: &Snapshot) -> bool {
+        let current = self.segments();
+        older.segments().all(|(old, _)| current.iter().any(|segment| segment.info() == old.info()))
+    }
+
     pub fn segments(&self) -> Vec<Arc<Segment>> {
         let segments = self.snapshot().into_iter().flat_map(Snapshot::segments);
         segments.map(|(segment, _)| segment.clone()).collect()

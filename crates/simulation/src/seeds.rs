@@ -1,8 +1,10 @@
 //! One seed from start to verdict, and many seeds side by side.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -12,6 +14,8 @@ use crate::{Plan, aftermath, faults};
 
 /// Deep futures are built on the stack before they are boxed.
 const STACK_BYTES: usize = 16 << 20;
+/// In real time. A seed takes about a fifth of a second.
+const HANG_LIMIT: Duration = Duration::from_secs(300);
 
 /// How often things happened, to show that runs do what they are meant to.
 pub type Tally = BTreeMap<&'static str, u64>;
@@ -62,14 +66,25 @@ pub fn run_seeds(
     seeds: Range<u64>,
     threads: usize,
 ) -> impl Iterator<Item = Result<Summary, Failure>> {
-    let (seeds, (sender, outcomes)) = (Arc::new(Mutex::new(seeds)), mpsc::sync_channel(0));
+    // The seeds not yet started, and those that are running.
+    let progress = Arc::new(Mutex::new((seeds, BTreeSet::new())));
+    let (sender, outcomes) = mpsc::sync_channel(0);
     for _ in 0..threads {
-        let (seeds, sender) = (seeds.clone(), sender.clone());
-        let work = move || {
-            std::iter::from_fn(|| seeds.lock().next())
-                .try_for_each(|seed| sender.send(run_seed(seed)))
+        let (progress, sender) = (progress.clone(), sender.clone());
+        let work = move || loop {
+            let Some(seed) = progress.lock().0.next() else { return };
+            progress.lock().1.insert(seed);
+            let outcome = run_seed(seed);
+            progress.lock().1.remove(&seed);
+            let Ok(()) = sender.send(outcome) else { return };
         };
         std::thread::Builder::new().stack_size(STACK_BYTES).spawn(work).expect("threads can start");
     }
-    outcomes.into_iter()
+    std::iter::from_fn(move || match outcomes.recv_timeout(HANG_LIMIT) {
+        Ok(outcome) => Some(outcome),
+        Err(RecvTimeoutError::Disconnected) => None,
+        Err(RecvTimeoutError::Timeout) => {
+            Some(Err(Failure { seed: progress.lock().1.pop_first()?, reason: "it hangs".into() }))
+        }
+    })
 }

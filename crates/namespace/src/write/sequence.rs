@@ -249,6 +249,7 @@ impl Namespace {
         let lane = (reads_documents(&batch) || rows > INLINE_RESOLVE_ROWS).then_some(Lane::Write);
         let room_bytes = self.backlog.lock().limit_bytes() / 2;
         let mut loader = Loader::new(&self.context, &self.name);
+        let committed = before.committed.clone();
         let resolved = loader.run(lane, move |reader| {
             match resolve(&batch, outcome.clone(), &before, room_bytes, reader) {
                 Ok(resolved) => Ok(Ok(resolved)),
@@ -256,7 +257,12 @@ impl Namespace {
                 Err(Unresolved::Read(error)) => Err(error),
             }
         });
-        resolved.await?
+        match (resolved.await, committed) {
+            (Err(Error::Damaged(_)), Some(old)) if !self.documents()?.has_segments_of(&old) => {
+                Err(unavailable("the write outlasted its snapshot"))
+            }
+            (resolved, _) => resolved?,
+        }
     }
 }
 

@@ -135,3 +135,20 @@ fn receipts_that_have_yet_to_expire_hold_up_no_other_namespaces_sweep() {
         await_none_of(client, &["tenant/log/0000000001/000000000000"], ms(60_000)).await;
     });
 }
+
+#[test]
+fn a_write_that_outlasts_the_segments_it_reads_tries_again() {
+    let adjust = |plan: &mut Plan| {
+        (plan.cache_bytes, plan.has_disks, plan.settings.grace) = (1, false, ms(0));
+        (plan.settings.purge_within, plan.settings.backlog_limit_bytes) = (ms(100), 8 << 10);
+    };
+    tell(adjust, async |client| {
+        create(client).await;
+        client.fleet.world.storage.set_weather(Weather { slow: 0.3, ..Weather::fair(1..=5) });
+        for _ in 0..60 {
+            let (stamp, upserts) = (client.unique(), (0..20).collect());
+            let batch = Batch { stamp, upserts, only_below: Some(1), ..Batch::default() };
+            client.perform(NAME, Operation::Write(batch)).await;
+        }
+    });
+}
