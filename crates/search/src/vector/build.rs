@@ -25,7 +25,7 @@ const BLOCKS_AT_ONCE: usize = 128;
 /// The rows to aim for in each cluster. A query pays for every centroid and for the rows of the
 /// clusters that it probes, and these balance near a multiple of the square root.
 fn cluster_rows(rows: usize) -> usize {
-    (rows.isqrt() / 4).clamp(64, 512)
+    (rows.isqrt() / 2).clamp(64, 1024)
 }
 
 /// Scanning is bound by memory, so codes are as short as will keep the shortlist to a few times the

@@ -35,6 +35,9 @@ pub fn list_range(
     for first in words.clone().step_by(WINDOW_WORDS) {
         let window = &mut window[..WINDOW_WORDS.min(words.end - first)];
         candidates.fill(first, window)?;
+        if window.iter().all(|&word| word == 0) {
+            continue;
+        }
         if first == words.start {
             window[0] &= u64::MAX << (range.start % 64);
         }

@@ -16,7 +16,7 @@ const THINNING: f32 = 0.55;
 /// The neighbourhood is judged on the nearest clusters that should hold this many matches.
 const NEIGHBORHOOD_MATCHES: f32 = 32.0;
 /// The floor rises this many times when the neighbourhood has been filtered out.
-const REMOTE_FACTOR: f32 = 9.0;
+const REMOTE_FACTOR: f32 = 8.0;
 /// At least this many of the nearest rows are watched, since ten would be too noisy a signal.
 const MIN_WATCHED: usize = 40;
 /// The search ends when at most this share of them came from its second half.

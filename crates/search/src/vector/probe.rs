@@ -19,14 +19,10 @@ use super::target::Target;
 /// enough for the work arrays to stay in the fastest cache.
 const BATCH_ROWS: usize = 1024;
 const FIRST_BATCH_ROWS: usize = 48;
-/// The deviations by which an estimate may exceed the answer's and still be checked.
-const DEVIATIONS: f32 = 1.6;
-/// A search of this few candidates can afford to check every row that has any real chance, and so
-/// gives the exact answer. In large segments each such row is a block to fetch, so fewer count.
+
+/// Up to this many candidates in a segment are all scored.
 const FEW_CANDIDATES: usize = 1024;
-const FEW_SCATTERED_CANDIDATES: usize = 256;
 const SMALL_SEGMENT_ROWS: u32 = 4096;
-const DEVIATIONS_AMONG_FEW: f32 = 5.0;
 /// The most entries in a shortlist, beyond a few for each row of the answer.
 const SHORTLIST_ROWS: usize = 1024;
 
@@ -39,14 +35,12 @@ pub fn probe(
     reader: &Reader,
 ) -> Result<Vec<Entry>, ReadError> {
     let Some(first) = targets.first() else { return Ok(Vec::new()) };
-    let matches: usize = targets.iter().map(|target| target.candidates.estimate() as usize).sum();
-    let small = targets.iter().all(|target| target.index.directory.rows() <= SMALL_SEGMENT_ROWS);
-    let few = matches <= if small { FEW_CANDIDATES } else { FEW_SCATTERED_CANDIDATES };
+
     let mut probe = Probe {
         reader,
         effort: Effort::new(count),
         shortlist: Shortlist::new(count, SHORTLIST_ROWS + 4 * count),
-        deviations: if few { DEVIATIONS_AMONG_FEW } else { DEVIATIONS },
+        deviations: deviations(targets),
         rows: Vec::with_capacity(2 * BATCH_ROWS),
         scores: Vec::with_capacity(2 * BATCH_ROWS),
         batch: Batch::new(first.index.directory.code_shape()),
@@ -62,6 +56,18 @@ pub fn probe(
     }
     probe.score_nearest(&dense)?;
     if probe.complete { Ok(probe.shortlist.finish()) } else { Err(ReadError::Missing) }
+}
+
+/// The deviations by which an estimate may exceed the answer's and still be checked. A search of few
+/// candidates can afford so many that its answer is exact; less so if each is a block to fetch.
+fn deviations(targets: &[Target<'_>]) -> f32 {
+    let matches: usize = targets.iter().map(|target| target.candidates.estimate() as usize).sum();
+    let small = targets.iter().all(|target| target.index.directory.rows() <= SMALL_SEGMENT_ROWS);
+    match matches {
+        ..=FEW_CANDIDATES if small => 6.0,
+        ..=256 => 3.2,
+        _ => 1.6,
+    }
 }
 
 struct Probe<'a> {

@@ -16,7 +16,7 @@ use zerocopy::IntoBytes;
 use super::best::Best;
 use super::candidates::{Candidates, list_range};
 use super::codes::{Codes, NEGLIGIBLE_LENGTH, RoundedQuery};
-use super::frame::Frame;
+use super::frame::{COORDINATE_LIMIT, Frame};
 use super::kernels::{Batch, Shape, Width, floats, prefetch, select};
 use super::rotation::rotate;
 use super::{MAX_DIMENSIONS, Part};
@@ -30,13 +30,17 @@ const SIEVE_ROWS: [usize; 2] = [48, 3];
 const REST_WINDOWS: u32 = 7;
 /// Widens each computed error, whose own sum was rounded.
 const ERROR_SLACK: f32 = 1.01;
+/// A rotation takes at most 64 steps, each of which errs by half a unit in the last place.
+const ROTATION_ERROR: f32 = 64.0 * f32::EPSILON;
 /// Beyond this radius, squares overflow and nothing is skipped.
 const MAX_RADIUS: f32 = 1e18;
 
 /// The vectors of one tail chunk, prepared for scanning.
 pub struct TailVectors {
     vectors: Vec<Vector>,
-    frame: Frame,
+    dimensions: usize,
+    /// The centre of the chunk's frame.
+    center: Rotated,
     /// Codes of the rotated points, coarse and then fine.
     sieves: [Codes; 2],
 }
@@ -65,14 +69,35 @@ impl TailVectors {
                 });
             }
         }
-        Ok(Self { vectors, frame, sieves })
+        let center = Rotated::new(&frame.center, 1.0, fine);
+        Ok(Self { vectors, dimensions, center, sieves })
     }
 
     /// The ranges of rows in which it is scanned.
     pub(super) fn windows(&self) -> impl Iterator<Item = Range<u32>> {
         let rows = self.vectors.len() as u32;
-        let step = (WINDOW_BYTES / self.frame.center.len()).clamp(64, 1024) as u32;
+        let step = (WINDOW_BYTES / self.dimensions).clamp(64, 1024) as u32;
         (0..rows).step_by(step as usize).map(move |start| start..rows.min(start + step))
+    }
+}
+
+/// A vector that is rotated without being centred. Rotating is linear, so one rotation of the query
+/// serves for every chunk.
+struct Rotated {
+    values: Vec<f32>,
+    /// How far rounding can have moved it: infinite if it is so large that clamping might.
+    error: f32,
+}
+
+impl Rotated {
+    fn new(vector: &[f32], scale: f64, shape: Shape) -> Self {
+        let mut values = vec![0.0; shape.dimensions()];
+        floats::center_into(vector, scale, &vec![0.0; vector.len()], COORDINATE_LIMIT, &mut values);
+        rotate(&mut values);
+        let length = floats::dot(&values, &values).sqrt();
+        let error =
+            if length < COORDINATE_LIMIT / 4.0 { ROTATION_ERROR * length } else { f32::INFINITY };
+        Self { values, error }
     }
 }
 
@@ -85,6 +110,7 @@ fn discounted(squared_length: f32, dimensions: usize) -> f32 {
 
 /// One search's scan of the tail, with the buffers that it reuses from window to window.
 pub struct TailScan<'a> {
+    rotated: Option<Rotated>,
     /// The chunk in whose frame `query` is.
     prepared: Option<Part>,
     point: Vec<f32>,
@@ -101,7 +127,17 @@ impl<'a> TailScan<'a> {
     pub fn new() -> Self {
         let (point, query, rows, scores, places) = Default::default();
         let batch = Batch::new(Shape::new(Width::Eight, 1));
-        Self { prepared: None, point, query, resting: 0, rows, batch, scores, places }
+        Self {
+            rotated: None,
+            prepared: None,
+            point,
+            query,
+            resting: 0,
+            rows,
+            batch,
+            scores,
+            places,
+        }
     }
 
     /// Offers `best` every candidate in one window of a chunk that could be in the answer.
@@ -111,7 +147,7 @@ impl<'a> TailScan<'a> {
         window: Range<u32>,
         best: &mut Best,
     ) -> Result<(), Damaged> {
-        if chunk.frame.center.len() != best.query.0.len() {
+        if chunk.dimensions != best.query.0.len() {
             return Err(Damaged::new("log entry differs from the schema in its dimensions"));
         }
         self.rows.clear();
@@ -157,10 +193,13 @@ impl<'a> TailScan<'a> {
         self.batch.push(codes.rows(), &self.rows);
         if self.prepared.replace(part) != Some(part) {
             self.batch.prefetch();
-            self.point.resize(shape.dimensions(), 0.0);
-            chunk.frame.place_scaled(&best.query.0, best.query_scale, &mut self.point);
-            rotate(&mut self.point);
+            let rotated = self
+                .rotated
+                .get_or_insert_with(|| Rotated::new(&best.query.0, best.query_scale, shape));
+            self.point.clone_from(&rotated.values);
+            floats::add_scaled(&mut self.point, &chunk.center.values, -1.0);
             self.query.set(&self.point);
+            self.query.error += rotated.error + chunk.center.error;
         }
         let (margin, limit) = self.bound(codes, best);
         self.scores.clear();

@@ -119,7 +119,6 @@ unsafe fn wide_sums<const FIELDS: usize>(
     let bits = 8 / FIELDS;
     // SAFETY: each load ends within its code, or within that field's weights.
     unsafe {
-        let mask = _mm512_set1_epi8((u8::MAX >> (8 - bits)) as i8);
         let mut sums = [[_mm512_setzero_si512(); 2]; 4];
         for line in 0..code_bytes / LINE_BYTES {
             let at = line * LINE_BYTES;
@@ -127,13 +126,16 @@ unsafe fn wide_sums<const FIELDS: usize>(
                 let bytes = _mm512_loadu_si512(code.add(at).cast());
                 for field in 0..FIELDS {
                     let weights = _mm512_loadu_si512(weights.add(field * code_bytes + at).cast());
-                    let shifted = _mm512_srl_epi16(bytes, _mm_cvtsi32_si128((field * bits) as i32));
-                    let sum = &mut sums[field % 2];
-                    *sum = _mm512_dpbusd_epi32(*sum, _mm512_and_si512(shifted, mask), weights);
+                    // Odd fields stay one field up until the end, which halves the shifts.
+                    let pair =
+                        _mm512_srl_epi16(bytes, _mm_cvtsi32_si128((field / 2 * 2 * bits) as i32));
+                    let values = _mm512_and_si512(pair, field_mask(bits, field % 2));
+                    sums[field % 2] = _mm512_dpbusd_epi32(sums[field % 2], values, weights);
                 }
             }
         }
-        let both = |code: usize| _mm512_add_epi32(sums[code][0], sums[code][1]);
+        let lower = |odd| _mm512_sra_epi32(odd, _mm_cvtsi32_si128(bits as i32));
+        let both = |code: usize| _mm512_add_epi32(sums[code][0], lower(sums[code][1]));
         let fold = |left, right| {
             let even = _mm512_shuffle_i32x4::<0b10_00_10_00>(left, right);
             _mm512_add_epi32(even, _mm512_shuffle_i32x4::<0b11_01_11_01>(left, right))
@@ -166,8 +168,7 @@ unsafe fn lane_sums<const FIELDS: usize>(
             let bytes = _mm512_inserti32x4::<3>(bytes, load(codes[3]));
             for (field, sum) in sums.iter_mut().enumerate() {
                 let weights = _mm_loadu_si128(weights.add(field * code_bytes + at).cast());
-                let mask = _mm512_set1_epi8((u8::MAX >> (8 - bits) << (field * bits)) as i8);
-                let values = _mm512_and_si512(bytes, mask);
+                let values = _mm512_and_si512(bytes, field_mask(bits, field));
                 *sum = _mm512_dpbusd_epi32(*sum, values, _mm512_broadcast_i32x4(weights));
             }
         }
@@ -194,6 +195,11 @@ unsafe fn add_within_lanes([a, b, c, d]: [__m512i; 4]) -> __m512i {
         let order = _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
         _mm512_permutexvar_epi32(order, all)
     }
+}
+
+#[inline(always)]
+fn field_mask(bits: usize, field: usize) -> __m512i {
+    zerocopy::transmute!([u8::MAX >> (8 - bits) << (field * bits); 64])
 }
 
 #[inline(always)]
@@ -246,13 +252,30 @@ pub unsafe fn nearest(
     })
 }
 
+/// The most bits in a word that [`list_bits`] takes one by one.
+const SPARSE_BITS: usize = 3;
+
 /// See [`super::list_bits`].
 #[target_feature(enable = "avx512f,popcnt")]
 pub fn list_bits(words: &[u64], first: u32, rows: &mut Vec<u32>) {
-    let masks = words.iter().flat_map(|&word| [0, 16, 32, 48].map(|bit| (word >> bit) as u16));
     rows.reserve(words.len() * 64);
-    // SAFETY: there is room for every bit.
-    unsafe { append_ones(masks, first, rows) };
+    for (&word, first) in words.iter().zip((first..).step_by(64)) {
+        let count = word.count_ones() as usize;
+        if count > SPARSE_BITS {
+            let masks = [0, 16, 32, 48].map(|bit| (word >> bit) as u16);
+            // SAFETY: there is room for every bit.
+            unsafe { append_ones(masks.into_iter(), first, rows) };
+            continue;
+        }
+        // A fixed number of steps, so that no branch depends on the count.
+        let mut rest = word;
+        for slot in &mut rows.spare_capacity_mut()[..SPARSE_BITS] {
+            slot.write(first.wrapping_add(rest.trailing_zeros()));
+            rest &= rest.wrapping_sub(1);
+        }
+        // SAFETY: at least that many were just written.
+        unsafe { rows.set_len(rows.len() + count) };
+    }
 }
 
 /// See [`super::select`].
