@@ -243,8 +243,11 @@ impl<'a> Compiler<'a> {
         for interval in intervals {
             let start = column.dictionary.bracket(&interval.start)?;
             let end = column.dictionary.bracket(&interval.end)?;
-            let one_key = start.postings().len() / start.codes().len().max(1);
-            likely += (start.end.posting..end.start.posting).len() + one_key;
+            let one_key = matches!((&interval.start, &interval.end), (Cut::At(low, _), Cut::At(high, _)) if low == high);
+            // A range whose ends lie in one page or two may hold much of a page.
+            let share_of_page = if one_key { start.codes().len().max(1) } else { 2 };
+            likely += (start.end.posting..end.start.posting).len()
+                + start.postings().len() / share_of_page;
             match &column.shape {
                 Shape::Scalar { steps } => {
                     reach.extend(

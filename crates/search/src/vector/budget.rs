@@ -11,66 +11,92 @@ use super::points::{Points, distances, whole_batch};
 
 /// How many of the segment's own rows stand in for queries.
 const QUERIES: usize = 96;
-/// The share of their neighbours that the budget reaches. It is above the recall that we promise,
-/// because real queries are less like the stored rows than those are like each other.
-const COVERAGE: f64 = 0.95;
 
 /// The numbers of neighbours for which the budget is measured.
 const COUNTS: [usize; 2] = [10, 100];
-/// The budget is at least this, which costs little and makes small segments exact.
+/// For each, the share of them that the budget finds. A search goes a little beyond its budget.
+const COVERAGE: [f64; 2] = [0.935, 0.95];
+/// The budget is at least this, which costs little.
 const MIN_ROWS: f64 = 1000.0;
 /// The budget grows at least as this power of the count. Runs of near-duplicates measure less.
 const MIN_GROWTH: f64 = 0.2;
 /// Scoring takes the rows in this many parts, which may run in parallel.
 const TASKS: usize = 16;
+/// The share of the stand-ins for which the budget falls short of the reach.
+const SHORT_OF_REACH: f64 = 0.2;
 
-/// The rows to score for each of [`COUNTS`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Budget([u32; 2]);
+pub struct Budget {
+    /// The rows to score for each of [`COUNTS`].
+    rows: [u32; 2],
+    /// The budget usually takes in every centroid up to this many times as far as the nearest. A
+    /// query with more centroids that close lies among the clusters rather than in one.
+    pub reach: f32,
+}
 
 impl Budget {
     pub fn measure(points: &Points, clusters: &[Cluster], seed: u64) -> Self {
         if points.rows as f64 <= MIN_ROWS {
-            return Self([points.rows as u32; 2]);
+            return Self { rows: [points.rows as u32; 2], reach: 1.0 };
         }
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let sample = rand::seq::index::sample(&mut random, points.rows, QUERIES);
         let sample: Vec<u32> = sample.iter().map(|row| row as u32).collect();
         let centroids = points.encode(clusters.iter().map(|cluster| &cluster.centroid));
-
-        let mut depths = [Vec::new(), Vec::new()];
-        for (&row, neighbors) in sample.iter().zip(neighbors(points, clusters, &sample)) {
-            let depth = depth_of_each(clusters, &distances(&points.mean(&[row]), &centroids));
-            for (depths, count) in depths.iter_mut().zip(COUNTS) {
-                depths.extend(neighbors.iter().take(count).map(|&cluster| depth[cluster as usize]));
-            }
-        }
-        Self(depths.map(|mut depths| {
-            let index = (depths.len() as f64 * COVERAGE) as usize;
-            *depths.select_nth_unstable(index).1
-        }))
+        let walk = |&row: &u32| Walk::new(clusters, distances(&points.mean(&[row]), &centroids));
+        let walks: Vec<Walk> = sample.iter().map(walk).collect();
+        let neighbors = neighbors(points, clusters, &sample);
+        let rows = [0, 1].map(|which| {
+            let depths = walks.iter().zip(&neighbors).flat_map(|(walk, neighbors)| {
+                neighbors.iter().take(COUNTS[which]).map(|&cluster| walk.depths[cluster as usize])
+            });
+            quantile(depths.collect(), COVERAGE[which])
+        });
+        let reaches = walks.iter().map(|walk| walk.reach(rows[0].max(MIN_ROWS as u32)).to_bits());
+        Self { rows, reach: f32::from_bits(quantile(reaches.collect(), SHORT_OF_REACH)) }
     }
 
     /// The matching rows to score in order to find the nearest `count`.
     pub fn rows(self, count: usize) -> usize {
-        let [few, many] = self.0.map(|rows| f64::from(rows).max(MIN_ROWS));
+        let [few, many] = self.rows.map(|rows| f64::from(rows).max(MIN_ROWS));
         let growth = (many / few).log10().clamp(MIN_GROWTH, 1.0);
         let ratio = (count as f64 / COUNTS[0] as f64).max(1.0);
         (few * ratio.powf(growth)) as usize + 4 * count
     }
 }
 
-/// How many rows have been scored by the end of each cluster, if they are taken by `scores`.
-fn depth_of_each(clusters: &[Cluster], scores: &[f32]) -> Vec<u32> {
-    let mut order: Vec<usize> = (0..clusters.len()).collect();
-    order.sort_by(|&a, &b| scores[a].total_cmp(&scores[b]));
-    let mut depths = vec![0; clusters.len()];
-    let mut depth = 0;
-    for cluster in order {
-        depth += clusters[cluster].rows.len() as u32;
-        depths[cluster] = depth;
+fn quantile(mut values: Vec<u32>, share: f64) -> u32 {
+    let index = (values.len() as f64 * share) as usize;
+    *values.select_nth_unstable(index).1
+}
+
+/// One query's way through the clusters, nearest centroid first.
+struct Walk {
+    distances: Vec<f32>,
+    /// How many rows have been scored by the end of each cluster.
+    depths: Vec<u32>,
+}
+
+impl Walk {
+    fn new(clusters: &[Cluster], distances: Vec<f32>) -> Self {
+        let mut order: Vec<usize> = (0..clusters.len()).collect();
+        order.sort_by(|&a, &b| distances[a].total_cmp(&distances[b]));
+        let mut depths = vec![0; clusters.len()];
+        let mut depth = 0;
+        for cluster in order {
+            depth += clusters[cluster].rows.len() as u32;
+            depths[cluster] = depth;
+        }
+        Self { distances, depths }
     }
-    depths
+
+    /// How many times as far as the nearest centroid it has come after `rows`.
+    fn reach(&self, rows: u32) -> f32 {
+        let passed = self.distances.iter().zip(&self.depths).filter(|(_, depth)| **depth <= rows);
+        let (near, far) =
+            passed.fold((f32::MAX, 0.0f32), |(near, far), (&at, _)| (near.min(at), far.max(at)));
+        (far / near.max(f32::MIN_POSITIVE)).clamp(1.0, f32::MAX)
+    }
 }
 
 /// For each of `sample`, the clusters of the other rows that are nearest to it, nearest first.

@@ -4,10 +4,12 @@
 //!   thins the rows out lowers it: fewer rows are then spread over more clusters.
 //! - A filter that removes the query's own neighbourhood raises the floor, because the nearest of
 //!   what is left are scattered, and centroids say little about them.
-//! - Beyond the floor, the search goes on while near rows keep turning up. That covers queries that
-//!   are unlike the rows on which the budgets were measured.
+//! - Queries may be unlike the rows on which the budgets were measured. So the floor also rises to
+//!   take in all the centroids that are nearly as close as the closest, and beyond the floor the
+//!   search goes on while near rows keep turning up.
 
 use super::index::Directory;
+use super::ranking::Ranking;
 
 /// The share of their budgets that segments other than the hardest add to the floor.
 const OTHER_BUDGETS: f32 = 0.4;
@@ -17,10 +19,14 @@ const THINNING: f32 = 0.55;
 const NEIGHBORHOOD_MATCHES: f32 = 32.0;
 /// The floor rises this many times when the neighbourhood has been filtered out.
 const REMOTE_FACTOR: f32 = 8.0;
+/// Close centroids raise it at most this many times.
+const MAX_CROWDING: f32 = 4.0;
 /// At least this many of the nearest rows are watched, since ten would be too noisy a signal.
 const MIN_WATCHED: usize = 40;
 /// The search ends when at most this share of them came from its second half.
 const LATE_SHARE: f32 = 0.15;
+/// With fewer clusters than this the share is lower: they prove less, and going on costs little.
+const TELLING_CLUSTERS: f32 = 80.0;
 /// Up to this many times the floor, a search waits for blocks. It is what a cold one asks for.
 const PATIENCE: f32 = 2.0;
 
@@ -29,6 +35,9 @@ const PATIENCE: f32 = 2.0;
 struct Scope {
     largest_budget: usize,
     total_budget: usize,
+    /// The reach and the rows of the segment with the largest budget.
+    reach: f32,
+    largest_rows: u32,
     rows: usize,
     /// An estimate.
     matches: usize,
@@ -45,6 +54,8 @@ pub struct Effort {
     matched: usize,
     /// Once the neighbourhood has been seen, what it multiplies the floor by.
     remoteness: Option<f32>,
+    /// What an unusual number of close centroids multiplies it by.
+    crowding: f32,
     /// The matches before each band.
     bands: Vec<usize>,
     watched: usize,
@@ -66,6 +77,7 @@ impl Effort {
             occupied,
             matched,
             remoteness: None,
+            crowding: 1.0,
             bands,
             watched,
             nearest,
@@ -76,11 +88,22 @@ impl Effort {
     /// Adds a segment with about so many `matches` to those whose clusters are ranked.
     pub fn include(&mut self, directory: &Directory, matches: u32) {
         let (scope, budget) = (&mut self.scope, directory.budget.rows(self.count));
-        scope.largest_budget = scope.largest_budget.max(budget);
+        if budget > scope.largest_budget {
+            (scope.largest_budget, scope.reach) = (budget, directory.budget.reach);
+            scope.largest_rows = directory.rows();
+        }
         scope.total_budget += budget;
         scope.rows += directory.rows() as usize;
         scope.matches += matches as usize;
         scope.clusters += directory.clusters() as usize;
+    }
+
+    /// Takes note of how the centroids lie, once every segment is included.
+    pub fn survey(&mut self, ranking: &Ranking) {
+        let Scope { rows, clusters, reach, largest_budget, .. } = self.scope;
+        let close_rows = ranking.count_within(reach) as f32 * rows as f32 / clusters as f32;
+        let usual = largest_budget as f32 * rows as f32 / self.scope.largest_rows as f32;
+        self.crowding = (close_rows / usual).clamp(1.0, MAX_CROWDING);
     }
 
     /// Counts a cluster of so many `rows`, of which so many `matched`.
@@ -129,7 +152,7 @@ impl Effort {
             self.remoteness = Some(REMOTE_FACTOR.powf(2.0 * lack));
         }
         let done = if estimates {
-            self.matched as f32 >= self.floor() && self.has_dried_up()
+            self.matched as f32 >= self.floor() && self.has_dried_up(taken)
         } else {
             self.suffices()
         };
@@ -150,15 +173,17 @@ impl Effort {
         // Each segment's budget is for finding the whole answer in it, so their sum is too much.
         let Scope { largest_budget, total_budget, .. } = self.scope;
         let budget = largest_budget as f32 + OTHER_BUDGETS * (total_budget - largest_budget) as f32;
-        let rows = budget * share.powf(THINNING) * self.remoteness.unwrap_or(1.0);
+        let rows =
+            budget * share.powf(THINNING) * self.remoteness.unwrap_or(1.0).max(self.crowding);
         rows.max(4.0 * self.watched as f32)
     }
 
-    fn has_dried_up(&mut self) -> bool {
+    fn has_dried_up(&mut self, clusters: usize) -> bool {
         self.prune();
         let early_bands =
             self.bands.partition_point(|&before| before * 20 <= self.matched * 11) - 1;
         let late = self.nearest.iter().filter(|&&key| key as u32 as usize > early_bands);
-        late.count() as f32 <= LATE_SHARE * self.watched as f32
+        let confidence = (clusters as f32 / TELLING_CLUSTERS).min(1.0);
+        late.count() as f32 <= confidence * LATE_SHARE * self.watched as f32
     }
 }

@@ -120,6 +120,7 @@ impl<'a> Probe<'a> {
             return Ok(());
         }
         let mut ranking = Ranking::new(distances);
+        self.effort.survey(&ranking);
         while !ranking.is_empty()
             && let Some(count) = self.effort.next_band(ranking.taken(), self.complete)
         {

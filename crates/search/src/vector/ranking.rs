@@ -38,6 +38,13 @@ impl Ranking {
         self.distances[cluster as usize]
     }
 
+    /// About how many clusters are at most `ratio` times as far as the nearest.
+    pub fn count_within(&self, ratio: f32) -> usize {
+        let limit = ratio * self.marks[0].0;
+        let within = self.marks.partition_point(|(distance, _)| *distance <= limit);
+        self.marks[..within].last().map_or(0, |(_, count)| *count)
+    }
+
     /// About how many clusters have been handed out.
     pub fn taken(&self) -> usize {
         self.marks[..self.passed].last().map_or(0, |(_, count)| *count)

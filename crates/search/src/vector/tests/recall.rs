@@ -57,5 +57,11 @@ fn recall_holds_across_segments_of_very_different_sizes() {
 
 #[test]
 fn recall_holds_for_queries_unlike_the_stored_rows() {
-    assert_recall(&topics(40_000, 64, 3), &noise(QUERIES, 64, 4), &[40_000]);
+    let vectors = topics(40_000, 64, 3);
+    assert_recall(&vectors, &noise(QUERIES, 64, 4), &[40_000]);
+    let (mut between, others) = (topics(QUERIES, 64, 5), topics(QUERIES, 64, 6));
+    for (query, other) in between.iter_mut().zip(others.iter().rev()) {
+        query.iter_mut().zip(other).for_each(|(value, other)| *value = value.midpoint(*other));
+    }
+    assert_recall(&vectors, &between, &[30_000, 10_000]);
 }
