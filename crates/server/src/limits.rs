@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_host::{Host, Lane};
 use freshet_model::Error;
 use parking_lot::Mutex;
@@ -19,7 +20,7 @@ pub(crate) const SMALL_BODY_BYTES: usize = 32 << 10;
 pub struct Limits {
     /// The largest request body, after decompression.
     pub max_body_bytes: u64,
-    /// The bytes of all large bodies in memory at once. One key may hold half.
+    /// The bytes of all large request and reply bodies in memory at once. One key may hold half.
     pub body_memory_bytes: u64,
     /// How many async threads may be running a brief search at once. Fewer than all, or an
     /// overload would pile up unseen behind them.
@@ -77,6 +78,12 @@ impl Reservation {
         self.grow_to(bytes.min(self.largest_body_bytes()) as usize)
     }
 
+    /// Covers a reply until the last of its bytes is dropped, which a slow client may put off.
+    pub(crate) fn cover_reply(mut self, body: Bytes) -> Result<Bytes, Error> {
+        self.cover_parsed(body.len() as u64)?;
+        Ok(Bytes::from_owner(Covered { body, _memory: self }))
+    }
+
     /// Refuses a body that could never be accepted.
     pub(crate) fn check_size(&self, bytes: u64) -> Result<(), Error> {
         let limit = self.largest_body_bytes();
@@ -99,13 +106,24 @@ impl Reservation {
         let own = held.get(&self.tenant).copied().unwrap_or(0) + more;
         if own > limit / 2 || held.values().sum::<u64>() + more > limit {
             return Err(Error::Overloaded {
-                reason: "too many large requests at once".into(),
+                reason: "too many large requests or replies at once".into(),
                 retry_after: Duration::from_secs(1),
             });
         }
         held.insert(self.tenant, own);
         self.bytes += more;
         Ok(())
+    }
+}
+
+struct Covered {
+    body: Bytes,
+    _memory: Reservation,
+}
+
+impl AsRef<[u8]> for Covered {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
     }
 }
 

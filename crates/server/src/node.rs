@@ -19,7 +19,7 @@ use crate::admission::Admission;
 use crate::endpoint::{Endpoint, Operation};
 use crate::forward::{Message, Request, Wire};
 use crate::keys::{Grant, Keys};
-use crate::limits::{BodyMemory, Limits, Reservation};
+use crate::limits::{BodyMemory, Limits, Reservation, SMALL_BODY_BYTES};
 use crate::meters::{self, Meter};
 use crate::owner::{Owner, compress};
 use crate::reply::Reply;
@@ -198,10 +198,25 @@ impl Node {
             Endpoint::List => Box::pin(self.list(grant, head)).await.unwrap_or_else(Reply::from),
             Endpoint::Status => Reply::ok(Box::pin(status::gather(host, self.cluster())).await),
         };
+        let reply = self.cover(reply, &authorized).unwrap_or_else(Reply::from);
         self.account(id, &authorized, &reply, received);
         let mut response = reply.into_response();
         response.headers_mut().insert(REQUEST_ID, id.into());
         response
+    }
+
+    /// Counts a large reply against its key's memory. That to a change is too late to refuse.
+    fn cover(&self, reply: Reply, authorized: &Authorized) -> Result<Reply, Error> {
+        if reply.body.len() <= SMALL_BODY_BYTES || authorized.changes_state() {
+            return Ok(reply);
+        }
+        Ok(Reply { body: self.reserve_body(authorized).cover_reply(reply.body)?, ..reply })
+    }
+
+    /// Sets the gauges that would cost too much to keep current.
+    pub(crate) fn sample_gauges(&self) {
+        metrics::gauge!("freshet_requests_in_flight").set(self.0.in_flight.load(Relaxed) as f64);
+        metrics::gauge!("freshet_queued_searches").set(self.owner().admission.queued() as f64);
     }
 
     async fn list(&self, grant: &Grant, head: &Head) -> Result<Reply, Error> {
@@ -288,6 +303,7 @@ impl Callee for Node {
 
 /// The response to a request that was turned away before it was served.
 pub(crate) fn refuse(refusal: Reply) -> Response<Bytes> {
+    tracing::debug!(status = refusal.status, "request rejected");
     meters::record("rejected", refusal.status, Duration::ZERO);
     refusal.into_response()
 }

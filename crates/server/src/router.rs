@@ -151,7 +151,12 @@ impl Router {
         }
         match outcome {
             Outcome::Replied(reply) if reply.status == 200 => self.remembered.set(name, asked.node),
-            Outcome::Elsewhere(Some(owner)) => self.remembered.set(name, *owner),
+            Outcome::Elsewhere(Some(owner)) => {
+                self.remembered.set(name, *owner);
+                if self.owner.cluster.view().standing(*owner) == Standing::Unseen {
+                    self.owner.cluster.refresh();
+                }
+            }
             Outcome::Elsewhere(None) => self.remembered.forget(name),
             _ => {}
         }

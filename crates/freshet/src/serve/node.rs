@@ -66,7 +66,7 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_MAX_BODY", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Limits::default().max_body_bytes)]
     max_body: u64,
-    /// Memory for request bodies. One key may use half, and one body a quarter.
+    /// Memory for the bodies of requests and replies. One key may use half, and one body a quarter.
     #[arg(long, env = "FRESHET_BODY_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Limits::default().body_memory_bytes)]
     body_memory: u64,

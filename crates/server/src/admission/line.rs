@@ -62,12 +62,13 @@ impl<T> Line<T> {
         now < self.overloaded_until
     }
 
-    /// Whether a newcomer should be refused.
-    pub(super) fn is_full(&mut self, now: Instant) -> bool {
+    /// Whether a newcomer should be refused. `hurried` means that the threads are known to be
+    /// overloaded, so that a long line has no hope of draining.
+    pub(super) fn is_full(&mut self, hurried: bool, now: Instant) -> bool {
         let is_full = if self.is_overloaded(now) {
             self.is_long(now) || self.pace * self.waiting.len() as u32 > OVERLOADED_WAIT
         } else {
-            self.is_long(now) && now - *self.long_since.get_or_insert(now) >= PATIENCE
+            self.is_long(now) && (hurried || now - *self.long_since.get_or_insert(now) >= PATIENCE)
         };
         if is_full {
             self.overloaded_until = now + PATIENCE;

@@ -78,7 +78,7 @@ impl Admission {
         now: Instant,
     ) -> Result<Admitted, Error> {
         let share = (tenant, (Some(name.clone()), ()));
-        if self.queued() > 0 && self.lane.searches.lock().refuses(&share, now) {
+        if self.queued() > 0 && self.lane.searches.lock().refuses(&share, false, now) {
             return Err(too_many_queries());
         }
         Ok(Admitted(share))

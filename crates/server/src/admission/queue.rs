@@ -25,7 +25,7 @@ pub(super) trait Queue: Default {
     /// Must follow each `pop`, once the item is done.
     fn charge(&mut self, path: &Self::Path, cost: Duration, now: Instant);
     /// Whether to refuse a newcomer. Only the queues on its own path count.
-    fn refuses(&mut self, path: &Self::Path, now: Instant) -> bool;
+    fn refuses(&mut self, path: &Self::Path, hurried: bool, now: Instant) -> bool;
     /// Of an empty queue: whether it has nothing to remember either.
     fn is_forgettable(&mut self, now: Instant) -> bool;
 }
@@ -44,8 +44,8 @@ impl<T> Queue for Line<T> {
 
     fn charge(&mut self, (): &(), _: Duration, _: Instant) {}
 
-    fn refuses(&mut self, (): &(), now: Instant) -> bool {
-        self.is_full(now)
+    fn refuses(&mut self, (): &(), hurried: bool, now: Instant) -> bool {
+        self.is_full(hurried, now)
     }
 
     fn is_forgettable(&mut self, now: Instant) -> bool {
@@ -59,6 +59,8 @@ pub(super) struct Round<K, Q> {
     /// The members with something queued.
     turns: Line<K>,
     next_tidying: Instant,
+    /// A member has been refused lately, so the others get less patience.
+    hurried_until: Instant,
 }
 
 #[derive(Default)]
@@ -81,6 +83,7 @@ impl<K, Q> Default for Round<K, Q> {
             members: HashMap::default(),
             turns: Line::default(),
             next_tidying: Instant::default(),
+            hurried_until: Instant::default(),
         }
     }
 }
@@ -139,9 +142,15 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
         self.tidy(now);
     }
 
-    fn refuses(&mut self, (key, path): &Self::Path, now: Instant) -> bool {
-        self.turns.is_full(now)
-            || self.members.get_mut(key).is_some_and(|member| member.queue.refuses(path, now))
+    fn refuses(&mut self, (key, path): &Self::Path, hurried: bool, now: Instant) -> bool {
+        let hurried = hurried || now < self.hurried_until;
+        let by_member = |member: &mut Member<Q>| member.queue.refuses(path, hurried, now);
+        let refuses =
+            self.turns.is_full(hurried, now) || self.members.get_mut(key).is_some_and(by_member);
+        if refuses {
+            self.hurried_until = now + PATIENCE;
+        }
+        refuses
     }
 
     fn is_forgettable(&mut self, now: Instant) -> bool {

@@ -40,7 +40,7 @@ fn run<const N: usize>(streams: [Stream; N]) -> [Tally; N] {
                 let name = Name::new(&(names.start + sent[index] % names.len() as u32).to_string());
                 let share = (Tenant(*tenant), (name.ok(), ()));
                 sent[index] += 1;
-                if queue.refuses(&share, now) {
+                if queue.refuses(&share, false, now) {
                     tallies[index].refused += 1;
                 } else {
                     queue.push(&share, (index, now), now);
@@ -101,7 +101,7 @@ fn a_burst_is_refused_only_if_it_does_not_drain() {
         let step = |millisecond| {
             let now = at(Duration::from_millis(millisecond));
             (0..10).for_each(|_| _ = line.serve(now));
-            line.is_full(now)
+            line.is_full(false, now)
         };
         (0..3 * (PATIENCE + LONG_WAIT).as_millis() as u64).map(step).filter(|full| *full).count()
     };

@@ -86,6 +86,11 @@ impl Site {
         if grant.access < Access::Admin {
             return Err(Reply::forbidden());
         }
+        metrics::gauge!("freshet_ready").set(u8::from(self.is_ready()));
+        self.process
+            .get()
+            .and_then(|process| process.node.as_ref())
+            .inspect(|node| node.sample_gauges());
         let mut response = Response::new((self.settings.render_metrics)().into());
         let text = HeaderValue::from_static("text/plain; version=0.0.4");
         response.headers_mut().insert(CONTENT_TYPE, text);
