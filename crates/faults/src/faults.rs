@@ -36,6 +36,8 @@ enum ProcessFault {
     CutReplies,
     /// Paused with bucket requests held, which land after it has been replaced.
     CutAndPause,
+    /// Only its requests for the roster fail, so it can go on writing after it has been replaced.
+    CutFromRoster,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,9 +53,21 @@ enum BucketFault {
     Paused,
 }
 
-const PROCESS_FAULTS: [ProcessFault; 10] = {
+const PROCESS_FAULTS: [ProcessFault; 11] = {
     use ProcessFault::*;
-    [Kill, Terminate, Pause, Pause, EmptyDisk, OldDisk, DamagedDisk, Cut, CutReplies, CutAndPause]
+    [
+        Kill,
+        Terminate,
+        Pause,
+        Pause,
+        EmptyDisk,
+        OldDisk,
+        DamagedDisk,
+        Cut,
+        CutReplies,
+        CutAndPause,
+        CutFromRoster,
+    ]
 };
 const BUCKET_FAULTS: [BucketFault; 9] = {
     use BucketFault::*;
@@ -142,6 +156,12 @@ impl<'a> Injector<'a> {
         match fault {
             Cut | CutAndPause => self.change(|faults| faults.cut.push(name.into())).await?,
             CutReplies => self.change(|faults| faults.cut_replies.push(name.into())).await?,
+            CutFromRoster => {
+                let key_contains = "roster".into();
+                let profile =
+                    Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
+                self.change(|faults| _ = faults.clients.insert(name.into(), profile)).await?;
+            }
             Pause => process.pause(),
             Terminate => process.terminate().await,
             // An orderly stop leaves more on the disk.
@@ -160,15 +180,16 @@ impl<'a> Injector<'a> {
             _ => {}
         }
         sleep(length).await;
-        if matches!(fault, Cut | CutReplies | CutAndPause) {
+        if matches!(fault, Cut | CutReplies | CutAndPause | CutFromRoster) {
             self.change(|faults| {
                 faults.cut.retain(|client| client != name);
                 faults.cut_replies.retain(|client| client != name);
+                faults.clients.remove(name);
             })
             .await?;
         }
         match fault {
-            Cut | CutReplies | Pause | CutAndPause => process.resume(),
+            Cut | CutReplies | Pause | CutAndPause | CutFromRoster => process.resume(),
             Kill | Terminate | EmptyDisk | OldDisk | DamagedDisk => process.spawn()?,
         }
         Ok(())
