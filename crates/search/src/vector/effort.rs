@@ -113,20 +113,22 @@ impl Effort {
         self.matched += matched;
     }
 
-    /// Estimates above this need not be noted.
-    pub fn limit(&self) -> f32 {
+    /// Estimates above this need not be noted. None need be before clusters are ranked.
+    pub fn limit(&mut self) -> f32 {
+        if self.scope.rows == 0 {
+            return f32::NEG_INFINITY;
+        }
+        if self.nearest.len() >= 2 * self.watched {
+            self.prune();
+        }
         self.limit
     }
 
     /// Notes the estimate of a row in the current band.
     pub fn note(&mut self, estimate: f32) {
-        if estimate < self.limit {
-            let bits = estimate.max(f32::MIN_POSITIVE).to_bits();
-            self.nearest.push(u64::from(bits) << 32 | self.bands.len() as u64);
-            if self.nearest.len() == 4 * self.watched {
-                self.prune();
-            }
-        }
+        let bits = estimate.max(f32::MIN_POSITIVE).to_bits();
+        self.nearest.push(u64::from(bits) << 32 | self.bands.len() as u64);
+        self.nearest.truncate(self.nearest.len() - usize::from(estimate >= self.limit));
     }
 
     fn prune(&mut self) {

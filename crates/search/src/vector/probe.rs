@@ -196,17 +196,18 @@ impl<'a> Probe<'a> {
         self.batch.score(query.weights(margin), scores);
         let limit = (radius * (radius + query_doubt) + slack).max(self.effort.limit());
         select(scores, (f32::NEG_INFINITY, limit), &mut self.places);
-        for place in self.places.iter().map(|&place| place as usize) {
+        self.shortlist.extend(self.places.iter().map(|&place| {
+            let place = place as usize;
             let scale = self.batch.factors(place).scale;
             let estimate = scores[place] + margin * scale;
             self.effort.note(estimate);
-            self.shortlist.offer(Entry {
+            Entry {
                 segment: *segment,
                 row: rows[place],
                 estimate,
                 doubt: code_doubt * scale + query_doubt,
                 slack: slack + code_doubt * scale * query.error,
-            });
-        }
+            }
+        }));
     }
 }

@@ -3,8 +3,6 @@
 //! A code's error points in a random direction, so an estimate is off by a normally distributed
 //! amount whose deviation is known. A row stays while it is within a few deviations of the answer.
 
-use std::collections::BinaryHeap;
-
 use freshet_format::{ReadError, Reader};
 
 use super::best::Best;
@@ -35,7 +33,7 @@ pub struct Entry {
 
 impl Entry {
     fn within(&self, radius: f32) -> bool {
-        radius.is_infinite() || self.estimate - self.slack <= radius * (radius + self.doubt)
+        radius.is_infinite() | (self.estimate - self.slack <= radius * (radius + self.doubt))
     }
 }
 
@@ -44,45 +42,44 @@ pub struct Shortlist {
     count: usize,
     /// The most entries that are kept, however many cannot be told apart.
     capacity: usize,
-    /// The bits of the least `count` estimates, which order as the estimates do.
-    estimates: BinaryHeap<u32>,
+    /// The bits of the least `count` cautious estimates, which order as the estimates do.
+    least: Vec<u32>,
     radius: f32,
     entries: Vec<Entry>,
 }
 
 impl Shortlist {
     pub fn new(count: usize, capacity: usize) -> Self {
-        let (estimates, entries) = (BinaryHeap::new(), Vec::with_capacity(256));
-        Self { count, capacity, estimates, radius: f32::INFINITY, entries }
+        let (least, entries) = (Vec::with_capacity(128), Vec::with_capacity(256));
+        Self { count, capacity, least, radius: f32::INFINITY, entries }
     }
 
-    /// The square root of the `count`th least estimate.
+    /// The square root of the `count`th least cautious estimate.
     pub fn radius(&self) -> f32 {
         self.radius
     }
 
-    pub fn offer(&mut self, entry: Entry) {
-        if !entry.within(self.radius) {
-            return;
-        }
-        let estimate = entry.estimate.max(f32::MIN_POSITIVE);
-        let bits = (estimate + entry.slack + CAUTION * entry.doubt * estimate.sqrt()).to_bits();
-        if self.estimates.len() < self.count {
-            self.estimates.push(bits);
-        } else if let Some(mut last) = self.estimates.peek_mut().filter(|last| bits < **last) {
-            *last = bits;
-        }
-        if let Some(&last) = self.estimates.peek().filter(|_| self.estimates.len() == self.count) {
+    /// Takes a batch of entries. Whether each stays is unpredictable, so no branch depends on it.
+    pub fn extend(&mut self, entries: impl Iterator<Item = Entry>) {
+        let start = self.entries.len();
+        self.entries.extend(entries);
+        keep_within(&mut self.entries, start, self.radius);
+        self.least.extend(self.entries[start..].iter().map(|entry| {
+            let estimate = entry.estimate.max(f32::MIN_POSITIVE);
+            (estimate + entry.slack + CAUTION * entry.doubt * estimate.sqrt()).to_bits()
+        }));
+        if self.entries.len() > start && self.least.len() >= self.count {
+            let last = *self.least.select_nth_unstable(self.count - 1).1;
+            self.least.truncate(self.count);
             self.radius = f32::from_bits(last).sqrt() * (1.0 + ROUNDING);
         }
-        self.entries.push(entry);
         if self.entries.len() >= 2 * self.capacity {
             self.prune();
         }
     }
 
     fn prune(&mut self) {
-        self.entries.retain(|entry| entry.within(self.radius));
+        keep_within(&mut self.entries, 0, self.radius);
         self.entries.sort_unstable_by_key(|entry| entry.estimate.max(f32::MIN_POSITIVE).to_bits());
         self.entries.truncate(self.capacity);
     }
@@ -92,6 +89,17 @@ impl Shortlist {
         self.prune();
         self.entries
     }
+}
+
+/// Drops those of `entries` from `start` on that are not within `radius`.
+fn keep_within(entries: &mut Vec<Entry>, start: usize, radius: f32) {
+    let mut kept = start;
+    for place in start..entries.len() {
+        let entry = entries[place];
+        entries[kept] = entry;
+        kept += usize::from(entry.within(radius));
+    }
+    entries.truncate(kept);
 }
 
 /// Offers `best` the entries that may still be in the answer. Those whose blocks are missing stay.

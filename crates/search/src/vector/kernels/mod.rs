@@ -183,10 +183,12 @@ pub struct Weights<'a> {
 #[inline(always)]
 pub fn prefetch(bytes: &[u8]) {
     #[cfg(target_arch = "x86_64")]
-    for byte in bytes.iter().step_by(LINE_BYTES).chain(bytes.last()) {
+    for line in 0..bytes.len().div_ceil(LINE_BYTES) + 1 {
+        let byte =
+            bytes.as_ptr().wrapping_add((line * LINE_BYTES).min(bytes.len().saturating_sub(1)));
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: a prefetch is only a hint, and SSE is part of the baseline.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) };
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(byte.cast()) };
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = (bytes, LINE_BYTES);
