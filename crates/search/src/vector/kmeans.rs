@@ -35,63 +35,7 @@ pub struct Cluster {
 /// Clusters of about `target` rows, which hold every point once.
 pub fn cluster(points: &Points, target: usize, seed: u64) -> Vec<Cluster> {
     let splitter = Splitter { points, target, seed };
-    let rows: Vec<u32> = (0..points.rows as u32).collect();
-    let (first, later) = rows.split_at(rows.len().min(FOLD_ROWS));
-    let mut clusters = cluster_afresh(&splitter, first.to_vec());
-    for fold in later.chunks(FOLD_ROWS) {
-        clusters = absorb(&splitter, clusters, fold);
-    }
-    clusters
-}
-
-/// Rows arrive this many at a time.
-const FOLD_ROWS: usize = 20_000;
-/// The rows of this many clusters around each split are assigned again.
-const DISTURBED: usize = 64;
-
-/// As SPFresh does: new rows join the nearest cluster, clusters that grow too large are split,
-/// and the rows around each split are assigned again. No other centroid moves.
-fn absorb(splitter: &Splitter<'_>, mut clusters: Vec<Cluster>, fold: &[u32]) -> Vec<Cluster> {
-    let points = splitter.points;
-    let encode = |clusters: &[Cluster]| points.encode(clusters.iter().map(|it| &it.centroid));
-    let (centroids, all) = (encode(&clusters), Vec::from_iter(0..clusters.len() as u32));
-    for (&row, choice) in fold.iter().zip(choose(points, fold, &centroids, &all)) {
-        clusters[choice as usize].rows.push(row);
-    }
-    let (large, mut clusters): (Vec<_>, Vec<_>) =
-        clusters.into_iter().partition(|it| 2 * it.rows.len() > 3 * splitter.target);
-    let unsplit = clusters.len();
-    for Cluster { rows, .. } in large {
-        let halves = splitter.train(&rows, rows.len().div_ceil(splitter.target), 0);
-        clusters.extend(
-            assign(points, &rows, &halves).into_iter().flat_map(|rows| splitter.split(rows, 0)),
-        );
-    }
-    let centroids = encode(&clusters);
-    let mut options = vec![Vec::new(); clusters.len()];
-    for new in unsplit..clusters.len() {
-        let mut near = Vec::new();
-        Ranking::new(distances(&clusters[new].centroid, &centroids)).take(DISTURBED, &mut near);
-        near.iter().for_each(|&other| options[other as usize].push(new as u32));
-        options[new].extend(near);
-    }
-    let mut moved = vec![Vec::new(); clusters.len()];
-    for ((cluster, mut options), own) in clusters.iter().zip(options).zip(0..) {
-        if options.is_empty() {
-            moved[own as usize].extend(&cluster.rows);
-            continue;
-        }
-        options.insert(0, own);
-        let choices = choose(points, &cluster.rows, &centroids, &options);
-        cluster.rows.iter().zip(choices).for_each(|(&row, to)| moved[to as usize].push(row));
-    }
-    let clusters = clusters.into_iter().zip(moved).filter(|(_, rows)| !rows.is_empty());
-    clusters.map(|(cluster, rows)| Cluster { rows, ..cluster }).collect()
-}
-
-fn cluster_afresh(splitter: &Splitter<'_>, rows: Vec<u32>) -> Vec<Cluster> {
-    let (points, target) = (splitter.points, splitter.target);
-    let mut clusters = splitter.split(rows, 0);
+    let mut clusters = splitter.split((0..points.rows as u32).collect(), 0);
     for _ in 0..REFINING_PASSES {
         let refined = points.map(refine(points, &clusters), |rows| {
             if rows.len() > MAX_IMBALANCE * target {
