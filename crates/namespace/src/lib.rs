@@ -16,6 +16,7 @@ mod log;
 mod namespace;
 mod namespaces;
 mod ownership;
+mod passes;
 mod peer;
 mod pins;
 mod position;

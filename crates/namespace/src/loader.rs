@@ -94,21 +94,36 @@ impl<'a> Loader<'a> {
         Ok(())
     }
 
-    async fn run_with<T: Send + 'static>(
+    async fn run_with<T: Send + 'static, S>(
+        &mut self,
+        reader: Reader,
+        lane: Option<Lane>,
+        step: S,
+    ) -> Result<T, Error>
+    where
+        S: FnMut(&Reader) -> Result<T, ReadError> + Send + 'static,
+    {
+        let host = &self.context.host;
+        let round = |mut step: S, reader: Reader| async move {
+            match lane {
+                None => (step(&reader), step, reader),
+                Some(lane) => host.compute(lane, move || (step(&reader), step, reader)).await,
+            }
+        };
+        self.run_rounds(reader, step, round).await
+    }
+
+    /// Passes `work` and `reader` through `round`, which gives them back, until no block is lacking.
+    pub async fn run_rounds<T, W, F: Future<Output = (Result<T, ReadError>, W, Reader)>>(
         &mut self,
         mut reader: Reader,
-        lane: Option<Lane>,
-        mut step: impl FnMut(&Reader) -> Result<T, ReadError> + Send + 'static,
+        mut work: W,
+        round: impl Fn(W, Reader) -> F,
     ) -> Result<T, Error> {
         let mut charge = None;
         for _ in 0..MAX_ROUNDS {
             let result;
-            (result, step, reader) = match lane {
-                None => (step(&reader), step, reader),
-                Some(lane) => {
-                    self.context.host.compute(lane, move || (step(&reader), step, reader)).await
-                }
-            };
+            (result, work, reader) = round(work, reader).await;
             match result {
                 Ok(output) => return Ok(output),
                 Err(ReadError::Damaged(error)) => {

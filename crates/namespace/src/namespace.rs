@@ -22,6 +22,7 @@ use crate::failure::{Failure, no_longer_owner, unreachable, unsettled};
 use crate::head::{Head, SavedHead};
 use crate::loader::Loader;
 use crate::ownership::Usage;
+use crate::passes::Passes;
 use crate::position::Epoch;
 use crate::state::{Documents, State};
 use crate::write::{self, Backlog, Sequencer, Submission};
@@ -63,6 +64,7 @@ pub(crate) struct Namespace {
     /// Asks the publisher to purge at once, because the namespace is about to be released.
     pub retiring: AtomicBool,
     pub usage: Usage,
+    pub passes: Passes,
     warming_allowed_from: Mutex<Instant>,
 }
 
@@ -89,6 +91,7 @@ impl Namespace {
             changed: Notify::new(),
             retiring: AtomicBool::new(false),
             usage: Usage::default(),
+            passes: Passes::default(),
             warming_allowed_from: Mutex::default(),
             context,
         });

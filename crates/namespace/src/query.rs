@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_format::Reader;
 use freshet_host::Lane;
 use freshet_model::request::{QueryRequest, RecallRequest};
 use freshet_model::{
@@ -18,6 +17,7 @@ use crate::Call;
 use crate::failure::{Failure, unavailable};
 use crate::loader::Loader;
 use crate::namespace::Namespace;
+use crate::passes::is_worth_sharing;
 
 /// A search shorter than this may run where it is, on an async thread.
 const BRIEF_SEARCH: Duration = Duration::from_micros(500);
@@ -113,6 +113,14 @@ impl Namespace {
         })
     }
 
+    /// Runs `search`, and counts its time towards the namespace's load.
+    pub fn timed<T>(&self, search: impl FnOnce() -> T) -> T {
+        let started = self.context.host.now();
+        let output = search();
+        self.usage.note_search(self.context.host.now() - started);
+        output
+    }
+
     async fn search(
         self: &Arc<Self>,
         call: &Call,
@@ -121,15 +129,15 @@ impl Namespace {
         query: Query,
     ) -> Result<Answer, Failure> {
         let mut search = Search::new(snapshot.clone(), query);
-        let lane = if search.cost() > BRIEF_SEARCH { Lane::Query } else { Lane::Brief };
-        let namespace = self.clone();
-        let timed = move |reader: &Reader| {
-            let started = namespace.context.host.now();
-            let answer = search.run(reader);
-            namespace.usage.note_search(namespace.context.host.now() - started);
-            answer
+        let answer = if is_worth_sharing(snapshot) {
+            let round = |search, reader| self.run_shared(search, reader);
+            Box::pin(loader.run_rounds(self.context.cache.reader(), search, round)).await
+        } else {
+            let lane = if search.cost() > BRIEF_SEARCH { Lane::Query } else { Lane::Brief };
+            let namespace = self.clone();
+            loader.run(Some(lane), move |reader| namespace.timed(|| search.run(reader))).await
         };
-        match loader.run(Some(lane), timed).await {
+        match answer {
             // A query that outlasts the grace period finds its segments collected. That is no damage.
             Err(Error::Damaged(_))
                 if !self.fresh_documents(call.deadline).await?.has_segments_of(snapshot) =>
