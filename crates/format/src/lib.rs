@@ -8,7 +8,7 @@ pub mod envelope;
 mod reader;
 
 pub use block::{Block, BlockKey, BlockRef, BlockWriter, ObjectId};
-pub use reader::{BlockSource, ReadError, Reader};
+pub use reader::{BlockSource, ReadError, Reader, Shelf};
 
 /// Stored bytes are not what was written, or come from a format this build does not know.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

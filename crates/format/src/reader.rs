@@ -4,17 +4,31 @@
 //! and stops with [`ReadError::Missing`]; its async shell fetches them together, pins them and runs
 //! it again. Pinned blocks cannot be evicted, so every round makes progress however small the cache.
 
-use std::cell::RefCell;
+use std::borrow::Cow;
+use std::cell::{OnceCell, RefCell};
 use std::sync::Arc;
 
 use foldhash::HashMap;
 
 use crate::{Block, BlockKey, BlockRef, Damaged, ObjectId};
 
+/// A computation borrows from the shelves of this many objects, which is more than a namespace
+/// usually has segments. It finds the blocks of any others one by one.
+const SHELVES: usize = 12;
+
+/// Blocks of one object, by offset. Unlike a cache it never changes, so reading from it takes no
+/// lock and touches no reference count, and the processor can overlap one look-up with the next.
+pub type Shelf = HashMap<u64, Block>;
+
 /// Blocks that can be had without waiting.
 pub trait BlockSource: Send + Sync {
     /// The block, if it is in memory.
     fn get(&self, key: BlockKey) -> Option<Block>;
+
+    /// Some or all of the object's blocks, for a computation that will want many.
+    fn shelf(&self, _object: ObjectId) -> Option<Arc<Shelf>> {
+        None
+    }
 }
 
 impl BlockSource for HashMap<BlockKey, Block> {
@@ -37,6 +51,7 @@ pub enum ReadError {
 /// One computation's access to blocks.
 pub struct Reader {
     source: Arc<dyn BlockSource>,
+    shelves: [OnceCell<(ObjectId, Option<Arc<Shelf>>)>; SHELVES],
     pinned: RefCell<HashMap<BlockKey, Block>>,
     missing: RefCell<Vec<(ObjectId, BlockRef)>>,
 }
@@ -44,14 +59,22 @@ pub struct Reader {
 impl Reader {
     /// A reader with nothing pinned.
     pub fn new(source: Arc<dyn BlockSource>) -> Self {
-        Self { source, pinned: RefCell::default(), missing: RefCell::default() }
+        let (shelves, pinned, missing) = Default::default();
+        Self { source, shelves, pinned, missing }
     }
 
     /// The block, or else a note that it is missing.
     pub fn get(&self, object: ObjectId, block: BlockRef) -> Result<Block, ReadError> {
+        self.borrow(object, block).map(Cow::into_owned)
+    }
+
+    /// As [`Self::get`], but cheaper for a block that is not kept beyond this round.
+    pub fn borrow(&self, object: ObjectId, block: BlockRef) -> Result<Cow<'_, Block>, ReadError> {
         let key = block.key(object);
-        let pinned = self.pinned.borrow();
-        match HashMap::get(&pinned, &key).cloned().or_else(|| self.source.get(key)) {
+        let shelved = self.shelf(object).and_then(|shelf| shelf.get(&block.offset));
+        let pinned = || HashMap::get(&self.pinned.borrow(), &key).cloned();
+        let elsewhere = || pinned().or_else(|| self.source.get(key)).map(Cow::Owned);
+        match shelved.map(Cow::Borrowed).or_else(elsewhere) {
             Some(found) if found.len() == block.payload_bytes as usize => Ok(found),
             Some(_) => Err(Damaged::new("block differs in size from its reference").into()),
             None => {
@@ -61,9 +84,15 @@ impl Reader {
         }
     }
 
+    fn shelf(&self, object: ObjectId) -> Option<&Shelf> {
+        let ask = || (object, self.source.shelf(object));
+        let mut known = self.shelves.iter().map(|cell| cell.get_or_init(ask));
+        known.find(|(shelved, _)| *shelved == object)?.1.as_deref()
+    }
+
     /// Notes a block that will be needed soon, so that it is fetched in the same round.
     pub fn want(&self, object: ObjectId, block: BlockRef) {
-        let _ = self.get(object, block);
+        let _ = self.borrow(object, block);
     }
 
     /// Stops the computation if any block asked for so far is missing.
@@ -77,6 +106,11 @@ impl Reader {
         missing.sort_unstable();
         missing.dedup();
         missing
+    }
+
+    /// Lets go of the shelves, which would otherwise hold whole segments while blocks are fetched.
+    pub fn return_shelves(&mut self) {
+        self.shelves = Default::default();
     }
 
     /// Keeps fetched blocks at hand.

@@ -88,8 +88,9 @@ impl<'a> Loader<'a> {
         for segment in segments {
             let object = segment.info().object;
             let key = Part::Segment(object).key(self.name);
-            let warmed = self.context.cache.warm(&key, object, &segment.blocks()).await;
-            warmed.map_err(|error| fetch_failed(&key, error))?;
+            let (cache, blocks) = (self.context.cache.clone(), segment.blocks());
+            cache.warm(&key, object, &blocks).await.map_err(|error| fetch_failed(&key, error))?;
+            self.context.host.compute(Lane::Write, move || cache.shelve(object, &blocks)).await;
         }
         Ok(())
     }
@@ -140,11 +141,12 @@ impl<'a> Loader<'a> {
 
     async fn fetch_missing(
         &mut self,
-        reader: Reader,
+        mut reader: Reader,
         charge: &mut Option<Charge<'a>>,
     ) -> Result<Reader, Error> {
         let (cache, name) = (&self.context.cache, self.name);
         let missing = reader.take_missing();
+        reader.return_shelves();
         if self.is_query && charge.is_none() {
             *charge = Some(self.context.pins.admit(&self.context.host).await?);
         }

@@ -136,6 +136,11 @@ impl Cache {
         self.0.memory.resident_bytes()
     }
 
+    /// Makes the object's blocks, if all are in memory, cheaper to read for as long as they stay.
+    pub fn shelve(&self, object: ObjectId, blocks: &[BlockRef]) {
+        self.0.memory.shelve(object, blocks);
+    }
+
     /// Frees the memory of blocks that no snapshot needs any more.
     pub fn forget(&self, object: ObjectId, blocks: &[BlockRef]) {
         self.0.memory.remove(blocks.iter().map(|block| block.key(object)));

@@ -206,3 +206,31 @@ async fn a_range_read_before_comes_from_disk_all_at_once() {
     cache.forget(segment.object, &segment.blocks);
     assert_eq!(store.timed(segment.fetch_range(&cache)).await, (0, DISK_READ * 2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shelf_keeps_no_block_that_was_evicted_or_forgotten() {
+    let (store, cache) = cache(16 * MIB, None);
+    let borrowed = |segment: &Segment| {
+        let reader = cache.reader();
+        let found = segment.blocks.iter().map(|block| reader.borrow(segment.object, *block));
+        found.filter(|found| matches!(found, Ok(std::borrow::Cow::Borrowed(_)))).count()
+    };
+    let most_borrowed = |segment| borrowed(segment).max(borrowed(segment));
+    let evicted = Segment::plant(&store, "a", 1, repeat_n(30_000, 100)).await;
+    let forgotten = Segment::plant(&store, "b", 2, repeat_n(30_000, 100)).await;
+    for segment in [&evicted, &forgotten] {
+        segment.warm(&cache).await;
+        cache.shelve(segment.object, &segment.blocks);
+        assert_eq!(most_borrowed(segment), 100);
+    }
+    cache.forget(forgotten.object, &forgotten.blocks);
+    assert_eq!(most_borrowed(&forgotten), 0);
+
+    let busier = Segment::plant(&store, "c", 3, repeat_n(30_000, 2000)).await;
+    for blocks in busier.blocks.chunks(16).flat_map(|blocks| repeat_n(blocks, 4)) {
+        busier.fetch(&cache, blocks).await;
+        assert!(blocks.iter().all(|block| cache.reader().get(busier.object, *block).is_ok()));
+    }
+    assert_eq!(most_borrowed(&evicted), 0);
+    assert!(evicted.in_memory(&cache) < 100);
+}

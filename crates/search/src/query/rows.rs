@@ -37,7 +37,7 @@ impl Place {
             Part::Segment(index) => {
                 let segment = &snapshot.live_segments()[index as usize].segment;
                 let (store, index) = (segment.store(), segment.store().block_of(self.row));
-                let block = segment.through(reader).get(store.blocks[index]);
+                let block = segment.through(reader).borrow(store.blocks[index]);
                 let vector = with_vector.then(|| segment.vector(self.row, reader)).transpose()?;
                 let block = block?;
                 let stored = store.row(index, &block, self.row)?;

@@ -14,6 +14,7 @@ mod merge;
 pub(crate) mod row;
 mod store;
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -207,7 +208,11 @@ pub(crate) struct Blocks<'a> {
     reader: &'a Reader,
 }
 
-impl Blocks<'_> {
+impl<'a> Blocks<'a> {
+    pub fn borrow(self, block: BlockRef) -> Result<Cow<'a, Block>, ReadError> {
+        self.reader.borrow(self.object, block)
+    }
+
     pub fn get(self, block: BlockRef) -> Result<Block, ReadError> {
         self.reader.get(self.object, block)
     }

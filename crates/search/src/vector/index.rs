@@ -3,6 +3,7 @@
 //! Rows are in cluster order. Opening checks everything that later indexing relies on, and the
 //! reader checks each block's size, so no contents can cause a read out of bounds.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use freshet_format::{Block, BlockRef, Damaged, ObjectId, ReadError, Reader};
@@ -146,13 +147,13 @@ impl Index {
     }
 
     /// The block of `strip` that holds `row`.
-    pub(super) fn block(
+    pub(super) fn block<'r>(
         &self,
         strip: &Strip,
         row: u32,
-        reader: &Reader,
-    ) -> Result<Block, ReadError> {
-        reader.get(self.object, strip.block_of(row)?)
+        reader: &'r Reader,
+    ) -> Result<Cow<'r, Block>, ReadError> {
+        reader.borrow(self.object, strip.block_of(row)?)
     }
 
     /// Views whole rows from a block of full vectors, through `widened` if they are stored narrow.

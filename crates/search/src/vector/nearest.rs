@@ -130,10 +130,10 @@ impl Nearest {
                     let targets: Vec<_> = segments
                         .filter(|(_, (index, rows))| !is_exact(index) && rows.estimate() > 0)
                         .map(|(segment, &(index, candidates))| {
-                            Target::new(segment, index, candidates, best)
+                            Target::new(segment, index, candidates, best, reader)
                         })
                         .collect();
-                    Stage::Rerank(probe(&targets, best.count, reader)?)
+                    Stage::Rerank(probe(&targets, best.count)?)
                 }
                 Stage::Rerank(entries) => {
                     rerank(entries, |segment| parts.segments[segment as usize].0, best, reader)?;

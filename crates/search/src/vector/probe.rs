@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use freshet_format::{ReadError, Reader};
+use freshet_format::ReadError;
 
 use super::candidates::{attempt, list_range};
 use super::codes::NEGLIGIBLE_LENGTH;
@@ -29,15 +29,10 @@ const SHORTLIST_ROWS: usize = 1024;
 /// The rows of `targets` that are likely to be nearest: at least `count`, or all there are.
 ///
 /// If blocks are missing it asks for all that it could wait for, and must be started afresh.
-pub fn probe(
-    targets: &[Target<'_>],
-    count: usize,
-    reader: &Reader,
-) -> Result<Vec<Entry>, ReadError> {
+pub fn probe(targets: &[Target<'_>], count: usize) -> Result<Vec<Entry>, ReadError> {
     let Some(first) = targets.first() else { return Ok(Vec::new()) };
 
     let mut probe = Probe {
-        reader,
         effort: Effort::new(count),
         shortlist: Shortlist::new(count, SHORTLIST_ROWS + 4 * count),
         deviations: deviations(targets),
@@ -71,7 +66,6 @@ fn deviations(targets: &[Target<'_>]) -> f32 {
 }
 
 struct Probe<'a> {
-    reader: &'a Reader,
     effort: Effort,
     shortlist: Shortlist,
     deviations: f32,
@@ -101,7 +95,7 @@ impl<'a> Probe<'a> {
             return Ok(false);
         }
         target.clusters_of(&self.rows, &mut self.places);
-        attempt(target.measure(&self.places, &mut self.scores, self.reader), &mut self.complete)?;
+        attempt(target.measure(&self.places, &mut self.scores), &mut self.complete)?;
         self.flush(target).map(|()| true)
     }
 
@@ -113,7 +107,7 @@ impl<'a> Probe<'a> {
             self.effort.include(directory, target.candidates.estimate());
             clusters.clear();
             clusters.extend(0..directory.clusters());
-            attempt(target.measure(&clusters, &mut distances, self.reader), &mut ranked)?;
+            attempt(target.measure(&clusters, &mut distances), &mut ranked)?;
         }
         self.complete &= ranked;
         if !ranked || targets.is_empty() {
@@ -171,7 +165,7 @@ impl<'a> Probe<'a> {
             let size = (2 * self.scored).max(FIRST_BATCH_ROWS);
             let part = start..start + if rest < 2 * size { rest } else { size };
             (start, self.scored) = (part.end, self.scored + part.len());
-            let gathered = target.gather(&self.rows[part.clone()], &mut self.batch, self.reader);
+            let gathered = target.gather(&self.rows[part.clone()], &mut self.batch);
             attempt(gathered, &mut self.complete)?;
             if self.complete {
                 self.score(target, part);

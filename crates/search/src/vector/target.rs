@@ -1,5 +1,6 @@
 //! One segment as one approximate search sees it: the query in its frame, and its candidates.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use freshet_format::{Block, Damaged, ReadError, Reader};
@@ -18,7 +19,8 @@ pub struct Target<'a> {
     pub candidates: &'a dyn Candidates,
     pub query: RoundedQuery,
     /// Each block of codes is looked up at most once. `None` is one that is not in memory.
-    blocks: Vec<OnceCell<Option<Block>>>,
+    blocks: Vec<OnceCell<Option<Cow<'a, Block>>>>,
+    reader: &'a Reader,
 }
 
 impl<'a> Target<'a> {
@@ -27,27 +29,25 @@ impl<'a> Target<'a> {
         index: &'a Index,
         candidates: &'a dyn Candidates,
         best: &Best,
+        reader: &'a Reader,
     ) -> Self {
         let mut point = vec![0.0; index.directory.code_shape().dimensions()];
         index.directory.frame.place_scaled(&best.query.0, best.query_scale, &mut point);
         rotate(&mut point);
         let blocks = vec![OnceCell::new(); index.codes.block_count()];
-        Self { segment, index, candidates, query: RoundedQuery::new(&point), blocks }
+        Self { segment, index, candidates, query: RoundedQuery::new(&point), blocks, reader }
     }
 
     /// Appends the distance of the centroid of each of `clusters`, which never descend.
-    pub fn measure(
-        &self,
-        clusters: &[u32],
-        distances: &mut Vec<f32>,
-        reader: &Reader,
-    ) -> Result<(), ReadError> {
+    pub fn measure(&self, clusters: &[u32], distances: &mut Vec<f32>) -> Result<(), ReadError> {
         let (strip, shape) = (&self.index.centroids, self.index.directory.centroid_shape());
         let mut complete = true;
         for run in strip.runs(clusters) {
             let start = distances.len();
             distances.resize(start + run.len(), self.query.squared_length);
-            if let Some(block) = attempt(self.index.block(strip, run[0], reader), &mut complete)? {
+            if let Some(block) =
+                attempt(self.index.block(strip, run[0], self.reader), &mut complete)?
+            {
                 let mut batch = Batch::new(shape);
                 batch.push(view(strip, shape, run[0], &block), run);
                 batch.score(self.query.weights(0.0), &mut distances[start..]);
@@ -83,19 +83,15 @@ impl<'a> Target<'a> {
     }
 
     /// Sets `batch` to the codes of ascending `rows`.
-    pub fn gather<'t>(
-        &'t self,
-        rows: &[u32],
-        batch: &mut Batch<'t>,
-        reader: &Reader,
-    ) -> Result<(), ReadError> {
+    pub fn gather<'t>(&'t self, rows: &[u32], batch: &mut Batch<'t>) -> Result<(), ReadError> {
         let (strip, shape) = (&self.index.codes, self.index.directory.code_shape());
         let mut complete = true;
         batch.reset(shape);
         for run in strip.runs(rows) {
             let cell = &self.blocks[strip.block_number(run[0])];
             if cell.get().is_none() {
-                let _ = cell.set(attempt(self.index.block(strip, run[0], reader), &mut complete)?);
+                let _ =
+                    cell.set(attempt(self.index.block(strip, run[0], self.reader), &mut complete)?);
             }
             match cell.get() {
                 Some(Some(block)) => batch.push(view(strip, shape, run[0], block), run),
