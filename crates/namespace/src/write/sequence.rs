@@ -66,7 +66,6 @@ pub(super) async fn run(
         }
         let place = commits.reserve().await.map_err(|_| no_longer_owner())?;
         let mut sequencer = namespace.sequencer.lock().await;
-        sequencer.settle(namespace).await?;
         let started = host.now();
         sequencer.receipts.expire(started);
         let mut group = Group::default();
