@@ -137,11 +137,7 @@ impl Namespace {
 
     /// The freshness rule, for whatever was read before the call.
     pub async fn prove(&self, deadline: Instant) -> Result<(), Failure> {
-        let read = SavedHead::read(&self.context.bucket, &self.name);
-        let found = self.context.host.until(deadline, Box::pin(read)).await;
-        let found = found.map_err(|_| no_longer_owner())??;
-        let is_ours = found.is_some_and(|saved| saved.head.epoch == self.epoch);
-        if is_ours { Ok(()) } else { Err(no_longer_owner().into()) }
+        Ok(self.context.cluster.prove(self.incarnation, deadline).await?)
     }
 
     /// The documents, with every acknowledged write.
