@@ -1,4 +1,4 @@
-//! Decides how far a search goes. Three things set it.
+//! Decides how far a search goes.
 //!
 //! - The segments' measured [budgets](super::budget) give a *floor* of matching rows. A filter that
 //!   thins the rows out lowers it: fewer rows are then spread over more clusters.

@@ -10,6 +10,7 @@ pub struct Panel<'a> {
     simd: Simd,
     centroids: Batch<'a>,
     /// For each 16 centroids, each four bytes of their rows in turn. The last centroid fills gaps.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only AVX-512 reads it"))]
     interleaved: Vec<Line>,
     scores: Vec<f32>,
 }
