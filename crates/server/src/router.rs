@@ -241,10 +241,8 @@ impl Progress {
 
     fn give_up(&self, reason: String) -> Reply {
         if self.unsettled {
-            return Error::Unsettled(format!(
-                "the write may or may not have been applied: {reason}"
-            ))
-            .into();
+            tracing::debug!(reason, "a change ended with an unknown outcome");
+            return Error::Unsettled("the write may or may not have been applied".into()).into();
         }
         Error::Unavailable(reason).into()
     }

@@ -76,6 +76,15 @@ impl<T> Line<T> {
         is_full
     }
 
+    /// Takes out of an overloaded line what it gathered while it was patient. Served at a fair
+    /// share, that could take many seconds. The first item always stays.
+    pub(super) fn shed(&mut self, now: Instant) -> Vec<T> {
+        if !self.is_overloaded(now) || !self.is_long(now) {
+            return Vec::new();
+        }
+        self.waiting.drain(1..).map(|waiting| waiting.item).collect()
+    }
+
     fn is_long(&self, now: Instant) -> bool {
         self.waiting.len() > LONG_LINE
             || self.waiting.front().is_some_and(|first| now - first.since > LONG_WAIT)

@@ -2,7 +2,7 @@
 //!
 //! It stands between the namespaces and [`Lane::Query`], so it sees only work that wants a thread.
 //! A query that waits for the bucket or for a takeover is in no queue: it delays nobody and causes
-//! no refusal. Queries are refused only on arrival, before any work is spent on them.
+//! no refusal. Queries are refused on arrival, or from the queue when it turns out to be overloaded.
 //!
 //! A [`Lane::Brief`] search skips the queue while that is empty and async threads are to spare.
 //! While those are behind, the machine holds the lane back, so that too shows here as a queue.
@@ -19,7 +19,9 @@ use std::time::Duration;
 
 use freshet_host::{Host, Instant, Lane, Machine};
 use freshet_model::{Error, Name};
-use futures::future::BoxFuture;
+use freshet_namespace::Failure;
+use futures::FutureExt;
+use futures::future::{AbortHandle, BoxFuture, abortable};
 use parking_lot::Mutex;
 
 use crate::keys::Tenant;
@@ -38,7 +40,8 @@ type Share = (Tenant, (Option<Name>, ()));
 const NOBODY: Share = (Tenant(0), (None, ()));
 
 tokio::task_local! {
-    static SHARE: Share;
+    /// The share of the query being polled, and the means to refuse it after all.
+    static QUERY: (Share, AbortHandle);
 }
 
 /// A [`Machine`] like the one that it wraps, but with a fair query lane.
@@ -51,7 +54,7 @@ pub(crate) struct Admission {
 
 struct FairLane {
     host: Host,
-    searches: Mutex<Searches<Work>>,
+    searches: Mutex<Searches<(Work, Option<AbortHandle>)>>,
     queued: AtomicUsize,
     busy_microseconds: AtomicU64,
     busy: metrics::Counter,
@@ -78,10 +81,18 @@ impl Admission {
         now: Instant,
     ) -> Result<Admitted, Error> {
         let share = (tenant, (Some(name.clone()), ()));
-        if self.queued() > 0 && self.lane.searches.lock().refuses(&share, false, now) {
-            return Err(too_many_queries());
+        if self.queued() == 0 {
+            return Ok(Admitted(share));
         }
-        Ok(Admitted(share))
+        let mut searches = self.lane.searches.lock();
+        if !searches.refuses(&share, false, now) {
+            return Ok(Admitted(share));
+        }
+        let shed = searches.shed(&share, now);
+        drop(searches);
+        self.lane.queued.fetch_sub(shed.len(), Relaxed);
+        shed.into_iter().filter_map(|(_, query)| query).for_each(|query| query.abort());
+        Err(too_many_queries())
     }
 
     /// The searches that are waiting for a thread.
@@ -100,8 +111,13 @@ pub(crate) struct Admitted(Share);
 
 impl Admitted {
     /// Runs `query`, whose searches then count against its share.
-    pub(crate) fn run<F: Future>(self, query: F) -> impl Future<Output = F::Output> {
-        SHARE.scope(self.0, query)
+    pub(crate) fn run<T>(
+        self,
+        query: impl Future<Output = Result<T, Failure>>,
+    ) -> impl Future<Output = Result<T, Failure>> {
+        let (query, handle) = abortable(query);
+        let refused = |_| Err(Failure::Error(too_many_queries()));
+        QUERY.scope((self.0, handle), query).map(move |ended| ended.unwrap_or_else(refused))
     }
 }
 
@@ -112,7 +128,8 @@ pub(crate) fn too_many_queries() -> Error {
 impl FairLane {
     fn run_next(&self) {
         let began = self.host.now();
-        let (share, work) = self.searches.lock().pop(began).expect("each call follows a push");
+        // There is a call for each search queued, even if it has been shed since.
+        let Some((share, (work, _))) = self.searches.lock().pop(began) else { return };
         self.queued.fetch_sub(1, Relaxed);
         let cost = self.timed(began, work);
         self.searches.lock().charge(&share, cost, began + cost);
@@ -143,9 +160,10 @@ impl Machine for Admission {
             self.spare_threads.fetch_add(1, Relaxed);
             return;
         }
-        let (share, now) = (SHARE.try_with(Share::clone).unwrap_or(NOBODY), self.now());
+        let (share, query) = QUERY.try_with(Clone::clone).ok().unzip();
+        let (share, now) = (share.unwrap_or(NOBODY), self.now());
         self.lane.queued.fetch_add(1, Relaxed);
-        self.lane.searches.lock().push(&share, work, now);
+        self.lane.searches.lock().push(&share, (work, query), now);
         let fair = self.lane.clone();
         self.machine.compute(Lane::Query, Box::new(move || fair.run_next()));
     }

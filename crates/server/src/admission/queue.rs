@@ -26,6 +26,8 @@ pub(super) trait Queue: Default {
     fn charge(&mut self, path: &Self::Path, cost: Duration, now: Instant);
     /// Whether to refuse a newcomer. Only the queues on its own path count.
     fn refuses(&mut self, path: &Self::Path, hurried: bool, now: Instant) -> bool;
+    /// After a refusal: the items on `path` that are not worth waiting for any more.
+    fn shed(&mut self, path: &Self::Path, now: Instant) -> Vec<Self::Item>;
     /// Of an empty queue: whether it has nothing to remember either.
     fn is_forgettable(&mut self, now: Instant) -> bool;
 }
@@ -46,6 +48,10 @@ impl<T> Queue for Line<T> {
 
     fn refuses(&mut self, (): &(), hurried: bool, now: Instant) -> bool {
         self.is_full(hurried, now)
+    }
+
+    fn shed(&mut self, (): &(), now: Instant) -> Vec<T> {
+        Line::shed(self, now)
     }
 
     fn is_forgettable(&mut self, now: Instant) -> bool {
@@ -145,12 +151,20 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
     fn refuses(&mut self, (key, path): &Self::Path, hurried: bool, now: Instant) -> bool {
         let hurried = hurried || now < self.hurried_until;
         let by_member = |member: &mut Member<Q>| member.queue.refuses(path, hurried, now);
+        // Both are asked, since asking is how a line learns that it is overloaded.
         let refuses =
-            self.turns.is_full(hurried, now) || self.members.get_mut(key).is_some_and(by_member);
+            self.turns.is_full(hurried, now) | self.members.get_mut(key).is_some_and(by_member);
         if refuses {
             self.hurried_until = now + PATIENCE;
         }
         refuses
+    }
+
+    fn shed(&mut self, (key, path): &Self::Path, now: Instant) -> Vec<Q::Item> {
+        let Some(member) = self.members.get_mut(key) else { return Vec::new() };
+        let shed = member.queue.shed(path, now);
+        member.queued -= shed.len();
+        shed
     }
 
     fn is_forgettable(&mut self, now: Instant) -> bool {

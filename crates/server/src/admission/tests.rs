@@ -41,7 +41,7 @@ fn run<const N: usize>(streams: [Stream; N]) -> [Tally; N] {
                 let share = (Tenant(*tenant), (name.ok(), ()));
                 sent[index] += 1;
                 if queue.refuses(&share, false, now) {
-                    tallies[index].refused += 1;
+                    tallies[index].refused += 1 + queue.shed(&share, now).len() as u32;
                 } else {
                     queue.push(&share, (index, now), now);
                 }
@@ -107,4 +107,50 @@ fn a_burst_is_refused_only_if_it_does_not_drain() {
     };
     assert_eq!(refusals(9_000), 0);
     assert!(refusals(20_000) > 0);
+}
+
+#[test]
+fn the_backlog_of_a_namespace_with_a_small_share_is_shed() {
+    let [hot, _] = run([stream(1, 0..1, 200, 1.0), stream(1, 1..50, 200, 2.0)]);
+    assert!(hot.served > 0.015 && hot.longest_wait < 2 * PATIENCE, "{hot:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_that_is_shed_is_refused_and_the_first_is_still_served() {
+    /// Keeps the lane's calls for the test to run.
+    struct Stalled(Host, Mutex<Vec<Work>>);
+    impl Machine for Stalled {
+        fn compute(&self, _: Lane, work: Work) {
+            self.1.lock().push(work);
+        }
+        fn now(&self) -> Instant {
+            self.0.now()
+        }
+        fn wall_time(&self) -> i64 {
+            0
+        }
+        fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+            self.0.sleep(duration)
+        }
+        fn random(&self) -> u64 {
+            0
+        }
+        fn spawn(&self, _: BoxFuture<'static, ()>) {}
+    }
+    let machine = Arc::new(Stalled(Host::virtual_time(1), Mutex::default()));
+    let admission = Admission::new(&Host::new(machine.clone()), 0);
+    let (host, name) = (Host::new(admission.clone()), Name::new("a").unwrap());
+    let query = async |after| {
+        host.sleep(after).await;
+        let admitted = admission.admit(Tenant(1), &name, host.now()).map_err(Failure::Error)?;
+        admitted.run(host.compute(Lane::Query, || Ok(()))).await
+    };
+    let resume = async {
+        host.sleep(3 * PATIENCE).await;
+        std::mem::take(&mut *machine.1.lock()).into_iter().for_each(|call| call());
+    };
+    let (first, second, third, ()) =
+        tokio::join!(query(Duration::ZERO), query(2 * LONG_WAIT), query(2 * PATIENCE), resume);
+    assert!(first.is_ok() && second.is_err() && third.is_err());
+    assert_eq!(admission.queued(), 0);
 }
