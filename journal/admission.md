@@ -37,8 +37,11 @@ cores, 918cff9; 16,000 a second had been served with a p99 of 46 ms, and 22,000 
 | Greedy | 15,600; 22,700 | 57; 36 ms | 31; 18 ms | 0; 0 | none refused; p99 63; 35 ms |
 
 The nodes got 3.8 to 5.4 cores in those runs and 3.1 when capacity was found, so **they do not show that 80% of peak is
-kept**. That needs a quiet machine. Two later changes have only been tested in simulated time: less patience once any line
-is overloaded, and shedding. Both aim at the slow answers in "Spread".
+kept**. That needs a quiet machine. Two later changes aim at the slow answers in "Spread": less patience once any line
+is overloaded, and shedding. Their one run (63ab518; `--capacity 7000 --namespaces 200 --rows 100000 --largest 30000
+--write-rate 200`; load average 82) settles nothing. "Greedy" kept 7,500 answers a second on 1.7 cores and refused none of
+the polite. "Spread" got 1.1 cores and collapsed: 3,100 answers a second, 429s after 5 s, writes after 5 s, and the generator
+itself up to 0.5 s late.
 
 ## What failed
 - **Searches on the network threads were invisible.** The first design saw only the query lane, and nearly every search was
