@@ -82,9 +82,14 @@ fn deck<T: Copy, const N: usize>(mut kinds: [T; N]) -> impl Iterator<Item = T> {
     .flatten()
 }
 
-/// Some faults end around the time a lease does, and others long after a takeover.
+/// Some faults end around the time a lease does, most after a takeover, and a few only after the
+/// nodes have given up on the requests they held.
 fn any_length() -> Duration {
-    Duration::from_millis(random_range(if random_bool(0.4) { 100..2000 } else { 2000..8000 }))
+    Duration::from_millis(random_range(match random_range(0..100) {
+        0..40 => 100..2000,
+        40..95 => 2000..8000,
+        _ => 11_000..32_000,
+    }))
 }
 
 pub struct Injector<'a> {

@@ -16,7 +16,8 @@ use tokio::time::sleep;
 use crate::record::{Event, Exchange, Line, Micros, Record, Reply, SECOND, Setup};
 use crate::request::{LEDGER_ROWS, Request};
 
-/// Shorter than the SDKs' minute, so that a paused node does not capture every client.
+pub const SDK_PATIENCE: Duration = Duration::from_secs(60);
+/// Most clients give up sooner, so that a paused node does not capture every client.
 pub const PATIENCE: Duration = Duration::from_secs(8);
 /// How long a client insists on a request. It is well inside an idempotency key's five minutes.
 pub const INSIST_FOR: Duration = Duration::from_secs(120);

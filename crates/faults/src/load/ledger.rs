@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::Clients;
 use crate::record::{Exchange, Micros, SECOND};
 use crate::request::{Batch, Condition, LEDGER_ROWS, Read, Request, TAGS};
-use crate::session::{BACKOFF, PATIENCE, Session};
+use crate::session::{BACKOFF, PATIENCE, SDK_PATIENCE, Session};
 
 /// Clients move to new ledgers this often, which bounds each history. It also bounds the age of
 /// a replayed key.
@@ -61,8 +61,8 @@ impl Ledger {
         };
         let read = |_| async {
             while clients.go_on_after(self.pause_ms.clone()).await {
-                // Readers give up early, so that they keep asking the nodes that still answer.
-                let patience = if random_bool(0.2) { PATIENCE } else { Duration::from_secs(1) };
+                // Most reads give up early, so as to keep asking the nodes that still answer.
+                let patience = if random_bool(0.1) { SDK_PATIENCE } else { Duration::from_secs(1) };
                 session.send(&name(session, index), &any_read(), patience).await;
             }
         };
@@ -90,6 +90,7 @@ impl<'a> Writer<'a> {
             19..29 => self.replay().await,
             29..35 => self.resend_then_delete().await,
             35..50 if !dropped => self.resend_then_delete().await,
+            50..60 => self.resend(Request::Write(any_batch(self.session)), SDK_PATIENCE).await,
             _ => self.resend(Request::Write(any_batch(self.session)), PATIENCE).await,
         }
         self.session.send(&self.namespace, &any_read(), PATIENCE).await;
