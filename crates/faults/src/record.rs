@@ -2,11 +2,12 @@
 //!
 //! Times are microseconds on the recording process's monotonic clock, so no wall clock matters.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -21,6 +22,9 @@ pub const SECOND: Micros = 1_000_000;
 pub enum Line {
     Setup(Setup),
     Event(Micros, Event),
+    /// A change is about to be sent. Without this, a record cut short would hold effects that
+    /// have no cause.
+    Sending(Box<Exchange>),
     Exchange(Box<Exchange>),
 }
 
@@ -78,6 +82,11 @@ pub struct Reply {
 }
 
 impl Exchange {
+    /// Pairs the two lines of a change.
+    fn label(&self) -> (Micros, String, Option<u64>) {
+        (self.sent, self.namespace.clone(), self.request.identity())
+    }
+
     pub fn status(&self) -> Option<u16> {
         self.reply.as_ref().map(|reply| reply.status)
     }
@@ -116,21 +125,50 @@ pub struct Record {
 impl Record {
     pub fn read(path: &Path) -> Result<Self> {
         let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
+        Self::parse(BufReader::new(file))
+    }
+
+    fn parse(source: impl BufRead) -> Result<Self> {
         let (mut setup, mut events, mut exchanges) = (None, Vec::new(), Vec::new());
-        for (text, line) in BufReader::new(file).lines().zip(1..) {
+        let mut in_flight = BTreeMap::new();
+        for (text, line) in source.lines().zip(1..) {
             match serde_json::from_str(&text?).with_context(|| format!("line {line}"))? {
                 Line::Setup(first) => setup = Some(first),
                 Line::Event(time, event) => events.push((time, event)),
-                Line::Exchange(exchange) => exchanges.push(Exchange { line, ..*exchange }),
+                Line::Sending(exchange) => {
+                    in_flight.insert(exchange.label(), Exchange { line, ..*exchange });
+                }
+                Line::Exchange(exchange) => {
+                    in_flight.remove(&exchange.label());
+                    exchanges.push(Exchange { line, ..*exchange });
+                }
             }
         }
-        let Some(setup) = setup else { bail!("{} is not a record", path.display()) };
+        let returned = exchanges.iter().chain(in_flight.values()).map(|e| e.returned).max();
+        let returned = returned.unwrap_or(0);
+        exchanges.extend(in_flight.into_values().map(|change| Exchange { returned, ..change }));
         exchanges.sort_by_key(|exchange| exchange.sent);
-        Ok(Self { setup, events, exchanges })
+        Ok(Self { setup: setup.context("this is not a record")?, events, exchanges })
     }
 
     pub fn audits(&self) -> Vec<Micros> {
         let audits = self.events.iter().filter(|(_, event)| *event == Event::Audit);
         audits.map(|(time, _)| *time).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_in_flight_when_the_record_ends_is_in_doubt() {
+        let text = r#"{"setup":{"run":"r","nodes":[],"late_window":0}}
+            {"sending":{"sent":1,"returned":1,"node":0,"namespace":"a","request":"drop"}}
+            {"sending":{"sent":2,"returned":2,"node":0,"namespace":"b","request":"drop"}}
+            {"exchange":{"sent":2,"returned":9,"node":0,"namespace":"b","request":"drop","reply":{"status":200,"body":{}}}}"#;
+        let exchanges = Record::parse(text.as_bytes()).unwrap().exchanges;
+        let found: Vec<_> = exchanges.iter().map(|e| (e.sent, e.returned, e.in_doubt())).collect();
+        assert_eq!(found, [(1, 9, true), (2, 9, false)]);
     }
 }

@@ -122,12 +122,17 @@ impl Session {
             client = client.with_header("idempotency-key", &format!("{}-{key}", self.setup.run));
         }
         let (method, path, body) = request.render(namespace);
-        let sent = self.now();
+        let is_change =
+            request.identity().is_some() || matches!(request, Request::Drop | Request::Copy(_));
+        let (sent, namespace, request) = (self.now(), namespace.to_owned(), request.clone());
+        let mut exchange =
+            Exchange { sent, returned: sent, node, namespace, request, reply: None, line: 0 };
+        if is_change {
+            self.append(&Line::Sending(exchange.clone().into()));
+        }
         let reply = client.send(method, &path, body).await;
-        let returned = self.now();
-        let (namespace, request) = (namespace.to_owned(), request.clone());
-        let reply = reply.ok().map(keep);
-        let exchange = Exchange { sent, returned, node, namespace, request, reply, line: 0 };
+        exchange.returned = self.now();
+        exchange.reply = reply.ok().map(keep);
         self.remember(&exchange);
         self.append(&Line::Exchange(exchange.clone().into()));
         exchange
