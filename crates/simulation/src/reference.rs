@@ -6,6 +6,9 @@ use std::sync::Arc;
 /// Vectors have small whole coordinates, so every distance is exact and ties are common.
 pub type Vector = [i64; 4];
 
+/// The stamp of the rows that copies bring. Every other write has a stamp of its own.
+pub const TEMPLATE_STAMP: u64 = 0;
+
 /// A document.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Row {

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use crate::Plan;
 use crate::client::{Attempt, Client, RESEND_LIMIT, leaves_receipt};
 use crate::fleet::Fleet;
-use crate::reference::{Answer, Batch, Operation, Query, Rows, State, vector};
+use crate::reference::{Answer, Batch, Operation, Query, Rows, State, TEMPLATE_STAMP, vector};
 use crate::wire::{BALLAST_ID, Call};
 use crate::world::{Dice, World};
 
@@ -74,7 +74,12 @@ impl Workload {
     pub(crate) async fn prepare(world: &Arc<World>, plan: Plan) -> Self {
         let (ids, has_ballast) = (plan.ids, plan.has_ballast);
         let upserts = (ids / 2..ids).chain(has_ballast.then_some(BALLAST_ID)).collect();
-        let write = Operation::Write(Batch { score: SCORES, upserts, ..Batch::default() });
+        let write = Operation::Write(Batch {
+            stamp: TEMPLATE_STAMP,
+            score: SCORES,
+            upserts,
+            ..Batch::default()
+        });
         let mut template = State::None;
         write.apply(&mut template);
         let template = template.unwrap_or_default();

@@ -1,0 +1,198 @@
+//! Decides whether one namespace's history is linearizable.
+//!
+//! It walks the history in time order, keeping every *possibility*: a state, and the begun
+//! operations that have not taken effect in it. An operation is placed only when an ending forces
+//! that (Lowe's just-in-time linearization), which loses no ordering. Two shortcuts keep the set
+//! small and lose none either: a read is placed as soon as it fits, since it changes nothing; and a
+//! possibility is dropped if another differs only in still having more unknown writes in hand.
+//!
+//! Unknown writes multiply the orders, so they are left out until an answer cannot be explained.
+//! The walk then goes back over a stretch that doubles until it is, or covers the whole history.
+//! Rows name the write that made them, which rules out most orders early: see [`Sightings`].
+
+mod sightings;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+use self::sightings::Sightings;
+use crate::history::{Event, Moment};
+use crate::reference::{Operation, State};
+
+/// After trying this many in all, the history counts as failed: no verdict is never a pass.
+const MAX_POSSIBILITIES: usize = 3_000_000;
+
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Possibility {
+    state: State,
+    /// Operations that have begun, and must take effect by their deadlines.
+    owed: BTreeSet<usize>,
+    /// Writes of unknown outcome that have begun, and may yet take effect.
+    optional: BTreeSet<usize>,
+}
+
+/// `Err` describes the first answer that no order of the operations explains.
+pub(crate) fn check(events: &[Event]) -> Result<(), String> {
+    let (sightings, mut timeline) = (Sightings::of(events), Vec::new());
+    for (index, event) in events.iter().enumerate() {
+        timeline.push((event.began, false, index));
+        timeline.extend(sightings.deadline(event).map(|deadline| (deadline, true, index)));
+    }
+    timeline.sort();
+    // The possibilities before each step so far, and the steps that may use unknown writes.
+    let (mut trail, mut thorough) = (vec![vec![Possibility::default()]], 0..0);
+    let mut budget = MAX_POSSIBILITIES;
+    while let Some(&(now, is_ending, index)) = timeline.get(trail.len() - 1) {
+        let step = trail.len() - 1;
+        let mut next = trail[step].clone();
+        if is_ending {
+            let is_thorough = thorough.contains(&step);
+            next = Step { events, sightings: &sightings, now, is_thorough }.force(
+                next,
+                index,
+                &mut budget,
+            )?;
+        } else {
+            let is_owed = sightings.deadline(&events[index]).is_some();
+            next.iter_mut().for_each(|possibility| possibility.begin(events, index, is_owed));
+        }
+        if !next.is_empty() {
+            trail.push(next);
+            continue;
+        }
+        thorough = match thorough.contains(&step) {
+            false => step..step + 1,
+            true if thorough.start == 0 => return Err(explain(events, &trail[step][0], index)),
+            true => thorough.start.saturating_sub(thorough.len())..thorough.end,
+        };
+        trail.truncate(thorough.start + 1);
+    }
+    Ok(())
+}
+
+struct Step<'a> {
+    events: &'a [Event],
+    sightings: &'a Sightings,
+    now: Moment,
+    /// Whether to try the unknown writes that nobody saw.
+    is_thorough: bool,
+}
+
+impl Step<'_> {
+    /// Every way to go on from `possibilities` until operation `due` has just taken effect.
+    fn force(
+        &self,
+        possibilities: Vec<Possibility>,
+        due: usize,
+        budget: &mut usize,
+    ) -> Result<Vec<Possibility>, String> {
+        let events = self.events;
+        if possibilities.iter().all(|possibility| !possibility.owed.contains(&due)) {
+            return Ok(possibilities);
+        }
+        // Those with the most unknown writes in hand come first, so the dominated are never expanded.
+        let mut open: BinaryHeap<_> =
+            possibilities.into_iter().map(|it| (it.optional.len(), it)).collect();
+        let (mut seen, mut survivors) = (BTreeMap::<_, Vec<BTreeSet<usize>>>::new(), Vec::new());
+        while let Some((_, possibility)) = open.pop() {
+            let Possibility { state, owed, optional } = possibility.clone();
+            let rivals = seen.entry((owed, state)).or_default();
+            if rivals.iter().any(|rival| rival.is_superset(&optional)) {
+                continue;
+            }
+            rivals.push(optional);
+            if !possibility.owed.contains(&due) {
+                survivors.push(possibility);
+                continue;
+            }
+            let is_tried = |index: &usize| self.is_thorough || possibility.owed.contains(index);
+            let steps = possibility
+                .writes(events)
+                .filter(is_tried)
+                .filter_map(|index| possibility.after(events, index));
+            let steps = steps.filter(|next| !self.loses_a_row(&possibility, next));
+            open.extend(steps.map(|step| (step.optional.len(), step)));
+            let no_verdict = || format!("no verdict: too many orders to try at {}", events[due]);
+            *budget = budget.checked_sub(1).ok_or_else(no_verdict)?;
+        }
+        Ok(survivors)
+    }
+
+    /// Whether going from `before` to `after` replaces a row that a read has yet to see.
+    fn loses_a_row(&self, before: &Possibility, after: &Possibility) -> bool {
+        let is_kept = |id, row| after.state.as_ref().is_some_and(|rows| rows.get(id) == Some(row));
+        let rows = before.state.iter().flat_map(|rows| rows.iter());
+        let mut readers = rows
+            .filter(|(id, row)| !is_kept(*id, *row))
+            .flat_map(|(&id, &row)| self.sightings.readers(id, row));
+        readers.any(|reader| self.events[*reader].began > self.now || after.owed.contains(reader))
+    }
+}
+
+impl Possibility {
+    fn begin(&mut self, events: &[Event], index: usize, is_owed: bool) {
+        (if is_owed { &mut self.owed } else { &mut self.optional }).insert(index);
+        let is_affected =
+            |other: usize| other == index || events[other].operation == Operation::Listed;
+        self.place_reads(events, is_affected);
+    }
+
+    /// The writes that could take effect next. Of equal unknown ones, any is as good as the first.
+    fn writes(&self, events: &[Event]) -> impl Iterator<Item = usize> {
+        let is_first = move |&&index: &&usize| {
+            self.optional
+                .range(..index)
+                .all(|&other| events[other].operation != events[index].operation)
+        };
+        let owed = self.owed.iter().filter(move |&&index| !events[index].operation.is_read());
+        owed.chain(self.optional.iter().filter(is_first)).copied()
+    }
+
+    /// The possibility in which write `index` takes effect next, if its answer allows that.
+    fn after(&self, events: &[Event], index: usize) -> Option<Self> {
+        let mut state = self.state.clone();
+        let answer = events[index].operation.apply(&mut state);
+        match &events[index].ended {
+            Some((_, given)) if *given != answer => return None,
+            None if state == self.state => return None,
+            _ => {}
+        }
+        let mut next = Self { state, owed: self.owed.clone(), optional: self.optional.clone() };
+        next.owed.remove(&index);
+        next.optional.remove(&index);
+        next.place_reads(events, |_| true);
+        Some(next)
+    }
+
+    fn place_reads(&mut self, events: &[Event], is_candidate: impl Fn(usize) -> bool) {
+        let fits = |&&index: &&usize| is_candidate(index) && self.explains(events, &events[index]);
+        for index in self.owed.iter().filter(fits).copied().collect::<Vec<_>>() {
+            self.owed.remove(&index);
+        }
+    }
+
+    /// A listing need only reflect what was acknowledged, so it may be ahead of queries by a
+    /// creation or deletion that is still under way.
+    fn explains(&self, events: &[Event], Event { operation, ended, .. }: &Event) -> bool {
+        let Some((_, given)) = ended.as_ref().filter(|_| operation.is_read()) else { return false };
+        let fits_after = |write: Option<usize>| {
+            let mut state = self.state.clone();
+            write.map(|index| events[index].operation.apply(&mut state));
+            operation.apply(&mut state) == *given
+        };
+        fits_after(None)
+            || *operation == Operation::Listed && self.writes(events).map(Some).any(fits_after)
+    }
+}
+
+fn explain(events: &[Event], example: &Possibility, due: usize) -> String {
+    let expected = events[due].operation.apply(&mut example.state.clone());
+    let mut text = format!("not linearizable: {}\n  one state gives {expected:?}", events[due]);
+    for &index in example.owed.iter().chain(&example.optional) {
+        if index != due && !events[index].operation.is_read() {
+            text += &format!("\n  pending: {}", events[index]);
+        }
+    }
+    text
+}

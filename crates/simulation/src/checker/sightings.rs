@@ -1,0 +1,44 @@
+//! Which reads saw which rows.
+//!
+//! A row is made once, by the write whose stamp it bears. So a write whose row was seen did take
+//! effect, and a row that is replaced is never seen again. Only the template's rows can come back.
+
+use std::collections::BTreeMap;
+
+use crate::history::{Event, Moment};
+use crate::reference::{Answer, Operation, Row, TEMPLATE_STAMP};
+
+#[derive(Default)]
+pub(super) struct Sightings {
+    readers: BTreeMap<(u64, Row), Vec<usize>>,
+    /// By stamp, the earliest end of a read that saw it.
+    first_seen: BTreeMap<u64, Moment>,
+}
+
+impl Sightings {
+    pub(super) fn of(events: &[Event]) -> Self {
+        let mut sightings = Self::default();
+        for (index, event) in events.iter().enumerate() {
+            let Some((ended, Answer::Rows(rows))) = &event.ended else { continue };
+            for &(id, row) in rows.iter().filter(|(_, row)| row.stamp != TEMPLATE_STAMP) {
+                sightings.readers.entry((id, row)).or_default().push(index);
+                let first = sightings.first_seen.entry(row.stamp).or_insert(*ended);
+                *first = (*first).min(*ended);
+            }
+        }
+        sightings
+    }
+
+    pub(super) fn readers(&self, id: u64, row: Row) -> &[usize] {
+        self.readers.get(&(id, row)).map_or(&[], Vec::as_slice)
+    }
+
+    /// By when `event` has taken effect, if it is known to have.
+    pub(super) fn deadline(&self, event: &Event) -> Option<Moment> {
+        match (&event.ended, &event.operation) {
+            (Some((ended, _)), _) => Some(*ended),
+            (None, Operation::Write(batch)) => self.first_seen.get(&batch.stamp).copied(),
+            (None, _) => None,
+        }
+    }
+}
