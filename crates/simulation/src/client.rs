@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
+use crate::checker;
 use crate::fleet::Fleet;
 use crate::history::{Event, History, Moment};
 use crate::reference::{Answer, Operation};
 use crate::wire::{self, Call};
 use crate::world::{Place, ms};
-use crate::{Tally, checker};
 
 /// A client that has resent a request for this long has shown that the cluster is stuck.
 pub(crate) const RESEND_LIMIT: Duration = ms(120_000);
@@ -41,18 +41,12 @@ pub struct Client {
     pub fleet: Arc<Fleet>,
     history: Mutex<History>,
     counter: AtomicU64,
-    pub(crate) tally: Mutex<Tally>,
 }
 
 impl Client {
     /// Clients with no history.
     pub fn new(fleet: Arc<Fleet>) -> Self {
-        Self {
-            fleet,
-            history: Mutex::default(),
-            counter: AtomicU64::new(1),
-            tally: Mutex::default(),
-        }
+        Self { fleet, history: Mutex::default(), counter: AtomicU64::new(1) }
     }
 
     /// A number that this run has not used.
@@ -167,11 +161,6 @@ impl Client {
         // Stricter than the API, which lets any 5xx be applied: the router relies on the difference.
         let is_in_doubt = reply["error"].as_str().is_some_and(|it| it.contains("may or may not"));
         let status = response.status().as_u16();
-        self.count(match status {
-            429 => "replies of 429",
-            503 => "replies of 503",
-            _ => "final replies",
-        });
         match status {
             503 if is_in_doubt => Attempt::Unknown,
             429 | 503 => Attempt::Refused(status),
@@ -208,10 +197,6 @@ impl Client {
         history.get(namespace).into_iter().flatten().filter(|event| event.ended.is_none()).count()
     }
 
-    pub(crate) fn count(&self, what: &'static str) {
-        *self.tally.lock().entry(what).or_default() += 1;
-    }
-
     pub(crate) fn moment(&self) -> Moment {
         Moment { time: self.fleet.world.now(), sequence: self.unique() }
     }
@@ -223,11 +208,12 @@ impl Client {
         began: Moment,
         answer: Option<Answer>,
     ) {
-        self.count(match (&answer, operation.is_read()) {
+        let what = match (&answer, operation.is_read()) {
             (None, _) => "writes of unknown outcome",
             (_, false) => "writes answered",
             (_, true) => "reads answered",
-        });
+        };
+        metrics::counter!(what).increment(1);
         let event = Event { operation, began, ended: answer.map(|answer| (self.moment(), answer)) };
         self.history.lock().entry(namespace.into()).or_default().push(event);
     }

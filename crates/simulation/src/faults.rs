@@ -75,7 +75,7 @@ pub(crate) async fn run(workload: &Workload, end: Duration) {
         victims.push(world.dice.pick(&fleet.addresses().collect::<Vec<_>>()));
         let strike = Strike { fleet: fleet.clone(), namespace, victim: world.dice.pick(&victims) };
         strikes.spawn(strike.of(world.dice.pick(&plan.faults)));
-        workload.client.count("faults");
+        metrics::counter!("faults").increment(1);
     }
     while strikes.join_next().await.is_some() {}
     world.network.set_trouble(0.0);

@@ -15,9 +15,12 @@ mod history;
 mod plan;
 pub mod reference;
 mod seeds;
+mod tally;
 mod wire;
 mod workload;
 pub mod world;
 
 pub use plan::Plan;
-pub use seeds::{Failure, Summary, Tally, run_seed, run_seeds};
+pub use seeds::{Failure, Summary, run_seed, run_seeds};
+pub use tally::Tally;
+pub use wire::BALLAST_ID;

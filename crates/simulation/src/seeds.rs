@@ -1,6 +1,6 @@
 //! One seed from start to verdict, and many seeds side by side.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use crate::tally::{Counters, Tally};
 use crate::workload::Workload;
 use crate::world::{self, Weather};
 use crate::{Plan, aftermath, faults};
@@ -16,9 +17,6 @@ use crate::{Plan, aftermath, faults};
 const STACK_BYTES: usize = 16 << 20;
 /// In real time. A seed takes about a fifth of a second.
 const HANG_LIMIT: Duration = Duration::from_secs(300);
-
-/// How often things happened, to show that runs do what they are meant to.
-pub type Tally = BTreeMap<&'static str, u64>;
 
 /// A run that passed.
 #[derive(Debug, PartialEq, Eq)]
@@ -40,11 +38,13 @@ pub struct Failure {
 
 /// Runs one seed on this thread.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
+    let counters = Counters::default();
+    let _recording = metrics::set_default_local_recorder(&counters);
     let outcome = world::run(seed, async |world| {
         let plan = Plan::draw(&world.dice);
         tracing::info!(?plan, "drawn");
         let workload = Arc::new(Workload::prepare(&world, plan).await);
-        let (client, plan) = (&workload.client, &workload.client.fleet.plan);
+        let plan = &workload.client.fleet.plan;
         let end = world.now() + plan.length;
         let faults = async {
             faults::run(&workload, end).await;
@@ -53,9 +53,8 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         };
         tokio::join!(biased; faults, workload.run(end));
         aftermath::check(&workload).await;
-        let mut tally = client.tally.lock().clone();
-        tally.insert("simulated seconds", world.now().as_secs());
-        Summary { digest: world.digest(), tally }
+        metrics::counter!("simulated seconds").increment(world.now().as_secs());
+        Summary { digest: world.digest(), tally: counters.tally() }
     });
     outcome.map_err(|reason| Failure { seed, reason })
 }

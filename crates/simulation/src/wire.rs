@@ -14,8 +14,8 @@ use crate::reference::{Answer, Batch, Operation, Query, Row, distance, vector};
 const MARK: &str = "<mark:";
 const MARK_BYTES: usize = MARK.len() + 11;
 const ROW_LIMIT: u64 = 10_000;
-/// As the last of a batch's upserts, this row is so large that small merges leave its segment out.
-pub const BALLAST_ID: u64 = 9_999;
+/// As the last of a batch's upserts, a row with this id or a higher one is so large that small merges leave its segment out.
+pub const BALLAST_ID: u64 = 9_900;
 const BALLAST_BYTES: usize = 1_200_000;
 
 /// One HTTP request.
@@ -93,7 +93,7 @@ fn write_body(batch: &Batch) -> Value {
     if !batch.upserts.is_empty() {
         body["distance_metric"] = "euclidean_squared".into();
     }
-    if batch.upserts.last() == Some(&BALLAST_ID) {
+    if batch.upserts.last() >= Some(&BALLAST_ID) {
         body["schema"] = json!({"ballast": {"type": "string", "filterable": false}});
         body["upsert_rows"][batch.upserts.len() - 1]["ballast"] = "-".repeat(BALLAST_BYTES).into();
     }

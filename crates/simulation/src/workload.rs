@@ -226,7 +226,7 @@ impl Workload {
         if self.client.fleet.world.now() - sent < RESEND_LIMIT / 2 {
             let (again, _) = self.client.insist(key, &namespace, &operation).await;
             assert_eq!(again, answer, "`{namespace}` answered a duplicate of {operation:?} anew");
-            self.client.count("duplicates answered");
+            metrics::counter!("duplicates answered").increment(1);
         }
     }
 
@@ -247,7 +247,7 @@ impl Workload {
         let Answer::Rows(rows) = &contents else { panic!("`{backup}` came out as {contents:?}") };
         self.frozen.lock().push((backup, Arc::new(rows.iter().copied().collect())));
         client.record(source, read, began, Some(contents));
-        client.count("backups");
+        metrics::counter!("backups").increment(1);
     }
 
     fn mixed(&self, mut batch: Batch) -> Batch {

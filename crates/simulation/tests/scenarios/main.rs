@@ -6,11 +6,11 @@ mod traps;
 
 use std::time::Duration;
 
-use freshet_simulation::Plan;
 use freshet_simulation::client::{Attempt, CALM_PATIENCE, Client};
 use freshet_simulation::fleet::Fleet;
 use freshet_simulation::reference::{Answer, Batch, Operation, Query, vector};
 use freshet_simulation::world::{self, Place, Verb, Weather, ms};
+use freshet_simulation::{BALLAST_ID, Plan};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -87,6 +87,27 @@ fn a_cluster_of_256_starts_together_and_survives_losing_a_quarter() {
         );
         assert!(joined < ms(15_000) && repaired < ms(10_000));
         write_all().await;
+        client.check();
+    });
+    told.unwrap();
+}
+
+#[test]
+fn the_standby_of_a_busy_namespace_takes_it_over_without_reading_its_large_segment() {
+    let told = world::run(0, async |world| {
+        let client = Client::new(Fleet::launch(&world, Plan::default()));
+        for id in BALLAST_ID..BALLAST_ID + 28 {
+            client.perform(NAME, upsert(&client, [id], 0)).await;
+        }
+        client.await_index(NAME).await;
+        for _ in 0..600 {
+            client.perform(NAME, READ).await;
+            sleep(ms(50)).await;
+        }
+        world.storage.take_requests();
+        client.fleet.kill(client.fleet.holders(NAME)[0]);
+        client.perform(NAME, READ).await;
+        assert!(world.storage.take_requests().iter().all(|it| !it.key.contains("/segments/")));
         client.check();
     });
     told.unwrap();
