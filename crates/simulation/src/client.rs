@@ -226,8 +226,9 @@ impl Client {
     }
 }
 
-/// Whether the answer shows that the key is remembered. A namespace that does not exist, and a
-/// refusal, remember nothing, so an earlier attempt may still be applied after them.
+/// Whether the answer alone shows that the key is remembered. A refusal remembers nothing, nor
+/// does a namespace that does not exist; the checker works out whether a change that affected no
+/// row found one.
 pub(crate) fn leaves_receipt(operation: &Operation, answer: &Answer) -> bool {
     match (operation, answer) {
         (Operation::Write(batch), Answer::Affected(ids)) => {

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use self::sightings::Sightings;
 use crate::history::{Event, Moment};
-use crate::reference::{Operation, State};
+use crate::reference::{Answer, Operation, State};
 
 /// After trying this many in all, the history counts as failed: no verdict is never a pass.
 const MAX_POSSIBILITIES: usize = 3_000_000;
@@ -30,6 +30,9 @@ struct Possibility {
     owed: BTreeSet<usize>,
     /// Writes of unknown outcome that have begun, and may yet take effect.
     optional: BTreeSet<usize>,
+    /// A listing has shown a creation or deletion that queries have yet to see. The head is saved
+    /// by then, so that must be the next change, and must come.
+    is_foretold: bool,
 }
 
 /// `Err` describes the first answer that no order of the operations explains.
@@ -37,7 +40,7 @@ pub(crate) fn check(events: &[Event]) -> Result<(), String> {
     let (sightings, mut timeline) = (Sightings::of(events), Vec::new());
     for (index, event) in events.iter().enumerate() {
         timeline.push((event.began, false, index));
-        timeline.extend(sightings.deadline(event).map(|deadline| (deadline, true, index)));
+        timeline.extend(sightings.deadline(events, index).map(|deadline| (deadline, true, index)));
     }
     timeline.sort();
     // The possibilities before each step so far, and the steps that may use unknown writes.
@@ -54,9 +57,10 @@ pub(crate) fn check(events: &[Event]) -> Result<(), String> {
                 &mut budget,
             )?;
         } else {
-            let is_owed = sightings.deadline(&events[index]).is_some();
+            let is_owed = sightings.deadline(events, index).is_some();
             next.iter_mut().for_each(|possibility| possibility.begin(events, index, is_owed));
         }
+        next.retain(|possibility| !possibility.is_foretold || trail.len() < timeline.len());
         if !next.is_empty() {
             trail.push(next);
             continue;
@@ -96,8 +100,8 @@ impl Step<'_> {
             possibilities.into_iter().map(|it| (it.optional.len(), it)).collect();
         let (mut seen, mut survivors) = (BTreeMap::<_, Vec<BTreeSet<usize>>>::new(), Vec::new());
         while let Some((_, possibility)) = open.pop() {
-            let Possibility { state, owed, optional } = possibility.clone();
-            let rivals = seen.entry((owed, state)).or_default();
+            let Possibility { state, owed, optional, is_foretold } = possibility.clone();
+            let rivals = seen.entry((owed, state, is_foretold)).or_default();
             if rivals.iter().any(|rival| rival.is_superset(&optional)) {
                 continue;
             }
@@ -107,14 +111,15 @@ impl Step<'_> {
                 continue;
             }
             let is_tried = |index: &usize| self.is_thorough || possibility.owed.contains(index);
-            let steps = possibility
-                .writes(events)
-                .filter(is_tried)
-                .filter_map(|index| possibility.after(events, index));
-            let steps = steps.filter(|next| !self.loses_a_row(&possibility, next));
-            open.extend(steps.map(|step| (step.optional.len(), step)));
+            let writes = possibility.writes(events).filter(is_tried);
+            let mut steps: Vec<_> = writes.filter_map(|it| possibility.after(events, it)).collect();
+            if steps.iter().any(|step| step.state.is_some() != possibility.state.is_some()) {
+                steps.extend(possibility.foretelling(events));
+            }
+            steps.retain(|next| !self.loses_a_row(&possibility, next));
             let no_verdict = || format!("no verdict: too many orders to try at {}", events[due]);
-            *budget = budget.checked_sub(1).ok_or_else(no_verdict)?;
+            *budget = budget.checked_sub(steps.len()).ok_or_else(no_verdict)?;
+            open.extend(steps.into_iter().map(|step| (step.optional.len(), step)));
         }
         Ok(survivors)
     }
@@ -132,10 +137,12 @@ impl Step<'_> {
 
 impl Possibility {
     fn begin(&mut self, events: &[Event], index: usize, is_owed: bool) {
-        (if is_owed { &mut self.owed } else { &mut self.optional }).insert(index);
-        let is_affected =
-            |other: usize| other == index || events[other].operation == Operation::Listed;
-        self.place_reads(events, is_affected);
+        match is_owed {
+            true => self.owed.insert(index),
+            false if is_earlier_attempt(events, index) => return,
+            false => self.optional.insert(index),
+        };
+        self.place_reads(events, |other| other == index);
     }
 
     /// The writes that could take effect next. Of equal unknown ones, any is as good as the first.
@@ -158,32 +165,41 @@ impl Possibility {
             None if state == self.state => return None,
             _ => {}
         }
-        let mut next = Self { state, owed: self.owed.clone(), optional: self.optional.clone() };
+        let is_foretold = self.is_foretold && state.is_some() == self.state.is_some();
+        if is_foretold && state != self.state {
+            return None;
+        }
+        let has_no_receipt = answer == Answer::Occupied || self.state.is_none() && state.is_none();
+        let mut next = Self { state, is_foretold, ..self.clone() };
         next.owed.remove(&index);
         next.optional.remove(&index);
+        if has_no_receipt {
+            next.optional.extend(index.checked_sub(1).filter(|&it| is_earlier_attempt(events, it)));
+        }
         next.place_reads(events, |_| true);
         Some(next)
     }
 
-    fn place_reads(&mut self, events: &[Event], is_candidate: impl Fn(usize) -> bool) {
-        let fits = |&&index: &&usize| is_candidate(index) && self.explains(events, &events[index]);
-        for index in self.owed.iter().filter(fits).copied().collect::<Vec<_>>() {
-            self.owed.remove(&index);
-        }
+    /// The possibility in which the listings that do not fit yet are ahead of the queries.
+    fn foretelling(&self, events: &[Event]) -> Option<Self> {
+        let mut next = Self { is_foretold: true, ..self.clone() };
+        next.owed.retain(|&index| events[index].operation != Operation::Listed);
+        (next.owed.len() < self.owed.len()).then_some(next)
     }
 
-    /// A listing need only reflect what was acknowledged, so it may be ahead of queries by a
-    /// creation or deletion that is still under way.
-    fn explains(&self, events: &[Event], Event { operation, ended, .. }: &Event) -> bool {
-        let Some((_, given)) = ended.as_ref().filter(|_| operation.is_read()) else { return false };
-        let fits_after = |write: Option<usize>| {
-            let mut state = self.state.clone();
-            write.map(|index| events[index].operation.apply(&mut state));
-            operation.apply(&mut state) == *given
+    fn place_reads(&mut self, events: &[Event], is_candidate: impl Fn(usize) -> bool) {
+        let fits = |Event { operation, ended, .. }: &Event| {
+            let is_given = |(_, given): &(_, _)| operation.apply(&mut self.state.clone()) == *given;
+            operation.is_read() && ended.as_ref().is_some_and(is_given)
         };
-        fits_after(None)
-            || *operation == Operation::Listed && self.writes(events).map(Some).any(fits_after)
+        self.owed.retain(|&index| !(is_candidate(index) && fits(&events[index])));
     }
+}
+
+/// Whether the event stands for attempts at the next one, under the same key. They can take effect
+/// only after it, and only if it left no receipt: it was refused, or found no namespace.
+fn is_earlier_attempt(events: &[Event], index: usize) -> bool {
+    events.get(index + 1).is_some_and(|next| next.began == events[index].began)
 }
 
 fn explain(events: &[Event], example: &Possibility, due: usize) -> String {

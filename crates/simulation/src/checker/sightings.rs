@@ -33,10 +33,13 @@ impl Sightings {
         self.readers.get(&(id, row)).map_or(&[], Vec::as_slice)
     }
 
-    /// By when `event` has taken effect, if it is known to have.
-    pub(super) fn deadline(&self, event: &Event) -> Option<Moment> {
+    /// By when the event at `index` has taken effect, if it is known to have.
+    pub(super) fn deadline(&self, events: &[Event], index: usize) -> Option<Moment> {
+        let event = &events[index];
         match (&event.ended, &event.operation) {
             (Some((ended, _)), _) => Some(*ended),
+            // The walk decides when such an attempt becomes possible at all.
+            (None, _) if super::is_earlier_attempt(events, index) => None,
             (None, Operation::Write(batch)) => self.first_seen.get(&batch.stamp).copied(),
             (None, _) => None,
         }

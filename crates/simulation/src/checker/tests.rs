@@ -1,7 +1,8 @@
+
 use std::time::Duration;
 
 use super::*;
-use crate::reference::{Answer, Batch, Query};
+use crate::reference::{Batch, Query};
 use crate::world::Dice;
 
 /// Tries every order, with no shortcut.
@@ -20,7 +21,6 @@ fn is_linearizable(left: &[&Event], state: &State) -> bool {
 /// Answers come from one order, and times are drawn loosely around it, so they may contradict it.
 fn random_history(dice: &Dice) -> Vec<Event> {
     let mut state = None;
-    let moment = |sequence| Moment { time: Duration::ZERO, sequence };
     let event = |stamp| {
         let (ids, score) = (vec![dice.within(0..=1)], dice.within(0..=1));
         let batch =
@@ -41,18 +41,27 @@ fn random_history(dice: &Dice) -> Vec<Event> {
     (0..8).map(event).collect()
 }
 
+fn moment(sequence: u64) -> Moment {
+    Moment { time: Duration::ZERO, sequence }
+}
+
+fn event(operation: Operation, began: u64, ended: u64, answer: Answer) -> Event {
+    Event { operation, began: moment(began), ended: Some((moment(ended), answer)) }
+}
+
+fn unknown(operation: Operation, began: u64) -> Event {
+    Event { operation, began: moment(began), ended: None }
+}
+
+fn create(began: u64) -> Event {
+    event(Operation::Copy(String::new(), Default::default()), began, began + 1, Answer::Yes)
+}
+
 #[test]
 fn a_listing_may_be_ahead_of_queries_but_never_behind_an_acknowledgment() {
-    let moment = |sequence| Moment { time: Duration::ZERO, sequence };
-    let event = |operation, began, ended, answer| Event {
-        operation,
-        began: moment(began),
-        ended: Some((moment(ended), answer)),
-    };
-    let copy = Operation::Copy(String::new(), Default::default());
     let with_listing = |began, answer| {
         check(&[
-            event(copy.clone(), 10, 20, Answer::Yes),
+            create(10),
             event(Operation::Delete, 30, 60, Answer::Yes),
             event(Operation::Exists, 50, 55, Answer::Yes),
             event(Operation::Listed, began, began + 1, answer),
@@ -61,6 +70,36 @@ fn a_listing_may_be_ahead_of_queries_but_never_behind_an_acknowledgment() {
     assert_eq!(with_listing(40, Answer::Absent), Ok(()));
     assert!(with_listing(25, Answer::Absent).is_err());
     assert!(with_listing(65, Answer::Yes).is_err() && with_listing(5, Answer::Yes).is_err());
+}
+
+#[test]
+fn a_write_that_never_takes_effect_excuses_no_listing() {
+    let ending_with = |answer| {
+        check(&[
+            create(10),
+            unknown(Operation::Delete, 20),
+            event(Operation::Listed, 30, 35, Answer::Absent),
+            event(Operation::Exists, 40, 45, Answer::Yes),
+            event(Operation::Exists, 50, 55, answer),
+        ])
+    };
+    assert!(ending_with(Answer::Absent).is_ok() && ending_with(Answer::Yes).is_err());
+}
+
+#[test]
+fn an_attempt_may_follow_its_retry_only_if_that_found_no_namespace() {
+    let remove = Operation::Write(Batch { delete_where: Some(0), ..Batch::default() });
+    let upsert = Operation::Write(Batch { upserts: vec![1], ..Batch::default() });
+    let created_at = |began| {
+        check(&[
+            create(began),
+            unknown(remove.clone(), 20),
+            event(remove.clone(), 20, 25, Answer::Affected(Default::default())),
+            event(upsert.clone(), 40, 45, Answer::Affected([[1].into(), [].into(), [].into()])),
+            event(Operation::Read(Query::All), 50, 55, Answer::Rows(vec![])),
+        ])
+    };
+    assert!(created_at(30).is_ok() && created_at(10).is_err());
 }
 
 #[test]

@@ -56,6 +56,22 @@ fn a_resent_change_gets_its_first_answer_after_its_namespace_is_deleted() {
 }
 
 #[test]
+fn a_change_that_affected_no_row_is_remembered_too() {
+    tell(
+        |_| {},
+        async |client| {
+            create(client).await;
+            let late = Operation::Write(Batch { delete_where: Some(1), ..Batch::default() });
+            let answer = client.perform_under(1_001, NAME, late.clone()).await;
+            client.perform(NAME, upsert(client, 0..5, 1)).await;
+            assert_eq!(client.insist(1_001, NAME, &late).await.0, answer);
+            client.fleet.replace_all().await;
+            assert_eq!(client.insist(1_001, NAME, &late).await.0, answer);
+        },
+    );
+}
+
+#[test]
 fn a_node_that_is_full_of_namespaces_in_use_still_sweeps() {
     let adjust = |plan: &mut Plan| {
         (plan.nodes, plan.settings.max_open_namespaces) = (1, 2);
