@@ -22,9 +22,6 @@ use crate::log::read_entries;
 /// Memory is shared out in units of this, and every job takes at least one.
 const MEMORY_UNIT_BYTES: u64 = 1 << 20;
 
-/// A job holds its inputs, its output and some working copies.
-const MEMORY_PER_INPUT_BYTE: u64 = 3;
-
 /// Merges up to this size keep the number of segments down, and must not wait for larger ones.
 const SMALL_MERGE_BYTES: u64 = 128 << 20;
 
@@ -75,7 +72,7 @@ impl Indexer {
             Inputs::Segments(_) if bytes <= SMALL_MERGE_BYTES => 1,
             Inputs::Segments(_) => 2,
         }];
-        let units = bytes.saturating_mul(MEMORY_PER_INPUT_BYTE) / MEMORY_UNIT_BYTES + 1;
+        let units = work.memory_bytes() / MEMORY_UNIT_BYTES + 1;
         let memory =
             class.memory.clone().acquire_many_owned(units.min(class.units.into()) as u32).await;
         let memory = memory.expect("the semaphore is never closed");

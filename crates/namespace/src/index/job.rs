@@ -18,6 +18,10 @@ use crate::state::TailEntry;
 const LEAST_TIME_LIMIT: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
 
+/// A job holds its inputs, its output and some working copies; and a merge, lists of its rows.
+const MEMORY_PER_INPUT_BYTE: u64 = 3;
+const MEMORY_PER_MERGED_ROW: u64 = 290;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Job {
     /// Holds the inputs.
@@ -88,6 +92,17 @@ impl Work {
             Inputs::Log { bytes, .. } => *bytes,
             Inputs::Segments(segments) => segments.iter().map(|(info, _)| info.bytes).sum(),
         }
+    }
+
+    /// About the most memory that an indexer needs for it.
+    pub fn memory_bytes(&self) -> u64 {
+        let entries = |info: &SegmentInfo| u64::from(info.rows) + u64::from(info.tombstones);
+        let rows = match &self.inputs {
+            Inputs::Log { .. } => 0,
+            Inputs::Segments(segments) => segments.iter().map(|(info, _)| entries(info)).sum(),
+        };
+        let for_bytes = self.input_bytes().saturating_mul(MEMORY_PER_INPUT_BYTE);
+        for_bytes.saturating_add(MEMORY_PER_MERGED_ROW.saturating_mul(rows))
     }
 
     pub fn time_limit(&self) -> Duration {

@@ -27,6 +27,9 @@ pub(super) const QUIET_AFTER: Duration = Duration::from_secs(5);
 /// Bounds the memory and time of one merge.
 const MAX_SEGMENT_BYTES: u64 = 2 << 30;
 
+/// A merge also needs memory for each row, however short, so it takes at most about 8 million.
+const LEAST_ROW_BYTES: u64 = 256;
+
 /// Rewriting less than this costs only its requests, so smaller segments all count as this size.
 const NEGLIGIBLE_BYTES: u64 = 256 << 10;
 
@@ -81,10 +84,16 @@ impl Shape {
     fn live_bytes(&self) -> u64 {
         self.bytes.saturating_sub(self.hidden_bytes()).max(NEGLIGIBLE_BYTES)
     }
+
+    /// What it counts for against [`MAX_SEGMENT_BYTES`].
+    fn bulk(&self) -> u64 {
+        let entries = u64::from(self.rows.saturating_sub(self.hidden)) + u64::from(self.tombstones);
+        self.live_bytes().max(entries * LEAST_ROW_BYTES)
+    }
 }
 
 pub(super) fn may_fold(segments: &[Shape]) -> bool {
-    let unmerged = segments.iter().filter(|shape| shape.live_bytes() < MAX_SEGMENT_BYTES / 4);
+    let unmerged = segments.iter().filter(|shape| shape.bulk() < MAX_SEGMENT_BYTES / 4);
     unmerged.count() < MAX_UNMERGED_SEGMENTS
         || choose_merge(segments, false).is_none() && segments.iter().all(|shape| !shape.merging)
 }
@@ -104,7 +113,7 @@ pub(super) fn choose_merge(segments: &[Shape], is_quiet: bool) -> Option<Range<u
 fn run_length(segments: &[Shape]) -> usize {
     let mut bytes = 0;
     let fits = |(index, shape): &(usize, &Shape)| {
-        bytes += shape.live_bytes();
+        bytes += shape.bulk();
         !shape.merging && (*index == 0 || bytes <= MAX_SEGMENT_BYTES)
     };
     segments.iter().enumerate().take_while(fits).count()
@@ -177,6 +186,12 @@ mod tests {
         let tombstones = Shape { tombstones: 1, overdue: true, ..megabytes(100) };
         assert_eq!(choose_merge(&[hiding, tombstones], false), None);
         assert_eq!(choose_merge(&[megabytes(2040), tombstones], false), Some(1..2));
+    }
+
+    #[test]
+    fn a_merge_of_short_rows_is_bounded_by_their_number() {
+        let short_rows = Shape { rows: 2_500_000, ..megabytes(50) };
+        assert_eq!(choose_merge(&[short_rows; 10], false), Some(0..3));
     }
 
     #[test]
