@@ -14,7 +14,7 @@ use crate::collect::sweep;
 use crate::context::Context;
 use crate::namespace::Namespace;
 use crate::ownership::{self, Intent, Registry};
-use crate::{Failure, IdempotencyKey, Indexer, Settings, copy, list, peer};
+use crate::{Failure, IdempotencyKey, Indexer, Settings, copy, list, peer, query};
 
 /// The memory for copies that a node does itself because the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
@@ -84,10 +84,27 @@ impl Namespaces {
                 namespace.usage.note_request();
                 namespace.query(call, request, false).await
             }
-            None => {
-                Box::pin(async { self.open(call, false).await?.query(call, request, true).await })
-                    .await
+            None => Box::pin(self.open_and_query(call, request)).await,
+        }
+    }
+
+    async fn open_and_query(
+        &self,
+        call: &Call,
+        request: &QueryRequest,
+    ) -> Result<QueryOutcome, Failure> {
+        let answer = async { self.open(call, false).await?.query(call, request, true).await };
+        // It goes on beside the real search, which then shares the reads that it has in flight.
+        let rehearsal = async {
+            if let Some(preview) = self.registry.preview(&call.name).await {
+                let _ = query::rehearse(&self.registry.context, &call.name, preview, request).await;
             }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            never = rehearsal => never,
         }
     }
 

@@ -9,11 +9,12 @@ use std::time::Duration;
 use freshet_host::Lane;
 use freshet_model::request::{QueryRequest, RecallRequest};
 use freshet_model::{
-    Answer, Error, Metadata, Output, Projection, Query, QueryOutcome, Ranking, Recall, Row,
+    Answer, Error, Metadata, Name, Output, Projection, Query, QueryOutcome, Ranking, Recall, Row,
 };
 use freshet_search::{Search, Snapshot};
 
 use crate::Call;
+use crate::context::Context;
 use crate::failure::{Failure, unavailable};
 use crate::loader::Loader;
 use crate::namespace::Namespace;
@@ -147,6 +148,21 @@ impl Namespace {
             answer => Ok(answer?),
         }
     }
+}
+
+/// Searches `snapshot` only to bring into the cache what `request` is about to need.
+pub(crate) async fn rehearse(
+    context: &Context,
+    name: &Name,
+    snapshot: Snapshot,
+    request: &QueryRequest,
+) -> Result<(), Error> {
+    let mut loader = Loader::for_query(context, name);
+    for query in request.bind(snapshot.schema())? {
+        let mut search = Search::new(snapshot.clone(), query);
+        loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
+    }
+    Ok(())
 }
 
 fn rows(answer: Answer) -> Vec<Row> {

@@ -6,6 +6,8 @@ use freshet_bucket::Swapped;
 use freshet_cluster::{Incarnation, Standing, View};
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
+use freshet_search::Snapshot;
+use tokio::sync::oneshot;
 
 use crate::context::Context;
 use crate::failure::{Failure, no_longer_owner, not_found, unavailable, unreachable};
@@ -58,12 +60,14 @@ pub(super) fn decide(
     Ok(Claim { me, quarantine_ends })
 }
 
-/// Claims the head that was `found`, and gives the namespace once it may be served.
+/// Claims the head that was `found`, and gives the namespace once it may be served. If there
+/// is a log to seal first, `preview` gets the indexed part meanwhile, which must answer nobody.
 pub(super) async fn take(
     context: &Arc<Context>,
     name: &Name,
     found: Option<SavedHead>,
     Claim { me, quarantine_ends }: Claim,
+    preview: oneshot::Sender<Snapshot>,
 ) -> Result<Arc<Namespace>, Error> {
     let (found, expected) =
         found.map_or((Head::unwritten(), None), |saved| (saved.head, Some(saved.tag)));
@@ -82,7 +86,13 @@ pub(super) async fn take(
             futures::try_join!(claim, Replay::read(context, name, head.position, head.epoch))?;
         Ok::<_, Error>((tag, replay.seal_all(context, name).await?))
     };
-    let segments = async { Ok(State::load_segments(context, name, &head).await) };
+    let segments = async {
+        let indexed = State::load_segments(context, name, &head).await;
+        if let (Ok(Some(live)), true) = (&indexed, found.has_open_log()) {
+            let _ = preview.send(live.snapshot.clone());
+        }
+        Ok(indexed)
+    };
     let ((tag, log), indexed) = futures::try_join!(log, segments)?;
     let state = match async { State::replay(context, name, &head, indexed?, log).await }.await {
         Err(error @ Error::Damaged(_)) => {

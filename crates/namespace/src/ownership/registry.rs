@@ -8,6 +8,7 @@ use std::sync::Arc;
 use freshet_cluster::Incarnation;
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
+use freshet_search::Snapshot;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::{Mutex, RwLock};
@@ -37,6 +38,7 @@ enum Held {
 struct Opening {
     /// What any of the waiting requests permits.
     intent: Arc<Mutex<Intent>>,
+    preview: Arc<Mutex<Option<oneshot::Receiver<Snapshot>>>>,
     result: Shared<oneshot::Receiver<Opened>>,
 }
 
@@ -99,6 +101,16 @@ impl Registry {
         opened.unwrap_or_else(|_| Err(unavailable("the namespace is still opening").into()))
     }
 
+    /// The indexed part of a namespace that is opening but cannot be served yet. It may lack
+    /// acknowledged writes, so it is good only for learning what to fetch. One caller gets it.
+    pub async fn preview(&self, name: &Name) -> Option<Snapshot> {
+        let preview = match self.held.read().get(name)? {
+            Held::Opening(opening) => opening.preview.lock().take()?,
+            Held::Owned(_) => return None,
+        };
+        preview.await.ok()
+    }
+
     async fn wait_until_open(self: &Arc<Self>, name: &Name, intent: Intent) -> Opened {
         for waits in 0..MAX_WAITS {
             let (held, is_new) = self.find_or_start(name, intent)?;
@@ -146,11 +158,13 @@ impl Registry {
             return Err(unavailable("this node has too many namespaces open").into());
         }
         let (sender, receiver) = oneshot::channel();
-        let opening = Opening { intent: Arc::new(Mutex::new(intent)), result: receiver.shared() };
+        let (show, preview) = oneshot::channel();
+        let (intent, preview) = (Arc::new(Mutex::new(intent)), Arc::new(Mutex::new(Some(preview))));
+        let opening = Opening { intent: intent.clone(), preview, result: receiver.shared() };
         held.insert(name.clone(), Held::Opening(opening.clone()));
         drop(held);
         // In its own task, so that no client's hang-up abandons a claim.
-        self.context.host.detach(self.clone().hold(name.clone(), opening.intent.clone(), sender));
+        self.context.host.detach(self.clone().hold(name.clone(), intent, show, sender));
         Ok((Held::Opening(opening), true))
     }
 
@@ -159,10 +173,11 @@ impl Registry {
         self: Arc<Self>,
         name: Name,
         intent: Arc<Mutex<Intent>>,
+        preview: oneshot::Sender<Snapshot>,
         sender: oneshot::Sender<Opened>,
     ) {
-        let opening =
-            std::panic::AssertUnwindSafe(Box::pin(self.acquire(&name, &intent))).catch_unwind();
+        let opening = std::panic::AssertUnwindSafe(Box::pin(self.acquire(&name, &intent, preview)))
+            .catch_unwind();
         let opened = opening.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
         match &opened {
             Ok(namespace) => self.held.write().insert(name, Held::Owned(namespace.clone())),
@@ -182,7 +197,12 @@ impl Registry {
         let _ = self.context.cluster.watch().wait_for(|view| view.me != Some(incarnation)).await;
     }
 
-    async fn acquire(&self, name: &Name, intent: &Mutex<Intent>) -> Opened {
+    async fn acquire(
+        &self,
+        name: &Name,
+        intent: &Mutex<Intent>,
+        preview: oneshot::Sender<Snapshot>,
+    ) -> Opened {
         let context = &self.context;
         if let Some(namespace) = self.handovers.adopt(context, name, None) {
             return Ok(namespace);
@@ -197,7 +217,7 @@ impl Registry {
         let claim = claim::decide(name, head, &context.cluster.view(), intent, context.host.now())?;
         // What was prepared for a handover is out of date once we claim.
         self.handovers.cancel(name);
-        Ok(claim::take(context, name, found, claim).await?)
+        Ok(claim::take(context, name, found, claim, preview).await?)
     }
 
     fn remove(&self, ended: &Arc<Namespace>) {
