@@ -80,6 +80,9 @@ pub struct LoadArguments {
     /// Queries a second, over all namespaces.
     #[arg(long)]
     pub query_rate: Option<f64>,
+    /// The exponent of Zipf's law, by which requests are spread over namespaces. With 0, evenly.
+    #[arg(long, default_value_t = 1.0)]
+    pub zipf: f64,
     /// Batches a second into the largest namespace.
     #[arg(long)]
     pub write_rate: Option<f64>,

@@ -25,6 +25,8 @@ pub struct Plan {
     pub dimensions: usize,
     /// Queries a second, over all namespaces.
     pub query_rate: f64,
+    /// The exponent of Zipf's law, by which they are spread.
+    pub zipf: f64,
     pub top_k: usize,
     /// Batches a second into the hot namespace.
     pub write_rate: f64,
@@ -43,6 +45,7 @@ impl Plan {
         largest: 1_000_000,
         dimensions: 128,
         query_rate: 20_000.0,
+        zipf: 1.0,
         top_k: 10,
         write_rate: 4_000.0,
         rows_per_batch: 2.5,
@@ -83,6 +86,7 @@ impl Plan {
             largest: data.largest.unwrap_or((rows as f64 * largest_share).round() as u64),
             dimensions: data.dimensions.map_or(plan.dimensions, usize::from),
             query_rate: load.query_rate.unwrap_or(plan.query_rate),
+            zipf: load.zipf,
             top_k: load.top_k,
             write_rate: load.write_rate.unwrap_or(plan.write_rate),
             rows_per_batch: load.rows_per_batch,
@@ -98,13 +102,13 @@ impl Plan {
 
     /// Queries by Zipf's law, heavy writes to the hot namespace, and some to the others.
     pub fn traffic(&self) -> Vec<Stream> {
-        let hot_rate = self.query_rate * Popularity::hottest_share(self.namespaces);
+        let hot_rate = self.query_rate * Popularity::hottest_share(self.namespaces, self.zipf);
         self.traffic_with(hot_rate, self.query_rate - hot_rate)
     }
 
     /// The same with these rates of queries to the hot namespace and to the others.
     pub fn traffic_with(&self, hot_rate: f64, other_rate: f64) -> Vec<Stream> {
-        let others = || Popularity::zipf(1..self.namespaces);
+        let others = || Popularity::zipf(1..self.namespaces, self.zipf);
         let mut streams = vec![
             self.queries("hot queries", hot_rate, Popularity::only(0)),
             self.queries("other queries", other_rate, others()),

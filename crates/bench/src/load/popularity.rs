@@ -1,15 +1,14 @@
 //! Which namespace each request of a stream goes to.
 
-use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
 pub enum Popularity {
-    /// Zipf's law over consecutive namespaces, the first being the busiest.
-    Zipf {
-        first: usize,
+    /// Each of these has a weight.
+    Weighted {
+        namespaces: Vec<usize>,
         /// The running sum of the namespaces' weights.
         sums: Vec<f64>,
     },
@@ -22,17 +21,21 @@ pub enum Popularity {
 
 impl Popularity {
     pub fn only(namespace: usize) -> Self {
-        Self::zipf(namespace..namespace + 1)
+        Self::evenly(vec![namespace])
     }
 
-    /// Namespace `n` has the weight `1 / (n + 1)`.
-    pub fn zipf(namespaces: Range<usize>) -> Self {
-        let first = namespaces.start;
-        let sums = namespaces.scan(0.0, |sum, namespace| {
-            *sum += 1.0 / (namespace + 1) as f64;
+    pub fn evenly(namespaces: Vec<usize>) -> Self {
+        Self::zipf(namespaces, 0.0)
+    }
+
+    /// Zipf's law, by which namespace 0 is the busiest.
+    pub fn zipf(namespaces: impl IntoIterator<Item = usize>, exponent: f64) -> Self {
+        let namespaces: Vec<usize> = namespaces.into_iter().collect();
+        let sums = namespaces.iter().scan(0.0, |sum, namespace| {
+            *sum += weight(*namespace, exponent);
             Some(*sum)
         });
-        Self::Zipf { first, sums: sums.collect() }
+        Self::Weighted { sums: sums.collect(), namespaces }
     }
 
     pub fn once_each(namespaces: Vec<usize>) -> Self {
@@ -40,15 +43,15 @@ impl Popularity {
     }
 
     /// The share of Zipf traffic over this many namespaces that goes to the busiest.
-    pub fn hottest_share(namespaces: usize) -> f64 {
-        1.0 / (1..=namespaces).map(|rank| 1.0 / rank as f64).sum::<f64>()
+    pub fn hottest_share(namespaces: usize, exponent: f64) -> f64 {
+        1.0 / (0..namespaces).map(|namespace| weight(namespace, exponent)).sum::<f64>()
     }
 
     pub(super) fn choose(&self, elapsed_seconds: f64, rng: &mut SmallRng) -> Option<usize> {
         match self {
-            Self::Zipf { first, sums } => {
+            Self::Weighted { namespaces, sums } => {
                 let point = rng.random::<f64>() * sums.last()?;
-                Some(first + sums.partition_point(|sum| *sum < point))
+                namespaces.get(sums.partition_point(|sum| *sum < point)).copied()
             }
             Self::Shifting { window, namespaces, shift_per_second } => {
                 let shift = (elapsed_seconds * shift_per_second) as usize;
@@ -59,4 +62,8 @@ impl Popularity {
             }
         }
     }
+}
+
+fn weight(namespace: usize, exponent: f64) -> f64 {
+    ((namespace + 1) as f64).powf(-exponent)
 }

@@ -61,7 +61,7 @@ pub async fn many_namespaces(session: &mut Session) -> Result<()> {
     session.report.note("seconds to start with all namespaces in the bucket", seconds);
     let active = (plan.namespaces as f64 * ACTIVE_SHARE).ceil();
     let shifting = || Popularity::Shifting {
-        window: Popularity::zipf(0..active as usize).into(),
+        window: Popularity::zipf(0..active as usize, plan.zipf).into(),
         namespaces: plan.namespaces,
         shift_per_second: active / TURNOVER_SECONDS,
     };

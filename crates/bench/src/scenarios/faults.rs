@@ -170,7 +170,7 @@ async fn fail(
 }
 
 /// The name of each namespace's owner, which is empty if no node has it open.
-async fn owners(cluster: &LocalCluster, target: &Target) -> Result<Vec<String>> {
+pub async fn owners(cluster: &LocalCluster, target: &Target) -> Result<Vec<String>> {
     let status = cluster.client(0).get("/admin/status").await?.ok()?;
     let lines = status["namespaces"].as_array().context("the status lists no namespaces")?;
     let owners: BTreeMap<_, _> =

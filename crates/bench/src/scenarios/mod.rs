@@ -5,6 +5,7 @@ mod cold;
 mod faults;
 mod ingestion;
 mod recall;
+mod skew;
 
 use anyhow::{Result, bail};
 
@@ -43,6 +44,8 @@ pub enum Scenario {
     Failover,
     /// A join, a graceful stop and a rolling restart under the headline load.
     Handover,
+    /// Every query goes to the namespaces of one node, which has too few threads for them.
+    Skew,
     /// The bucket is unreachable for 30 seconds under the headline load.
     Outage,
     /// 60,000 namespaces, of which a shifting 3,000 are active.
@@ -71,6 +74,7 @@ impl Scenario {
             Self::ColdLarge => cold::released_plan(4, 1_000_000, 4_000_000, 1.0),
             Self::ColdMix => Plan { query_rate: 40.0, ..headline },
             Self::Failover => Plan { seconds: 20.0, ..headline },
+            Self::Skew => skew::plan(),
             Self::Outage => Plan { seconds: 50.0, ..headline },
             Self::ManyNamespaces => cold::many_namespaces_plan(),
             Self::LargeNamespace => Plan { query_rate: 500.0, ..Plan::one_namespace(10_000_000) },
@@ -95,6 +99,7 @@ impl Scenario {
             Self::ColdMix => cold::after_a_crash(session).await,
             Self::Failover => faults::failover(session).await,
             Self::Handover => faults::handover(session).await,
+            Self::Skew => skew::one_busy_node(session).await,
             Self::Outage => faults::outage(session).await,
             Self::ManyNamespaces => cold::many_namespaces(session).await,
             Self::ManyNodes => faults::many_nodes(session).await,

@@ -62,6 +62,10 @@ pub struct NodeArguments {
     /// This node's share of the namespaces, relative to the others'. With 0 it only routes.
     #[arg(long, env = "FRESHET_WEIGHT", default_value_t = 100)]
     weight: u32,
+    /// A node whose searches keep more cores than this busy hands namespaces to peers with room
+    /// [default: 0.35 of --threads].
+    #[arg(long, env = "FRESHET_SHED_ABOVE", value_name = "CORES")]
+    shed_above: Option<f64>,
     /// The largest request body, after decompression.
     #[arg(long, env = "FRESHET_MAX_BODY", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Limits::default().max_body_bytes)]
@@ -129,6 +133,7 @@ impl NodeArguments {
     fn settings(&self) -> Settings {
         let usual = Settings::default();
         let node_limit = usual.node_backlog_limit_bytes.max(self.backlog_limit.saturating_mul(4));
+        let usual_shed_above = SHED_ABOVE_SHARE * self.member.threads() as f64;
         Settings {
             backlog_limit_bytes: self.backlog_limit,
             node_backlog_limit_bytes: self.node_backlog_limit.unwrap_or(node_limit),
@@ -136,7 +141,7 @@ impl NodeArguments {
             purge_within: Duration::from_millis(self.purge_within),
             idle_release: Duration::from_millis(self.idle_release),
             max_open_namespaces: self.max_open_namespaces,
-            shed_above_cores: SHED_ABOVE_SHARE * self.member.threads() as f64,
+            shed_above_cores: self.shed_above.unwrap_or(usual_shed_above),
             ..usual
         }
     }
