@@ -72,9 +72,8 @@ impl<'a> Loader<'a> {
             let key = Part::Segment(object).key(name);
             cache.fetch_range(&key, object, range).await.map_err(|error| fetch_failed(&key, error))
         });
-        let fetched = try_join_all(fetches).await?;
-        let reader = cache.reader();
-        self.pin(&reader, fetched);
+        let mut reader = cache.reader();
+        self.fetch_round(&mut reader, fetches.collect()).await?;
         let segments = segments.to_vec();
         self.run_with(reader, Some(Lane::Write), move |reader| {
             let opened: Vec<_> = segments.iter().map(|info| Segment::open(info, reader)).collect();
@@ -164,16 +163,32 @@ impl<'a> Loader<'a> {
                 cache.fetch(&key, object, &blocks).await.map_err(|error| fetch_failed(&key, error))
             });
         }
-        let fetched = try_join_all(fetches).await?;
-        self.pin(&reader, fetched);
+        self.fetch_round(&mut reader, fetches).await?;
         Ok(reader)
     }
 
-    fn pin(&mut self, reader: &Reader, fetched: Vec<Fetched>) {
+    /// Runs the fetches side by side, and pins what they bring.
+    async fn fetch_round(
+        &mut self,
+        reader: &mut Reader,
+        fetches: Vec<impl Future<Output = Result<Fetched, Error>>>,
+    ) -> Result<(), Error> {
+        let began = self.context.host.now();
+        let fetched = try_join_all(fetches).await?;
+        let blocks = || fetched.iter().flat_map(|it| &it.blocks);
+        tracing::debug!(
+            namespace = %self.name,
+            for_query = self.is_query,
+            blocks = blocks().count(),
+            bytes = blocks().map(|(_, block)| block.len()).sum::<usize>(),
+            took = ?self.context.host.now() - began,
+            "fetched a round"
+        );
         for Fetched { blocks, from_bucket } in fetched {
             self.fetched += blocks.len();
             self.from_bucket += from_bucket;
             reader.pin(blocks);
         }
+        Ok(())
     }
 }

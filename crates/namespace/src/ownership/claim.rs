@@ -106,6 +106,7 @@ pub(super) async fn take(
         }
         state => state?,
     };
+    tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
     if context.host.now() < quarantine_ends {
         context.host.sleep_until(quarantine_ends).await;
     }
