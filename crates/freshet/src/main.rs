@@ -33,6 +33,12 @@ enum Command {
     Indexer(serve::IndexerArguments),
     /// Make an API key.
     Key(key::Arguments),
+    /// Load a file into a namespace: NDJSON, Parquet, CSV or .npy.
+    Import(freshet_tools::import::Arguments),
+    /// Write a namespace to standard output, as NDJSON that `import` reads back exactly.
+    Export(freshet_tools::export::Arguments),
+    /// Show a cluster's nodes and open namespaces.
+    Status(freshet_tools::status::Arguments),
     /// Serve a local stand-in for S3, with injectable faults.
     Emulator(emulator::Arguments),
     /// Measure a cluster under open-loop load, checking every answer.
@@ -50,6 +56,9 @@ fn main() -> anyhow::Result<()> {
         Command::Bench(arguments) => freshet_bench::run(*arguments, serve::default_cache_memory()),
         Command::Node(arguments) => serve::run_node(arguments),
         Command::Indexer(arguments) => serve::run_indexer(arguments),
+        Command::Import(arguments) => freshet_tools::import::run(arguments),
+        Command::Export(arguments) => freshet_tools::export::run(arguments),
+        Command::Status(arguments) => freshet_tools::status::run(arguments),
         Command::Key(arguments) => key::run(arguments),
     }
 }

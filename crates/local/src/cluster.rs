@@ -6,12 +6,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use freshet_client::Client;
 use freshet_emulator::{Faults, Latency, Stats, Traffic};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
-use crate::client::Client;
 use crate::identity::{Identity, write_json};
 use crate::process::{Process, Recipe};
 

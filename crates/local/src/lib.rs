@@ -6,15 +6,14 @@
 
 #![allow(clippy::disallowed_methods, reason = "real processes never run under simulation")]
 
-mod client;
 mod cluster;
 mod identity;
 mod launch;
 mod process;
 mod seaweed;
 
-pub use client::{Client, Reply};
 pub use cluster::{BUCKET_NAME, ExternalBucket, LocalCluster, Options};
+pub use freshet_client::{Client, Reply};
 pub use freshet_emulator::{EVERYONE, Faults, KeyKind, Latency, Profile, Stats, Traffic};
 pub use launch::die_with_launcher;
 pub use process::{Process, Usage};

@@ -7,10 +7,10 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use freshet_client::Client;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal};
 
-use crate::client::Client;
 use crate::identity::Port;
 use crate::launch::launch;
 

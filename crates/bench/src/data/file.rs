@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use half::f16;
+use anyhow::{Context, Result, ensure};
+use freshet_tools::Npy;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
@@ -89,44 +89,24 @@ fn read_first_column(path: &Path) -> Result<Vec<u32>> {
     Ok(text.lines().skip(1).map(number).collect())
 }
 
-pub(super) struct Matrix {
+struct Matrix {
     values: Vec<f32>,
     columns: usize,
 }
 
 impl Matrix {
-    pub fn read(path: &Path) -> Result<Self> {
-        let parsed = fs::read(path).map_err(Into::into).and_then(|bytes| Self::parse(&bytes));
-        parsed.with_context(|| format!("reading {}", path.display()))
-    }
-
-    fn parse(bytes: &[u8]) -> Result<Self> {
-        let (header_bytes, rest) = match bytes.strip_prefix(b"\x93NUMPY") {
-            Some([1, _, a, b, rest @ ..]) => (u32::from_le_bytes([*a, *b, 0, 0]), rest),
-            Some([2 | 3, _, a, b, c, d, rest @ ..]) => (u32::from_le_bytes([*a, *b, *c, *d]), rest),
-            _ => bail!("not a .npy file"),
-        };
-        let (header, data) = rest.split_at_checked(header_bytes as usize).context("cut short")?;
-        let header = String::from_utf8_lossy(header);
-        ensure!(header.contains("'fortran_order': False"), "the array must be row-major");
-        let shape = header.split(['(', ')']).nth(1).and_then(|shape| shape.split_once(','));
-        let (rows, columns) = shape.context("the array must have two dimensions")?;
-        let (rows, columns): (usize, usize) = (rows.trim().parse()?, columns.trim().parse()?);
-        let values: Vec<f32> = if header.contains("'<f2'") {
-            data.as_chunks().0.iter().map(|bytes| f16::from_le_bytes(*bytes).to_f32()).collect()
-        } else if header.contains("'<f4'") {
-            data.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes)).collect()
-        } else {
-            bail!("the elements must be little-endian f16 or f32");
-        };
-        ensure!(
-            !values.is_empty() && Some(values.len()) == rows.checked_mul(columns),
-            "the data does not fill {rows} x {columns}"
-        );
+    fn read(path: &Path) -> Result<Self> {
+        let file = Npy::open(path)?;
+        let columns = file.columns();
+        let mut values = Vec::with_capacity(file.rows() as usize * columns);
+        for row in file {
+            values.extend(row?);
+        }
+        ensure!(!values.is_empty(), "{} has no rows", path.display());
         Ok(Self { values, columns })
     }
 
-    pub fn count(&self) -> usize {
+    fn count(&self) -> usize {
         self.values.len() / self.columns
     }
 

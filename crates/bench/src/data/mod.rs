@@ -44,7 +44,7 @@ impl Source {
     /// How many rows the file has, if the vectors come from one.
     pub fn file_rows(&self) -> Result<Option<u32>> {
         let Self::File { vectors, .. } = self else { return Ok(None) };
-        Ok(Some(file::Matrix::read(vectors)?.count() as u32))
+        Ok(Some(freshet_tools::Npy::open(vectors)?.rows() as u32))
     }
 }
 

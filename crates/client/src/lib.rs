@@ -1,14 +1,23 @@
 //! A minimal JSON client for a node or for the emulator's controls. It never retries.
 
+#![allow(clippy::disallowed_methods, reason = "real sockets never run under simulation")]
+
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use http::{HeaderMap, Request};
 use http_body_util::{BodyExt, Full};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 use serde_json::Value;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
 /// What the official SDKs allow a request.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -16,7 +25,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
-    pool: hyper_util::client::legacy::Client<HttpConnector, Full<Bytes>>,
+    pool: hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     url: String,
     headers: Vec<(String, String)>,
     timeout: Duration,
@@ -39,13 +48,45 @@ impl Reply {
         ensure!(self.status == 200, "{}: {}", self.status, String::from_utf8_lossy(&self.body));
         Ok(serde_json::from_slice(&self.body)?)
     }
+
+    /// How long the node asks to be left alone, if it does.
+    pub fn retry_after(&self) -> Option<Duration> {
+        let number = |name| self.headers.get(name)?.to_str().ok()?.parse().ok();
+        let precise = number("retry-after-ms").map(Duration::from_millis);
+        precise.or_else(|| number("retry-after").map(Duration::from_secs))
+    }
 }
 
 impl Client {
     /// A client without a key, for `http://host:port`.
     pub fn new(url: &str) -> Self {
+        Self::with_roots(url, RootCertStore::empty())
+    }
+
+    /// As [`Self::new`], but `https://` works too. It trusts the certificates in the PEM file
+    /// `authorities`, or else those that the system does.
+    pub fn trusting(url: &str, authorities: Option<&Path>) -> Result<Self> {
+        let certificates = match authorities {
+            Some(path) => CertificateDer::pem_file_iter(path)
+                .and_then(Iterator::collect)
+                .with_context(|| format!("reading {}", path.display()))?,
+            None => rustls_native_certs::load_native_certs().certs,
+        };
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(certificates);
+        Ok(Self::with_roots(url, roots))
+    }
+
+    fn with_roots(url: &str, roots: RootCertStore) -> Self {
+        let tls = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()
+            .expect("the default provider supports the default versions")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        connector.enforce_http(false);
+        let connector = HttpsConnector::from((connector, tls));
         let pool =
             hyper_util::client::legacy::Client::builder(TokioExecutor::new()).build(connector);
         let headers = vec![("content-type".into(), "application/json".into())];

@@ -1,0 +1,87 @@
+//! `freshet export`: a namespace as NDJSON, in the order of its ids.
+//!
+//! Rows are copied as the node wrote them, so no number is rounded on the way. Each is preceded,
+//! at some distance, by a schema line that describes it. Pages are separate queries, so the whole
+//! is not a snapshot.
+
+use std::io::{BufWriter, Write};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use freshet_model::Name;
+use indicatif::HumanCount;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use crate::progress;
+use crate::remote::{Connection, Remote, accepted};
+use crate::source::SCHEMA_KEY;
+
+/// Pages start small, and then take as many rows as come to about this size.
+const PAGE_BYTES: usize = 16 << 20;
+const FIRST_PAGE_ROWS: usize = 100;
+/// The API's limit.
+const MOST_PAGE_ROWS: usize = 10_000;
+
+/// The flags of `freshet export`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The namespace to read.
+    #[arg(value_parser = Name::new)]
+    namespace: Name,
+    /// Write vectors as base64 of little-endian f32, which is about half the size.
+    #[arg(long)]
+    base64: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Deserialize)]
+struct Page<'a> {
+    #[serde(borrow)]
+    rows: Vec<&'a RawValue>,
+}
+
+/// Writes the namespace to standard output.
+pub fn run(arguments: Arguments) -> Result<()> {
+    arguments.connection.run(async |remote| {
+        let (started, mut output) = (Instant::now(), BufWriter::new(std::io::stdout()));
+        let rows = export(&remote, &arguments, &mut output).await?;
+        output.flush()?;
+        eprintln!("exported {} rows in {:.1?}", HumanCount(rows), started.elapsed());
+        Ok(())
+    })
+}
+
+async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write) -> Result<u64> {
+    let name = &arguments.namespace;
+    let metadata =
+        async || remote.metadata(name).await?.context(format!("there is no namespace {name}"));
+    let first = metadata().await?;
+    let bar = progress::bar("exporting");
+    bar.set_length(first["approx_row_count"].as_u64().unwrap_or_default());
+    let encoding = if arguments.base64 { "base64" } else { "float" };
+    let mut query =
+        json!({"rank_by": ["id", "asc"], "include_attributes": true, "vector_encoding": encoding});
+    let (mut page_rows, mut schema) = (FIRST_PAGE_ROWS, Value::Null);
+    loop {
+        query["top_k"] = page_rows.into();
+        let body = accepted(remote.query(name, &query).await?)?;
+        let Page { rows } = serde_json::from_slice(&body)?;
+        // A schema only grows, so one read after the page describes all of it.
+        let mut latest = metadata().await?;
+        ensure!(latest["created_at"] == first["created_at"], "{name} was replaced meanwhile");
+        if latest["schema"] != schema {
+            schema = latest["schema"].take();
+            writeln!(output, "{}", json!({SCHEMA_KEY: schema}))?;
+        }
+        rows.iter().try_for_each(|row| writeln!(output, "{row}"))?;
+        bar.inc(rows.len() as u64);
+        bar.set_message(format!("{} rows", HumanCount(bar.position())));
+        let Some(last) = rows.get(page_rows - 1) else { return Ok(bar.position()) };
+        let last: Value = serde_json::from_str(last.get())?;
+        query["filters"] = json!(["id", "Gt", last["id"]]);
+        page_rows = (page_rows * PAGE_BYTES / body.len()).clamp(1, MOST_PAGE_ROWS);
+    }
+}

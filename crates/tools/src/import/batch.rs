@@ -1,0 +1,149 @@
+//! Records gathered into batches. A batch names each id once: a later row replaces an earlier.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use serde_json::value::to_raw_value;
+
+use crate::source::{Declarations, Record, SCHEMA_KEY};
+
+/// Bounds the node's work for one request when rows are tiny.
+const MOST_BATCH_ROWS: usize = 10_000;
+
+/// Consecutive rows of the file.
+#[derive(Default)]
+pub(super) struct Batch {
+    /// Which ones, counting from zero.
+    pub span: Range<u64>,
+    /// The schema line that came just before them.
+    pub schema: Option<Declarations>,
+    /// Each as a JSON object.
+    pub rows: Vec<String>,
+    /// Each id as JSON, and the place of its row.
+    places: HashMap<String, usize>,
+    bytes: u64,
+}
+
+impl Batch {
+    pub fn shares_an_id_with(&self, other: &Self) -> bool {
+        self.places.keys().any(|id| other.places.contains_key(id))
+    }
+
+    fn push(&mut self, record: &Record) -> Result<()> {
+        let id = record.get("id").context("it has no id: give --id-column or --first-id")?;
+        // Parsed, because one string can be escaped in several ways.
+        let id = serde_json::from_str::<Value>(id.get())?.to_string();
+        let row = serde_json::to_string(record)?;
+        self.bytes += row.len() as u64;
+        let place = *self.places.entry(id).or_insert(self.rows.len());
+        match self.rows.get_mut(place) {
+            Some(earlier) => *earlier = row,
+            None => self.rows.push(row),
+        }
+        Ok(())
+    }
+
+    fn is_blank(&self) -> bool {
+        self.rows.is_empty() && self.schema.is_none()
+    }
+}
+
+/// Where rows get their ids.
+pub(super) enum Ids {
+    Column(String),
+    /// The file's first row gets this one.
+    CountedFrom(u64),
+}
+
+pub(super) struct Batcher {
+    ids: Ids,
+    most_bytes: u64,
+    skipped_rows: u64,
+    open: Batch,
+}
+
+impl Batcher {
+    pub fn new(ids: Ids, most_bytes: u64, skipped_rows: u64) -> Self {
+        Self { ids, most_bytes, skipped_rows, open: Batch::default() }
+    }
+
+    /// Takes the file's next record. Gives the batch that it closes, if any.
+    pub fn add(&mut self, mut record: Record) -> Result<Option<Batch>> {
+        if let Some(schema) = record.remove(SCHEMA_KEY) {
+            ensure!(record.is_empty(), "a line with `{SCHEMA_KEY}` may hold nothing else");
+            let closed = self.close();
+            self.open.schema =
+                Some(serde_json::from_str(schema.get()).context("in a schema line")?);
+            return Ok(closed);
+        }
+        let number = self.open.span.end;
+        self.open.span.end += 1;
+        if number < self.skipped_rows {
+            self.open.span.start += 1;
+            return Ok(None);
+        }
+        let pushed = self.identify(&mut record, number).and_then(|()| self.open.push(&record));
+        pushed.with_context(|| format!("row {}", number + 1))?;
+        let full = self.open.bytes >= self.most_bytes || self.open.rows.len() >= MOST_BATCH_ROWS;
+        Ok(if full { self.close() } else { None })
+    }
+
+    /// What has been gathered, if anything.
+    pub fn close(&mut self) -> Option<Batch> {
+        let next = Batch { span: self.open.span.end..self.open.span.end, ..Batch::default() };
+        Some(std::mem::replace(&mut self.open, next)).filter(|batch| !batch.is_blank())
+    }
+
+    fn identify(&self, record: &mut Record, number: u64) -> Result<()> {
+        let id = match &self.ids {
+            Ids::Column(name) => record.remove(name),
+            Ids::CountedFrom(first) => {
+                Some(to_raw_value(&first.checked_add(number).context("its id is too large")?)?)
+            }
+        };
+        ensure!(
+            !record.contains_key("id"),
+            "it has an `id` of its own: leave that out with --drop-column"
+        );
+        record.extend(id.map(|id| ("id".into(), id)));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn batches(mut batcher: Batcher, lines: &[&str]) -> Result<Vec<Batch>> {
+        let mut batches = Vec::new();
+        for line in lines {
+            batches.extend(batcher.add(serde_json::from_str(line)?)?);
+        }
+        batches.extend(batcher.close());
+        Ok(batches)
+    }
+
+    #[test]
+    fn a_repeated_id_replaces_its_row_or_ties_two_batches() {
+        let lines = [r#"{"id":"a","n":1}"#, r#"{"id":"\u0061","n":2}"#, r#"{"id":"a","n":3}"#];
+        let made = batches(Batcher::new(Ids::Column("id".into()), 30, 0), &lines).unwrap();
+        assert_eq!((&made[0].rows, &made[0].span), (&vec![lines[1].to_owned()], &(0..2)));
+        assert!(made[1].shares_an_id_with(&made[0]));
+    }
+
+    #[test]
+    fn skipped_rows_keep_their_numbers_and_their_schema() {
+        let lines = [r#"{"$schema":{"n":"uint"}}"#, r#"{"n":1}"#, r#"{"n":2}"#];
+        let made = batches(Batcher::new(Ids::CountedFrom(10), 100, 1), &lines).unwrap();
+        assert_eq!((&made[0].rows, &made[0].span), (&vec![r#"{"id":11,"n":2}"#.into()], &(1..2)));
+        assert!(made[0].schema.is_some());
+    }
+
+    #[test]
+    fn no_id_is_made_up_or_thrown_away_unasked() {
+        assert!(batches(Batcher::new(Ids::Column("id".into()), 9, 0), &[r#"{"n":1}"#]).is_err());
+        assert!(batches(Batcher::new(Ids::CountedFrom(0), 9, 0), &[r#"{"id":1}"#]).is_err());
+    }
+}

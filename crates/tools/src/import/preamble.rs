@@ -1,0 +1,64 @@
+//! What a write says besides its rows: the schema and the metric.
+//!
+//! Declarations come from the file's format, from its schema lines and from `--schema`. Each
+//! overrides those before it, option by option.
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use serde_json::{Value, json};
+
+use crate::source::Declarations;
+
+/// Reads `--schema`: JSON, or the name of a file that holds it.
+pub(super) fn parse_schema(text: &str) -> Result<Declarations> {
+    let json = if text.trim_start().starts_with('{') {
+        text.into()
+    } else {
+        std::fs::read_to_string(text)?
+    };
+    let mut schema = Declarations::new();
+    overlay(&mut schema, &serde_json::from_str(&json)?)?;
+    Ok(schema)
+}
+
+/// Puts `over` on top of `base`, in which every declaration is an object.
+pub(super) fn overlay(base: &mut Declarations, over: &Declarations) -> Result<()> {
+    for (name, declaration) in over {
+        let options =
+            if declaration.is_string() { &json!({"type": declaration}) } else { declaration };
+        let options =
+            options.as_object().with_context(|| format!("`{name}` needs a type or an object"))?;
+        let target = base.entry(name).or_insert_with(|| json!({}));
+        ensure!(target.is_object(), "`{name}` is not declared by an object");
+        options.iter().for_each(|(option, value)| target[option] = value.clone());
+    }
+    Ok(())
+}
+
+pub(super) struct Preamble {
+    /// From the format and the schema lines so far.
+    pub of_file: Declarations,
+    pub given: Declarations,
+    pub metric: Option<String>,
+}
+
+impl Preamble {
+    /// The start of a write's body, which [`body`] completes.
+    pub fn render(&self) -> Result<String> {
+        let mut schema = self.of_file.clone();
+        overlay(&mut schema, &self.given)?;
+        for declaration in schema.values_mut() {
+            let type_name = declaration["type"].as_str().unwrap_or_default();
+            let is_vector = type_name.starts_with('[') && !type_name.starts_with("[]");
+            if is_vector && (self.metric.is_some() || declaration["ann"].is_null()) {
+                declaration["ann"] = true.into();
+            }
+        }
+        let (schema, metric) = (Value::from(schema), json!(self.metric));
+        Ok(format!(r#"{{"create_namespace":true,"distance_metric":{metric},"schema":{schema}"#))
+    }
+}
+
+pub(super) fn body(start: &str, rows: &[String]) -> Bytes {
+    format!(r#"{start},"upsert_rows":[{}]}}"#, rows.join(",")).into()
+}

@@ -1,0 +1,14 @@
+//! The tools that know a cluster only through its API: [`import`], [`export`] and [`status`].
+//!
+//! `source` turns files into records, and `remote` is the one place where requests are resent.
+
+#![allow(clippy::disallowed_methods, reason = "the tools never run under simulation")]
+
+pub mod export;
+pub mod import;
+pub mod progress;
+mod remote;
+mod source;
+pub mod status;
+
+pub use source::Npy;

@@ -1,0 +1,138 @@
+//! A cluster as the tools reach it. A request is sent until it is settled or patience runs out.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use freshet_client::{Client, Reply};
+use freshet_model::Name;
+use serde_json::Value;
+
+/// The first wait when the node names none. It doubles up to `LONGEST_WAIT`.
+const FIRST_WAIT: Duration = Duration::from_millis(250);
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
+
+/// The flags that say where a cluster is.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub(crate) struct Connection {
+    /// Any node, or a load balancer before them.
+    #[arg(long, env = "FRESHET_URL", default_value = "http://127.0.0.1:8080")]
+    url: String,
+    /// The API key.
+    #[arg(long, env = "FRESHET_API_KEY", hide_env_values = true, value_name = "KEY")]
+    api_key: Option<String>,
+    /// PEM certificates to trust for https, in place of the system's.
+    #[arg(long, env = "FRESHET_CA_CERTIFICATE", value_name = "FILE")]
+    ca_certificate: Option<PathBuf>,
+    /// How long to go on resending one request. A node remembers a write's key for five minutes.
+    #[arg(long, value_name = "SECONDS", default_value_t = 240)]
+    patience: u32,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Remote {
+    client: Client,
+    patience: Duration,
+    resends: Arc<AtomicU64>,
+}
+
+impl Connection {
+    /// Runs `work` against the cluster.
+    pub fn run(&self, work: impl AsyncFnOnce(Remote) -> Result<()>) -> Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async { work(self.open().await?).await })
+    }
+
+    async fn open(&self) -> Result<Remote> {
+        let url = self.url.trim_end_matches('/');
+        let has_scheme = url.starts_with("http://") || url.starts_with("https://");
+        ensure!(has_scheme, "--url must start with http:// or https://");
+        let mut client = Client::trusting(url, self.ca_certificate.as_deref())?;
+        // A wrong address or certificate would otherwise be waited out like an outage.
+        client.get("/livez").await.with_context(|| format!("cannot reach {url}"))?;
+        if let Some(key) = &self.api_key {
+            client = client.with_header("authorization", &format!("Bearer {}", key.trim()));
+        }
+        let patience = Duration::from_secs(self.patience.into());
+        Ok(Remote { client, patience, resends: Arc::default() })
+    }
+}
+
+impl Remote {
+    pub async fn get(&self, path: &str) -> Result<Reply> {
+        self.settle(&self.client, "GET", path, Bytes::new()).await
+    }
+
+    /// `None` if there is no such namespace.
+    pub async fn metadata(&self, name: &Name) -> Result<Option<Value>> {
+        let reply = self.get(&format!("/v2/namespaces/{name}/metadata")).await?;
+        if reply.status == 404 {
+            return Ok(None);
+        }
+        Ok(Some(serde_json::from_slice(&accepted(reply)?)?))
+    }
+
+    pub async fn query(&self, name: &Name, query: &Value) -> Result<Reply> {
+        let path = format!("/v2/namespaces/{name}/query");
+        self.settle(&self.client, "POST", &path, query.to_string().into()).await
+    }
+
+    /// All attempts share one idempotency key, so none can land on top of a later write.
+    pub async fn write(&self, name: &Name, body: Bytes) -> Result<Reply> {
+        let key = format!("{:032x}", rand::random::<u128>());
+        let client = self.client.clone().with_header("idempotency-key", &key);
+        self.settle(&client, "POST", &format!("/v2/namespaces/{name}"), body).await
+    }
+
+    /// How many times a request had to be sent again.
+    pub fn resends(&self) -> u64 {
+        self.resends.load(Relaxed)
+    }
+
+    async fn settle(
+        &self,
+        client: &Client,
+        method: &str,
+        path: &str,
+        body: Bytes,
+    ) -> Result<Reply> {
+        let deadline = Instant::now() + self.patience;
+        let mut backoff = FIRST_WAIT;
+        loop {
+            let (error, asked) = match client.send(method, path, body.clone()).await {
+                Ok(reply) if is_passing(reply.status) => (refusal(&reply), reply.retry_after()),
+                Ok(reply) => return Ok(reply),
+                Err(error) => (error, None),
+            };
+            // Spread out, so that requests refused together do not return together.
+            let wait =
+                asked.unwrap_or(backoff).min(self.patience).mul_f64(rand::random_range(1.0..1.5));
+            if Instant::now() + wait >= deadline {
+                return Err(error.context(format!("gave up within {:?}", self.patience)));
+            }
+            self.resends.fetch_add(1, Relaxed);
+            tokio::time::sleep(wait).await;
+            backoff = (backoff * 2).min(LONGEST_WAIT);
+        }
+    }
+}
+
+/// Whether the trouble may pass. A 500 is damage or a bug, and 502 and 504 are a load balancer's.
+fn is_passing(status: u16) -> bool {
+    matches!(status, 408 | 429 | 502..=504)
+}
+
+/// The body of a success, or else the node's reason.
+pub(crate) fn accepted(reply: Reply) -> Result<Bytes> {
+    if reply.status == 200 { Ok(reply.body) } else { Err(refusal(&reply)) }
+}
+
+fn refusal(reply: &Reply) -> anyhow::Error {
+    let body: Value = serde_json::from_slice(&reply.body).unwrap_or_default();
+    anyhow!("{} (HTTP {})", body["error"].as_str().unwrap_or("no reason was given"), reply.status)
+}

@@ -1,0 +1,164 @@
+//! Files as streams of records. No reader holds more than a row, or a page of each Parquet column.
+
+mod csv;
+mod ndjson;
+mod npy;
+mod parquet;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use indicatif::ProgressBar;
+use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Map, Value};
+
+pub use self::npy::Npy;
+
+/// A record with this key is a schema. No attribute's name may start with `$`.
+pub(crate) const SCHEMA_KEY: &str = "$schema";
+
+/// One row's values as JSON text, which keeps every number as it was written.
+pub(crate) type Record = BTreeMap<String, Box<RawValue>>;
+
+/// Declarations by attribute, as the API takes them.
+pub(crate) type Declarations = Map<String, Value>;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub(crate) enum Format {
+    Ndjson,
+    Parquet,
+    Csv,
+    Npy,
+}
+
+/// The flags that say what to read.
+#[derive(clap::Args)]
+pub(crate) struct Input {
+    /// The file to read; `-` is NDJSON on standard input.
+    file: PathBuf,
+    /// The file's format [default: by its extension].
+    #[arg(long)]
+    format: Option<Format>,
+    /// For .npy: an NDJSON, Parquet or CSV file with one row for each vector, in the same order.
+    #[arg(long, value_name = "FILE")]
+    attributes: Option<PathBuf>,
+    /// The column that holds the vector [default: `vector`, or Parquet's only list of floats].
+    #[arg(long, value_name = "NAME")]
+    vector_column: Option<String>,
+    /// Leave this column out. May be repeated.
+    #[arg(long, value_name = "NAME")]
+    drop_column: Vec<String>,
+}
+
+/// An open file.
+pub(crate) struct Source {
+    /// The types that the format itself implies.
+    pub implied: Declarations,
+    pub records: Box<dyn Iterator<Item = Result<Record>> + Send>,
+}
+
+impl Format {
+    fn of(path: &Path) -> Result<Self> {
+        match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
+            _ if path == "-" => Ok(Self::Ndjson),
+            Some("ndjson" | "jsonl" | "json") => Ok(Self::Ndjson),
+            Some("parquet") => Ok(Self::Parquet),
+            Some("csv") => Ok(Self::Csv),
+            Some("npy") => Ok(Self::Npy),
+            _ => bail!("cannot tell the format of {} from its name", path.display()),
+        }
+    }
+}
+
+impl Input {
+    pub fn format(&self) -> Result<Format> {
+        self.format.map_or_else(|| Format::of(&self.file).context("give --format"), Ok)
+    }
+
+    /// Reading moves `bar`. Where text could mean several things, it is read as `declared`.
+    pub fn open(&self, declared: &Declarations, bar: &ProgressBar) -> Result<Source> {
+        let format = self.format()?;
+        let mut source = match (format, &self.attributes) {
+            (Format::Npy, _) => self.open_vectors(declared, bar)?,
+            (_, None) => self.open_table(&self.file, format, declared, bar)?,
+            (_, Some(_)) => bail!("--attributes goes only with a .npy file"),
+        };
+        if let Some(name) = &self.vector_column {
+            source.implied.insert(name.clone(), vector_declaration());
+        }
+        Ok(source)
+    }
+
+    fn open_table(
+        &self,
+        path: &Path,
+        format: Format,
+        declared: &Declarations,
+        bar: &ProgressBar,
+    ) -> Result<Source> {
+        let vector = match self.format()? {
+            Format::Npy => Some(self.vector_name()),
+            _ => self.vector_column.as_deref(),
+        };
+        let opened = match format {
+            Format::Ndjson => ndjson::open(path, bar),
+            Format::Parquet => parquet::open(path, vector, &self.drop_column, bar),
+            Format::Csv => csv::open(path, declared, self.vector_name(), bar),
+            Format::Npy => bail!("attributes cannot come from a .npy file"),
+        };
+        let Source { mut implied, records } =
+            opened.with_context(|| format!("reading {}", path.display()))?;
+        let dropped = self.drop_column.clone();
+        implied.retain(|name, _| !dropped.contains(name));
+        let records = records.map(move |record| {
+            let mut record = record?;
+            record.retain(|name, _| !dropped.contains(name));
+            Ok(record)
+        });
+        Ok(Source { implied, records: Box::new(records) })
+    }
+
+    fn open_vectors(&self, declared: &Declarations, bar: &ProgressBar) -> Result<Source> {
+        let (vectors, name) = (Npy::open(&self.file)?, self.vector_name().to_owned());
+        bar.set_length(vectors.rows());
+        let Source { implied, records } = match &self.attributes {
+            Some(path) => {
+                let open =
+                    || self.open_table(path, Format::of(path)?, declared, &ProgressBar::hidden());
+                // Files of unequal length are out of step, so no row of theirs should be written.
+                let rows = open()?.records.try_fold(0, |rows, record| record.map(|_| rows + 1))?;
+                if rows != vectors.rows() {
+                    bail!("there are {rows} rows of attributes for {} vectors", vectors.rows());
+                }
+                open()?
+            }
+            None => {
+                let records = Box::new(std::iter::repeat_with(|| Ok(Record::new())));
+                Source { implied: Declarations::new(), records }
+            }
+        };
+        let records = bar.wrap_iter(vectors).zip(records).map(move |(vector, record)| {
+            let mut record = record?;
+            record.insert(name.clone(), encode_vector(&vector?)?);
+            Ok(record)
+        });
+        Ok(Source { implied, records: Box::new(records) })
+    }
+
+    fn vector_name(&self) -> &str {
+        self.vector_column.as_deref().unwrap_or("vector")
+    }
+}
+
+/// The node takes the dimension from the first row.
+fn vector_declaration() -> Value {
+    serde_json::json!({"ann": true})
+}
+
+fn encode_vector(elements: &[f32]) -> Result<Box<RawValue>> {
+    let bytes: Vec<u8> = elements.iter().flat_map(|element| element.to_le_bytes()).collect();
+    Ok(to_raw_value(&STANDARD.encode(bytes))?)
+}

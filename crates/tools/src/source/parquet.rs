@@ -1,0 +1,183 @@
+//! Parquet, through the library's row reader, which needs no Arrow.
+//!
+//! Every column's type is mapped before a row is read, so a file that cannot be imported is
+//! refused whole.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use freshet_model::request::format_datetime;
+use indicatif::ProgressBar;
+use parquet::basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as Physical};
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::record::Field;
+use parquet::record::reader::RowIter;
+use parquet::schema::types::{Type, TypePtr};
+use serde_json::value::{RawValue, to_raw_value};
+use serde_json::{Value, json};
+
+use super::{Declarations, Source, encode_vector, vector_declaration};
+
+const DAY_MS: i64 = 86_400_000;
+
+/// What a column holds.
+struct Column {
+    name: String,
+    /// The API's name for the type of its values; `None` if they are all null.
+    element: Option<&'static str>,
+    array: bool,
+}
+
+pub(super) fn open(
+    path: &Path,
+    vector: Option<&str>,
+    dropped: &[String],
+    bar: &ProgressBar,
+) -> Result<Source> {
+    let file = SerializedFileReader::new(File::open(path)?)?;
+    let metadata = file.metadata().file_metadata();
+    bar.set_length(metadata.num_rows().try_into()?);
+    let mut fields = metadata.schema().get_fields().to_vec();
+    fields.retain(|field| dropped.iter().all(|name| name != field.name()));
+    let columns = fields.iter().map(Column::of).collect::<Result<Vec<_>>>()?;
+    let vector = vector.or_else(|| find_vector(&columns)).map(str::to_owned);
+
+    let declare = |column: &Column| {
+        let prefix = if column.array { "[]" } else { "" };
+        let declaration = match column.element? {
+            _ if vector.as_ref() == Some(&column.name) => vector_declaration(),
+            element => json!({"type": format!("{prefix}{element}")}),
+        };
+        Some((column.name.clone(), declaration))
+    };
+    let implied: Declarations = columns.iter().filter_map(declare).collect();
+    let projection =
+        Type::group_type_builder(metadata.schema().name()).with_fields(fields).build()?;
+    let rows = RowIter::from_file_into(Box::new(file)).project(Some(projection))?;
+    let records = bar.wrap_iter(rows).map(move |row| {
+        let convert = |((name, field), column): ((String, Field), &Column)| {
+            let value = column.convert(&field, vector.as_ref() == Some(&name));
+            Ok((name, value.with_context(|| format!("column `{}`", column.name))?))
+        };
+        row?.into_columns().into_iter().zip(&columns).map(convert).collect()
+    });
+    Ok(Source { implied, records: Box::new(records) })
+}
+
+fn find_vector(columns: &[Column]) -> Option<&str> {
+    let is_float_list = |column: &&Column| column.array && column.element == Some("float");
+    match columns.iter().filter(is_float_list).collect::<Vec<_>>()[..] {
+        [only] if columns.iter().all(|column| column.name != "vector") => Some(&only.name),
+        _ => Some("vector"),
+    }
+}
+
+impl Column {
+    fn of(field: &TypePtr) -> Result<Self> {
+        let name = field.name().to_owned();
+        let (mut leaf, mut lists) = (field, usize::from(is_repeated(field)));
+        // A list is a group around a repeated field, which may be a group around the element.
+        while leaf.is_group()
+            && (leaf.get_basic_info().converted_type() == ConvertedType::LIST
+                || lists > 0 && is_repeated(leaf))
+            && let [inner] = leaf.get_fields()
+        {
+            leaf = inner;
+            lists += usize::from(is_repeated(leaf));
+        }
+        let element = (leaf.is_primitive() && lists <= 1).then(|| element_type(leaf)).flatten();
+        if element.is_none()
+            && leaf.get_basic_info().logical_type_ref() != Some(&LogicalType::Unknown)
+        {
+            bail!("no attribute can hold the column `{name}`: leave it out with --drop-column");
+        }
+        Ok(Self { name, element, array: lists == 1 })
+    }
+
+    fn convert(&self, field: &Field, is_vector: bool) -> Result<Box<RawValue>> {
+        match field {
+            Field::ListInternal(list) if is_vector => {
+                let element = |field| number(field).map(|number| number as f32);
+                let elements: Option<Vec<f32>> = list.elements().iter().map(element).collect();
+                encode_vector(&elements.context("a vector must hold only numbers")?)
+            }
+            _ => Ok(to_raw_value(&self.value(field)?)?),
+        }
+    }
+
+    /// NaN and the infinities become null, as they do in pandas' JSON.
+    fn value(&self, field: &Field) -> Result<Value> {
+        let datetime = |milliseconds| format_datetime(milliseconds).to_string().into();
+        Ok(match *field {
+            Field::Null => Value::Null,
+            Field::Bool(value) => value.into(),
+            Field::Str(ref text) => text.as_str().into(),
+            Field::Bytes(ref bytes) => {
+                uuid::Uuid::from_slice(bytes.data()).ok().context("not a UUID")?.to_string().into()
+            }
+            Field::Date(days) => datetime(i64::from(days) * DAY_MS),
+            Field::TimestampMillis(milliseconds) => datetime(milliseconds),
+            Field::TimestampMicros(microseconds) => datetime(microseconds.div_euclid(1_000)),
+            Field::Long(nanoseconds) if self.element == Some("datetime") => {
+                datetime(nanoseconds.div_euclid(1_000_000))
+            }
+            Field::ListInternal(ref list) => {
+                list.elements().iter().map(|field| self.value(field)).collect::<Result<_>>()?
+            }
+            Field::ULong(value) => value.into(),
+            _ => integer(field).map_or_else(|| number(field).into(), Value::from),
+        })
+    }
+}
+
+fn is_repeated(field: &Type) -> bool {
+    let info = field.get_basic_info();
+    info.has_repetition() && info.repetition() == Repetition::REPEATED
+}
+
+fn element_type(leaf: &Type) -> Option<&'static str> {
+    use ConvertedType as Converted;
+    let info = leaf.get_basic_info();
+    Some(match (info.logical_type_ref(), info.converted_type(), leaf.get_physical_type()) {
+        (Some(LogicalType::Unknown | LogicalType::Time(_)), ..) => return None,
+        (Some(LogicalType::Uuid), ..) => "uuid",
+        (Some(LogicalType::Timestamp(timestamp)), ..) if timestamp.unit == TimeUnit::NANOS => {
+            "datetime"
+        }
+        (_, Converted::DATE | Converted::TIMESTAMP_MILLIS | Converted::TIMESTAMP_MICROS, _)
+        | (.., Physical::INT96) => "datetime",
+        (_, Converted::UTF8 | Converted::ENUM | Converted::JSON, _) => "string",
+        (Some(LogicalType::Float16), ..)
+        | (_, Converted::DECIMAL, _)
+        | (.., Physical::FLOAT | Physical::DOUBLE) => "float",
+        (_, Converted::UINT_64, _) => "uint",
+        (_, Converted::TIME_MILLIS | Converted::TIME_MICROS, _) => return None,
+        (.., Physical::INT32 | Physical::INT64) => "int",
+        (.., Physical::BOOLEAN) => "bool",
+        _ => return None,
+    })
+}
+
+fn integer(field: &Field) -> Option<i64> {
+    Some(match *field {
+        Field::Byte(value) => value.into(),
+        Field::Short(value) => value.into(),
+        Field::Int(value) => value.into(),
+        Field::Long(value) => value,
+        Field::UByte(value) => value.into(),
+        Field::UShort(value) => value.into(),
+        Field::UInt(value) => value.into(),
+        _ => return None,
+    })
+}
+
+fn number(field: &Field) -> Option<f64> {
+    match *field {
+        Field::Float(value) => Some(value.into()),
+        Field::Double(value) => Some(value),
+        Field::Float16(value) => Some(value.to_f64()),
+        Field::Decimal(_) => field.to_string().parse().ok(),
+        _ => integer(field).map(|value| value as f64),
+    }
+}

@@ -1,0 +1,133 @@
+//! `freshet status`: what `GET /admin/status` says, as tables.
+
+use std::cmp::Reverse;
+use std::io::Write;
+
+use anyhow::{Result, ensure};
+use indicatif::{HumanBytes, HumanCount};
+use serde_json::Value;
+
+use crate::remote::{Connection, accepted};
+
+/// The flags of `freshet status`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How many namespaces to show: those with the largest backlogs, then the largest.
+    #[arg(long, default_value_t = 20, value_name = "COUNT")]
+    namespaces: usize,
+    /// Print the node's whole reply instead.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// A heading, and how to fill the cell under it.
+type Column = (&'static str, fn(&Value) -> String);
+
+const NODE_COLUMNS: &[Column] = &[
+    ("NODE", |node| text(&node["name"])),
+    ("ADDRESS", |node| text(&node["address"])),
+    ("STATE", |node| state(node).into()),
+    ("NAMESPACES", |node| count(&node["load"]["open_namespaces"])),
+    ("ROWS", |node| count(&node["load"]["rows"])),
+    ("BACKLOG", |node| size(&node["load"]["backlog_bytes"])),
+    ("QUERIES", |node| traffic(&node["load"]["queries"])),
+    ("WRITES", |node| traffic(&node["load"]["writes"])),
+];
+
+const INDEXER_COLUMNS: &[Column] =
+    &[("INDEXER", |line| text(&line["name"])), ("ADDRESS", |line| text(&line["address"]))];
+
+const NAMESPACE_COLUMNS: &[Column] = &[
+    ("NAMESPACE", |line| text(&line["name"])),
+    ("OWNER", |line| text(&line["owner"])),
+    ("ROWS", |line| count(&line["rows"])),
+    ("SIZE", |line| size(&line["logical_bytes"])),
+    ("SEGMENTS", |line| count(&line["segments"])),
+    ("BACKLOG", |line| size(&line["backlog_bytes"])),
+];
+
+/// Prints the status. It is an error if some node is not ready.
+pub fn run(arguments: Arguments) -> Result<()> {
+    arguments.connection.run(async |remote| {
+        let status: Value = serde_json::from_slice(&accepted(remote.get("/admin/status").await?)?)?;
+        let report = if arguments.json {
+            format!("{status:#}\n")
+        } else {
+            render(&status, arguments.namespaces)
+        };
+        std::io::stdout().write_all(report.as_bytes())?;
+        let nodes = lines(&status["nodes"]);
+        let unready = nodes.iter().filter(|node| node["load"]["ready"] != true).count();
+        ensure!(unready == 0, "{unready} of {} nodes are not ready", nodes.len());
+        Ok(())
+    })
+}
+
+fn render(status: &Value, most_namespaces: usize) -> String {
+    let (nodes, indexers) = (lines(&status["nodes"]), lines(&status["indexers"]));
+    let mut namespaces = lines(&status["namespaces"]);
+    namespaces.sort_by_key(|line| {
+        Reverse(["backlog_bytes", "logical_bytes"].map(|key| line[key].as_u64()))
+    });
+    namespaces.truncate(most_namespaces);
+    let mut parts = vec![table(NODE_COLUMNS, &nodes)];
+    parts.push(match indexers[..] {
+        [] => "There is no indexer: backlogs grow until writes are refused.\n".into(),
+        _ => table(INDEXER_COLUMNS, &indexers),
+    });
+    if !namespaces.is_empty() {
+        parts.push(table(NAMESPACE_COLUMNS, &namespaces));
+    }
+    let open: u64 = nodes.iter().filter_map(|node| node["load"]["open_namespaces"].as_u64()).sum();
+    parts.push(format!("{} of {open} open namespaces shown.\n", namespaces.len()));
+    parts.join("\n")
+}
+
+fn table(columns: &[Column], lines: &[&Value]) -> String {
+    let mut rows = vec![String::new(); lines.len() + 1];
+    for (heading, cell) in columns {
+        let cells: Vec<_> =
+            [(*heading).into()].into_iter().chain(lines.iter().copied().map(cell)).collect();
+        let width = cells.iter().map(|cell| cell.chars().count()).max().unwrap_or_default();
+        rows.iter_mut().zip(cells).for_each(|(row, cell)| *row += &format!("{cell:width$}  "));
+    }
+    rows.iter().flat_map(|row| [row.trim_end(), "\n"]).collect()
+}
+
+fn lines(list: &Value) -> Vec<&Value> {
+    list.as_array().into_iter().flatten().collect()
+}
+
+fn state(node: &Value) -> &'static str {
+    match node["load"]["ready"].as_bool() {
+        None => "silent",
+        Some(true) => "ready",
+        Some(false) => "not ready",
+    }
+}
+
+/// With control characters escaped, so that no name can command the terminal.
+fn text(value: &Value) -> String {
+    value.as_str().unwrap_or("-").escape_debug().to_string()
+}
+
+fn count(value: &Value) -> String {
+    value.as_u64().map_or("-".into(), |count| HumanCount(count).to_string())
+}
+
+fn size(value: &Value) -> String {
+    value.as_u64().map_or("-".into(), |bytes| HumanBytes(bytes).to_string())
+}
+
+fn traffic(recent: &Value) -> String {
+    let figure = |name: &str| recent[name].as_f64().filter(|figure| *figure > 0.0);
+    let parts = [
+        figure("per_second").map(|rate| format!("{rate:.1}/s")),
+        figure("p99_ms").map(|latency| format!("p99 {latency:.1} ms")),
+        figure("failed_per_second").map(|rate| format!("{rate:.1}/s failed")),
+    ];
+    let parts: Vec<_> = parts.into_iter().flatten().collect();
+    if parts.is_empty() { "-".into() } else { parts.join(", ") }
+}
