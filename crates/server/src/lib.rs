@@ -10,6 +10,7 @@
 //! [`net`] puts a node or an indexer on a real port.
 
 mod admission;
+mod console;
 mod courier;
 mod endpoint;
 mod forward;

@@ -1,4 +1,4 @@
-//! What the port answers: probes and metrics in every process, the API in a node.
+//! What the port answers: probes and metrics in every process, the API and the console in a node.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -14,6 +14,7 @@ use hyper::body::Incoming;
 use super::connection::Connection;
 use super::listener::ServerSettings;
 use super::{body, peer};
+use crate::console;
 use crate::endpoint::no_such_path;
 use crate::keys::Access;
 use crate::node::{Node, refuse};
@@ -70,6 +71,7 @@ impl Site {
             "/readyz" if self.is_ready() => ok,
             "/readyz" => not_ready(),
             "/openapi.json" => Reply::ok(freshet_api::openapi()),
+            console::PATH if self.process.get()?.node.is_some() => return Some(console::page()),
             "/metrics" => return Some(self.metrics(head).unwrap_or_else(refuse)),
             _ => return None,
         };

@@ -1,0 +1,120 @@
+// The console in a real browser, against a real cluster.
+const assert = require("node:assert/strict");
+const { after, before, test } = require("node:test");
+const { urls, key, launch, signIn, post } = require("./browser.cjs");
+
+const MARKUP = `<img src=x onerror="window.injected=1"></td><script>window.injected=1</script>`;
+let browser;
+
+before(async () => {
+  browser = await launch();
+  const rows = [0, 1, 2].map((id) => ({ id, vector: [[0, 0], [9, 9], [8, 8]][id], title: `lease ${id}` }));
+  await post("leases", { upsert_rows: rows, distance_metric: "euclidean_squared" });
+  const markup = JSON.stringify(MARKUP);
+  await post("hostile", `{"upsert_rows": [{"id": 1},
+    {"id": 18446744073709551615, ${markup}: ${markup}, "__proto__": [${markup}], "constructor": "x"}]}`);
+});
+after(() => browser.close());
+
+/** Runs `body` on a fresh page, which must raise no error, break no policy and call only its node. */
+function scenario(name, body) {
+  test(name, async () => {
+    const page = await browser.newPage();
+    page.setDefaultTimeout(60_000);
+    const complaints = [];
+    page.on("pageerror", (error) => complaints.push(error.message));
+    page.on("console", (message) => /Content.Security.Policy|Trusted/i.test(message.text()) && complaints.push(message.text()));
+    page.on("request", (request) => {
+      if (!request.url().startsWith(`${urls[1]}/`) || request.url().includes(key)) complaints.push(request.url());
+    });
+    await page.goto(`${urls[1]}/console`);
+    await body(page);
+    assert.deepEqual(complaints, []);
+    assert.equal(await page.evaluate(() => window.injected), undefined);
+    await page.close();
+  });
+}
+
+const cells = (page, table) =>
+  page.locator(`${table} tr`).evaluateAll((rows) => rows.map((row) => [...row.cells].map((cell) => cell.textContent)));
+
+async function browse(page, namespace) {
+  await signIn(page);
+  await page.getByRole("button", { name: namespace }).click();
+  await page.waitForSelector("#results table");
+}
+
+scenario("nothing is shown without the key, and nothing is kept of it", async (page) => {
+  await signIn(page, "wrong");
+  await page.getByText("the API key is missing or wrong").waitFor();
+  assert.doesNotMatch(await page.content(), /leases|node-0/);
+  await browse(page, "leases");
+  assert.equal(await page.evaluate(() => localStorage.length + sessionStorage.length + document.cookie.length), 0);
+  await page.click("#sign-out");
+  assert.doesNotMatch(await page.content(), /lease \d|leases|node-0/);
+  assert.equal(await page.inputValue("#key"), "");
+});
+
+scenario("nodes, namespaces and latency follow the cluster", async (page) => {
+  await signIn(page);
+  await page.getByText("3 of 3 nodes ready").waitFor();
+  const nodes = (await cells(page, "#nodes")).slice(1).map((row) => row.slice(0, 3));
+  assert.deepEqual(nodes, urls.map((url, index) => [`node-${index}`, url, "ready"]));
+
+  await post("later", { upsert_rows: Array.from({ length: 1234 }, (_, id) => ({ id })) });
+  await page.fill("#filter", "lat");
+  await page.locator("#namespaces").getByText("1,234").waitFor();
+  const [, ...shown] = await cells(page, "#namespaces");
+  assert.match(shown.join("\n"), /^later,node-\d,1,234,[\d.]+ KiB,[^\n]*$/);
+
+  const load = setInterval(() => post("leases/query", { top_k: 1 }), 100);
+  await page.locator("#queries-now").getByText(/p99 [\d.,]+ ms/).waitFor().finally(() => clearInterval(load));
+  assert.match(await page.getAttribute("#queries-chart path.p99_ms", "d"), /^M[\d.]+ [\d.]+/);
+});
+
+scenario("a query shows its rows, its aggregates or its error", async (page) => {
+  await browse(page, "leases");
+  await page.getByRole("button", { name: "Find similar" }).nth(1).click();
+  await page.locator("#results").getByText("$dist").waitFor();
+  const ranked = (await cells(page, "#results")).slice(1).map((row) => row.slice(0, 3).join());
+  assert.deepEqual(ranked, ["1,0,lease 1", "2,2,lease 2", "0,162,lease 0"]);
+
+  await page.fill("#query-body", `{"aggregate_by": {"all": ["Count"]}}`);
+  await page.click("#query button");
+  await page.locator("#results").getByText("all").waitFor();
+  assert.deepEqual(await cells(page, "#results"), [["all"], ["3"]]);
+
+  await page.fill("#query-body", JSON.stringify({ top_k: 1, filters: ["<img src=x>", "Eq", 1] }));
+  await page.click("#query button");
+  assert.match(await page.textContent("#outcome.error"), /<img src=x>.*HTTP 400/);
+});
+
+scenario("markup in attributes stays text, and large ids keep their digits", async (page) => {
+  await browse(page, "hostile");
+  const [names, plain, hostile] = await cells(page, "#results");
+  const expected = [[MARKUP, MARKUP], ["__proto__", JSON.stringify([MARKUP])], ["constructor", "x"], ["id", "18446744073709551615"]];
+  assert.deepEqual(names.map((name, index) => [name, hostile[index]]).sort(), expected.sort());
+  assert.deepEqual(plain, ["1", "–", "–", "–"]);
+});
+
+scenario("markup in the names of nodes stays text, and an outage is shown", async (page) => {
+  await page.route("**/admin/status", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: (await response.text()).replaceAll(/(node|indexer)-\d/g, JSON.stringify(MARKUP).slice(1, -1)) });
+  });
+  await signIn(page);
+  for (const part of ["#nodes", "#namespaces", "#indexers"]) await page.locator(part).getByText(MARKUP).first().waitFor();
+  await page.unrouteAll({ behavior: "wait" });
+  await page.context().setOffline(true);
+  await page.waitForSelector("main.stale");
+  await page.context().setOffline(false);
+  await page.getByText("3 of 3 nodes ready").waitFor();
+});
+
+test("the policy stops markup, scripts and calls to other hosts", async () => {
+  const page = await browser.newPage();
+  await page.goto(`${urls[1]}/console`);
+  await assert.rejects(page.evaluate((markup) => (document.body.innerHTML = markup), MARKUP), /TrustedHTML/);
+  await assert.rejects(page.evaluate(() => (document.createElement("script").text = "1")), /TrustedScript/);
+  await assert.rejects(page.evaluate((url) => fetch(`${url}/livez`, { mode: "no-cors" }), urls[0]), /Failed to fetch/);
+});
