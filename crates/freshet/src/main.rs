@@ -9,6 +9,7 @@ mod key;
 mod process;
 mod serve;
 mod units;
+mod verify;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
@@ -39,6 +40,8 @@ enum Command {
     Export(freshet_tools::export::Arguments),
     /// Show a cluster's nodes and open namespaces.
     Status(freshet_tools::status::Arguments),
+    /// Check namespaces' objects in the bucket, without disturbing their owners.
+    Verify(verify::Arguments),
     /// Serve a local stand-in for S3, with injectable faults.
     Emulator(emulator::Arguments),
     /// Measure a cluster under open-loop load, checking every answer.
@@ -59,6 +62,7 @@ fn main() -> anyhow::Result<()> {
         Command::Import(arguments) => freshet_tools::import::run(arguments),
         Command::Export(arguments) => freshet_tools::export::run(arguments),
         Command::Status(arguments) => freshet_tools::status::run(arguments),
+        Command::Verify(arguments) => verify::run(arguments),
         Command::Key(arguments) => key::run(arguments),
     }
 }

@@ -25,10 +25,12 @@ mod settings;
 mod state;
 #[cfg(test)]
 mod stored_tests;
+mod verify;
 mod write;
 
 pub use failure::Failure;
 pub use index::Indexer;
 pub use namespaces::{Call, Namespaces, Status};
 pub use settings::Settings;
+pub use verify::{Verification, Verifier};
 pub use write::IdempotencyKey;

@@ -1,7 +1,7 @@
 //! Listing namespaces. A head's size says whether its namespace exists, and creation and deletion
 //! swap the head before they are acknowledged, so the bucket's listing alone is the answer.
 
-use freshet_bucket::Bucket;
+use freshet_bucket::{Bucket, Listed};
 use freshet_model::{Error, Name, NamePage};
 
 use crate::failure::unreachable;
@@ -9,7 +9,10 @@ use crate::head::Head;
 use crate::keys;
 
 /// The most that a bucket lists in one request.
-pub(crate) const PAGE_KEYS: usize = 1000;
+const PAGE_KEYS: usize = 1000;
+
+/// A namespace's log and segments are bounded far below this many keys, seals included.
+const MAX_PAGES: usize = 10_000;
 
 /// Up to `limit` names that start with `prefix` and come after `after`.
 pub(crate) async fn list(
@@ -37,4 +40,19 @@ pub(crate) async fn list(
     let more = names.len() > limit;
     names.truncate(limit);
     Ok(NamePage { names, more })
+}
+
+/// Every object under `prefix`.
+pub(crate) async fn list_all(bucket: &Bucket, prefix: &str) -> Result<Vec<Listed>, Error> {
+    let mut all: Vec<Listed> = Vec::new();
+    for _ in 0..MAX_PAGES {
+        let after = all.last().map(|last| last.key.as_str());
+        let page = bucket.list(prefix, after, PAGE_KEYS).await.map_err(unreachable)?;
+        let is_last = page.len() < PAGE_KEYS;
+        all.extend(page);
+        if is_last {
+            break;
+        }
+    }
+    Ok(all)
 }

@@ -25,7 +25,7 @@ use freshet_format::ReadError;
 
 pub use hidden::Hidden;
 pub use query::Search;
-pub use segment::{Built, Segment, SegmentInfo, fold, merge};
+pub use segment::{Built, Segment, SegmentInfo, check, fold, merge};
 pub use snapshot::Snapshot;
 pub use tail::Chunk;
 

@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_bucket::{Bucket, Listed};
+use freshet_bucket::Listed;
 use freshet_format::ObjectId;
 use freshet_model::{Error, Name};
 use futures::{StreamExt, stream};
 
 use crate::failure::{Failure, unavailable, unreachable};
 use crate::keys::{self, Part};
-use crate::list::PAGE_KEYS;
+use crate::list::list_all;
 use crate::log::SEAL_BYTES;
 use crate::namespace::Namespace;
 use crate::ownership::{Intent, Registry};
@@ -23,9 +23,6 @@ use crate::position::Epoch;
 
 /// Namespaces swept at once: few, so that clients' cold opens come first.
 const CONCURRENT_SWEEPS: usize = 8;
-
-/// A namespace's log and segments are bounded far below this many keys, seals included.
-const MAX_PAGES: usize = 10_000;
 
 /// How long a sweep waits for one namespace to open.
 const OPEN_LIMIT: Duration = Duration::from_secs(30);
@@ -112,18 +109,4 @@ async fn adopt(namespace: &Namespace, mut markers: Vec<ObjectId>) -> Result<(), 
     }
     let keys: Vec<String> = markers.iter().map(|marker| keys::chore(name, *marker)).collect();
     context.bucket.delete(&keys).await.map_err(unreachable)
-}
-
-async fn list_all(bucket: &Bucket, prefix: &str) -> Result<Vec<Listed>, Error> {
-    let mut all: Vec<Listed> = Vec::new();
-    for _ in 0..MAX_PAGES {
-        let after = all.last().map(|last| last.key.as_str());
-        let page = bucket.list(prefix, after, PAGE_KEYS).await.map_err(unreachable)?;
-        let is_last = page.len() < PAGE_KEYS;
-        all.extend(page);
-        if is_last {
-            break;
-        }
-    }
-    Ok(all)
 }

@@ -85,7 +85,10 @@ pub(super) fn build(
 }
 
 /// Checks `rows` against the schema. Gives the attributes that any holds, and their logical size.
-fn survey(schema: &Schema, rows: &[StoredRow<'_>]) -> Result<(Vec<AttributeId>, u64), Damaged> {
+pub(super) fn survey(
+    schema: &Schema,
+    rows: &[StoredRow<'_>],
+) -> Result<(Vec<AttributeId>, u64), Damaged> {
     let mut populated = vec![None; schema.attributes.len()];
     let dimensions = schema.vector.as_ref().map_or(0, |vector| u64::from(vector.dimensions));
     let mut logical_bytes = rows.len() as u64 * dimensions * size_of::<f32>() as u64;

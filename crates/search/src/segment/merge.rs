@@ -6,7 +6,7 @@
 use freshet_format::{Block, ObjectId, ReadError, Reader};
 use freshet_model::Schema;
 
-use super::build::{Version, build};
+use super::build::{Version, build, survey};
 use super::{Built, Segment, SegmentInfo, ensure};
 use crate::vector::AllVectors;
 use crate::{Hidden, Round, fit};
@@ -33,6 +33,22 @@ pub fn merge(
         input.list_rows(schema, &mut versions)?;
     }
     Ok(build(object, schema, versions, keep_tombstones)?)
+}
+
+/// Reads every id, row, vector and tombstone as a merge would, and builds nothing. Of filter
+/// indexes and codes it checks only that their blocks are there. `reader` holds every block.
+pub fn check(schema: &Schema, info: &SegmentInfo, reader: &Reader) -> Result<(), ReadError> {
+    let nothing_hidden = Hidden::default();
+    let input = Input::load(schema, info, &nothing_hidden, reader)?;
+    input.segment.through(reader).get_all(&input.segment.blocks())?;
+    let mut versions = Vec::new();
+    input.list_tombstones(schema, &mut versions)?;
+    input.list_rows(schema, &mut versions)?;
+    versions.sort_unstable_by_key(|version| version.id);
+    ensure(versions.is_sorted_by(|left, right| left.id < right.id), "an id is listed twice")?;
+    let rows: Vec<_> = versions.iter().filter_map(|version| Some(version.document?.0)).collect();
+    let (_, logical_bytes) = survey(schema, &rows)?;
+    Ok(ensure(logical_bytes == input.segment.logical_bytes(), "rows differ from their total")?)
 }
 
 /// The blocks of one input, from which the output's rows are borrowed.

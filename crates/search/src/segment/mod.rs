@@ -27,7 +27,7 @@ use zerocopy::{FromBytes, Immutable};
 use self::column::{Column, Shape};
 use self::dictionary::Dictionary;
 pub use self::fold::fold;
-pub use self::merge::merge;
+pub use self::merge::{check, merge};
 use self::store::RowStore;
 use crate::{Round, vector};
 

@@ -1,0 +1,102 @@
+//! `freshet verify`: checks namespaces straight from the bucket, with or without a cluster running.
+
+use std::io::Write;
+
+use anyhow::{Context, Result, ensure};
+use freshet_bucket::{Bucket, Listed, S3Store};
+use freshet_host::Host;
+use freshet_model::Name;
+use freshet_namespace::{Verification, Verifier};
+use futures::{StreamExt, stream};
+use indicatif::HumanBytes;
+
+use crate::process;
+
+/// The flags of `freshet verify`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The namespaces to check [default: all].
+    #[arg(value_parser = Name::new)]
+    namespaces: Vec<Name>,
+    /// s3://bucket or s3://bucket/prefix. The usual AWS_* variables say how to reach it.
+    #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
+    bucket: String,
+    /// Name every object that is not in use, instead of counting them.
+    #[arg(long)]
+    list_unused: bool,
+    /// How many namespaces to check at once. Each holds one of its segments in memory.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    concurrency: u16,
+}
+
+/// Prints a report. It is an error if a namespace is damaged, or cannot be checked.
+pub fn run(arguments: Arguments) -> Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(verify(arguments))
+}
+
+async fn verify(arguments: Arguments) -> Result<()> {
+    let Arguments { namespaces, bucket: url, list_unused, concurrency } = arguments;
+    let host = Host::system(process::cores());
+    let bucket = Bucket::new(host.clone(), S3Store::from_env(&url)?);
+    let (bar, is_alone) = (freshet_tools::progress::bar("verifying"), namespaces.len() == 1);
+    let progress = |done_bytes, total_bytes| {
+        if is_alone {
+            bar.set_length(total_bytes);
+            bar.set_position(done_bytes);
+            bar.set_message(format!("{} of {}", HumanBytes(done_bytes), HumanBytes(total_bytes)));
+        }
+    };
+    let verifier = Verifier { host: &host, bucket: &bucket, progress: &progress };
+    let names = match namespaces[..] {
+        [] => verifier.names().await.with_context(|| format!("listing {url}"))?,
+        _ => namespaces,
+    };
+    ensure!(!names.is_empty(), "{url} holds no namespace");
+    bar.set_length(names.len() as u64);
+
+    let verify = async |name| (name, verifier.verify(name).await);
+    let mut results = stream::iter(&names).map(verify).buffered(concurrency.into());
+    let (mut damaged, mut unchecked) = (0, 0);
+    while let Some((name, result)) = results.next().await {
+        damaged += usize::from(result.as_ref().is_ok_and(|found| !found.damage.is_empty()));
+        unchecked += usize::from(result.is_err());
+        let report = result.map_or_else(
+            |error| format!("NOT CHECKED: {error}"),
+            |found| describe(&found, list_unused),
+        );
+        bar.suspend(|| writeln!(std::io::stdout(), "{name}: {report}"))?;
+        bar.inc(1);
+    }
+    let all = names.len();
+    ensure!(
+        damaged + unchecked == 0,
+        "of {all} namespaces, {damaged} damaged and {unchecked} not checked"
+    );
+    Ok(())
+}
+
+fn describe(found: &Verification, list_unused: bool) -> String {
+    let Verification { segments, entries, receipt_objects, .. } = found;
+    let mut lines = vec![match found.damage[..] {
+        [_, ..] => "DAMAGED".into(),
+        [] if !found.exists => "sound (deleted)".into(),
+        [] => format!(
+            "sound ({} in {segments} segments, {entries} log entries and {receipt_objects} objects of receipts)",
+            HumanBytes(found.bytes)
+        ),
+    }];
+    lines.extend(found.damage.iter().cloned());
+    let unused = [
+        ("orphans", &found.orphans),
+        ("unfinished", &found.unfinished),
+        ("foreign", &found.foreign),
+    ];
+    for (kind, objects) in unused.into_iter().filter(|(_, objects)| !objects.is_empty()) {
+        let bytes = HumanBytes(objects.iter().map(|object| object.bytes).sum());
+        lines.push(format!("{kind}: {} objects, {bytes}", objects.len()));
+        let line =
+            |Listed { key, bytes }: &Listed| format!("  {} ({bytes} bytes)", key.escape_debug());
+        lines.extend(objects.iter().filter(|_| list_unused).map(line));
+    }
+    lines.join("\n  ")
+}
