@@ -1,0 +1,25 @@
+"""Makes types.parquet with pyarrow, so that the import is tested on another library's output."""
+import datetime as dt, decimal, pathlib, uuid
+import pyarrow as pa, pyarrow.parquet as pq
+
+moment = dt.datetime(2024, 3, 2, 10, 20, 30, 456789)
+columns = {
+    "key": pa.array([uuid.UUID(int=n).bytes for n in (1, 2, 3)], pa.uuid()),
+    "embedding": pa.array([[0.1, -2], [3, 4], [5, 6]], pa.list_(pa.float32(), 2)),
+    "title": pa.array(["Bail \"à\" loyer", None, ""]).dictionary_encode(),
+    "tags": pa.array([["a", "b"], None, []]),
+    "pages": pa.array([-7, None, 1], pa.int16()),
+    "hash": pa.array([2**64 - 1, None, 0], pa.uint64()),
+    "score": pa.array([2.0, float("nan"), 0.1]),
+    "price": pa.array([decimal.Decimal("-12.50"), None, decimal.Decimal("0.05")], pa.decimal128(9, 2)),
+    "signed": pa.array([True, None, False]),
+    "day": pa.array([moment.date(), None, dt.date(1969, 12, 31)]),
+    "micros": pa.array([moment, None, None], pa.timestamp("us", "UTC")),
+    "nanos": pa.array([moment, None, None], pa.timestamp("ns")),
+    "nothing": pa.nulls(3),
+    "nested": pa.array([{"a": 1}] * 3),
+}
+codecs = ["snappy", "zstd", "gzip", "lz4"]
+compression = {name: codecs[place % 4] for place, name in enumerate(columns)}
+pq.write_table(pa.table(columns), pathlib.Path(__file__).with_name("types.parquet"), row_group_size=2,
+               compression=compression, store_schema=False, write_statistics=False, write_page_checksum=True)

@@ -1,0 +1,123 @@
+//! `freshet verify`.
+
+use std::cell::Cell;
+
+use freshet_local::{Faults, Profile};
+
+use crate::fixture::{Cluster, until_true};
+use crate::table::Table;
+use crate::tool::tool;
+
+/// Replaces the object at `key`, which starts with the bucket's name. `None` deletes it.
+async fn plant(cluster: &Cluster, key: &str, bytes: Option<Vec<u8>>) {
+    let (method, path) =
+        (if bytes.is_some() { "PUT" } else { "DELETE" }, format!("/_control/objects/{key}"));
+    cluster.control().send(method, &path, bytes.unwrap_or_default()).await.unwrap().ok().unwrap();
+}
+
+async fn keys(cluster: &Cluster, prefix: &str) -> Vec<String> {
+    cluster.objects(prefix).await.unwrap().into_keys().collect()
+}
+
+/// A namespace with one segment, receipts and three entries, and no process left to change it.
+async fn stilled() -> Cluster {
+    let cluster = Cluster::start(1, &["--grace=200"]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("still", 16));
+    table.upsert(&client, 0..2000, 1).await;
+    table.until_indexed(&client).await;
+    until_true("the log is collected", async || {
+        keys(&cluster, "namespaces/still/log/").await.is_empty()
+    })
+    .await;
+    cluster.indexer(0).kill().await;
+    for version in 2..5 {
+        table.upsert(&client, 0..10, version).await;
+    }
+    cluster.node(0).kill().await;
+    let all = Profile { latency: Some(freshet_local::Latency::NONE), ..Profile::default() };
+    cluster.set_faults(&Faults { all, ..Faults::default() }).await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn damage_to_any_needed_object_is_found_and_named() {
+    let cluster = stilled().await;
+    let report = tool(&cluster, "verify still").await.ok().stdout;
+    assert!(report.contains("1 segments, 3 log entries and 1 objects of receipts"), "{report}");
+    let last_entry = keys(&cluster, "namespaces/still/log/").await.pop().unwrap();
+    for key in [keys(&cluster, "heads/").await, keys(&cluster, "namespaces/").await].concat() {
+        let sound =
+            cluster.control().get(&format!("/_control/objects/{key}")).await.unwrap().body.to_vec();
+        let flipped = |place: usize| {
+            let mut bytes = sound.clone();
+            bytes[place] ^= 4;
+            Some(bytes)
+        };
+        let mut harms =
+            [0, sound.len() / 3, sound.len() * 2 / 3, sound.len() - 1].map(flipped).to_vec();
+        harms.extend([Some(sound[..sound.len() / 2].to_vec()), Some([&sound[..], b"x"].concat())]);
+        // Nothing in the bucket says that the last entry ever was.
+        harms.extend((key != last_entry).then_some(None));
+        for harm in harms {
+            plant(&cluster, &key, harm).await;
+            let ran = tool(&cluster, "verify still").await.failed(key.split_once('/').unwrap().1);
+            assert!(
+                ran.stdout.starts_with("still: DAMAGED\n") && ran.stdout.lines().count() == 2,
+                "{ran:?}"
+            );
+        }
+        plant(&cluster, &key, Some(sound)).await;
+    }
+    tool(&cluster, "verify").await.ok();
+    tool(&cluster, "verify still absent").await.failed("absent: NOT CHECKED");
+}
+
+#[tokio::test]
+async fn unused_objects_are_reported_and_nothing_is_changed() {
+    let cluster = stilled().await;
+    let unused = [
+        ("orphans", "segments/0-000000000000000000000abc"),
+        ("unfinished", "log/0000000001/000000000099"),
+        ("foreign", "notes.txt"),
+    ];
+    for (_, key) in unused {
+        plant(&cluster, &format!("freshet/namespaces/still/{key}"), Some(vec![1; 50])).await;
+    }
+    let head =
+        async || cluster.control().get("/_control/objects/freshet/heads/still").await.unwrap().body;
+    let before = (cluster.objects("").await.unwrap(), head().await);
+    let report = tool(&cluster, "verify --list-unused").await.ok().stdout;
+    for (kind, key) in unused {
+        assert!(
+            report.contains(&format!("{kind}: 1 objects, 50 B\n    namespaces/still/{key}")),
+            "{report}"
+        );
+    }
+    assert_eq!((cluster.objects("").await.unwrap(), head().await), before);
+}
+
+#[tokio::test]
+async fn owners_that_publish_collect_and_die_meanwhile_raise_no_alarm() {
+    let cluster = Cluster::start(2, &["--grace=0", "--backlog-limit=2000000"]).await;
+    let mut table = Table::new("busy", 64);
+    table.upsert(&cluster.client(0), 0..1000, 1).await;
+    let cast = cluster.cast(&table.name).await;
+    let done = Cell::new(false);
+    let churn = async {
+        for version in 2..60 {
+            if version == 25 {
+                cast.owner.kill().await;
+            }
+            table.upsert(&cast.through_other, version * 100..version * 100 + 1000, version).await;
+        }
+        table.delete_namespace(&cast.through_other).await;
+        done.set(true);
+    };
+    let verify = async || {
+        while !done.get() {
+            tool(&cluster, "verify busy").await.ok();
+        }
+    };
+    tokio::join!(churn, verify(), verify(), verify());
+    assert!(tool(&cluster, "verify").await.ok().stdout.starts_with("busy: sound (deleted)"));
+}
