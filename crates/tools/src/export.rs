@@ -1,9 +1,10 @@
 //! `freshet export`: a namespace as NDJSON, in the order of its ids.
 //!
-//! Rows are copied as the node wrote them, so no number is rounded on the way. Each is preceded,
-//! at some distance, by a schema line that describes it. Pages are separate queries, so the whole
-//! is not a snapshot.
+//! Values are copied as the node wrote them, so no number is rounded on the way. Each row comes
+//! after a schema line that describes it. Pages are separate queries, so the whole is not a
+//! snapshot.
 
+use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
 use std::time::Instant;
 
@@ -37,10 +38,13 @@ pub struct Arguments {
     connection: Connection,
 }
 
+/// Sorted by name, so that equal namespaces give equal files.
+type Row<'a> = BTreeMap<String, &'a RawValue>;
+
 #[derive(Deserialize)]
 struct Page<'a> {
     #[serde(borrow)]
-    rows: Vec<&'a RawValue>,
+    rows: Vec<Row<'a>>,
 }
 
 /// Writes the namespace to standard output.
@@ -76,12 +80,14 @@ async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write)
             schema = latest["schema"].take();
             writeln!(output, "{}", json!({SCHEMA_KEY: schema}))?;
         }
-        rows.iter().try_for_each(|row| writeln!(output, "{row}"))?;
+        for row in &rows {
+            serde_json::to_writer(&mut *output, row)?;
+            writeln!(output)?;
+        }
         bar.inc(rows.len() as u64);
         bar.set_message(format!("{} rows", HumanCount(bar.position())));
         let Some(last) = rows.get(page_rows - 1) else { return Ok(bar.position()) };
-        let last: Value = serde_json::from_str(last.get())?;
-        query["filters"] = json!(["id", "Gt", last["id"]]);
+        query["filters"] = json!(["id", "Gt", last.get("id").context("a row has no id")?]);
         page_rows = (page_rows * PAGE_BYTES / body.len()).clamp(1, MOST_PAGE_ROWS);
     }
 }
