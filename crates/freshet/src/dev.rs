@@ -145,6 +145,7 @@ fn greet(cluster: &LocalCluster) -> Result<()> {
 
   nodes     {nodes}
   API key   {key}
+  console   {first}/console
   bucket    {bucket} (emulated)
   details   {description}
 

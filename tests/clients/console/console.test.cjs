@@ -40,7 +40,7 @@ const cells = (page, table) =>
 
 async function browse(page, namespace) {
   await signIn(page);
-  await page.getByRole("button", { name: namespace }).click();
+  await page.getByRole("button", { name: namespace }).click({ delay: 1500 }); // Outlasts a redraw.
   await page.waitForSelector("#results table");
 }
 

@@ -20,8 +20,19 @@ function fillTable(table, columns, rows) {
   const line = (tag, content) =>
     element("tr", {}, ...columns.map((column) => element(tag, { className: column[2] ?? "" }, content(column))));
   const body = rows.map((row) => line("td", ([, cell]) => cell(row)));
-  table.replaceChildren(element("thead", {}, line("th", ([heading]) => heading)), element("tbody", {}, ...body));
+  patch(table, [element("thead", {}, line("th", ([heading]) => heading)), element("tbody", {}, ...body)]);
   return table;
+}
+
+/** Leaves unchanged cells in place, so that a redraw takes away no click, focus or selection. */
+function patch(parent, children) {
+  while (parent.children.length > children.length) parent.lastChild.remove();
+  children.forEach((child, index) => {
+    const old = parent.children[index];
+    if (!old) parent.append(child);
+    else if (!old.matches("td, th")) patch(old, [...child.children]);
+    else if (!old.isEqualNode(child)) old.replaceWith(child);
+  });
 }
 
 /** Paths are relative, so that the page also works under a proxy's prefix. */

@@ -119,16 +119,14 @@ function showNamespaces() {
     fill.style.width = `${(100 * bytes) / Math.max(shown[0].logical_bytes, 1)}%`;
     return element("span", {}, size(bytes), element("span", { className: "meter" }, fill));
   };
-  const focused = document.activeElement.closest("#namespaces button")?.value;
-  const table = fillTable(byId("namespaces"), [
-    ["Name", ({ name }) => element("button", { className: "quiet", value: name, onclick: () => browse(name) }, name)],
+  fillTable(byId("namespaces"), [
+    ["Name", ({ name }) => element("button", { className: "quiet", onclick: () => browse(name) }, name)],
     ["Owner", (line) => line.owner],
     ["Rows", (line) => count(line.rows), "number"],
     ["Size", sized, "number"],
     ["Segments", (line) => count(line.segments), "number"],
     ["Backlog", (line) => (line.backlog_bytes ? size(line.backlog_bytes) : NONE), "number"],
   ], shown);
-  [...table.querySelectorAll("button")].find(({ value }) => value === focused)?.focus({ preventScroll: true });
   const open = count(sum(loads, (load) => load.open_namespaces));
   byId("shown").textContent = `${shown.length} of ${open} shown. An idle namespace has no owner, and is not listed.`;
 }
