@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use freshet_model::{Aggregate, Field, Filter, Id, Output, Precision, Query, Ranking, ScalarType};
+use freshet_model::{
+    Aggregate, Answer, Field, Filter, Id, Output, Precision, Query, Ranking, ScalarType,
+};
 use rand::RngExt;
 
 use crate::generate::{Generator, ID_TYPES, attribute};
@@ -15,7 +17,26 @@ const EXACT_ROWS: u32 = 1000;
 fn check_queries(table: &Table, generator: &mut Generator, count: usize) {
     for _ in 0..count {
         let query = generator.query(generator.ids <= EXACT_ROWS);
-        oracle::check(&table.schema, &table.documents, &query, &table.query(&query));
+        let answer = table.query(&query);
+        oracle::check(&table.schema, &table.documents, &query, &answer);
+        check_tail_is_exact(table, query, &answer);
+    }
+}
+
+/// Among equal vectors, approximate search may pass over an indexed row, but not one in the tail.
+fn check_tail_is_exact(table: &Table, mut query: Query, answer: &Answer) {
+    let (
+        Output::Rows { ranking: Ranking::Nearest { exact, .. }, offset: 0, .. },
+        Answer::Rows(rows),
+    ) = (&mut query.output, answer)
+    else {
+        return;
+    };
+    *exact = true;
+    let Answer::Rows(nearest) = table.query(&query) else { unreachable!() };
+    for row in nearest.iter().filter(|row| !rows.contains(row)) {
+        let mut unindexed = table.log.iter().flat_map(|changes| &changes.upserts);
+        assert!(unindexed.all(|document| document.id != row.document.id), "{query:?}");
     }
 }
 
