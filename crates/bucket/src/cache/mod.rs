@@ -109,6 +109,8 @@ impl Cache {
             match LocalDisk::open(host.clone(), directory, disk_bytes, buffer_bytes).await {
                 Ok(opened) => disk = Some(opened),
                 Err(error) => {
+                    metrics::counter!("freshet_cache_disk_failures_total", "operation" => "open")
+                        .increment(1);
                     tracing::warn!(%error, directory = %directory.display(), "running without a disk cache")
                 }
             }

@@ -15,7 +15,7 @@ use crate::lease::{Lease, Proof};
 use crate::pulse::Pulse;
 use crate::roster::Change;
 use crate::stay::Stay;
-use crate::{CallError, Incarnation, Roster, RosterVersion, Service, Transport, View};
+use crate::{CallError, Incarnation, Role, Roster, RosterVersion, Service, Transport, View};
 
 /// Timers fire a little late even on an idle machine.
 const MIN_STALL: Duration = Duration::from_millis(10);
@@ -74,6 +74,7 @@ impl Shared {
     ) -> Arc<Self> {
         let now = host.now();
         let me = stay.on_roster(&roster, now);
+        count_members(&roster);
         let view = Arc::new(View::new(None, roster, me, now));
         let mut state = State {
             tag,
@@ -141,7 +142,7 @@ impl Shared {
                 None => tracing::info!(version = roster.version.0, "no longer in the roster"),
             }
         }
-        metrics::gauge!("freshet_roster_members").set(roster.members.len() as f64);
+        count_members(&roster);
         let view = Arc::new(View::new(Some(&previous), roster, me, now));
         state.detector.on_view(&view, now);
         self.view.store(view.clone());
@@ -193,5 +194,12 @@ impl Shared {
             self.watcher_wanted.notify_one();
         }
         reply
+    }
+}
+
+fn count_members(roster: &Roster) {
+    for (role, label) in [(Role::Node, "node"), (Role::Indexer, "indexer")] {
+        let members = roster.members.iter().filter(|member| member.role == role).count();
+        metrics::gauge!("freshet_roster_members", "role" => label).set(members as f64);
     }
 }

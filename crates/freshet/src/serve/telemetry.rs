@@ -14,6 +14,20 @@ const SECONDS_BUCKETS: [f64; 17] = [
 /// Recording a sample only appends it to a list. This often, the lists are folded into histograms.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Prometheus sees no increase in a series that is born above zero. So the counters of rare events,
+/// whose first is the one to alert on, are exported from the start.
+const RARE_EVENTS: &[(&str, &[(&str, &str)])] = &[
+    ("freshet_cache_disk_failures_total", &[("operation", "read")]),
+    ("freshet_cache_disk_failures_total", &[("operation", "write")]),
+    ("freshet_claims_total", &[("kind", "takeover")]),
+    ("freshet_damaged_namespaces_total", &[]),
+    ("freshet_evictions_total", &[]),
+    ("freshet_publishes_total", &[]),
+    ("freshet_requests_total", &[("operation", "query"), ("status", "500")]),
+    ("freshet_requests_total", &[("operation", "write"), ("status", "500")]),
+    ("freshet_roster_distrusted_total", &[]),
+];
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Format {
     Text,
@@ -47,6 +61,9 @@ pub fn start_metrics() -> Result<Box<dyn Fn() -> String + Send + Sync>> {
     let recorder = PrometheusBuilder::new()
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), &SECONDS_BUCKETS)?
         .install_recorder()?;
+    for (name, labels) in RARE_EVENTS {
+        metrics::counter!(*name, *labels).increment(0);
+    }
     let kept = recorder.clone();
     std::thread::Builder::new().name("metrics".into()).spawn(move || {
         loop {

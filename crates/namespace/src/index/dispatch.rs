@@ -37,7 +37,7 @@ impl Namespace {
         let result = context.host.timeout(time_limit, self.send(job, fallback)).await;
         let result = result.unwrap_or_else(|_| Err(unavailable("the indexer took too long")));
         let outcome = if result.is_ok() { "done" } else { "failed" };
-        metrics::counter!("freshet_jobs_total", "job" => kind, "outcome" => outcome).increment(1);
+        metrics::counter!("freshet_jobs_total", "work" => kind, "outcome" => outcome).increment(1);
         let segment = match result? {
             Some(info) if info.object == output.id() => Some(self.load(info).await?),
             Some(_) => return Err(unavailable("the indexer built another segment")),

@@ -112,7 +112,7 @@ impl Indexer {
         };
         let built = built.map_err(|error: ReadError| damaged(&keys::prefix(&source), error))?;
         let Some(Built { info, bytes }) = built else { return Ok(None) };
-        metrics::counter!("freshet_segment_bytes_total", "job" => kind)
+        metrics::counter!("freshet_segment_bytes_total", "work" => kind)
             .increment(bytes.len() as u64);
 
         let (Self { host, bucket, .. }, key) = (self.clone(), Part::Segment(output).key(&target));

@@ -93,6 +93,7 @@ impl Site {
             .get()
             .and_then(|process| process.node.as_ref())
             .inspect(|node| node.sample_gauges());
+        metrics::gauge!("freshet_ready").set(u8::from(self.is_ready()));
         let mut response = Response::new((self.settings.render_metrics)().into());
         let text = HeaderValue::from_static("text/plain; version=0.0.4");
         response.headers_mut().insert(CONTENT_TYPE, text);
