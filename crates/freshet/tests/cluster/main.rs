@@ -15,6 +15,7 @@ mod failover;
 mod fixture;
 mod freshness;
 mod import_export;
+mod monitoring;
 mod seaweedfs;
 mod serving;
 mod status_command;

@@ -1,0 +1,18 @@
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN --mount=type=cache,target=/usr/local/cargo/registry \
+    --mount=type=cache,target=/source/target \
+    cargo build --locked --release -p freshet && cp target/release/freshet /freshet
+
+FROM debian:bookworm-slim
+# The roots that an HTTPS bucket's certificate is checked against.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /freshet /usr/local/bin/freshet
+RUN install -d -o 65532 -g 65532 /var/cache/freshet
+USER 65532:65532
+# On this address a node insists on a key, and on --advertise.
+ENV FRESHET_LISTEN=0.0.0.0:8080 FRESHET_CACHE_DIR=/var/cache/freshet
+EXPOSE 8080
+ENTRYPOINT ["freshet"]
+CMD ["node"]

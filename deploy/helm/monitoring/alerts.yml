@@ -1,0 +1,91 @@
+# Prometheus alert rules. docs/operations.md says what to do about each.
+# Give each cluster one `job` label, with `freshet` in it.
+groups:
+  - name: freshet
+    rules:
+      - alert: FreshetProcessDown
+        expr: up{job=~".*freshet.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: FreshetLeaseLost
+        expr: avg_over_time(freshet_ready[5m]) < 0.8
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is often unable to prove that it is fresh."
+      - alert: FreshetRosterDistrusted
+        expr: increase(freshet_roster_distrusted_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found the roster missing, replaced or rolled back."
+      - alert: FreshetEvictionsRepeating
+        expr: sum by (job) (increase(freshet_evictions_total[30m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "Members keep being evicted."
+      - alert: FreshetNamespaceDamaged
+        expr: >-
+          increase(freshet_damaged_namespaces_total[30m]) > 0
+          or sum without (operation, status) (increase(freshet_requests_total{status="500"}[30m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} met a missing or corrupt object."
+      - alert: FreshetRequestsFailing
+        expr: >-
+          sum by (job) (rate(freshet_requests_total{status="503"}[5m]))
+          / sum by (job) (rate(freshet_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of requests get a 503."
+      - alert: FreshetQueriesSlow
+        expr: >-
+          histogram_quantile(0.99,
+          sum by (job, le) (rate(freshet_request_seconds_bucket{operation="query"}[5m]))) > 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Query p99 is over 150 ms."
+      - alert: FreshetQueriesRefused
+        expr: >-
+          sum by (job) (rate(freshet_requests_total{operation="query",status="429"}[5m]))
+          / sum by (job) (rate(freshet_requests_total{operation="query"}[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of queries get a 429."
+      - alert: FreshetWritesRefused
+        expr: rate(freshet_backlog_refusals_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing writes at the {{ $labels.limit }} backlog limit."
+      - alert: FreshetNoIndexer
+        expr: max by (job) (freshet_roster_members{role="indexer"}) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has no indexer."
+      - alert: FreshetIndexingStalled
+        expr: >-
+          min_over_time(freshet_backlog_bytes[10m]) > 0
+          and increase(freshet_publishes_total[10m]) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has a backlog, and has published nothing for ten minutes."
+      - alert: FreshetBucketFailing
+        expr: sum without (kind) (rate(freshet_bucket_calls_failed_total[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps giving up on calls to the bucket."
+      - alert: FreshetCacheDiskFailing
+        expr: >-
+          increase(freshet_cache_disk_failures_total[30m]) > 0
+          or freshet_cache_disk_failures_total{operation="open"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The cache disk of {{ $labels.instance }} is full, failing or unusable."

@@ -1,0 +1,74 @@
+# Required: the bucket, the image and the Secret with the keys. See docs/operations.md.
+
+# s3://bucket or s3://bucket/prefix. One release is one cluster, and needs a prefix of its own.
+bucket: ""
+
+image:
+  # Where you pushed the image built from the Dockerfile. The tag defaults to the chart's appVersion.
+  repository: ""
+  tag: ""
+  pullSecrets: []
+
+keys:
+  # A Secret whose entry `api-key` is a key that may do everything.
+  secret: ""
+  # Whether it also has an entry `keys.toml`, made by `freshet key`. Changes to that need no restart.
+  hasFile: false
+
+tls:
+  # A Secret of type kubernetes.io/tls. With it the port speaks only TLS, to clients and to peers.
+  secret: ""
+
+# For nodes and indexers alike: AWS_REGION, AWS_ENDPOINT, FRESHET_LEASE and so on.
+env: {}
+# Such as `- secretRef: {name: bucket-credentials}`, where the service account gives none.
+envFrom: []
+
+serviceAccount:
+  # Such as `eks.amazonaws.com/role-arn`.
+  annotations: {}
+
+port: 8080
+# Whether pods' addresses are IPv6.
+ipv6: false
+
+service:
+  type: ClusterIP
+  annotations: {}
+
+node:
+  replicas: 3
+  # Settings as in freshet.example.toml, such as `backlog-limit: 512MiB`.
+  settings: {}
+  cache:
+    # The volume, and how much of it the cache fills. A local NVMe class is best.
+    volumeSize: 100Gi
+    fill: 80GiB
+    storageClass: ""
+  # The memory cache is a quarter of the memory limit. There is no CPU limit, since throttling
+  # shows in the slowest queries; on a shared machine, set `threads` instead.
+  resources:
+    requests: {cpu: "4", memory: 16Gi}
+    limits: {memory: 16Gi}
+  nodeSelector: {}
+  tolerations: []
+
+indexer:
+  replicas: 2
+  # Settings as in `freshet indexer --help`, such as `memory: 8GiB`.
+  settings: {}
+  resources:
+    requests: {cpu: "4", memory: 16Gi}
+    limits: {memory: 16Gi}
+  nodeSelector: {}
+  tolerations: []
+
+monitoring:
+  # A ServiceMonitor and the alert rules, for the Prometheus operator.
+  enabled: false
+  # Those that your Prometheus selects by.
+  labels: {}
+  # How Prometheus checks the certificate if TLS is on, such as `serverName` and `ca`.
+  tlsConfig: {}
+  # A ConfigMap with the dashboard, labelled for Grafana's sidecar.
+  dashboard: false

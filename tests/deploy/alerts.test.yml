@@ -1,0 +1,79 @@
+# For `promtool test rules`: a healthy cluster raises nothing, and each trouble raises its own alert.
+rule_files: [../../deploy/helm/monitoring/alerts.yml]
+tests:
+  - name: a busy cluster in which one node was restarted
+    interval: 1m
+    input_series:
+      - {series: 'up{job="freshet",instance="a"}', values: 1x30}
+      - {series: 'freshet_ready{job="freshet",instance="a"}', values: 1x10 0 0 1x17}
+      - {series: 'freshet_roster_members{job="freshet",instance="a",role="indexer"}', values: 1x30}
+      - {series: 'freshet_backlog_bytes{job="freshet",instance="a"}', values: 9x30}
+      - {series: 'freshet_publishes_total{job="freshet",instance="a"}', values: 0+60x30}
+      - {series: 'freshet_evictions_total{job="freshet",instance="a"}', values: 0x10 1x19}
+      - {series: 'freshet_requests_total{job="freshet",instance="a",operation="query",status="200"}', values: 0+1000x30}
+      - {series: 'freshet_requests_total{job="freshet",instance="a",operation="query",status="429"}', values: 0+1x30}
+      - {series: 'freshet_requests_total{job="freshet",instance="a",operation="query",status="503"}', values: 0+1x30}
+      - {series: 'freshet_requests_total{job="freshet",instance="a",operation="query",status="500"}', values: 0x30}
+      - {series: 'freshet_request_seconds_bucket{job="freshet",instance="a",operation="query",le="0.1"}', values: 0+1000x30}
+      - {series: 'freshet_request_seconds_bucket{job="freshet",instance="a",operation="query",le="+Inf"}', values: 0+1000x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []
+  - name: the indexer is gone
+    interval: 1m
+    input_series:
+      - {series: 'up{job="freshet",instance="a"}', values: 0x30}
+      - {series: 'freshet_roster_members{job="freshet",instance="a",role="indexer"}', values: 0x30}
+      - {series: 'freshet_backlog_bytes{job="freshet",instance="a"}', values: 9x30}
+      - {series: 'freshet_publishes_total{job="freshet",instance="a"}', values: 7x30}
+      - {series: 'freshet_backlog_refusals_total{job="freshet",instance="a",limit="node"}', values: 0+5x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="FreshetProcessDown"}', value: 1}
+          - {labels: '{alertname="FreshetNoIndexer"}', value: 1}
+          - {labels: '{alertname="FreshetIndexingStalled"}', value: 1}
+          - {labels: '{alertname="FreshetWritesRefused"}', value: 1}
+  - name: the bucket is failing
+    interval: 1m
+    input_series:
+      - {series: 'freshet_ready{job="freshet",instance="a"}', values: 0x30}
+      - {series: 'freshet_evictions_total{job="freshet",instance="a"}', values: 0+1x30}
+      - {series: 'freshet_bucket_calls_failed_total{job="freshet",instance="a",kind="get"}', values: 0+300x30}
+      - {series: 'freshet_requests_total{job="freshet",instance="a",operation="query",status="503"}', values: 0+10x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="FreshetLeaseLost"}', value: 1}
+          - {labels: '{alertname="FreshetEvictionsRepeating"}', value: 1}
+          - {labels: '{alertname="FreshetBucketFailing"}', value: 1}
+          - {labels: '{alertname="FreshetRequestsFailing"}', value: 1}
+  - name: queries overload the cluster
+    interval: 1m
+    input_series:
+      - {series: 'freshet_requests_total{job="freshet",instance="a",operation="query",status="429"}', values: 0+10x30}
+      - {series: 'freshet_request_seconds_bucket{job="freshet",instance="a",operation="query",le="0.1"}', values: 0+90x30}
+      - {series: 'freshet_request_seconds_bucket{job="freshet",instance="a",operation="query",le="1"}', values: 0+100x30}
+      - {series: 'freshet_request_seconds_bucket{job="freshet",instance="a",operation="query",le="+Inf"}', values: 0+100x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="FreshetQueriesRefused"}', value: 1}
+          - {labels: '{alertname="FreshetQueriesSlow"}', value: 1}
+  - name: single events
+    interval: 1m
+    input_series:
+      - {series: 'freshet_roster_distrusted_total{job="freshet",instance="a"}', values: 0x28 1 1}
+      - {series: 'freshet_damaged_namespaces_total{job="freshet",instance="a"}', values: 0x20 1x9}
+      - {series: 'freshet_cache_disk_failures_total{job="freshet",instance="a",operation="open"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="FreshetRosterDistrusted"}', value: 1}
+          - {labels: '{alertname="FreshetNamespaceDamaged"}', value: 1}
+          - {labels: '{alertname="FreshetCacheDiskFailing"}', value: 1}

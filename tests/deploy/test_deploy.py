@@ -1,0 +1,137 @@
+"""What can be checked of deploy/ with no container engine and no Kubernetes.
+
+Needs helm, promtool, hadolint, kubernetes-validate, openssl and freshet on the PATH.
+"""
+
+import contextlib
+import json
+import os
+import socket
+import ssl
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+import yaml
+
+ROOT = Path(__file__).parents[2]
+CHART = ROOT / "deploy/helm"
+ALERTS = CHART / "monitoring/alerts.yml"
+LEAST = {"bucket": "s3://bucket/prefix", "image": {"repository": "freshet"}, "keys": {"secret": "keys"}}
+MOST = LEAST | {
+    "keys": {"secret": "keys", "hasFile": True},
+    "tls": {"secret": "tls"},
+    "env": {"FRESHET_LEASE": 0},
+    "node": {"settings": {"purge-within": 86_400_000, "backlog-limit": "64MiB"}, "cache": {"fill": "64MiB"}},
+    "indexer": {"settings": {"threads": 2}},
+    "monitoring": {"enabled": True, "dashboard": True},
+}
+KEY = "the-admin-key"
+
+
+def run(*command, text=""):
+    done = subprocess.run(command, input=text, text=True, capture_output=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def render(values):
+    manifests = run("helm", "template", "test", CHART, "--values", "-", text=json.dumps(values))
+    return [each for each in yaml.safe_load_all(manifests) if each]
+
+
+def test_the_dockerfile_passes_its_linter():
+    run("hadolint", ROOT / "Dockerfile")
+
+
+@pytest.mark.parametrize("values", [LEAST, MOST, LEAST | {"ipv6": True}])
+def test_the_chart_renders_valid_objects(values, tmp_path):
+    run("helm", "lint", "--strict", CHART, "--values", "-", text=json.dumps(values))
+    built_in = [each for each in render(values) if "coreos" not in each["apiVersion"]]
+    (tmp_path / "all.yaml").write_text(yaml.safe_dump_all(built_in))
+    run("kubernetes-validate", "--strict", "-k", "1.34", tmp_path / "all.yaml")
+
+
+def test_each_alert_fires_for_its_trouble_and_has_advice():
+    run("promtool", "check", "rules", ALERTS)
+    stories = Path(__file__).with_name("alerts.test.yml")
+    run("promtool", "test", "rules", stories)
+    for rule in yaml.safe_load(ALERTS.read_text())["groups"][0]["rules"]:
+        assert rule["alert"] in stories.read_text()
+        assert rule["alert"] in (ROOT / "docs/operations.md").read_text()
+
+
+def test_the_dashboards_queries_are_valid(tmp_path):
+    panels = json.loads((CHART / "monitoring/dashboard.json").read_text())["panels"]
+    queries = [target["expr"] for panel in panels for target in panel.get("targets", [])]
+    rules = [{"record": f"q{n}", "expr": it.replace("$__rate_interval", "1m")} for n, it in enumerate(queries)]
+    (tmp_path / "rules.yml").write_text(json.dumps({"groups": [{"name": "all", "rules": rules}]}))
+    run("promtool", "check", "rules", tmp_path / "rules.yml")
+
+
+def free_port():
+    with socket.create_server(("", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+@contextlib.contextmanager
+def process(arguments, environment=None):
+    child = subprocess.Popen(["freshet", *arguments], env={"PATH": os.environ["PATH"]} | (environment or {}))
+    try:
+        yield
+        child.terminate()
+        assert child.wait(135) == 0
+    finally:
+        child.kill()
+
+
+def environment_of(container, root):
+    """As the kubelet would make it, with the volumes under `root`."""
+    fields = {"metadata.name": container["name"], "status.podIP": "127.0.0.1"}
+    environment = {}
+    for variable in container["env"]:
+        source = variable.get("valueFrom", {})
+        if "fieldRef" in source:
+            value = fields[source["fieldRef"]["fieldPath"]]
+        else:
+            value = KEY if source else variable["value"]
+        for name, earlier in environment.items():
+            value = value.replace(f"$({name})", earlier)
+        is_mounted = any(value.startswith(mount["mountPath"]) for mount in container["volumeMounts"])
+        environment[variable["name"]] = f"{root}{value}" if is_mounted else value
+    return environment
+
+
+def get(url):
+    """Tries for a minute, and like the kubelet accepts any certificate."""
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {KEY}"})
+    for _ in range(300):
+        with contextlib.suppress(OSError):
+            return urllib.request.urlopen(request, context=ssl._create_unverified_context()).read().decode()
+        time.sleep(0.2)
+    pytest.fail(f"{url} never answered")
+
+
+@pytest.mark.parametrize("values", [LEAST, MOST])
+def test_the_charts_containers_form_a_cluster_and_stop_cleanly(values, tmp_path):
+    keys, tls = tmp_path / "etc/freshet/keys", tmp_path / "etc/freshet/tls"
+    keys.mkdir(parents=True), tls.mkdir()
+    run("freshet", "key", "tenant", "--access=read", "--keys-file", keys / "keys.toml")
+    run(*"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test".split(),
+        "-keyout", tls / "tls.key", "-out", tls / "tls.crt")
+    bucket = f"127.0.0.1:{free_port()}"
+    credentials = {"AWS_ENDPOINT": f"http://{bucket}", "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b"}
+    with contextlib.ExitStack() as running:
+        running.enter_context(process(["emulator", "--listen", bucket, "--data", tmp_path / "bucket"]))
+        for kind in ["Deployment", "StatefulSet"]:
+            port = free_port()
+            [workload] = [each for each in render(values | {"port": port}) if each["kind"] == kind]
+            [container] = workload["spec"]["template"]["spec"]["containers"]
+            running.enter_context(process(container["args"], environment_of(container, tmp_path) | credentials))
+            for probe in [container["livenessProbe"]["httpGet"], container["readinessProbe"]["httpGet"]]:
+                url = f"{probe['scheme'].lower()}://127.0.0.1:{port}"
+                get(url + probe["path"])
+            metrics = get(f"{url}/metrics")
+            assert "freshet_ready 1" in metrics and 'members{role="indexer"} 1' in metrics
