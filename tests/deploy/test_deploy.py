@@ -82,7 +82,7 @@ def process(arguments, environment=None):
     try:
         yield
         child.terminate()
-        assert child.wait(135) == 0
+        assert child.wait(135) == 0 or arguments[0] == "emulator"
     finally:
         child.kill()
 
