@@ -2,7 +2,7 @@
 
 A `sh` or `python` block in README.md or docs/ is run if it names a port of `freshet dev`, or follows
 the line `<!-- run -->`; but not if it follows `<!-- not run -->`. It runs in an empty folder with
-the cluster's folder as `.freshet`. One file's shell blocks share a shell.
+the cluster's folder as `.freshet`. One file's shell blocks share a shell, and all files one cluster.
 """
 
 import os
@@ -77,4 +77,5 @@ def test_snippets_run(interpreter, code, tmp_path):
     (tmp_path / ".freshet").symlink_to(os.environ["CLUSTER_FOLDER"])
     (tmp_path / "examples").symlink_to(ROOT / "examples")
     code = DEV_URL.sub(lambda match: urls[int(match[1])], code)
-    subprocess.run([interpreter, "-c", code], cwd=tmp_path, check=True, timeout=300)
+    environment = os.environ | {"FRESHET_URL": urls[0], "FRESHET_API_KEY": os.environ["TURBOPUFFER_API_KEY"]}
+    subprocess.run([interpreter, "-c", code], cwd=tmp_path, env=environment, check=True, timeout=300)
