@@ -15,3 +15,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A resent copy checked for a receipt only before asking the source's owner, while its first attempt was still running. | A 400, which promises that nothing was applied, for a copy that was. | Simulation: 1 of 2,000 seeds | `a_resent_copy_is_not_refused_for_the_documents_of_its_own_first_attempt` |
 | A code's error was taken to be spread over the padded dimensions, though a short vector's lies in few. | ANN over a few dozen 4-d rows, meant to be exact, sometimes missed the nearest. Within the recall promise. | Simulation: 1 of 500 seeds | `an_approximate_search_of_few_short_vectors_is_exact_too`, in `crates/search` |
 | A conditional write or patch that outlasted the grace period found its segments collected. Queries allowed for that; writes did not. | A 500 that reported damage where there was none. | Simulation: 6 of 5,000 seeds | `a_write_that_outlasts_the_segments_it_reads_tries_again` |
+| An owner that was superseded while it replayed took its successor's collection for damage, and told a writer so without a proof of freshness. | A 500 that reported damage where there was none. | Simulation: 1 of about 1,500 seeds | `an_owner_that_may_be_stale_refuses_a_write_rather_than_report_damage` |

@@ -56,6 +56,10 @@ impl Namespace {
     ) -> Result<WriteOutcome, Failure> {
         let host = &self.context.host;
         let documents = self.documents()?;
+        if documents.existing().is_err() {
+            // If we have been superseded, what looks like damage may be a successor's collection.
+            self.prove(call.deadline).await?;
+        }
         let committed = documents.existing()?.map(|live| live.snapshot.clone());
         let bound_to = committed.as_ref().map(|snapshot| snapshot.schema().clone());
         drop(documents);

@@ -168,3 +168,29 @@ fn a_write_that_outlasts_the_segments_it_reads_tries_again() {
         }
     });
 }
+
+#[test]
+fn an_owner_that_may_be_stale_refuses_a_write_rather_than_report_damage() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            create(client).await;
+            client.await_index(NAME).await;
+            // A slow successor finds objects gone like this, once its own successor has collected them.
+            let key = built_segments(client).remove(0);
+            let segment = world.storage.read(&key);
+            world.storage.overwrite(&key, None);
+            fleet.replace_all().await;
+            world.wait_for(ms(10_000), || !fleet.holders(NAME).is_empty()).await.unwrap();
+            sleep(ms(3_000)).await;
+            let outage = world.sever(Place::Processes, Place::Bucket);
+            sleep(ms(1_200)).await;
+            let attempt =
+                client.try_once(fleet.holders(NAME)[0], NAME, remove(0), CALM_PATIENCE).await;
+            assert_eq!(attempt, Attempt::Refused(503));
+            world.storage.overwrite(&key, segment);
+            drop(outage);
+        },
+    );
+}
