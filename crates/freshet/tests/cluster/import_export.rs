@@ -1,6 +1,8 @@
 //! `freshet import` and `freshet export`.
 
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::fixture::{Cluster, Folder, until_true};
 use crate::table::Table;
@@ -105,6 +107,56 @@ async fn an_import_waits_out_a_full_backlog_and_the_death_of_the_owner() {
     let ran = tokio::join!(tool_with_input(&cluster, &line, &text), trouble).0.ok();
     assert!(ran.stderr.contains("4,000 rows") && !ran.stderr.contains(" 0 requests"), "{ran:?}");
     table.check(&cast.through_other).await;
+}
+
+/// Passes one connection on to `node`, and cuts it in place of acknowledging a write.
+async fn relay_until_acknowledged(client: TcpStream, node: &str) -> std::io::Result<bool> {
+    let (mut requests, mut to_client) = client.into_split();
+    let (mut replies, mut to_node) = TcpStream::connect(node).await?.into_split();
+    let answer = async {
+        loop {
+            let mut reply = Vec::with_capacity(1 << 16);
+            let ended = replies.read_buf(&mut reply).await? == 0;
+            if ended || String::from_utf8_lossy(&reply).contains("rows_upserted") {
+                return Ok(!ended);
+            }
+            to_client.write_all(&reply).await?;
+        }
+    };
+    tokio::select! {
+        copied = tokio::io::copy(&mut requests, &mut to_node) => copied.map(|_| false),
+        acknowledged = answer => acknowledged,
+    }
+}
+
+#[tokio::test]
+async fn a_batch_whose_reply_was_lost_does_not_undo_a_later_write() {
+    let cluster = Cluster::start(1, &[]).await;
+    let mut table = Table::new("resent", 4);
+    let text = lines(&mut table, 0..10, 1);
+    let (proxy, node) = (
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+        cluster.node(0).url().replace("http://", ""),
+    );
+    let line = format!(
+        "import resent - --metric euclidean_squared --url http://{}",
+        proxy.local_addr().unwrap()
+    );
+    let meddle = async {
+        while !relay_until_acknowledged(proxy.accept().await.unwrap().0, &node).await.unwrap() {}
+        table.upsert(&cluster.client(0), 0..5, 2).await;
+        loop {
+            let (mut client, mut node) =
+                (proxy.accept().await.unwrap().0, TcpStream::connect(&node).await.unwrap());
+            let _ = tokio::io::copy_bidirectional(&mut client, &mut node).await;
+        }
+    };
+    let ran = tokio::select! {
+        ran = tool_with_input(&cluster, &line, &text) => ran.ok(),
+        never = meddle => never,
+    };
+    assert!(!ran.stderr.contains(" 0 requests"), "{ran:?}");
+    table.check(&cluster.client(0)).await;
 }
 
 #[tokio::test]

@@ -73,6 +73,23 @@ async fn damage_to_any_needed_object_is_found_and_named() {
 }
 
 #[tokio::test]
+async fn a_seal_ends_an_epoch_and_vouches_for_the_entries_before_it() {
+    let cluster = stilled().await;
+    cluster.node(0).start().await.unwrap();
+    Table::new("still", 16).upsert(&cluster.client(0), 0..10, 5).await;
+    cluster.node(0).kill().await;
+    let beyond_seal = "freshet/namespaces/still/log/0000000001/000000000099";
+    let first_epoch = keys(&cluster, "namespaces/still/log/0000000001/").await;
+    plant(&cluster, beyond_seal, Some(vec![1; 50])).await;
+    let report = tool(&cluster, "verify still").await.ok().stdout;
+    assert!(report.contains("4 log entries"), "{report}");
+
+    let [.., last_entry, _seal] = &first_epoch[..] else { panic!("{first_epoch:?}") };
+    plant(&cluster, last_entry, None).await;
+    tool(&cluster, "verify still").await.failed(last_entry.split_once('/').unwrap().1);
+}
+
+#[tokio::test]
 async fn unused_objects_are_reported_and_nothing_is_changed() {
     let cluster = stilled().await;
     let unused = [
