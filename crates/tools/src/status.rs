@@ -66,7 +66,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn render(status: &Value, most_namespaces: usize) -> String {
-    let (nodes, indexers) = (lines(&status["nodes"]), lines(&status["indexers"]));
+    let (mut nodes, indexers) = (lines(&status["nodes"]), lines(&status["indexers"]));
+    nodes.sort_by_key(|node| node["name"].as_str());
     let mut namespaces = lines(&status["namespaces"]);
     namespaces.sort_by_key(|line| {
         Reverse(["backlog_bytes", "logical_bytes"].map(|key| line[key].as_u64()))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use freshet_format::{Block, BlockKey, Damaged, ObjectId};
 use freshet_model::{Changes, Document, Id, Scalar, ScalarType, Value, Vector};
-use freshet_search::{Chunk, Hidden, Search, Segment, SegmentInfo, Snapshot, fold, merge};
+use freshet_search::{Chunk, Hidden, Search, Segment, SegmentInfo, Snapshot, check, fold, merge};
 use rand::RngExt;
 
 use crate::generate::{Generator, ID_TYPES, attribute};
@@ -30,6 +30,7 @@ fn exercise(
     generator: &mut Generator,
 ) -> Result<(), Damaged> {
     let Table { objects, schema, .. } = table;
+    let checked = infos.iter().try_for_each(|info| objects.try_read(|it| check(schema, info, it)));
     let open = |info| objects.try_read(|reader| Segment::open(info, reader));
     let segments: Vec<_> = infos.iter().map(open).collect::<Result<_, _>>()?;
     let snapshot = objects.try_read(|it| Snapshot::open(schema.clone(), segments.clone(), it))?;
@@ -44,7 +45,9 @@ fn exercise(
     let ids: Vec<_> = (0..generator.ids).step_by(7).map(|number| generator.id(number)).collect();
     outcome = outcome.and(objects.try_read(|reader| snapshot.documents(&ids, reader)).map(drop));
     let inputs: Vec<_> = infos.iter().map(|info| (info.clone(), Hidden::default())).collect();
-    objects.try_read(|reader| merge(ObjectId(99), schema, &inputs, true, reader))?;
+    let merged = objects.try_read(|reader| merge(ObjectId(99), schema, &inputs, true, reader));
+    assert!(merged.is_ok() || checked.is_err(), "the check passed what a merge refuses");
+    merged?;
     outcome
 }
 
@@ -64,6 +67,9 @@ fn fuzz(seed: u64, ids: u32, trials: usize) -> usize {
     keys.sort();
     let directories: Vec<_> = infos.iter().map(|info| info.directory.key(info.object)).collect();
     exercise(&table, &infos, &mut generator).unwrap();
+    for info in &infos {
+        table.objects.try_read(|reader| check(&table.schema, info, reader)).unwrap();
+    }
 
     let mut detected = 0;
     for trial in 0..trials {
