@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use rand::seq::SliceRandom;
 
+use super::faults::owners;
 use crate::clock;
 use crate::load::Popularity;
 use crate::plan::Plan;
@@ -17,9 +18,10 @@ use crate::target::Target;
 /// A few large namespaces give few first queries, so they are made cold this many times.
 pub const LARGE_ROUNDS: usize = 8;
 
-/// Nodes release idle namespaces soon, and are given three times as long to do it.
+/// Nodes release idle namespaces soon.
 const RELEASE_SOON: &str = "--idle-release 2000";
-const RELEASE_WAIT: Duration = Duration::from_secs(6);
+const RELEASE_POLL: Duration = Duration::from_secs(1);
+const RELEASE_LIMIT: Duration = Duration::from_secs(300);
 
 /// Of many namespaces, this share is active at a time, and all of it is replaced in this long.
 const ACTIVE_SHARE: f64 = 0.05;
@@ -42,10 +44,23 @@ pub fn many_namespaces_plan() -> Plan {
 pub async fn released(session: &mut Session, rounds: usize) -> Result<()> {
     let target = session.populate().await?;
     for _ in 0..rounds {
-        tokio::time::sleep(RELEASE_WAIT).await;
+        let released = tokio::time::timeout(RELEASE_LIMIT, await_release(session, &target));
+        released.await.context("idle namespaces are not released")??;
         first_queries(session, &target).await?;
     }
     sum_up(session)
+}
+
+async fn await_release(session: &Session, target: &Target) -> Result<()> {
+    loop {
+        let is_none_served =
+            owners(&*session.cluster()?, target).await?.iter().all(String::is_empty);
+        // The last release's swap may still be on its way.
+        tokio::time::sleep(RELEASE_POLL).await;
+        if is_none_served {
+            return Ok(());
+        }
+    }
 }
 
 pub async fn after_a_crash(session: &mut Session) -> Result<()> {

@@ -45,7 +45,9 @@ struct Failure {
 }
 
 pub fn many_nodes_plan() -> Plan {
-    Plan { nodes: 64, node_flags: "--threads 2", seconds: 25.0, ..Plan::HEADLINE.scaled(0.2) }
+    // A 64th of one machine's cache would not hold the hot namespace. Few nodes come near this limit.
+    let node_flags = "--threads 2 --cache-memory 1GiB";
+    Plan { nodes: 64, node_flags, seconds: 25.0, ..Plan::HEADLINE.scaled(0.2) }
 }
 
 pub async fn failover(session: &mut Session) -> Result<()> {

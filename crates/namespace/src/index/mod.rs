@@ -12,4 +12,5 @@ mod schedule;
 
 pub use indexer::Indexer;
 pub(crate) use job::Work;
+pub(crate) use policy::is_merged;
 pub(crate) use schedule::run;

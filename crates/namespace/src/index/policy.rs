@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use freshet_host::Instant;
+use freshet_search::{SegmentInfo, Snapshot};
 
 /// A busy namespace is folded this often, which keeps its tail to a second or two of writes.
 const FOLD_INTERVAL: Duration = Duration::from_secs(1);
@@ -77,6 +78,10 @@ pub(super) struct Shape {
 }
 
 impl Shape {
+    pub fn of(&SegmentInfo { bytes, rows, tombstones, .. }: &SegmentInfo, hidden: u32) -> Self {
+        Self { bytes, rows, hidden, tombstones, ..Self::default() }
+    }
+
     fn hidden_bytes(&self) -> u64 {
         (u128::from(self.bytes) * u128::from(self.hidden) / u128::from(self.rows.max(1))) as u64
     }
@@ -96,6 +101,12 @@ pub(super) fn may_fold(segments: &[Shape]) -> bool {
     let unmerged = segments.iter().filter(|shape| shape.bulk() < MAX_SEGMENT_BYTES / 4);
     unmerged.count() < MAX_UNMERGED_SEGMENTS
         || choose_merge(segments, false).is_none() && segments.iter().all(|shape| !shape.merging)
+}
+
+/// Whether no merge would be worth doing, even once writes have stopped.
+pub(crate) fn is_merged(snapshot: &Snapshot) -> bool {
+    let shapes = snapshot.segments().map(|(segment, hidden)| Shape::of(segment.info(), hidden));
+    choose_merge(&shapes.collect::<Vec<_>>(), true).is_none()
 }
 
 /// A tombstone is needed only while an older segment holds a row that it might be hiding.

@@ -169,15 +169,8 @@ impl Publisher {
                 self.purge_times.insert(info.object, time);
                 overdue = self.is_due(time, now) || is_retiring;
             }
-            let (bytes, rows, tombstones) = (info.bytes, info.rows, info.tombstones);
-            shapes.push(Shape {
-                bytes,
-                rows,
-                hidden,
-                tombstones,
-                merging: self.merges.iter().any(is_input),
-                overdue,
-            });
+            let merging = self.merges.iter().any(is_input);
+            shapes.push(Shape { merging, overdue, ..Shape::of(info, hidden) });
         }
         shapes
     }

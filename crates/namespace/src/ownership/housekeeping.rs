@@ -14,6 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::usage::Record;
 use super::{Registry, shedding};
+use crate::index::is_merged;
 use crate::namespace::Namespace;
 use crate::peer::{self, Message};
 use crate::state::{Documents, State};
@@ -137,7 +138,8 @@ fn choose(
     Ok(standby_news(namespace, &documents, record, view))
 }
 
-/// Has an idle namespace purged, so that it leaves nothing to sweep. True once it should be released.
+/// Has an idle namespace purged, so that it leaves nothing to sweep, and merged, so that it opens
+/// quickly. True once it should be released.
 fn retire_if_idle(namespace: &Namespace, record: &Record, now: Instant) -> Result<bool, Error> {
     let idle_from = match record.last_used {
         Some(used) => used + namespace.context.settings.idle_release,
@@ -147,7 +149,9 @@ fn retire_if_idle(namespace: &Namespace, record: &Record, now: Instant) -> Resul
     if namespace.retiring.swap(is_idle, Ordering::Relaxed) != is_idle {
         namespace.changed.notify_one();
     }
-    Ok(is_idle && (namespace.read(State::is_purged)? || now >= idle_from + PURGE_LIMIT))
+    let is_done =
+        |state: &State| state.is_purged() && state.documents.snapshot().is_none_or(is_merged);
+    Ok(is_idle && (namespace.read(is_done)? || now >= idle_from + PURGE_LIMIT))
 }
 
 /// What the node that would take a busy namespace over has not yet been asked to warm.
