@@ -39,6 +39,8 @@ pub(crate) struct Request {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     pub(crate) may_claim: bool,
+    /// The router only remembers this node as the owner, so if it is not, it need not read the head.
+    pub(crate) from_memory: bool,
     pub(crate) waited: Duration,
     pub(crate) time_left: Duration,
 }

@@ -46,6 +46,9 @@ impl Owner {
         attempt: Attempt,
         arrived: Instant,
     ) -> Outcome {
+        if attempt.from_memory && !attempt.may_claim && !self.namespaces.holds(&request.name) {
+            return Outcome::Elsewhere(None);
+        }
         let began = self.host.now();
         let call = Call {
             name: request.name.clone(),
@@ -84,7 +87,7 @@ impl Owner {
 
     async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         let (write, mut memory) = self.parse(work, api::parse_write).await?;
-        self.check_awake(work)?;
+        self.check_writable(work)?;
         let outcome = match write {
             api::Write::Batch(batch) => {
                 memory.cover_parsed(batch.memory_bytes()).map_err(Failure::Error)?;
@@ -108,13 +111,13 @@ impl Owner {
         let (namespaces, call) = (&self.namespaces, &work.call);
         let body = match work.request.operation {
             Operation::Delete => {
-                self.check_awake(work)?;
+                self.check_writable(work)?;
                 namespaces.delete(call, work.key()).await?;
                 api::render_delete()
             }
             Operation::UpdateSchema => {
                 let (update, _memory) = self.parse(work, api::parse_schema_update).await?;
-                self.check_awake(work)?;
+                self.check_writable(work)?;
                 namespaces.write(call, Arc::new(update), work.key()).await?;
                 // The update is done, so no failure from here on may say that nothing was.
                 let unread = |_| Error::Unsettled("the new schema could not be read back".into());
@@ -156,9 +159,13 @@ impl Owner {
     }
 
     /// A write held across a pause may have been resent elsewhere since, and then overwritten.
-    fn check_awake(&self, work: &Work<'_>) -> Result<(), Failure> {
+    /// One let in during an outage would only wait, and end with its outcome unknown.
+    fn check_writable(&self, work: &Work<'_>) -> Result<(), Failure> {
         if work.call.arrived < self.cluster.last_woke() {
             return Err(Failure::Error(held_across_pause()));
+        }
+        if self.cluster.is_in_outage() {
+            return Err(Failure::Error(Error::Unavailable("the bucket is unreachable".into())));
         }
         Ok(())
     }

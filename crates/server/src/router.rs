@@ -93,7 +93,7 @@ impl Router {
                 }
                 None => Outcome::Unavailable("no node can take the namespace".into()),
             };
-            match progress.after(outcome, host.now()) {
+            match progress.after(outcome, host.now(), || cluster.is_in_outage()) {
                 Next::Reply(reply) => return reply,
                 Next::Retry => {}
                 Next::BackOff(pause) => Box::pin(self.back_off(pause, &view)).await,
@@ -113,6 +113,7 @@ impl Router {
         let now = host.now();
         let attempt = Attempt {
             may_claim: target.may_claim,
+            from_memory: progress.told.is_none(),
             waited: now - progress.received,
             time_left: progress.deadline - now,
         };
@@ -206,7 +207,7 @@ impl Progress {
         }
     }
 
-    fn after(&mut self, outcome: Outcome, now: Instant) -> Next {
+    fn after(&mut self, outcome: Outcome, now: Instant, is_hopeless: impl Fn() -> bool) -> Next {
         let reason = match outcome {
             // A 4xx promises that nothing was applied, which is no longer known.
             Outcome::Replied(reply) if self.unsettled && reply.status != 200 => {
@@ -233,7 +234,7 @@ impl Progress {
         let pause = self.back_off;
         self.back_off = LONGEST_BACK_OFF.min(pause * 2);
         // Jitter may lengthen the pause by half.
-        if now + pause * 2 >= self.deadline {
+        if now + pause * 2 >= self.deadline || is_hopeless() {
             return Next::Reply(self.give_up(reason));
         }
         Next::BackOff(pause)

@@ -25,6 +25,8 @@ use crate::{CallError, Incarnation, Role, Service, Standing, Transport, View};
 const JOIN_LIMIT: Duration = Duration::from_secs(60);
 /// How long to wait for the roster to show a change of our own.
 const CHANGE_LIMIT: Duration = Duration::from_secs(5);
+/// Requests are held through a shorter loss of the bucket. Through a longer one they would pile up.
+const OUTAGE_AFTER: Duration = Duration::from_secs(3);
 /// How long a call waits for a roster that is new enough to show its callee.
 const UNSEEN_LIMIT: Duration = Duration::from_secs(1);
 
@@ -111,6 +113,9 @@ impl Cluster {
         if self.shared.is_proved(incarnation, asked) {
             return Ok(());
         }
+        if self.is_in_outage() {
+            return Err(NoProof::TimedOut);
+        }
         let proof = reader::wait_for_proof(&self.shared, incarnation, asked);
         self.shared.host.until(deadline, proof).await.unwrap_or(Err(NoProof::TimedOut))
     }
@@ -119,6 +124,12 @@ impl Cluster {
     pub fn is_ready(&self) -> bool {
         let (state, now) = self.shared.lock();
         self.shared.proof.load().as_deref().is_some_and(|&proof| state.lease.is_current(proof, now))
+    }
+
+    /// Whether the bucket has been silent for so long that requests should be refused, not held.
+    pub fn is_in_outage(&self) -> bool {
+        let (state, now) = self.shared.lock();
+        state.lease.reach(Duration::ZERO, now).cut_off_for.is_some_and(|it| it > OUTAGE_AFTER)
     }
 
     /// When this process last woke from a long pause. Writes that it accepted earlier are dropped.
