@@ -40,7 +40,8 @@ fn flags_from(text: &str, subcommand: &Command, given: &ArgMatches) -> Result<Ve
         let value = match value {
             Value::String(text) => text,
             Value::Integer(number) => number.to_string(),
-            _ => bail!("`{setting}` must be a string or a whole number"),
+            Value::Float(number) => number.to_string(),
+            _ => bail!("`{setting}` must be a string or a number"),
         };
         if given.value_source(flag.get_id().as_str()) <= Some(ValueSource::DefaultValue) {
             flags.push(format!("--{long}={value}").into());
