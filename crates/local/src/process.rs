@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use freshet_client::Client;
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
 
 use crate::identity::Port;
 use crate::launch::launch;
@@ -133,9 +133,15 @@ impl Process {
         }
     }
 
-    /// SIGSTOP.
+    /// SIGSTOP. Returns once it has stopped: on a busy machine, its threads can run on for tens of
+    /// milliseconds after the signal is sent.
     pub fn pause(&self) {
-        self.signal(Signal::STOP);
+        self.if_alive(|child| {
+            let pid = Pid::from_child(child);
+            rustix::process::kill_process(pid, Signal::STOP)?;
+            let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            rustix::io::retry_on_intr(|| rustix::process::waitid(WaitId::Pid(pid), until))
+        });
     }
 
     /// SIGCONT.
