@@ -30,11 +30,16 @@ pub(crate) async fn check(workload: &Workload) {
             client.await_index(namespace).await;
         }
     }
-    let marks = read_everything(workload).await;
+    let mut marks = read_everything(workload).await;
     client.check();
     // Receipts, and so chores, last for minutes, which only some runs sit through.
     let is_thorough = world.dice.chance(0.1);
-    await_collection(client, &marks, is_thorough).await;
+    while let Err(garbage) = await_collection(client, &marks, is_thorough).await {
+        // A write of unknown outcome may have taken effect after the read. Nothing else excuses it,
+        // and the history, which gets this read too, must explain the difference.
+        let earlier = std::mem::replace(&mut marks, read_everything(workload).await);
+        assert!(marks != earlier, "garbage: {garbage}");
+    }
 
     fleet.replace_all().await;
     world.storage.take_requests();
@@ -74,13 +79,16 @@ async fn read_everything(workload: &Workload) -> Marks {
 
 /// With no further request, the bucket must come to hold each live row once, in a segment, and no
 /// trace of any other row.
-async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) {
+async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> Result<(), String> {
     let (world, settings) = (&client.fleet.world, &client.fleet.plan.settings);
     let give_up = world.now() + settings.purge_within + COLLECTION_LIMIT;
     while let Some(garbage) = find_garbage(client, live, is_thorough) {
-        assert!(world.now() < give_up, "garbage: {garbage}");
+        if world.now() >= give_up {
+            return Err(garbage);
+        }
         sleep(ms(2_000)).await;
     }
+    Ok(())
 }
 
 fn find_garbage(client: &Client, live: &Marks, is_thorough: bool) -> Option<String> {
