@@ -97,7 +97,7 @@ impl Run {
             self.query("bucket", object).await?;
         }
         let warm = async |object: u64| {
-            self.cache.warm(&object.to_string(), ObjectId(object.into()), &self.blocks).await
+            self.cache.warm(&object.to_string(), ObjectId(object.into()), &self.blocks, 0).await
         };
         let megabytes = self.objects * BLOCKS * u64::from(BLOCK_BYTES) / 1_000_000;
         self.timed(&format!("warming {megabytes} MB"), try_join_all((0..self.objects).map(warm)))

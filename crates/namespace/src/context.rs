@@ -64,7 +64,7 @@ impl Context {
         }
     }
 
-    /// Frees the memory of replaced segments, once the queries that hold them have had time to finish.
+    /// Frees the cache space of replaced segments, once the queries that hold them have had time to finish.
     pub fn forget(&self, segments: Vec<Arc<Segment>>) {
         if segments.is_empty() {
             return;

@@ -85,12 +85,19 @@ impl<'a> Loader<'a> {
     /// Brings whole segments into the caches, without hurry.
     pub async fn warm(&self, segments: &[Arc<Segment>]) -> Result<(), Error> {
         for segment in segments {
-            let object = segment.info().object;
-            let key = Part::Segment(object).key(self.name);
-            let (cache, blocks) = (self.context.cache.clone(), segment.blocks());
-            cache.warm(&key, object, &blocks).await.map_err(|error| fetch_failed(&key, error))?;
-            self.context.host.compute(Lane::Write, move || cache.shelve(object, &blocks)).await;
+            self.warm_claiming(segment, 0).await?;
         }
+        Ok(())
+    }
+
+    /// The same for one segment, whose most useful `claimed_bytes` go to memory even if it is full.
+    pub async fn warm_claiming(&self, segment: &Segment, claimed_bytes: u64) -> Result<(), Error> {
+        let object = segment.info().object;
+        let key = Part::Segment(object).key(self.name);
+        let (cache, blocks) = (self.context.cache.clone(), segment.blocks());
+        let warmed = cache.warm(&key, object, &blocks, claimed_bytes).await;
+        warmed.map_err(|error| fetch_failed(&key, error))?;
+        self.context.host.compute(Lane::Write, move || cache.shelve(object, &blocks)).await;
         Ok(())
     }
 

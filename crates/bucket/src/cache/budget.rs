@@ -13,6 +13,8 @@ pub(super) struct Shares {
     pub disk_reads: u64,
     pub disk_writes: u64,
     pub warming: u64,
+    /// New objects that are being kept off the disk.
+    pub young: u64,
     /// The size of each of the disk's two write buffers.
     pub disk_buffer: u64,
 }
@@ -27,6 +29,7 @@ impl Shares {
             disk_writes: (limit / 16).clamp(16 * MIB, 256 * MIB),
             // At 150 ms a round trip the ceiling is about 500 MB/s, and leaves the rest to queries.
             warming: (limit / 8).clamp(16 * MIB, 96 * MIB),
+            young: (limit / 16).min(512 * MIB),
             disk_buffer: (limit / 64).clamp(2 * MIB, 16 * MIB),
         }
     }
@@ -34,7 +37,7 @@ impl Shares {
     /// What is left for blocks. Under a small limit the floors above would leave nothing, so no
     /// more than a quarter is set aside: they are seldom all in use at once.
     pub(super) fn blocks(&self, with_disk: bool) -> u64 {
-        let for_disk = self.disk_reads + self.disk_writes + 3 * self.disk_buffer;
+        let for_disk = self.disk_reads + self.disk_writes + self.young + 3 * self.disk_buffer;
         let transit = self.bucket_reads + self.warming + if with_disk { for_disk } else { 0 };
         self.limit - transit.min(self.limit / 4)
     }

@@ -17,4 +17,6 @@ pub trait Disk: Send + Sync + 'static {
     async fn read(&self, keys: Vec<BlockKey>) -> Vec<Option<Bytes>>;
     /// Stores the blocks, in place of any earlier copies, or gives up.
     async fn write(&self, blocks: Vec<(BlockKey, Bytes)>);
+    /// Says that the blocks will not be read again, so their space should be reused first. Does no I/O.
+    fn discard(&self, keys: Vec<BlockKey>);
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_format::{BlockKey, BlockRef, BlockSource, ObjectId};
+use freshet_format::{BlockKey, BlockRef, ObjectId};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
@@ -54,7 +54,7 @@ impl Cache {
         let mut fetched = Fetched::default();
         while !range.is_empty() {
             let next = BlockKey { object, offset: range.start };
-            let Some(block) = self.0.memory.get(next) else { break };
+            let Some(block) = self.0.at_hand(next) else { break };
             range.start = end_of(next, &block);
             fetched.blocks.push((next, block));
         }
@@ -84,7 +84,7 @@ impl Tiers {
         let mut loads = self.loads.lock();
         for &block in blocks {
             let name = block.key(object);
-            if let Some(found) = self.memory.get(name) {
+            if let Some(found) = self.at_hand(name) {
                 at_hand.blocks.push((name, found));
             } else if let Some((id, load)) = loads.join(&Wanted::Block(name)) {
                 // Replaces only another handle on the same load, so never drops the last.

@@ -151,4 +151,10 @@ impl Disk for LocalDisk {
             self.reopen_later();
         }
     }
+
+    fn discard(&self, keys: Vec<BlockKey>) {
+        if let Some(regions) = self.for_writing() {
+            keys.into_iter().for_each(|key| regions.discard(key));
+        }
+    }
 }

@@ -107,6 +107,17 @@ impl Memory {
         self.report();
     }
 
+    /// Keeps the blocks as if they had been read again, so that they outlast idle ones.
+    pub(super) fn insert_as_used(&self, blocks: &[(BlockKey, Block)]) {
+        for (key, block) in blocks {
+            if self.blocks.get(key).is_none() {
+                self.blocks.insert(*key, block.clone());
+                self.blocks.get(key);
+            }
+        }
+        self.report();
+    }
+
     /// Whether `bytes` more would fit with nothing evicted, leaving slack for uneven shards.
     pub(super) fn has_room_for(&self, bytes: u64) -> bool {
         (self.blocks.weight() + bytes) as f64 <= self.blocks.capacity() as f64 * HOT_SHARE

@@ -14,6 +14,7 @@ mod runs;
 mod sharing;
 mod tiers;
 mod warm;
+mod young;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub use disk::Disk;
 use local_disk::LocalDisk;
 use memory::Memory;
 use sharing::Loads;
+use young::Young;
 
 /// Why blocks could not be had.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -68,6 +70,7 @@ struct Tiers {
     disk: Option<Arc<dyn Disk>>,
     memory: Arc<Memory>,
     memory_bytes: u64,
+    young: Young,
     loads: Loads,
     // Apart, so that a read from disk never waits for the bucket, nor a query for warming.
     bucket_reads: Budget,
@@ -86,6 +89,7 @@ impl Cache {
             memory: Arc::new(Memory::new(shares.blocks(disk.is_some()))),
             disk,
             memory_bytes,
+            young: Young::new(shares.young),
             loads: Loads::default(),
             bucket_reads: Budget::new(shares.bucket_reads),
             disk_reads: Budget::new(shares.disk_reads),
@@ -120,6 +124,9 @@ impl Cache {
 
     /// Waits for what is on its way to disk, for the next process to find.
     pub async fn close(&self) {
+        for object in self.0.young.objects() {
+            self.0.save_young(object).await;
+        }
         drop(self.0.disk_writes.take(u64::MAX).await);
     }
 
@@ -143,8 +150,20 @@ impl Cache {
         self.0.memory.shelve(object, blocks);
     }
 
-    /// Frees the memory of blocks that no snapshot needs any more.
+    /// The size of those of the blocks that are in memory.
+    pub fn resident_bytes_of(&self, object: ObjectId, blocks: &[BlockRef]) -> u64 {
+        let resident =
+            blocks.iter().filter(|block| self.0.memory.peek(block.key(object)).is_some());
+        resident.map(|block| block.range().end - block.offset).sum()
+    }
+
+    /// Frees the memory and the disk space of an object that no snapshot needs any more.
     pub fn forget(&self, object: ObjectId, blocks: &[BlockRef]) {
-        self.0.memory.remove(blocks.iter().map(|block| block.key(object)));
+        let keys = || blocks.iter().map(|block| block.key(object));
+        self.0.young.remove(object);
+        self.0.memory.remove(keys());
+        if let Some(disk) = &self.0.disk {
+            disk.discard(keys().collect());
+        }
     }
 }

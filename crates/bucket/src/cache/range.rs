@@ -68,7 +68,7 @@ impl Tiers {
         let mut blocks = Vec::new();
         while !range.is_empty() {
             let next = BlockKey { object, offset: range.start };
-            let block = match self.memory.peek(next).or_else(|| read_ahead.remove(&next)) {
+            let block = match self.peek(next).or_else(|| read_ahead.remove(&next)) {
                 None if self.host.now() < deadline => self.read_one(next).await,
                 at_hand => at_hand,
             };

@@ -1,8 +1,8 @@
 //! A directory of equal regions, kept by foyer on threads of its own.
 //!
 //! foyer silently drops what overflows its write buffer, so blocks are cut into small pieces and
-//! let in no faster than they are flushed. Space is reused oldest first; a block read shortly
-//! before its turn is written anew. Calls here have no time limits.
+//! let in no faster than they are flushed. A region that is largely discarded is reused first, or else
+//! the oldest; a block read shortly before its turn is written anew. Calls here have no time limits.
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foyer::{
-    Age, BlockEngineConfig, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCacheBuilder, Load,
-    RecoverMode, Spawner,
+    Age, BlockEngineConfig, DeviceBuilder, FifoPicker, FsDeviceBuilder, HybridCache,
+    HybridCacheBuilder, InvalidRatioPicker, Load, RecoverMode, Spawner,
 };
 use freshet_format::BlockKey;
 use futures::future::join_all;
@@ -33,6 +33,8 @@ const LEAST_REGION_BYTES: u64 = 1 << 20;
 const USUAL_REGION_BYTES: u64 = 16 << 20;
 /// foyer's offsets within a region have 32 bits.
 const MOST_REGION_BYTES: u64 = 2 << 30;
+/// A region of which this much is discarded is reused before the oldest, which may be wholly live.
+const LEAST_DISCARDED_SHARE: f64 = 0.5;
 const WORKER_THREADS: usize = 4;
 /// Reads and writes that the device may have queued.
 const IO_THREADS: usize = 32;
@@ -85,6 +87,14 @@ impl Regions {
 
     pub(super) fn may_hold(&self, key: BlockKey) -> bool {
         self.engine.storage().may_contains(&piece_key(key, 0))
+    }
+
+    pub(super) fn discard(&self, key: BlockKey) {
+        let storage = self.engine.storage();
+        let pieces = (0..).map(|number| piece_key(key, number));
+        pieces
+            .take_while(|piece| storage.may_contains(piece))
+            .for_each(|piece| storage.delete(&piece));
     }
 
     /// `None` if foyer broke down.
@@ -174,6 +184,10 @@ impl Layout {
             .build()?;
         let config = BlockEngineConfig::new(device)
             .with_block_size(self.region_bytes as usize)
+            .with_eviction_pickers(vec![
+                Box::new(InvalidRatioPicker::new(LEAST_DISCARDED_SHARE)),
+                Box::new(FifoPicker::default()),
+            ])
             .with_recover_concurrency(IO_THREADS)
             .with_buffer_pool_size(self.buffer_bytes as usize)
             .with_submit_queue_size_threshold(self.buffer_bytes as usize);

@@ -108,7 +108,7 @@ impl Tiers {
 
     /// Writes blocks to the disk, if there is one that takes them.
     pub(super) async fn write_disk(&self, blocks: Blocks) {
-        let Some(disk) = &self.disk else { return };
+        let Some(disk) = self.disk.as_ref().filter(|_| !self.young.takes(&blocks)) else { return };
         let mut blocks = blocks.into_iter().peekable();
         while blocks.peek().is_some() && disk.writable_bytes() > 0 {
             let (mut batch, mut bytes) = (Vec::new(), 0);
@@ -127,7 +127,7 @@ impl Tiers {
     /// As `write_disk`, in the background, and not at all if the disk is falling behind: no query
     /// waits for a write.
     pub(super) fn write_disk_behind(self: &Arc<Self>, blocks: &[(BlockKey, Block)]) {
-        if blocks.is_empty() || self.disk_writable_bytes() == 0 {
+        if blocks.is_empty() || self.young.takes(blocks) || self.disk_writable_bytes() == 0 {
             return;
         }
         let Some(loan) = self.disk_writes.try_take(payload_bytes(blocks)) else {

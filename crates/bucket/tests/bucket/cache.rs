@@ -39,6 +39,9 @@ impl Disk for MapDisk {
     async fn write(&self, blocks: Vec<(BlockKey, Bytes)>) {
         self.0.lock().extend(blocks);
     }
+
+    /// It never needs the space, so tests can use `forget` to empty only the memory.
+    fn discard(&self, _: Vec<BlockKey>) {}
 }
 
 fn cache(memory_bytes: u64, disk: Option<Arc<dyn Disk>>) -> (Arc<Scripted>, Cache) {
@@ -170,6 +173,44 @@ async fn neither_a_scan_nor_warming_evicts_the_blocks_in_use() {
     assert_eq!(hot.in_memory(&cache), 200);
     assert!(warmed.in_memory(&cache) > 100 && cache.resident_bytes() <= 32 * MIB);
     assert_eq!(warmed.scan(&cache).await, 0, "what did not fit in memory is on disk");
+}
+
+#[tokio::test(start_paused = true)]
+async fn warming_that_claims_memory_displaces_idle_blocks_and_not_those_in_use() {
+    let (store, cache) = cache(64 * MIB, None);
+    let idle = Segment::plant(&store, "idle", 1, repeat_n(50_000, 1000)).await;
+    let busy = Segment::plant(&store, "busy", 2, repeat_n(50_000, 200)).await;
+    let new = Segment::plant(&store, "new", 3, repeat_n(50_000, 600)).await;
+    for segment in [&busy, &idle, &busy] {
+        segment.scan(&cache).await;
+    }
+    let claimed = &new.blocks[..300];
+    let claimed_bytes = claimed[299].range().end;
+    cache.warm("new", new.object, &new.blocks, claimed_bytes).await.unwrap();
+    assert_eq!(cache.resident_bytes_of(new.object, claimed), claimed_bytes);
+    assert_eq!((new.in_memory(&cache), busy.in_memory(&cache)), (300, 200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_held_back_needs_no_bucket_and_reaches_the_disk_only_if_it_lasts() {
+    let disk = Arc::new(MapDisk::default());
+    let (store, cache) = cache(64 * MIB, Some(disk.clone()));
+    let on_disk = |segment: &Segment| {
+        segment.blocks.iter().filter(|block| disk.may_hold(block.key(segment.object))).count()
+    };
+    let filler = Segment::plant(&store, "filler", 1, repeat_n(50_000, 1200)).await;
+    filler.scan(&cache).await;
+    let brief = Segment::plant(&store, "brief", 2, repeat_n(10_000, 100)).await;
+    let lasting = Segment::plant(&store, "lasting", 3, repeat_n(10_000, 100)).await;
+    for segment in [&brief, &lasting] {
+        cache.hold_back(segment.object, segment.bytes);
+        segment.warm(&cache).await;
+        assert_eq!((segment.in_memory(&cache), on_disk(segment)), (0, 0));
+        assert_eq!(segment.scan(&cache).await, 0);
+    }
+    cache.forget(brief.object, &brief.blocks);
+    store.host.sleep(ms(60_000)).await;
+    assert_eq!((on_disk(&brief), on_disk(&lasting)), (0, 100));
 }
 
 #[tokio::test(start_paused = true)]

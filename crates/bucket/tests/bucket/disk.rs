@@ -70,11 +70,14 @@ async fn a_burst_of_blocks_of_any_size_reaches_the_disk_whole_and_survives_a_res
 async fn what_a_query_fetched_is_on_disk_after_closing() {
     let machine = Machine::new();
     let segment = Segment::plant(&machine.store, "a", 1, repeat_n(30_000, 200)).await;
+    let young = Segment::plant(&machine.store, "b", 2, repeat_n(30_000, 10)).await;
     let cache = machine.start(64 * MIB).await;
-    assert_eq!(segment.fetch_range(&cache).await, 200);
+    cache.hold_back(young.object, young.bytes);
+    assert_eq!((segment.fetch_range(&cache).await, young.scan(&cache).await), (200, 10));
     cache.close().await;
     drop(cache);
-    assert_eq!(segment.scan(&machine.start(64 * MIB).await).await, 0);
+    let cache = machine.start(64 * MIB).await;
+    assert_eq!((segment.scan(&cache).await, young.scan(&cache).await), (0, 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -118,12 +121,29 @@ async fn a_full_cache_stays_within_its_limit_and_keeps_the_newest() {
         let segment =
             Segment::plant(&machine.store, &id.to_string(), id, repeat_n(50_000, 200)).await;
         segment.warm(&cache).await;
-        cache.forget(segment.object, &segment.blocks);
         segments.push(segment);
     }
+    drop(cache);
+    let cache = machine.start(32 * MIB).await;
     assert_eq!(segments[9].scan(&cache).await, 0);
     assert_eq!(segments[0].scan(&cache).await, 200);
     assert!(machine.disk_bytes() <= 32 * MIB);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forgotten_objects_make_way_before_older_ones_that_are_still_wanted() {
+    let machine = Machine::new();
+    let cache = machine.start(64 * MIB).await;
+    let old = Segment::plant(&machine.store, "old", 0, repeat_n(50_000, 600)).await;
+    old.warm(&cache).await;
+    for id in 1..15 {
+        let brief =
+            Segment::plant(&machine.store, &id.to_string(), id, repeat_n(50_000, 200)).await;
+        brief.warm(&cache).await;
+        cache.forget(brief.object, &brief.blocks);
+    }
+    let lost = old.scan(&cache).await;
+    assert!(lost < 80, "{lost} lost: more than share a region with forgotten blocks");
 }
 
 /// Writes are made to fail by a limit on file sizes. That binds a whole process, so the test runs

@@ -54,7 +54,7 @@ impl Segment {
     }
 
     pub async fn warm(&self, cache: &Cache) {
-        cache.warm(&self.key, self.object, &self.blocks).await.unwrap();
+        cache.warm(&self.key, self.object, &self.blocks, 0).await.unwrap();
     }
 
     /// How many blocks a query finds in memory.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use freshet_cluster::{Role, Service};
-use freshet_format::envelope;
+use freshet_format::{ObjectId, envelope};
+use freshet_host::Lane;
 use freshet_model::{Error, Name};
 use freshet_search::{Segment, SegmentInfo};
 
@@ -32,6 +33,7 @@ impl Namespace {
         let (context, time_limit, kind) = (&self.context, work.time_limit(), work.kind());
         let output = self.new_output(Part::Segment, time_limit);
         self.mark_chores().await?;
+        let merged = work.merged_objects();
         let job =
             Job { source: source.clone(), target: self.name.clone(), output: output.id(), work };
         let result = context.host.timeout(time_limit, self.send(job, fallback)).await;
@@ -39,7 +41,7 @@ impl Namespace {
         let outcome = if result.is_ok() { "done" } else { "failed" };
         metrics::counter!("freshet_jobs_total", "work" => kind, "outcome" => outcome).increment(1);
         let segment = match result? {
-            Some(info) if info.object == output.id() => Some(self.load(info).await?),
+            Some(info) if info.object == output.id() => Some(self.load(info, &merged).await?),
             Some(_) => return Err(unavailable("the indexer built another segment")),
             None => None,
         };
@@ -68,10 +70,29 @@ impl Namespace {
     }
 
     /// Brings a segment into the caches before any query needs it, so publishing causes no cliff.
-    async fn load(&self, info: SegmentInfo) -> Result<Arc<Segment>, Error> {
+    async fn load(&self, info: SegmentInfo, merged: &[ObjectId]) -> Result<Arc<Segment>, Error> {
+        self.context.cache.hold_back(info.object, info.bytes);
         let mut loader = Loader::new(&self.context, &self.name);
         let segment = loader.open(&[info], |mut opened, _| Ok(opened.remove(0))).await?;
-        loader.warm(std::slice::from_ref(&segment)).await?;
+        loader.warm_claiming(&segment, self.memory_due(merged).await?).await?;
         Ok(segment)
+    }
+
+    /// How much memory a new segment may take from others: as much as queries now find there of
+    /// what it replaces. A fold replaces the tail, all of which is in memory.
+    async fn memory_due(&self, merged: &[ObjectId]) -> Result<u64, Error> {
+        let (host, cache) = (&self.context.host, self.context.cache.clone());
+        if !self.usage.is_being_searched(host.now()) {
+            return Ok(0);
+        }
+        if merged.is_empty() {
+            return Ok(u64::MAX);
+        }
+        let mut inputs = self.read(|state| state.documents.segments())?;
+        inputs.retain(|segment| merged.contains(&segment.info().object));
+        let resident = move |input: &Arc<Segment>| {
+            cache.resident_bytes_of(input.info().object, &input.blocks())
+        };
+        Ok(host.compute(Lane::Write, move || inputs.iter().map(resident).sum()).await)
     }
 }

@@ -105,6 +105,14 @@ impl Work {
         for_bytes.saturating_add(MEMORY_PER_MERGED_ROW.saturating_mul(rows))
     }
 
+    /// The segments that a merge replaces. A fold has none.
+    pub fn merged_objects(&self) -> Vec<ObjectId> {
+        match &self.inputs {
+            Inputs::Log { .. } => Vec::new(),
+            Inputs::Segments(segments) => segments.iter().map(|(info, _)| info.object).collect(),
+        }
+    }
+
     pub fn time_limit(&self) -> Duration {
         LEAST_TIME_LIMIT + Duration::from_secs(self.input_bytes() / SLOWEST_BYTES_PER_SECOND)
     }

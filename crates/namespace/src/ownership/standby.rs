@@ -27,6 +27,7 @@ impl Registry {
             self.context.forget(replaced);
         }
         segments.retain(|info| kept.iter().all(|old| old.info() != info));
+        segments.iter().for_each(|info| self.context.cache.hold_back(info.object, info.bytes));
         let mut loader = Loader::new(&self.context, name);
         let new = loader.open(&segments, |opened, _| Ok(opened)).await?;
         loader.warm(&new).await?;

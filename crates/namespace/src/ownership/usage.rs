@@ -1,6 +1,6 @@
 //! How much each namespace is used. Requests only add to counters; housekeeping does the rest.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
@@ -14,11 +14,15 @@ const REQUEST_WORK: Duration = Duration::from_micros(20);
 /// Rates are averaged over about this long, so that a burst moves no namespace.
 const SMOOTHING: Duration = Duration::from_secs(3);
 
+/// For this long after a search, another is expected.
+const SEARCHED_LATELY: Duration = Duration::from_secs(30);
+
 #[derive(Default)]
 pub(crate) struct Usage {
-    /// Both since the last tick.
+    /// All three since the last tick.
     requests: AtomicU64,
     search_nanos: AtomicU64,
+    was_searched: AtomicBool,
     pub(super) record: Mutex<Record>,
 }
 
@@ -29,6 +33,7 @@ pub(super) struct Record {
     last_seen: Option<Instant>,
     /// `None` if only a sweep has wanted it.
     pub last_used: Option<Instant>,
+    last_searched: Option<Instant>,
     pub requests_per_second: f64,
     /// The cores that it keeps busy.
     pub load: f64,
@@ -49,6 +54,12 @@ impl Usage {
 
     pub fn note_search(&self, took: Duration) {
         self.search_nanos.fetch_add(took.as_nanos() as u64, Ordering::Relaxed);
+        self.was_searched.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_being_searched(&self, now: Instant) -> bool {
+        self.was_searched.load(Ordering::Relaxed)
+            || self.record.lock().last_searched.is_some_and(|then| now < then + SEARCHED_LATELY)
     }
 
     /// Brings the record up to date.
@@ -60,6 +71,9 @@ impl Usage {
         record.first_seen.get_or_insert(now);
         if requests > 0 {
             record.last_used = Some(now);
+        }
+        if self.was_searched.swap(false, Ordering::Relaxed) {
+            record.last_searched = Some(now);
         }
         let elapsed = now - record.last_seen.replace(now).unwrap_or(now);
         let span = (SMOOTHING + elapsed).as_secs_f64();

@@ -71,4 +71,8 @@ impl Disk for CacheDisk {
         sleep(self.world.dice.span(ms(10))).await;
         self.blocks.lock().extend(blocks);
     }
+
+    fn discard(&self, keys: Vec<BlockKey>) {
+        keys.iter().for_each(|key| drop(self.blocks.lock().remove(key)));
+    }
 }
