@@ -2,6 +2,7 @@
 //! function, which builds whatever runtime it needs.
 #![allow(clippy::disallowed_methods, reason = "the binary never runs under simulation")]
 
+mod allocator;
 mod config_file;
 mod dev;
 mod emulator;
@@ -12,9 +13,6 @@ mod units;
 mod verify;
 
 use clap::{CommandFactory, Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A vector search database on object storage, always fresh.
 #[derive(Parser)]

@@ -13,7 +13,7 @@ use freshet_server::net::{Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
 
 use super::{Member, MemberArguments};
-use crate::{process, units};
+use crate::{allocator, process, units};
 
 const LARGEST_DEFAULT_CACHE_DISK_BYTES: u64 = 64 << 30;
 
@@ -103,6 +103,7 @@ impl NodeArguments {
             self.member.prepare(Role::Node, self.weight).await?;
         let nodes = self.nodes_on_machine.map_or(1, u64::from);
         let memory_bytes = self.cache_memory.unwrap_or_else(|| default_cache_memory() / nodes);
+        allocator::suit(memory_bytes);
         let cache = match &self.cache_dir {
             Some(folder) => {
                 let disk_bytes = self.cache_disk.unwrap_or_else(|| self.default_cache_disk(folder));
