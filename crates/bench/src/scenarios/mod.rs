@@ -4,6 +4,7 @@ mod capacity;
 mod cold;
 mod faults;
 mod ingestion;
+mod limits;
 mod recall;
 mod skew;
 
@@ -28,6 +29,10 @@ pub enum Scenario {
     Recall,
     /// Full write load while the indexers are paused, and the draining afterwards.
     StalledIndexers,
+    /// Queries and writes on one node, over four times the data that its memory cache holds.
+    BeyondMemory,
+    /// What the bucket holds during and after an hour's worth of overwrites, sped up.
+    Space,
     /// The headline, then the same with twelve times the rows offered to the hot namespace.
     Surge,
     /// The highest rate of headline queries whose p99 stays under 150 ms.
@@ -68,6 +73,8 @@ impl Scenario {
             Self::Writes => Plan { query_rate: 0.0, seconds: 30.0, ..Plan::one_namespace(10_000) },
             Self::Recall => recall::plan(),
             Self::StalledIndexers => Plan { seconds: 90.0, ..Plan::one_namespace(200_000) },
+            Self::BeyondMemory => limits::beyond_memory_plan(),
+            Self::Space => limits::space_plan(),
             Self::Surge | Self::Handover => Plan { seconds: 30.0, ..headline },
             Self::Sweep | Self::Overload => Plan { seconds: 10.0, ..headline },
             Self::ColdSmall => cold::released_plan(200, 10_000, 800_000, 20.0),
@@ -88,9 +95,11 @@ impl Scenario {
             | Self::Headline768
             | Self::Hot768
             | Self::Writes
+            | Self::BeyondMemory
             | Self::LargeNamespace => ingestion::steady(session).await,
             Self::Recall => recall::matrix(session).await,
             Self::StalledIndexers => ingestion::stalled_indexers(session).await,
+            Self::Space => limits::space(session).await,
             Self::Surge => ingestion::surge(session).await,
             Self::Sweep => capacity::sweep(session).await,
             Self::Overload => capacity::overload(session).await,
