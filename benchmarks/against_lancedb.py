@@ -32,8 +32,6 @@ TOP_K = 10
 # Each row has one of this many tags, and each query filters on one.
 TAGS = 10
 RECALL_QUERIES = 200
-# LanceDB gets the least effort that comes this close to Freshet's recall.
-RECALL_ALLOWANCE = 0.01
 EFFORTS = [round(8 * 1.25**step) for step in range(18)]
 ROWS_PER_PARTITION = 1000
 WARM_QUERIES = 100
@@ -42,6 +40,7 @@ WRITE_SECONDS = 15
 # Writers at once, and the rows of each batch.
 WRITE_LOADS = [(1, 10), (16, 10), (256, 10), (1, 10_000), (4, 10_000)]
 LOAD_BATCH_ROWS = 10_000
+WRITE_MODES = ["append", "upsert", "log-mode"]
 VECTOR_INDEXES = {"IVF_FLAT": indexes.IvfFlat, "IVF_SQ": indexes.IvfSq, "IVF_HNSW_SQ": indexes.HnswSq}
 
 
@@ -93,6 +92,9 @@ class Cluster:
         described = json.loads(description.read_text())
         self.node, self.bucket_url = described["nodes"][0], described["bucket"]["url"]
         self.headers = {"Authorization": f"Bearer {described['api_key']}"}
+        # By default a listing takes ten times as long as a read, and LanceDB lists for every query.
+        async with self.http.put(f"{self.bucket_url}/_control/faults", json={"all": {"list_factor": 1}}) as reply:
+            reply.raise_for_status()
 
     def stop(self):
         self.process.terminate()
@@ -172,7 +174,6 @@ async def is_seen_at_once(data, write, search):
 
 
 async def measure_freshet(cluster, data):
-    """Returns its recall."""
     batches = np.array_split(np.arange(len(data.vectors)), len(data.vectors) // LOAD_BATCH_ROWS + 1)
     for ids in batches:
         await cluster.upsert(data.rows(ids))
@@ -196,7 +197,6 @@ async def measure_freshet(cluster, data):
     # Nothing of Freshet's may be running while LanceDB is measured.
     await cluster.call("DELETE", "/v2/namespaces/rows")
     await asyncio.sleep(15)
-    return recall
 
 
 def arrow(rows):
@@ -252,14 +252,19 @@ async def create_table(cluster, data, name, kind):
     return partitions
 
 
-async def measure_lancedb_queries(cluster, data, kind, wanted_recall):
-    """Returns the effort that reaches the recall."""
-    partitions = await create_table(cluster, data, kind, kind)
-    stale = await open_warm(cluster, kind, strong=False)
+async def least_effort(data, table, wanted_recall):
+    """Returns it with the recall that it reaches."""
     for effort in EFFORTS:
-        recall = await data.recall(searcher(stale, effort))
+        recall = await data.recall(searcher(table, effort))
         if recall >= wanted_recall:
             break
+    return effort, recall
+
+
+async def measure_lancedb_queries(cluster, data, kind, wanted_recall):
+    partitions = await create_table(cluster, data, kind, kind)
+    stale = await open_warm(cluster, kind, strong=False)
+    effort, recall = await least_effort(data, stale, wanted_recall)
     remark = f"recall {recall:.3f}, effort {effort}, {partitions} partitions"
     strong = searcher(await open_warm(cluster, kind), effort)
     await strong(*data.query(0))
@@ -272,27 +277,24 @@ async def measure_lancedb_queries(cluster, data, kind, wanted_recall):
         await searcher(table, effort)(vector, tag)
 
     await measure_queries(f"LanceDB {kind}: cold", cluster, data, open_and_search, COLD_QUERIES)
-    return effort
 
 
-async def measure_lancedb_writes(cluster, data, effort):
-    # Its commits conflict with one another, so 256 writers would only take longer to fail.
-    loads = [load for load in WRITE_LOADS if load[0] < 256]
-    for mode in ("append", "upsert", "log mode"):
-        name = mode.replace(" ", "-")
-        await create_table(cluster, data, name, "IVF_FLAT")
-        table, reader = await open_warm(cluster, name), await open_warm(cluster, name)
-        if mode == "log mode":
-            await table.set_unenforced_primary_key("id")
-            await table.enable_rte(lancedb.RTEWriteSpec.unsharded())
-            loads = WRITE_LOADS
-        write = (lambda rows: table.add(arrow(rows))) if mode == "append" else upserter(table)
-        await write(data.new_rows(1))
-        await measure_writes(f"LanceDB: {mode}", cluster, data, write, loads[:2])
-        for who, search in (("writer", searcher(table, effort)), ("other client", searcher(reader, effort))):
-            seen = await is_seen_at_once(data, write, search)
-            await measure_queries(f"LanceDB: after {mode}, {who}", cluster, data, search, 15, seen)
-        await measure_writes(f"LanceDB: {mode}", cluster, data, write, loads[2:])
+async def measure_lancedb_writes(cluster, data, mode, wanted_recall):
+    await create_table(cluster, data, mode, "IVF_FLAT")
+    effort, _ = await least_effort(data, await open_warm(cluster, mode, strong=False), wanted_recall)
+    table, reader = await open_warm(cluster, mode), await open_warm(cluster, mode)
+    if mode == "log-mode":
+        await table.set_unenforced_primary_key("id")
+        await table.enable_rte(lancedb.RTEWriteSpec.unsharded())
+    # Otherwise its commits conflict, and 256 writers would only take longer to fail.
+    loads = [load for load in WRITE_LOADS if mode == "log-mode" or load[0] < 256]
+    write = (lambda rows: table.add(arrow(rows))) if mode == "append" else upserter(table)
+    await write(data.new_rows(1))
+    await measure_writes(f"LanceDB: {mode}", cluster, data, write, loads[:2])
+    for who, search in (("writer", searcher(table, effort)), ("other client", searcher(reader, effort))):
+        seen = await is_seen_at_once(data, write, search)
+        await measure_queries(f"LanceDB: after {mode}, {who}", cluster, data, search, 15, seen)
+    await measure_writes(f"LanceDB: {mode}", cluster, data, write, loads[2:])
 
 
 async def main():
@@ -301,6 +303,9 @@ async def main():
     parser.add_argument("--queries", required=True, help="a .npy file of held-out queries")
     parser.add_argument("--binary", default="target/release/freshet")
     parser.add_argument("--latency", default="100-200", help="of each bucket request, in ms")
+    parser.add_argument("--recall", type=float, default=0.97, help="LanceDB's target: just under Freshet's")
+    parts = ["freshet", *VECTOR_INDEXES, *WRITE_MODES]
+    parser.add_argument("--only", nargs="+", choices=parts, default=parts)
     arguments = parser.parse_args()
     data = Data(arguments.vectors, arguments.queries)
     async with contextlib.AsyncExitStack() as stack:
@@ -310,9 +315,13 @@ async def main():
         await cluster.start()
         stack.callback(cluster.stop)
         print("| Case | n | p50 ms | p99 ms | Bucket requests each | |\n|---|---|---|---|---|---|")
-        recall = await measure_freshet(cluster, data) - RECALL_ALLOWANCE
-        efforts = {kind: await measure_lancedb_queries(cluster, data, kind, recall) for kind in VECTOR_INDEXES}
-        await measure_lancedb_writes(cluster, data, efforts["IVF_FLAT"])
+        for part in arguments.only:
+            if part == "freshet":
+                await measure_freshet(cluster, data)
+            elif part in VECTOR_INDEXES:
+                await measure_lancedb_queries(cluster, data, part, arguments.recall)
+            else:
+                await measure_lancedb_writes(cluster, data, part, arguments.recall)
 
 
 asyncio.run(main())

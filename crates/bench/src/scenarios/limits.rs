@@ -41,7 +41,7 @@ pub fn space_plan() -> Plan {
         nodes: 1,
         node_flags: SPED_UP_NODE,
         dimensions: 768,
-        query_rate: 50.0,
+        query_rate: 1.0,
         write_rate: 1_600.0,
         seconds: 180.0,
         warm_up_seconds: 0.0,
