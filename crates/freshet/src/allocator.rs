@@ -1,6 +1,6 @@
 //! The allocator, and how much freed memory it may keep.
 //!
-//! By default it uses huge pages and returns freed memory after some seconds, which saves page
+//! By default it returns freed memory after some seconds and only in huge pages, which saves page
 //! faults but holds on to about 200 MiB. Only a small node needs that back.
 
 use mimalloc::{MiMalloc, option_set, sys};

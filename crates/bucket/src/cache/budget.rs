@@ -35,11 +35,11 @@ impl Shares {
     }
 
     /// What is left for blocks. Under a small limit the floors above would leave nothing, so no
-    /// more than a quarter is set aside: they are seldom all in use at once.
+    /// more than three eighths are set aside: they are seldom all in use at once.
     pub(super) fn blocks(&self, with_disk: bool) -> u64 {
         let for_disk = self.disk_reads + self.disk_writes + self.young + 3 * self.disk_buffer;
         let transit = self.bucket_reads + self.warming + if with_disk { for_disk } else { 0 };
-        self.limit - transit.min(self.limit / 4)
+        self.limit - transit.min(self.limit / 8 * 3)
     }
 }
 
