@@ -7,6 +7,7 @@ use std::sync::Arc;
 use freshet_model::{Error, Name};
 use freshet_search::{Segment, SegmentInfo};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::Registry;
 use crate::loader::Loader;
@@ -14,13 +15,25 @@ use crate::loader::Loader;
 /// Namespaces whose warmed segments are tracked, so that replaced ones can leave memory early.
 const MAX_STANDBYS: usize = 1024;
 
-#[derive(Default)]
-pub(super) struct Standbys(Mutex<BTreeMap<Name, Vec<Arc<Segment>>>>);
+/// Opening reads small segments whole, and as urgently as a query would. A hundred handovers at once
+/// would take every core and the queries' share of the bucket, so only this much is opened at a time.
+const OPENING_BYTES: u32 = 32 << 20;
+
+pub(super) struct Standbys {
+    warmed: Mutex<BTreeMap<Name, Vec<Arc<Segment>>>>,
+    opening: Semaphore,
+}
+
+impl Default for Standbys {
+    fn default() -> Self {
+        Self { warmed: Mutex::default(), opening: Semaphore::new(OPENING_BYTES as usize) }
+    }
+}
 
 impl Registry {
     /// Warms `segments`, and forgets those warmed for this namespace before that are not among them.
     pub async fn stand_by(&self, name: &Name, mut segments: Vec<SegmentInfo>) -> Result<(), Error> {
-        let known = self.standbys.0.lock().remove(name).unwrap_or_default();
+        let known = self.standbys.warmed.lock().remove(name).unwrap_or_default();
         let (mut kept, replaced): (Vec<_>, _) =
             known.into_iter().partition(|old| segments.contains(old.info()));
         if self.serving(name).is_none() {
@@ -29,10 +42,13 @@ impl Registry {
         segments.retain(|info| kept.iter().all(|old| old.info() != info));
         segments.iter().for_each(|info| self.context.cache.hold_back(info.object, info.bytes));
         let mut loader = Loader::new(&self.context, name);
+        let bytes = segments.iter().map(|info| info.bytes).fold(0, u64::saturating_add);
+        let turn = self.standbys.opening.acquire_many(bytes.min(OPENING_BYTES.into()) as u32).await;
         let new = loader.open(&segments, |opened, _| Ok(opened)).await?;
+        drop(turn);
         loader.warm(&new).await?;
         kept.extend(new);
-        let mut standbys = self.standbys.0.lock();
+        let mut standbys = self.standbys.warmed.lock();
         if standbys.len() >= MAX_STANDBYS {
             standbys.pop_first();
         }
