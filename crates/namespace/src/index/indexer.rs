@@ -77,7 +77,7 @@ impl Indexer {
             class.memory.clone().acquire_many_owned(units.min(class.units.into()) as u32).await;
         let memory = memory.expect("the semaphore is never closed");
 
-        let Work { schema, inputs, keep_tombstones } = work;
+        let Work { schema, inputs, keep_tombstones, .. } = work;
         // The memory goes with the computation, which outlasts a caller that hangs up.
         let (built, memory) = match inputs {
             Inputs::Log { positions, .. } => {

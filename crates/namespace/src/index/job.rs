@@ -38,6 +38,8 @@ pub(crate) struct Work {
     pub inputs: Inputs,
     /// Whether an older segment may hold a row that the inputs delete.
     pub keep_tombstones: bool,
+    /// Multiplies the time limit.
+    pub patience: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,7 +74,7 @@ impl Work {
     ) -> Self {
         let bytes = entries.clone().map(|entry| entry.backlog_bytes).sum();
         let positions = entries.map(|entry| entry.position).collect();
-        Self { schema, inputs: Inputs::Log { positions, bytes }, keep_tombstones }
+        Self { schema, inputs: Inputs::Log { positions, bytes }, keep_tombstones, patience: 1 }
     }
 
     /// Merging the snapshot's segments at `run`.
@@ -84,6 +86,7 @@ impl Work {
             schema: snapshot.schema().clone(),
             inputs: Inputs::Segments(inputs.collect()),
             keep_tombstones,
+            patience: 1,
         }
     }
 
@@ -114,7 +117,8 @@ impl Work {
     }
 
     pub fn time_limit(&self) -> Duration {
-        LEAST_TIME_LIMIT + Duration::from_secs(self.input_bytes() / SLOWEST_BYTES_PER_SECOND)
+        let for_bytes = Duration::from_secs(self.input_bytes() / SLOWEST_BYTES_PER_SECOND);
+        (LEAST_TIME_LIMIT + for_bytes).saturating_mul(self.patience)
     }
 
     pub fn kind(&self) -> &'static str {

@@ -35,8 +35,13 @@ const MAX_MERGES: usize = 3;
 const FIRST_RETRY: Duration = Duration::from_millis(200);
 const LAST_RETRY: Duration = Duration::from_secs(3);
 
+/// Each job that runs out of time doubles the limit for later ones, up to this factor. Otherwise a
+/// starved indexer would start the same job over and over, and never finish it.
+const MOST_PATIENCE: u32 = 32;
+
 struct Running {
     replaces: Replaces,
+    runs_out: Instant,
     result: MaybeDone<Task<Result<Finished, Error>>>,
 }
 
@@ -54,6 +59,7 @@ struct Publisher {
     last_write: Instant,
     retry_from: Instant,
     retry_pause: Duration,
+    patience: u32,
     /// The earliest time at which something falls due.
     alarm: Option<Instant>,
 }
@@ -70,6 +76,7 @@ pub(crate) async fn run(namespace: Arc<Namespace>) -> Error {
         is_new: true,
         retry_from: Instant::default(),
         retry_pause: FIRST_RETRY,
+        patience: 1,
         alarm: None,
     };
     loop {
@@ -224,6 +231,8 @@ impl Publisher {
 
     fn start(&self, replaces: Replaces, work: Work, receipts: Vec<Receipt>) -> Running {
         let (namespace, replaced) = (self.namespace.clone(), replaces.clone());
+        let work = Work { patience: self.patience, ..work };
+        let runs_out = namespace.context.host.now() + work.time_limit();
         let task = self.namespace.context.host.spawn(async move {
             let Namespace { context, name, .. } = &*namespace;
             let store = async {
@@ -238,7 +247,7 @@ impl Publisher {
             let (product, receipts) = futures::try_join!(namespace.build(name, work, None), store)?;
             Ok(Finished { replaces: replaced, product, receipts })
         });
-        Running { replaces, result: maybe_done(task) }
+        Running { replaces, runs_out, result: maybe_done(task) }
     }
 
     /// The results that can be published now, and whether any job has failed.
@@ -254,6 +263,10 @@ impl Publisher {
                 Err(error) => {
                     tracing::debug!(namespace = %self.namespace.name, %error, "a job failed");
                     any_failed = true;
+                    if now >= job.runs_out {
+                        tracing::warn!(namespace = %self.namespace.name, "a job ran out of time");
+                        self.patience = (self.patience * 2).min(MOST_PATIENCE);
+                    }
                     if matches!(job.replaces, Replaces::Entries { .. }) {
                         // Later folds would leave a gap in the log.
                         self.folds.clear();
