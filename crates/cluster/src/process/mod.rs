@@ -27,6 +27,7 @@ const JOIN_LIMIT: Duration = Duration::from_secs(60);
 const CHANGE_LIMIT: Duration = Duration::from_secs(5);
 /// Requests are held through a shorter loss of the bucket. Through a longer one they would pile up.
 const OUTAGE_AFTER: Duration = Duration::from_secs(3);
+const OUTAGE_CHECK: Duration = Duration::from_millis(500);
 /// How long a call waits for a roster that is new enough to show its callee.
 const UNSEEN_LIMIT: Duration = Duration::from_secs(1);
 
@@ -113,11 +114,16 @@ impl Cluster {
         if self.shared.is_proved(incarnation, asked) {
             return Ok(());
         }
-        if self.is_in_outage() {
-            return Err(NoProof::TimedOut);
+        let host = &self.shared.host;
+        let mut proof = std::pin::pin!(reader::wait_for_proof(&self.shared, incarnation, asked));
+        while !self.is_in_outage() {
+            match host.until(deadline.min(host.now() + OUTAGE_CHECK), &mut proof).await {
+                Ok(result) => return result,
+                Err(_) if host.now() >= deadline => break,
+                Err(_) => {}
+            }
         }
-        let proof = reader::wait_for_proof(&self.shared, incarnation, asked);
-        self.shared.host.until(deadline, proof).await.unwrap_or(Err(NoProof::TimedOut))
+        Err(NoProof::TimedOut)
     }
 
     /// In the roster, with a fresh proof.
