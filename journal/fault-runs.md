@@ -25,7 +25,7 @@ writer each, and their order is known. A record of 370,000 exchanges (211 MB) is
 ## Runs
 
 All with the bucket at 100-200 ms, four nodes, and a second audit after everything was killed and every cache wiped.
-The local ones shared a 32-core machine at a load average of 35 to 140. Recall is the lowest mean of any kind of filter.
+The local ones shared a 32-core machine at a load average of 35 to 160. Recall is the lowest mean of any kind of filter.
 
 | Run | System | Faults | Writes acknowledged | Reads checked | Recall | Violations |
 |---|---|---|---|---|---|---|
@@ -33,6 +33,8 @@ The local ones shared a 32-core machine at a load average of 35 to 140. Recall i
 | `run --lease 0`, 30 min | 69c560f | 410 | 50,569 | 130,831 | 0.997 | none |
 | Seven machines, 10 min | 69c560f | 41 | 21,176 | 83,856 | 0.998 | none |
 | Seven machines, 4 min | 69c560f | 21 | 5,441 | 20,959 | 0.998 | none |
+| `run --seconds 1500`, with the longer faults | c966c1d | 303 | 58,349 | 223,751 | 0.999 | none |
+| The same with `--lease 0` | c966c1d | 292 | 40,034 | 103,365 | 0.998 | none |
 
 The seven machines had two cores each: the emulator, four nodes, an indexer, and the clients (`record --late-window 30000`,
 `audit`, `check`). The first run there had 13 partitions, 7 of them one-way; 15 losses of power with unsynced writes
