@@ -42,7 +42,9 @@ dropped, three of them on the bucket's machine and five on all nodes at once; 2 
 hours or days. Its faults came one at a time, so no clock was wrong during a takeover. In the second, every node's wall
 clock jumped by up to a day every two seconds, under partitions between nodes, from the bucket and from the clients.
 
-The runs found no bug in the system. They did show two slow spots:
+Runs of 90 s on 386c138, at both leases and with 18 faults each, passed too.
+
+The runs found no bug in the system. On 69c560f they did show two slow spots:
 
 - After a SIGTERM to every process at once, and a restart 4 s after each had exited, no write succeeded for 16 s.
 - A node on the losing side of a partition holds its clients' requests instead of refusing them at once, so a client
