@@ -71,6 +71,6 @@ fn stored_bytes(folder: &Path) -> u64 {
 /// Lets queries go first where an indexer shares a machine. Only Linux keeps priority per thread.
 pub fn lower_thread_priority() {
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(10);
+        let _ = rustix::process::nice(5);
     }
 }

@@ -17,6 +17,10 @@ const CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const CLOCK: ClockId = ClockId::Monotonic;
 
+/// When the cores are all busy, the async threads come first: they serve the lease and the many
+/// short queries, while the lanes do the long work of a few namespaces.
+const WRITE_NICENESS: i32 = 5;
+const QUERY_NICENESS: i32 = 8;
 const BACKGROUND_NICENESS: i32 = 10;
 /// About a millisecond of work for an async thread.
 const CONGESTED_TASKS: usize = 32;
@@ -61,8 +65,8 @@ impl Machine for System {
     fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
         let (pool, name, niceness) = match lane {
             Lane::Brief => return work(),
-            Lane::Query => (&self.pools[0], "query", 0),
-            Lane::Write => (&self.pools[1], "write", 0),
+            Lane::Query => (&self.pools[0], "query", QUERY_NICENESS),
+            Lane::Write => (&self.pools[1], "write", WRITE_NICENESS),
             Lane::Background => (&self.pools[2], "background", BACKGROUND_NICENESS),
         };
 

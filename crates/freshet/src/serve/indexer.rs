@@ -28,6 +28,8 @@ pub struct IndexerArguments {
 /// Serves until SIGTERM or Ctrl-C, then leaves the cluster.
 pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
     let arguments = Arc::new(arguments);
+    // Every thread inherits this, so an indexer gives way to a node on the same machine.
+    process::lower_thread_priority();
     rayon::ThreadPoolBuilder::new()
         .num_threads(arguments.member.threads())
         .thread_name(|_| "background".into())
