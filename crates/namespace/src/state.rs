@@ -42,6 +42,7 @@ pub(crate) struct Live {
 pub(crate) struct TailEntry {
     pub position: Position,
     pub backlog_bytes: u64,
+    pub upserts: usize,
     pub committed_at: Instant,
     pub receipts: Arc<[Receipt]>,
 }
@@ -139,7 +140,13 @@ impl TailEntry {
             changes.upserts.iter().map(|document| backlog_bytes(&document.id, Some(document)));
         let deletes = changes.deletes.iter().map(|id| backlog_bytes(id, None));
         let backlog_bytes = upserts.chain(deletes).sum();
-        Self { position: *position, backlog_bytes, committed_at, receipts: receipts[..].into() }
+        Self {
+            position: *position,
+            backlog_bytes,
+            upserts: changes.upserts.len(),
+            committed_at,
+            receipts: receipts[..].into(),
+        }
     }
 }
 

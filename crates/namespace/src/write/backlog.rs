@@ -17,6 +17,11 @@ use crate::state::TailEntry;
 /// Each entry costs a takeover one read and each query a little time, however small it is.
 const MAX_ENTRIES: usize = 4096;
 
+/// Every query filters every row of the tail, however short, so rows are bounded as well as bytes:
+/// one for each of so many bytes of the limit, but never fewer than queries can scan with ease.
+const LIMIT_BYTES_PER_ROW: u64 = 1280;
+const LEAST_ROW_LIMIT: u64 = 200_000;
+
 /// Tiny rows still cost time and memory. Counting each as at least this bounds their number.
 const LEAST_UPSERT_BYTES: u64 = 128;
 const LEAST_DELETE_BYTES: u64 = 32;
@@ -39,6 +44,7 @@ pub(crate) struct Backlog {
     node_bytes: Arc<AtomicU64>,
     bytes: u64,
     entries: usize,
+    upserts: usize,
     /// When the backlog last shrank or began, and how fast it was then draining.
     drained_at: Instant,
     drain_bytes_per_second: f64,
@@ -55,6 +61,7 @@ impl Backlog {
             node_bytes: context.backlog_bytes.clone(),
             bytes,
             entries: tail.len(),
+            upserts: tail.iter().map(|entry| entry.upserts).sum(),
             drained_at: context.host.now(),
             drain_bytes_per_second: 0.0,
         }
@@ -77,7 +84,9 @@ impl Backlog {
                 self.limit_bytes
             )));
         }
-        if self.bytes + bytes > self.limit_bytes || self.entries >= MAX_ENTRIES {
+        let row_limit = (self.limit_bytes / LIMIT_BYTES_PER_ROW).max(LEAST_ROW_LIMIT);
+        let is_crowded = self.entries >= MAX_ENTRIES || self.upserts as u64 >= row_limit;
+        if is_crowded || self.bytes + bytes > self.limit_bytes {
             return Err(self.refusal("namespace", bytes, now));
         }
         if self.node_bytes.load(Ordering::Relaxed) + bytes > self.node_limit_bytes {
@@ -104,11 +113,12 @@ impl Backlog {
         self.node_bytes.fetch_sub(bytes, Ordering::Relaxed);
     }
 
-    pub fn add_entry(&mut self, now: Instant) {
+    pub fn add_entry(&mut self, upserts: usize, now: Instant) {
         if self.entries == 0 {
             self.drained_at = now;
         }
         self.entries += 1;
+        self.upserts += upserts;
     }
 
     /// Returns the room of entries that have left the tail.
@@ -116,6 +126,7 @@ impl Backlog {
         let bytes = entries.iter().map(|entry| entry.backlog_bytes).sum();
         self.unreserve(bytes);
         self.entries -= entries.len().min(self.entries);
+        self.upserts -= self.upserts.min(entries.iter().map(|entry| entry.upserts).sum());
         let elapsed = (now - self.drained_at).max(SHORTEST_RETRY);
         self.drain_bytes_per_second = bytes as f64 / elapsed.as_secs_f64();
         self.drained_at = now;

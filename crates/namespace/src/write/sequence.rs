@@ -216,7 +216,8 @@ impl Sequencer {
         let (position, committed) = (self.next, namespace.read(|state| state.end.slot)?);
         self.next = position.next();
         self.pending.push_back((position, writes.clone()));
-        namespace.backlog.lock().add_entry(namespace.context.host.now());
+        let upserts = writes.values().flatten().count();
+        namespace.backlog.lock().add_entry(upserts, namespace.context.host.now());
         let draft =
             Draft { position, committed, schema, schema_changed, writes, receipts, reserved_bytes };
         Ok(Commit::new(namespace, Some(draft), replies, unsettled))
