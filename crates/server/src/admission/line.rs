@@ -12,7 +12,7 @@ use freshet_host::Instant;
 /// A line is long if its first item has waited for longer than this,
 pub(super) const LONG_WAIT: Duration = Duration::from_millis(200);
 /// or if it has more items than any one client has connections.
-const LONG_LINE: usize = 512;
+pub(super) const LONG_LINE: usize = 512;
 /// It is overloaded once it has been long for this time, and until it has refused nothing for as long.
 pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 /// An overloaded line takes only what it can serve in this time.
@@ -52,6 +52,10 @@ impl<T> Line<T> {
             self.long_since = None;
         }
         Some(item)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.waiting.len()
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -10,10 +10,14 @@ use std::time::Duration;
 use foldhash::HashMap;
 use freshet_host::Instant;
 
-use super::line::{Line, PATIENCE};
+use super::line::{LONG_LINE, Line, PATIENCE};
 
 /// What a turn is worth. Cheaper searches count as this much.
 const TURN: Duration = Duration::from_micros(100);
+
+/// Hundreds of lines can hold seconds of work between them without any one being long. While they
+/// do, each keeps this many places, so a namespace that asks for little is still served.
+const PLACES_IN_A_CROWD: usize = 2;
 
 pub(super) trait Queue: Default {
     /// Says which member, and which member of that, an item belongs to.
@@ -28,6 +32,10 @@ pub(super) trait Queue: Default {
     fn refuses(&mut self, path: &Self::Path, hurried: bool, now: Instant) -> bool;
     /// After a refusal: the items on `path` that are not worth waiting for any more.
     fn shed(&mut self, path: &Self::Path, now: Instant) -> Vec<Self::Item>;
+    /// Whether this is a line that gives way when the round that it is in is crowded.
+    fn adds_to_a_crowd(&self) -> bool {
+        false
+    }
     /// Of an empty queue: whether it has nothing to remember either.
     fn is_forgettable(&mut self, now: Instant) -> bool;
 }
@@ -50,6 +58,10 @@ impl<T> Queue for Line<T> {
         self.is_full(hurried, now)
     }
 
+    fn adds_to_a_crowd(&self) -> bool {
+        self.len() >= PLACES_IN_A_CROWD
+    }
+
     fn shed(&mut self, (): &(), now: Instant) -> Vec<T> {
         Line::shed(self, now)
     }
@@ -67,6 +79,9 @@ pub(super) struct Round<K, Q> {
     next_tidying: Instant,
     /// A member has been refused lately, so the others get less patience.
     hurried_until: Instant,
+    /// What all the members have queued, and since when that has been a long line's worth.
+    queued: usize,
+    crowded_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -90,6 +105,8 @@ impl<K, Q> Default for Round<K, Q> {
             turns: Line::default(),
             next_tidying: Instant::default(),
             hurried_until: Instant::default(),
+            queued: 0,
+            crowded_since: None,
         }
     }
 }
@@ -111,6 +128,7 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
         let member = self.members.entry(key.clone()).or_default();
         member.queue.push(path, item, now);
         member.queued += 1;
+        self.queued += 1;
         if member.queued == 1 {
             self.turns.join(key.clone(), now);
         }
@@ -133,6 +151,8 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
             if member.queued > 0 {
                 self.turns.join(key.clone(), now);
             }
+            self.queued -= 1;
+            self.crowded_since.take_if(|_| self.queued <= LONG_LINE);
             return Some(((key, path), item));
         }
     }
@@ -150,7 +170,11 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
 
     fn refuses(&mut self, (key, path): &Self::Path, hurried: bool, now: Instant) -> bool {
         let hurried = hurried || now < self.hurried_until;
-        let by_member = |member: &mut Member<Q>| member.queue.refuses(path, hurried, now);
+        let is_crowded = self.queued > LONG_LINE
+            && (hurried || now - *self.crowded_since.get_or_insert(now) >= PATIENCE);
+        let by_member = |member: &mut Member<Q>| {
+            member.queue.refuses(path, hurried, now) || is_crowded && member.queue.adds_to_a_crowd()
+        };
         // Both are asked, since asking is how a line learns that it is overloaded.
         let refuses =
             self.turns.is_full(hurried, now) | self.members.get_mut(key).is_some_and(by_member);
@@ -164,6 +188,7 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
         let Some(member) = self.members.get_mut(key) else { return Vec::new() };
         let shed = member.queue.shed(path, now);
         member.queued -= shed.len();
+        self.queued -= shed.len();
         shed
     }
 

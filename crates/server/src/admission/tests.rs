@@ -74,6 +74,13 @@ fn a_flooded_namespace_is_refused_and_its_neighbours_are_not() {
 }
 
 #[test]
+fn many_short_lines_are_an_overload_too() {
+    let [crowd, quiet] = run([stream(1, 0..250, 20, 2.0), stream(1, 250..251, 20, 0.001)]);
+    assert!(crowd.served > 0.95 && crowd.settled_wait < 2 * OVERLOADED_WAIT, "{crowd:?}");
+    assert!(quiet.refused == 0, "{quiet:?}");
+}
+
+#[test]
 fn a_key_gains_nothing_by_spreading_over_namespaces() {
     let [flood, other] = run([stream(1, 0..100_000, 200, 2.0), stream(2, 0..1, 200, 0.45)]);
     assert!(flood.served > 0.53 && flood.settled_wait < 2 * OVERLOADED_WAIT, "{flood:?}");
