@@ -18,6 +18,8 @@ const TURN: Duration = Duration::from_micros(100);
 /// Hundreds of lines can hold seconds of work between them without any one being long. While they
 /// do, each keeps this many places, so a namespace that asks for little is still served.
 const PLACES_IN_A_CROWD: usize = 2;
+/// Fewer lines than this are no crowd: the long one among them is refused by its own rule.
+const LINES_IN_A_CROWD: usize = 48;
 
 pub(super) trait Queue: Default {
     /// Says which member, and which member of that, an item belongs to.
@@ -171,6 +173,7 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
     fn refuses(&mut self, (key, path): &Self::Path, hurried: bool, now: Instant) -> bool {
         let hurried = hurried || now < self.hurried_until;
         let is_crowded = self.queued > LONG_LINE
+            && self.turns.len() > LINES_IN_A_CROWD
             && (hurried || now - *self.crowded_since.get_or_insert(now) >= PATIENCE);
         let by_member = |member: &mut Member<Q>| {
             member.queue.refuses(path, hurried, now) || is_crowded && member.queue.adds_to_a_crowd()
