@@ -1,7 +1,7 @@
 //! A directory of equal regions, kept by foyer on threads of its own.
 //!
 //! foyer silently drops what overflows its write buffer, so blocks are cut into small pieces and
-//! let in no faster than they are flushed. A region that is largely discarded is reused first, or else
+//! let in no faster than they are flushed. A region that is nearly all discarded is reused first, or else
 //! the oldest; a block read shortly before its turn is written anew. Calls here have no time limits.
 
 use std::io;
@@ -34,7 +34,8 @@ const USUAL_REGION_BYTES: u64 = 16 << 20;
 /// foyer's offsets within a region have 32 bits.
 const MOST_REGION_BYTES: u64 = 2 << 30;
 /// A region of which this much is discarded is reused before the oldest, which may be wholly live.
-const LEAST_DISCARDED_SHARE: f64 = 0.5;
+/// It is high because the live part of a mixed region is often the newest data of all.
+const LEAST_DISCARDED_SHARE: f64 = 0.9;
 const WORKER_THREADS: usize = 4;
 /// Reads and writes that the device may have queued.
 const IO_THREADS: usize = 32;
