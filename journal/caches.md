@@ -55,6 +55,36 @@ with a load average between 40 and 170, so times are pessimistic, those at 1 GiB
 
 ## Known limits
 - foyer's index of the disk lives in memory and is not counted in the limit: some tens of bytes a block (from its source, not measured).
-- On disk a block takes whole pages of 4 KiB, and space is reused oldest first. Blocks of dropped segments stay until their turn.
-- Under about 256 MiB the floors of the transit budgets exceed the quarter set aside for them, so a burst of cold reads can overshoot the limit.
+- On disk a block takes whole pages of 4 KiB.
+- Under about 256 MiB the floors of the transit budgets exceed what is set aside for them, so a burst of cold reads can overshoot the limit.
 - What a fetch returns is pinned by its caller, outside any budget here.
+
+## Under steady writes
+Three things showed only in a whole node. Figures are single runs on a busy machine.
+
+**Every short-lived segment went to disk, twice.** In 40 s of `freshet bench writes --nodes 1 --indexers 1 --write-rate 1000`, the node
+loaded 230 MB of new segments and wrote 460 MB (`freshet_cache_disk_written_bytes_total`): opening a segment wrote it in the background,
+and warming, not yet finding it there, wrote it again. A new segment is now held in memory for 30 s first, within a sixteenth of the limit
+(`young.rs`). The same run loaded 243 MB and wrote nothing. Writing on eviction was considered and not built: between the eviction and the
+flush, a query would go to the bucket. A crash loses the last 30 s from the disk cache; an orderly stop saves them. A segment too large to
+hold but small enough to be read whole can still be written twice. The CPU saved was not measured.
+
+**Dead segments kept their space.** Forgetting a segment now tells the disk, which reuses dead regions before the oldest.
+The threshold mattered, and my first guess was worse than doing nothing (`freshet bench beyond-memory`, 1.6 GB live on a 3 GiB disk):
+
+| A region is reused first when | Bucket GET/s | Query p50 / p99 ms | Write p50 ms |
+|---|---|---|---|
+| never: oldest first | 62 | 12 / 89 | 182 |
+| half of it is dead (`25cbb45`) | 454 | 128 / refused | 1,720 |
+| **nine tenths are dead** | 47 | 11 / 30 | 182 |
+
+My explanation, not confirmed: while a large merge is loaded, the half-dead regions hold its output, mixed with folds, whereas the oldest
+hold its inputs, which are about to die. This run is too short for oldest-first to lose much. That an old segment survives
+churn of twice the disk's size is a test. What is dead is not remembered across a restart.
+
+**A full memory cache sent new segments only to disk.** For a namespace searched in the last 30 s, a new segment now takes as much memory
+as its inputs have, most useful blocks first, up to a quarter of the cache. Its blocks enter as if already read, or they would
+only push one another out of the tenth kept for newcomers. A test shows idle blocks making way and busy ones staying; the gain in latency was
+not measured by itself. A standby or a successor still uses only spare memory.
+
+When the disk does lack blocks, writes suffer most (the 1,720 ms above). Entries are applied one at a time, and each waits for its id pages.

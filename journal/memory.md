@@ -30,11 +30,25 @@ One run each, on 32 shared cores with a load average of about 45. The limits add
 
 No answer was wrong or missed. The one slow write figure is unexplained; the disk was shared with builds.
 
-## What is still wrong
-- **The target of staying within 25% of the limits (440 MiB) is missed with the default allocator settings.** I guessed that pins
-  were the whole excess, but at a light load they are none of it: it is freed memory that mimalloc keeps. The two variables above
-  bring it within the target. They are not the default, since their cost to warm queries was not measured.
+## What that left
+- I guessed that pins were the whole excess, but at a light load they are none of it: it is freed memory that mimalloc keeps (next section).
 - Under a small cache the bound throttles cold queries too. With this cache, an empty disk and larger (8-bit) codes than above,
   the node answered 20 to 50 queries a second while it warmed, refused the rest, and peaked at up to 1.1 GB.
 - Straight after loading, with 1.7 GB stored and a 4 GiB disk cache, queries still made 312 bucket reads a second. The likely
-  cause, not confirmed: the disk reuses space oldest first, so short-lived segments push out the large old ones.
+  cause, not confirmed: the disk reuses space oldest first, so short-lived segments push out the large old ones
+  (see [caches.md](caches.md)).
+
+## The allocator
+`freshet bench beyond-memory --keep DIR` on loaded data and an empty disk cache, one run each, at a load average of 50 to 100. The limits
+add up to 384 MiB, and a quarter of the cache was set aside for buffers. The peak came in the first ten seconds, while the disk filled.
+
+| Allocator | Peak MiB | Later MiB | Node cores | Query p50 ms |
+|---|---|---|---|---|
+| Defaults | 687 | 630-660 | 1.70 | 9.5 |
+| `MIMALLOC_ALLOW_THP=0 MIMALLOC_PURGE_DELAY=0` | 493 | 390-450 | 2.20 | 11 |
+| **The same two options, set once the process runs** | 490 | 370-425 | 1.89 | 15 |
+
+Thrift costs a tenth to a third more CPU here, so only a node whose cache is under 2 GiB has it (`crates/freshet/src/allocator.rs`), and any
+`MIMALLOC_` variable turns that choice off. The process keeps a few huge pages when the options are set late; it made no difference to the peak.
+A small cache's buffers have floors that exceeded the quarter set aside, so more is set aside now.
+The resulting figures are in [benchmarks-index.md](../docs/benchmarks-index.md).
