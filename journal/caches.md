@@ -79,7 +79,8 @@ The threshold mattered, and my first guess was worse than doing nothing (`freshe
 | **nine tenths are dead** | 47 | 11 / 30 | 182 |
 
 My explanation, not confirmed: while a large merge is loaded, the half-dead regions hold its output, mixed with folds, whereas the oldest
-hold its inputs, which are about to die. This run is too short for oldest-first to lose much. That an old segment survives
+hold its inputs, which are about to die. A later run at nine tenths, with less memory for blocks and busier cores, made 308 GET/s, so
+the threshold may not be the whole story: a disk of under twice the live data can still lose live blocks. This run is too short for oldest-first to lose much. That an old segment survives
 churn of twice the disk's size is a test. What is dead is not remembered across a restart.
 
 **A full memory cache sent new segments only to disk.** For a namespace searched in the last 30 s, a new segment now takes as much memory

@@ -50,5 +50,6 @@ add up to 384 MiB, and a quarter of the cache was set aside for buffers. The pea
 
 Thrift costs a tenth to a third more CPU here, so only a node whose cache is under 2 GiB has it (`crates/freshet/src/allocator.rs`), and any
 `MIMALLOC_` variable turns that choice off. The process keeps a few huge pages when the options are set late; it made no difference to the peak.
-A small cache's buffers have floors that exceeded the quarter set aside, so more is set aside now.
+A small cache's buffers have floors that exceeded the quarter set aside, so three eighths are now.
+Setting aside half did not lower the peak (495 MiB, in a run that also refused 0.5% of its queries), and was dropped.
 The resulting figures are in [benchmarks-index.md](../docs/benchmarks-index.md).
