@@ -78,6 +78,7 @@ async fn hedging_cuts_the_tail_of_a_log_for_few_more_puts() {
         println!("a PUT every {gap:?}: {before:?} -> {after:?}, extra PUTs {extra:.3}");
         // The wait for the next PUT, the threshold, and the hedge's own round trip.
         assert!(after[1] <= gap + ms(200) + ms(200) + ms(20));
+        assert!(gap != ms(50) || after[1] < ms(400));
         assert!(extra < 0.05 && before[1] > ms(700));
     }
 }
