@@ -95,11 +95,6 @@ impl Reader {
         let _ = self.borrow(object, block);
     }
 
-    /// Stops the computation if any block asked for so far is missing.
-    pub fn require_all(&self) -> Result<(), ReadError> {
-        if self.missing.borrow().is_empty() { Ok(()) } else { Err(ReadError::Missing) }
-    }
-
     /// The blocks to fetch before the next round, sorted, each once.
     pub fn take_missing(&self) -> Vec<(ObjectId, BlockRef)> {
         let mut missing = self.missing.take();

@@ -1,7 +1,8 @@
 //! Heads, logs, ownership, publishing and collection.
 //!
-//! [`Namespaces`] serves the namespaces that a node owns, each of them linearizably, and
-//! [`Indexer`] builds their segments. Routing a request to the owner is the caller's part.
+//! [`Namespaces`] serves the namespaces that a node owns, each of them linearizably,
+//! [`Indexer`] builds their segments, and [`Verifier`] checks what the bucket holds of them.
+//! Routing a request to the owner is the caller's part.
 
 mod collect;
 mod context;

@@ -162,8 +162,7 @@ impl Publisher {
     fn shapes(&mut self, snapshot: &Snapshot, now: Instant) -> Vec<Shape> {
         // Half of the promised time is left for a takeover, whose owner cannot know how long
         // inherited rows have waited and so hurries.
-        let patience =
-            self.namespace.context.settings.purge_within / if self.is_new { 8 } else { 2 };
+        let delay = self.namespace.context.settings.purge_within / if self.is_new { 8 } else { 2 };
         let is_retiring = self.namespace.retiring.load(Ordering::Relaxed);
         let known = std::mem::take(&mut self.purge_times);
         let mut shapes = Vec::new();
@@ -172,7 +171,7 @@ impl Publisher {
             let is_input = |job: &Running| matches!(&job.replaces, Replaces::Segments(inputs) if inputs.contains(&info.object));
             let mut overdue = false;
             if hidden > 0 || info.tombstones > 0 {
-                let time = known.get(&info.object).copied().unwrap_or(now + patience);
+                let time = known.get(&info.object).copied().unwrap_or(now + delay);
                 self.purge_times.insert(info.object, time);
                 overdue = self.is_due(time, now) || is_retiring;
             }

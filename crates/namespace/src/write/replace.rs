@@ -1,7 +1,7 @@
 //! Changes of a whole namespace at once: creation, deletion and the end of a copy.
 //!
-//! Each is one swap of the head by the owner, within its epoch. Like a publish, it moves the
-//! position past the log that it replaces, so seals and collection need no special case.
+//! Each is one swap of the head by the owner, within its epoch. Like a publish, the last two
+//! move the position past the log that they replace, so seals and collection need no special case.
 
 use std::sync::Arc;
 use std::time::Duration;
