@@ -39,6 +39,14 @@ impl Default for Passes {
     }
 }
 
+impl Passes {
+    /// Drops the searches whose queries have gone. Each holds a snapshot with a large tail, and
+    /// once that tail is indexed no further pass comes to drop it.
+    pub fn drop_abandoned(&self) {
+        self.waiting.lock().retain(|(.., sender)| !sender.is_closed());
+    }
+}
+
 pub(crate) fn is_worth_sharing(snapshot: &Snapshot) -> bool {
     let dimensions = snapshot.schema().vector.as_ref().map_or(0, |vector| vector.dimensions);
     snapshot.size().unindexed_rows * u64::from(dimensions) >= SHARED_TAIL_NUMBERS
@@ -97,5 +105,34 @@ impl Namespace {
             let _ = sender.send((result, search, reader));
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_format::{Block, BlockKey};
+    use freshet_model::{Output, Query, ScalarType, Schema};
+
+    use super::*;
+
+    #[test]
+    fn an_abandoned_search_lets_go_of_its_snapshot_without_a_pass() {
+        let passes = Passes::default();
+        let wait = || {
+            let schema =
+                Arc::new(Schema { id: ScalarType::Uint, vector: None, attributes: vec![] });
+            let held = Arc::downgrade(&schema);
+            let reader = Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()));
+            let snapshot = Snapshot::open(schema, vec![], &reader).unwrap();
+            let query = Query { filter: None, output: Output::Aggregates(vec![]) };
+            let (sender, passed) = oneshot::channel();
+            passes.waiting.lock().push_back((Search::new(snapshot, query), reader, sender));
+            (held, passed)
+        };
+        let ((abandoned, passed), (awaited, _passed)) = (wait(), wait());
+        drop(passed);
+        assert!(abandoned.upgrade().is_some());
+        passes.drop_abandoned();
+        assert!(abandoned.upgrade().is_none() && awaited.upgrade().is_some());
     }
 }

@@ -90,6 +90,7 @@ fn tick(registry: &Registry, actions: &Arc<Semaphore>, is_draining: bool) {
     let with_record = |namespace: Arc<Namespace>| (namespace.usage.tick(now), namespace);
     let mut namespaces: Vec<_> = registry.all_serving().into_iter().map(with_record).collect();
     namespaces.sort_by_key(|(record, _)| (std::cmp::Reverse(record.last_used), record.first_seen));
+    namespaces.iter().for_each(|(_, namespace)| namespace.passes.drop_abandoned());
     metrics::gauge!("freshet_open_namespaces").set(namespaces.len() as f64);
     metrics::gauge!("freshet_backlog_bytes")
         .set(context.backlog_bytes.load(Ordering::Relaxed) as f64);
