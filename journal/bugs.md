@@ -17,3 +17,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A conditional write or patch that outlasted the grace period found its segments collected. Queries allowed for that; writes did not. | A 500 that reported damage where there was none. | Simulation: 6 of 5,000 seeds | `a_write_that_outlasts_the_segments_it_reads_tries_again` |
 | An owner that was superseded while it replayed took its successor's collection for damage, and told a writer so without a proof of freshness. | A 500 that reported damage where there was none. | Simulation: 1 of about 1,500 seeds | `an_owner_that_may_be_stale_refuses_a_write_rather_than_report_damage` |
 | A search that was waiting for a shared pass stayed in the queue after its query had gone, until the next pass. | If the tail was then indexed, no pass came, and the search's snapshot (a large tail) stayed in memory for as long as the namespace was open. | Reading the code; never observed | `an_abandoned_search_lets_go_of_its_snapshot_without_a_pass` in `crates/namespace/src/passes.rs` covers the dropping, but not housekeeping's call to it |
+| A partial sum of floats could overflow though the whole sum was in range. | `Sum` over values near the largest float, such as sentinels of both signs, gave the largest float or the least, depending on the order of the rows. | Reading the code | `a_sum_survives_partial_sums_beyond_the_range_of_floats`, in `crates/search` |

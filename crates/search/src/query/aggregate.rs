@@ -13,6 +13,10 @@ use crate::segment::Access;
 use crate::vector::Candidates;
 use crate::{Round, bitmap};
 
+/// Floats from here up are summed apart and scaled down, so that no partial sum overflows. It is
+/// 2^900: dividing by it is exact, and no namespace has enough smaller values to overflow.
+const HUGE: f64 = f64::from_bits((1023 + 900) << 52);
+
 pub(super) struct Aggregates(Vec<Accumulator>);
 
 struct Accumulator {
@@ -33,9 +37,9 @@ enum Progress {
 #[derive(Clone, Copy, Default)]
 struct Total {
     integer: i128,
-    float: f64,
-    /// What rounding has lost from `float` (Neumaier's method).
-    lost: f64,
+    ordinary: FloatSum,
+    /// In units of [`HUGE`].
+    huge: FloatSum,
 }
 
 impl Total {
@@ -51,13 +55,48 @@ impl Total {
     }
 
     fn add_float(&mut self, value: f64) {
-        let sum = self.float + value;
-        let (large, small) =
-            if self.float.abs() >= value.abs() { (self.float, value) } else { (value, self.float) };
-        if sum.is_finite() {
-            self.lost += (large - sum) + small;
-        }
-        self.float = sum;
+        if value.abs() < HUGE { self.ordinary.add(value) } else { self.huge.add(value / HUGE) }
+    }
+
+    fn absorb(&mut self, other: &Self) {
+        self.integer += other.integer;
+        self.ordinary.absorb(other.ordinary);
+        self.huge.absorb(other.huge);
+    }
+
+    /// Infinite only if the sum itself is out of range.
+    fn float(&self) -> f64 {
+        self.huge.value() * HUGE + self.ordinary.value()
+    }
+}
+
+/// A sum of floats, by Neumaier's method.
+#[derive(Clone, Copy, Default)]
+struct FloatSum {
+    rounded: f64,
+    /// What rounding has lost.
+    lost: f64,
+}
+
+impl FloatSum {
+    fn add(&mut self, value: f64) {
+        let sum = self.rounded + value;
+        let (large, small) = if self.rounded.abs() >= value.abs() {
+            (self.rounded, value)
+        } else {
+            (value, self.rounded)
+        };
+        self.lost += (large - sum) + small;
+        self.rounded = sum;
+    }
+
+    fn absorb(&mut self, other: Self) {
+        self.add(other.rounded);
+        self.lost += other.lost;
+    }
+
+    fn value(self) -> f64 {
+        self.rounded + self.lost
     }
 }
 
@@ -88,11 +127,7 @@ impl Aggregates {
         let matches = tail.select(scope.filter.as_ref())?;
         let numbers = self.0.iter().map(|Accumulator { label, aggregate, segments }| {
             let mut total = Total::default();
-            for (_, part) in segments {
-                total.integer += part.integer;
-                total.add_float(part.float);
-                total.lost += part.lost;
-            }
+            segments.iter().for_each(|(_, part)| total.absorb(part));
             let Aggregate::Sum(field) = *aggregate else {
                 return (
                     label.clone(),
@@ -103,7 +138,7 @@ impl Aggregates {
             let values = matches.documents(tail).filter_map(|document| document.field(field));
             values.flatten().for_each(|value| total.add(Key::of(value), scalar_type));
             let number = match scalar_type {
-                Some(ScalarType::Float) => Number::Float(total.float + total.lost),
+                Some(ScalarType::Float) => Number::Float(total.float()),
                 _ => Number::Integer(total.integer),
             };
             (label.clone(), number)

@@ -1,8 +1,8 @@
 //! Ways in which other databases have returned an old, deleted or missing row.
 
 use freshet_model::{
-    Answer, AttributeId, Changes, Document, Filter, Id, Query, Ranking, Scalar, ScalarType, Schema,
-    Value, Vector,
+    Aggregate, Answer, AttributeId, Changes, Document, Filter, Float, Id, Number, Output, Query,
+    Ranking, Scalar, ScalarType, Schema, Value, Vector,
 };
 use freshet_search::{Chunk, Search};
 
@@ -165,4 +165,23 @@ fn merging_only_newer_segments_does_not_revive_older_rows() {
     table.merge(0..2);
     let (merged, hidden) = table.snapshot.segments().next().unwrap();
     assert_eq!((merged.info().rows, merged.info().tombstones, hidden), (2, 0, 0));
+}
+
+#[test]
+fn a_sum_survives_partial_sums_beyond_the_range_of_floats() {
+    let attributes = vec![attribute(ScalarType::Float, false, true)];
+    let mut table = Table::new(Schema { id: ScalarType::Uint, vector: None, attributes });
+    let output = Output::Aggregates(vec![("sum".into(), Aggregate::Sum(field(0)))]);
+    let sum = Query { filter: None, output };
+    let expected = Answer::Aggregates(vec![("sum".into(), Number::Float(2.5))]);
+
+    let values = [f64::MAX, f64::MAX, 2.5, f64::MIN, f64::MIN];
+    let documents = values.into_iter().zip(0..).map(|(value, number)| {
+        let attributes = vec![(AttributeId(0), Value::Scalar(Scalar::Float(Float(value))))];
+        Document { id: id(number), vector: None, attributes }
+    });
+    table.write(documents.collect(), vec![]);
+    assert_eq!(table.query(&sum), expected);
+    table.fold_all();
+    assert_eq!(table.query(&sum), expected);
 }
