@@ -3,8 +3,8 @@
 //! A [`Snapshot`] is a list of [`Segment`]s and a tail of [`Chunk`]s; a [`Search`] answers one query
 //! from it. Indexers [`fold`] log entries into segments and [`merge`] segments into fewer.
 //!
-//! Whatever takes a [`Reader`](freshet_format::Reader) may stop with [`ReadError::Missing`], and is
-//! then called again.
+//! Whatever takes a [`Reader`](freshet_format::Reader) may stop with
+//! [`Missing`](freshet_format::ReadError::Missing), and is then called again.
 
 mod bitmap;
 mod filter;
@@ -13,6 +13,7 @@ mod hidden;
 mod key;
 mod postings;
 mod query;
+mod round;
 mod scan;
 mod segment;
 mod snapshot;
@@ -21,36 +22,12 @@ pub mod vector;
 
 use std::ops::Range;
 
-use freshet_format::ReadError;
-
 pub use hidden::Hidden;
 pub use query::Search;
+use round::Round;
 pub use segment::{Built, Segment, SegmentInfo, check, fold, merge};
 pub use snapshot::Snapshot;
 pub use tail::Chunk;
-
-/// Lets independent steps all note their missing blocks before the computation stops.
-#[derive(Default)]
-struct Round {
-    missing: bool,
-}
-
-impl Round {
-    /// The step's result, or `None` if it lacks blocks. Only damage is an error yet.
-    #[inline]
-    fn attempt<T>(&mut self, result: Result<T, ReadError>) -> Result<Option<T>, ReadError> {
-        if let Err(ReadError::Missing) = result {
-            self.missing = true;
-            return Ok(None);
-        }
-        result.map(Some)
-    }
-
-    /// Stops the computation if any step lacked blocks.
-    fn finish(self) -> Result<(), ReadError> {
-        if self.missing { Err(ReadError::Missing) } else { Ok(()) }
-    }
-}
 
 /// Sorts `ranges`, and joins those that overlap or touch.
 fn coalesce<T: Ord>(ranges: &mut Vec<Range<T>>) {

@@ -7,11 +7,8 @@ use freshet_model::{Document, Projection, Row};
 
 use super::Scope;
 use crate::scan::Window;
-use crate::vector::Part;
+use crate::vector::{Part, VECTOR_BLOCK_BYTES};
 use crate::{Round, Snapshot};
-
-/// About the size of a block of full vectors, to judge how many rows a round may ask for.
-const VECTOR_BLOCK_BYTES: u64 = 48 << 10;
 
 /// Where a row is in a snapshot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,7 +64,8 @@ impl Place {
         let vector = snapshot.schema().vector.as_ref().filter(|_| with_vector);
         let vector_bytes = vector.map_or(0, |vector| {
             let gap = u64::from(self.row - previous.unwrap_or(0));
-            VECTOR_BLOCK_BYTES.min(gap * u64::from(vector.dimensions) * size_of::<f32>() as u64)
+            (VECTOR_BLOCK_BYTES as u64)
+                .min(gap * u64::from(vector.dimensions) * size_of::<f32>() as u64)
         });
         vector_bytes + if shared { 0 } else { store.blocks[block].payload_bytes.into() }
     }

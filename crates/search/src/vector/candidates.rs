@@ -48,15 +48,3 @@ pub fn list_range(
     }
     Ok(())
 }
-
-/// Runs a step that may lack blocks, and notes that in `complete` instead of stopping, so that
-/// one round asks for everything that it can foresee.
-pub fn attempt<T>(step: Result<T, ReadError>, complete: &mut bool) -> Result<Option<T>, ReadError> {
-    match step {
-        Err(ReadError::Missing) => {
-            *complete = false;
-            Ok(None)
-        }
-        other => other.map(Some),
-    }
-}

@@ -4,8 +4,9 @@ use freshet_format::{ReadError, Reader};
 
 use super::Part;
 use super::best::Best;
-use super::candidates::{Candidates, attempt, list_range};
+use super::candidates::{Candidates, list_range};
 use super::index::Index;
+use crate::Round;
 
 /// One round asks for at most about this many bytes.
 const WINDOW_BYTES: usize = 64 << 20;
@@ -59,7 +60,8 @@ impl ExactScan {
         let mut missing_bytes = 0;
         let mut widened = Vec::new();
         for run in index.vectors.runs(rows) {
-            let Some(block) = attempt(index.block(&index.vectors, run[0], reader), &mut true)?
+            let Some(block) =
+                Round::default().attempt(index.block(&index.vectors, run[0], reader))?
             else {
                 missing_bytes += index.vectors.block_of(run[0])?.payload_bytes as usize;
                 self.waiting.extend_from_slice(run);

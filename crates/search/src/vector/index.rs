@@ -22,7 +22,7 @@ use super::strip::Strip;
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
 /// Small, because a query needs a row or two from each.
-const VECTOR_BLOCK_BYTES: usize = 48 << 10;
+pub(crate) const VECTOR_BLOCK_BYTES: usize = 48 << 10;
 
 /// Vectors this short are no larger than their codes, and their codes' errors are far from normally
 /// distributed. This few of them are scanned, which keeps a small search exact.

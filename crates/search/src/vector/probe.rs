@@ -7,13 +7,14 @@ use std::ops::Range;
 
 use freshet_format::ReadError;
 
-use super::candidates::{attempt, list_range};
+use super::candidates::list_range;
 use super::codes::NEGLIGIBLE_LENGTH;
 use super::effort::Effort;
 use super::kernels::{Batch, floats, select};
 use super::ranking::Ranking;
 use super::shortlist::{Entry, ROUNDING, Shortlist};
 use super::target::Target;
+use crate::Round;
 
 /// Rows are scored when about this many are gathered: enough for their loads to overlap, and few
 /// enough for the work arrays to stay in the fastest cache.
@@ -41,7 +42,7 @@ pub fn probe(targets: &[Target<'_>], count: usize) -> Result<Vec<Entry>, ReadErr
         batch: Batch::new(first.index.directory.code_shape()),
         places: Vec::new(),
         scored: 0,
-        complete: true,
+        round: Round::default(),
     };
     let mut dense = Vec::new();
     for target in targets {
@@ -50,7 +51,7 @@ pub fn probe(targets: &[Target<'_>], count: usize) -> Result<Vec<Entry>, ReadErr
         }
     }
     probe.score_nearest(&dense)?;
-    if probe.complete { Ok(probe.shortlist.finish()) } else { Err(ReadError::Missing) }
+    probe.round.finish().map(|()| probe.shortlist.finish())
 }
 
 /// The deviations by which an estimate may exceed the answer's and still be checked. A search of few
@@ -77,8 +78,7 @@ struct Probe<'a> {
     places: Vec<u32>,
     /// How many rows have been scored.
     scored: usize,
-    /// Whether every block so far was in memory.
-    complete: bool,
+    round: Round,
 }
 
 impl<'a> Probe<'a> {
@@ -88,41 +88,41 @@ impl<'a> Probe<'a> {
         if target.candidates.estimate() as usize > most {
             return Ok(false);
         }
-        let listed = attempt(target.list_all(&mut self.rows), &mut self.complete)?;
+        let listed = self.round.attempt(target.list_all(&mut self.rows))?;
         // The estimate may have been far too low.
         if listed.is_none() || self.rows.len() / 4 > most {
             self.rows.clear();
             return Ok(false);
         }
         target.clusters_of(&self.rows, &mut self.places);
-        attempt(target.measure(&self.places, &mut self.scores), &mut self.complete)?;
+        self.round.attempt(target.measure(&self.places, &mut self.scores))?;
         self.flush(target).map(|()| true)
     }
 
     fn score_nearest(&mut self, targets: &[&'a Target<'_>]) -> Result<(), ReadError> {
         let (mut distances, mut clusters) = (Vec::new(), Vec::new());
-        let mut ranked = true;
+        let mut centroids = Round::default();
         for target in targets {
             let directory = &target.index.directory;
             self.effort.include(directory, target.candidates.estimate());
             clusters.clear();
             clusters.extend(0..directory.clusters());
-            attempt(target.measure(&clusters, &mut distances), &mut ranked)?;
+            centroids.attempt(target.measure(&clusters, &mut distances))?;
         }
-        self.complete &= ranked;
-        if !ranked || targets.is_empty() {
+        if self.round.attempt(centroids.finish())?.is_none() || targets.is_empty() {
             return Ok(());
         }
         let mut ranking = Ranking::new(distances);
         self.effort.survey(&ranking);
         while !ranking.is_empty()
-            && let Some(count) = self.effort.next_band(ranking.taken(), self.complete)
+            && let Some(count) = self.effort.next_band(ranking.taken(), self.round.is_complete())
         {
-            let optional = self.complete && self.effort.suffices();
+            let optional = self.round.is_complete() && self.effort.suffices();
             ranking.take(count, &mut clusters);
             self.visit(targets, &clusters, &ranking)?;
-            if optional && !self.complete {
-                self.complete = true;
+            if optional && !self.round.is_complete() {
+                // A search that has done enough does not wait for more blocks.
+                self.round = Round::default();
                 break;
             }
         }
@@ -144,7 +144,7 @@ impl<'a> Probe<'a> {
             for &cluster in own {
                 let (range, before) = (target.index.rows_of(cluster - first), self.rows.len());
                 let listed = list_range(target.candidates, range.clone(), &mut self.rows);
-                attempt(listed, &mut self.complete)?;
+                self.round.attempt(listed)?;
                 self.scores.resize(self.rows.len(), ranking.distance(cluster));
                 self.effort.count(range.len(), self.rows.len() - before);
                 if self.rows.len() >= BATCH_ROWS {
@@ -166,8 +166,8 @@ impl<'a> Probe<'a> {
             let part = start..start + if rest < 2 * size { rest } else { size };
             (start, self.scored) = (part.end, self.scored + part.len());
             let gathered = target.gather(&self.rows[part.clone()], &mut self.batch);
-            attempt(gathered, &mut self.complete)?;
-            if self.complete {
+            self.round.attempt(gathered)?;
+            if self.round.is_complete() {
                 self.score(target, part);
             }
         }

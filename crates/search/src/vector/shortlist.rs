@@ -6,9 +6,9 @@
 use freshet_format::{ReadError, Reader};
 
 use super::best::Best;
-use super::candidates::attempt;
 use super::index::Index;
 use super::{Part, kernels};
+use crate::Round;
 
 /// How many full vectors are loaded from memory together.
 const BATCH_ROWS: usize = 8;
@@ -112,12 +112,12 @@ pub fn rerank<'a>(
     let mut waiting = Vec::new();
     let mut loaded = Vec::with_capacity(BATCH_ROWS);
     let mut widened = Vec::new();
-    let mut complete = true;
+    let mut round = Round::default();
     for batch in entries.chunks(BATCH_ROWS) {
         let radius = best.radius();
         for entry in batch.iter().filter(|entry| entry.within(radius)) {
             let index = index_of(entry.segment);
-            match attempt(index.block(&index.vectors, entry.row, reader), &mut complete)? {
+            match round.attempt(index.block(&index.vectors, entry.row, reader))? {
                 Some(block) => {
                     kernels::prefetch(&block[index.vectors.bytes_of(entry.row)]);
                     loaded.push((entry, index, block));
@@ -131,5 +131,5 @@ pub fn rerank<'a>(
         }
     }
     *entries = waiting;
-    if complete { Ok(()) } else { Err(ReadError::Missing) }
+    round.finish()
 }

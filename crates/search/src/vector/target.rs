@@ -6,12 +6,13 @@ use std::cell::OnceCell;
 use freshet_format::{Block, Damaged, ReadError, Reader};
 
 use super::best::Best;
-use super::candidates::{Candidates, attempt, list_range};
+use super::candidates::{Candidates, list_range};
 use super::codes::RoundedQuery;
 use super::index::Index;
 use super::kernels::{Batch, CodeRows, Shape};
 use super::rotation::rotate;
 use super::strip::Strip;
+use crate::Round;
 
 pub struct Target<'a> {
     pub segment: u32,
@@ -41,19 +42,17 @@ impl<'a> Target<'a> {
     /// Appends the distance of the centroid of each of `clusters`, which never descend.
     pub fn measure(&self, clusters: &[u32], distances: &mut Vec<f32>) -> Result<(), ReadError> {
         let (strip, shape) = (&self.index.centroids, self.index.directory.centroid_shape());
-        let mut complete = true;
+        let mut round = Round::default();
         for run in strip.runs(clusters) {
             let start = distances.len();
             distances.resize(start + run.len(), self.query.squared_length);
-            if let Some(block) =
-                attempt(self.index.block(strip, run[0], self.reader), &mut complete)?
-            {
+            if let Some(block) = round.attempt(self.index.block(strip, run[0], self.reader))? {
                 let mut batch = Batch::new(shape);
                 batch.push(view(strip, shape, run[0], &block), run);
                 batch.score(self.query.weights(0.0), &mut distances[start..]);
             }
         }
-        if complete { Ok(()) } else { Err(ReadError::Missing) }
+        round.finish()
     }
 
     /// Appends every candidate.
@@ -85,20 +84,20 @@ impl<'a> Target<'a> {
     /// Sets `batch` to the codes of ascending `rows`.
     pub fn gather<'t>(&'t self, rows: &[u32], batch: &mut Batch<'t>) -> Result<(), ReadError> {
         let (strip, shape) = (&self.index.codes, self.index.directory.code_shape());
-        let mut complete = true;
+        let mut outcome = Ok(());
         batch.reset(shape);
         for run in strip.runs(rows) {
             let cell = &self.blocks[strip.block_number(run[0])];
             if cell.get().is_none() {
-                let _ =
-                    cell.set(attempt(self.index.block(strip, run[0], self.reader), &mut complete)?);
+                let block = self.index.block(strip, run[0], self.reader);
+                let _ = cell.set(Round::default().attempt(block)?);
             }
             match cell.get() {
                 Some(Some(block)) => batch.push(view(strip, shape, run[0], block), run),
-                _ => complete = false,
+                _ => outcome = Err(ReadError::Missing),
             }
         }
-        if complete { Ok(()) } else { Err(ReadError::Missing) }
+        outcome
     }
 }
 
