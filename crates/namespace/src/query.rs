@@ -129,7 +129,7 @@ impl Namespace {
         snapshot: &Snapshot,
         query: Query,
     ) -> Result<Answer, Failure> {
-        let mut search = Search::new(snapshot.clone(), query);
+        let mut search = plan(&self.context, snapshot.clone(), query).await;
         let answer = if is_worth_sharing(snapshot) {
             let round = |search, reader| self.run_shared(search, reader);
             Box::pin(loader.run_rounds(self.context.cache.reader(), search, round)).await
@@ -159,10 +159,18 @@ pub(crate) async fn rehearse(
 ) -> Result<(), Error> {
     let mut loader = Loader::for_query(context, name);
     for query in request.bind(snapshot.schema())? {
-        let mut search = Search::new(snapshot.clone(), query);
+        let mut search = plan(context, snapshot.clone(), query).await;
         loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
     }
     Ok(())
+}
+
+/// Planning a very long filter where it is would hold up every task on that async thread.
+async fn plan(context: &Context, snapshot: Snapshot, query: Query) -> Search {
+    if Search::planning_cost(&query) <= BRIEF_SEARCH {
+        return Search::new(snapshot, query);
+    }
+    Box::pin(context.host.compute(Lane::Query, move || Search::new(snapshot, query))).await
 }
 
 fn rows(answer: Answer) -> Vec<Row> {

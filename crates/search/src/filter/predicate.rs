@@ -20,6 +20,21 @@ pub(crate) struct Prepared {
 }
 
 impl Prepared {
+    /// About how many intervals [`Self::new`] handles: each again in every connective around it.
+    pub fn intervals_handled(filter: &Filter) -> u64 {
+        fn at_depth(filter: &Filter, depth: u64) -> u64 {
+            match filter {
+                Filter::And(parts) | Filter::Or(parts) => {
+                    depth + parts.iter().map(|part| at_depth(part, depth + 1)).sum::<u64>()
+                }
+                Filter::Not(inner) => at_depth(inner, depth + 1),
+                Filter::In(_, list) => depth * list.len().max(1) as u64,
+                Filter::IsNull(_) | Filter::Range(..) => depth,
+            }
+        }
+        at_depth(filter, 1)
+    }
+
     pub fn new(schema: &Schema, filter: Filter) -> Self {
         let predicate = Predicate::new(schema, &filter);
         let attributes = predicate.tests().into_iter().filter_map(|test| match test.field {

@@ -104,6 +104,12 @@ impl SegmentScope<'_> {
 }
 
 impl Search {
+    /// A rough forecast of the CPU time that [`Self::new`] takes: seconds, for the largest filters.
+    pub fn planning_cost(query: &Query) -> Duration {
+        let intervals = query.filter.as_ref().map_or(0, Prepared::intervals_handled);
+        Duration::from_nanos(intervals * INTERVAL_NANOS)
+    }
+
     /// Plans `query`.
     pub fn new(snapshot: Snapshot, query: Query) -> Self {
         let (schema, segments) = (snapshot.schema(), snapshot.live_segments().len());

@@ -1,4 +1,6 @@
-//! Ways in which other databases have returned an old, deleted or missing row.
+//! Ways in which other databases have returned an old, deleted or missing row, and awkward queries.
+
+use std::time::Duration;
 
 use freshet_model::{
     Aggregate, Answer, AttributeId, Changes, Document, Filter, Float, Id, Number, Output, Query,
@@ -184,4 +186,16 @@ fn a_sum_survives_partial_sums_beyond_the_range_of_floats() {
     assert_eq!(table.query(&sum), expected);
     table.fold_all();
     assert_eq!(table.query(&sum), expected);
+}
+
+#[test]
+fn planning_is_forecast_to_be_slow_for_a_list_that_is_long_or_deeply_nested() {
+    let cost = |values: u64, depth: usize| {
+        let list = Filter::In(field(0), (0..values).map(Scalar::Uint).collect());
+        let filter = (0..depth).fold(list, |inner, _| Filter::And(vec![inner]));
+        Search::planning_cost(&Query { filter: Some(filter), ..near_zero(None, 1) })
+    };
+    assert!(cost(100, 2) < Duration::from_micros(100));
+    assert!(cost(100_000, 0) > Duration::from_millis(5));
+    assert!(cost(4_000, 31) > Duration::from_millis(5));
 }
