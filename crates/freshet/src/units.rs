@@ -1,4 +1,4 @@
-//! Sizes and times as people write them in flags.
+//! Sizes as people write them in flags.
 
 /// A number of bytes: plain, or with a unit such as `KB`, `MiB` or `G` (which is `GiB`).
 pub fn bytes(text: &str) -> Result<u64, String> {

@@ -88,7 +88,6 @@ impl Site {
         if grant.access < Access::Admin {
             return Err(Reply::forbidden());
         }
-        metrics::gauge!("freshet_ready").set(u8::from(self.is_ready()));
         self.process
             .get()
             .and_then(|process| process.node.as_ref())
