@@ -54,6 +54,10 @@ impl Grant {
         if access == Access::Admin && prefixes.is_some() {
             return Err(KeyError(format!("key `{name}`: an admin key cannot have prefixes")));
         }
+        // An unset variable in a script or a template must not make a key to every namespace.
+        if prefixes.iter().flatten().any(String::is_empty) {
+            return Err(KeyError(format!("key `{name}`: a prefix cannot be empty")));
+        }
         let mut prefixes = prefixes.unwrap_or_else(|| vec![String::new()]);
         prefixes.sort();
         prefixes.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
@@ -213,5 +217,11 @@ mod tests {
     fn an_empty_list_of_prefixes_covers_nothing() {
         let grant = Grant::new("a", Access::Write, Some(vec![])).unwrap();
         assert!(!grant.covers(&Name::new("a").unwrap()));
+    }
+
+    #[test]
+    fn an_empty_prefix_is_refused_rather_than_taken_for_every_namespace() {
+        let prefixes = vec!["acme-".into(), String::new()];
+        assert!(Grant::new("acme", Access::Write, Some(prefixes)).is_err());
     }
 }

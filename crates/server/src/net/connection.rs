@@ -56,14 +56,15 @@ pub(super) struct Connection {
 struct State {
     /// `None` while a request is being answered.
     idle_since: Option<Instant>,
-    trusted: bool,
+    /// `None` once a request has shown a good key.
+    stranger_since: Option<Instant>,
     /// Runs once HTTP has ended; gives the rest of the connection's life if the peer is genuine.
     peer: Option<BoxFuture<'static, Option<BoxFuture<'static, ()>>>>,
 }
 
 impl Connection {
     pub(super) fn trust(&self) {
-        self.state.lock().trusted = true;
+        self.state.lock().stranger_since = None;
     }
 
     pub(super) fn become_peer(&self, upgrade: OnUpgrade, called: peer::Called) {
@@ -72,8 +73,10 @@ impl Connection {
 
     fn has_overstayed(&self, now: Instant, sweep: Sweep) -> bool {
         let state = self.state.lock();
-        let allowed = if state.trusted { IDLE_TIMEOUT } else { STRANGER_TIMEOUT };
-        state.idle_since.is_some_and(|since| now - since > allowed || since < sweep.idle_before)
+        let Some(idle_since) = state.idle_since else { return false };
+        let allowed = if state.stranger_since.is_some() { STRANGER_TIMEOUT } else { IDLE_TIMEOUT };
+        // Requests that need no key must not keep a place in a full port, or anyone could fill it.
+        now - idle_since > allowed || state.stranger_since.unwrap_or(idle_since) < sweep.idle_before
     }
 }
 
@@ -92,7 +95,8 @@ pub(super) async fn serve(
         }
         None => Stream::plain(socket),
     };
-    let state = Mutex::new(State { idle_since: Some(site.host.now()), trusted: false, peer: None });
+    let now = Some(site.host.now());
+    let state = Mutex::new(State { idle_since: now, stranger_since: now, peer: None });
     let connection = Connection { opened, binding, state };
     serve_http(&site, &connection, io, sweeps).await;
     let handshake = connection.state.into_inner().peer?;

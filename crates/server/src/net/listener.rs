@@ -23,7 +23,7 @@ use crate::{IndexerNode, Keys, Node};
 const ACCEPT_BACKLOG: i32 = 8192;
 /// How often an idle port looks at its queue, and a full one for room.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// When the port is full, a connection idle for this long makes room.
+/// When the port is full, a connection that has been idle, or keyless, for this long makes room.
 const CROWDED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Before idle connections are closed, requests already on their way get this long to arrive.
 const CLOSING_NOTICE: Duration = Duration::from_millis(500);

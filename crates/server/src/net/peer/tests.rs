@@ -277,3 +277,22 @@ async fn idle_clients_cannot_keep_peers_out_of_a_full_port() {
     assert_eq!(fixture.insist("hello").await.unwrap(), "hello");
     assert_eq!(squatters[0].read(&mut [0]).await.unwrap(), 0);
 }
+
+#[tokio::test]
+async fn strangers_that_keep_asking_cannot_keep_a_full_port() {
+    let fixture = Fixture::start(None);
+    let address = fixture.member.address.trim_start_matches("http://");
+    let pester = async || {
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        while socket.write_all(b"GET /livez HTTP/1.1\r\nhost: a\r\n\r\n").await.is_ok()
+            && socket.read(&mut [0; 1024]).await.is_ok_and(|bytes| bytes > 0)
+        {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    // Between them they hold every place.
+    let either = async {
+        tokio::select! { () = pester() => {}, () = pester() => {} }
+    };
+    tokio::time::timeout(Duration::from_secs(30), either).await.expect("a stranger is shown out");
+}
