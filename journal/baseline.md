@@ -33,7 +33,7 @@ The lowest recall of any filter class was 0.998. Nodes and indexers used 0.8 cor
 |--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | 3,994 | 10,000 | 190 | 252 | 274 | 22.1 | 1.36 | 0.35 | 5.2 |
 
-The design's simulation of a PUT every 50 ms had predicted 177 and 240 ms.
+An earlier simulation of a PUT every 50 ms had predicted 177 and 240 ms.
 
 ## The full headline
 

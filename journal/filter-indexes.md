@@ -53,7 +53,7 @@ filter is now 2 to 7% of a top-10 query (9% for a 0.1% range, and a fifth for th
 
 ## A wrong guess: evaluating only the probed clusters
 
-The design assumed that a filter should be evaluated lazily, a cluster at a time. But a cluster costs a cache miss in
+We first assumed that a filter should be evaluated lazily, a cluster at a time. But a cluster costs a cache miss in
 every bitmap, a selective search probes a great many, and a whole pass streams. Whole top-10 queries, the four
 settings interleaved query by query in one process (600 each, at db444c2, changing `WORDS_PER_LONE_FILL`):
 

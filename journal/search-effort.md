@@ -1,7 +1,7 @@
 # How far a search goes
 
 ## The problem
-The design was to score a budget of matching rows, measured when the segment is built. The first version (040c901) did that, at twice the rows
+The plan was to score a budget of matching rows, measured when the segment is built. The first version (040c901) did that, at twice the rows
 that found 97% of 48 sample rows' neighbours. It was wrong in both directions:
 
 - A random 10% filter on a million rows scored all 100,000 matches, where 9,000 give recall 0.97.
