@@ -46,6 +46,9 @@ const SWEEP_STAY: Duration = Duration::from_secs(10);
 /// A namespace this busy has a standby.
 const BUSY_REQUESTS_PER_SECOND: f64 = 10.0;
 
+/// A namespace cannot be handed over while its standby warms, so a long warming is done in turns.
+const STANDBY_TURN: Duration = Duration::from_secs(10);
+
 /// Smaller segments load within a takeover's quarantine anyway.
 const STANDBY_SEGMENT_BYTES: u64 = 32 << 20;
 
@@ -185,14 +188,9 @@ async fn act(namespace: Arc<Namespace>, action: Action, _turn: OwnedSemaphorePer
         Action::HandOver { successor, as_guest } => namespace.hand_over(successor, as_guest).await,
         Action::WarmStandby(standby, segments) => {
             let asked = (standby, ids(&segments));
-            let warmed = context
-                .host
-                .timeout(
-                    COLD_AFTER,
-                    peer::tell(context, standby, Message::Warm(name.clone(), segments)),
-                )
-                .await;
-            warmed.unwrap_or(Ok(())).map(|()| usage.record.lock().standby = Some(asked))
+            let warm = peer::tell(context, standby, Message::Warm(name.clone(), segments));
+            let warmed = context.host.timeout(STANDBY_TURN, warm).await;
+            warmed.map_or(Ok(()), |done| done.map(|()| usage.record.lock().standby = Some(asked)))
         }
     };
     let mut record = usage.record.lock();
