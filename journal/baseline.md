@@ -37,6 +37,19 @@ An earlier simulation of a PUT every 50 ms had predicted 177 and 240 ms.
 
 ## The full headline
 
+On a machine that ran nothing else (32 threads, AMD EPYC), three runs. **The baseline does not sustain the load.** No answer was wrong.
+
+| Queries answered a second, of 20,000 | The hot namespace's, of 2,670 | Others' p50 | Hot batches a second, of 4,000 | Cores |
+|--:|--:|--:|--:|--:|
+| 17,470 | 341 | 1.4 s | 839 | 24.4 |
+| 17,670 | 449 | 1.3 s | 692 | 24.3 |
+| 17,624 | 318 | 1.4 s | 391 | 22.1 |
+
+Its recall there was 0.99, but a later test of search alone found 0.86-0.92 on filters that exclude the query's neighbourhood,
+which breaks the promise. [query-path.md](query-path.md) goes on from here.
+
+### A failed attempt
+
 The first attempt is no measurement. Two copies ran at once on the busy machine (load average 100) and
 filled its disk; a node was evicted twice, a fifth of the queries timed out, and no write to the hot
 namespace succeeded. It did show that no answer went wrong through all that, that loading 5 million

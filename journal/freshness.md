@@ -20,12 +20,26 @@ The figures are from the real code on virtual time, with the bucket at 100-200 m
 
 | Check | A query waits | Roster reads by one node |
 |---|---|---|
-| One read for each query (not built) | a round trip | one for each query |
+| One read for each query | a round trip | one for each query |
 | Lease 0: waiting queries share a read every 10 ms | 137 ms on average, at 1,000 queries/s | about 100/s while any waits, otherwise 5/s |
 | **Lease 1 s, read every 200 ms** | never, in 5,000 proofs | 5/s |
 
 The lease is the default. Lease 0 is the same code, kept for hosts whose clocks can stand still.
 The fast path is one clock reading and one `ArcSwap` load; it takes no lock.
+
+On real processes, three runs of each in turn, at 2,000 queries a second:
+
+```sh
+freshet bench headline --scale 0.1 --rows 100000 --largest 20000 --seconds 8 --warm-up 2 --binary BUILD
+```
+
+| Check | Query p50 ms | p99 ms | Bucket reads a second | Node cores |
+|---|---|---|---|---|
+| A read of the head for each query (`db26df9`, removed in `e337c90`) | 154, 154, 154 | 203, 203, 203 | 2,200 | 1.42, 1.38, 1.48 |
+| Lease 0 | 141, 141, 141 | 186, 186, 186 | 420 | 1.08, 1.05, 1.10 |
+| **Lease 1 s** | 0.6, 0.4, 0.4 | 4.7, 0.8, 7.9 | 80 | 0.88, 0.69, 0.69 |
+
+What the lease costs is the clock assumption, and a quarantine of 1.25 s in every failover.
 
 ## Decisions on the way
 
