@@ -123,4 +123,11 @@ invisible. Large data: namespaces hold a few dozen 4-d rows, so clustering and r
 `crates/search`. Standby warming needs a 32 MiB segment, and has one staged story but no random
 faults. The network code and the S3 client are left to the tests on real processes.
 
+The time that purging takes: garbage may outlast `purge_within` (2 to 60 s here) by 1,200 s, so runs
+show that it goes, and not that it goes in time.
+
+Two limits on the workload (603411d) spare the checker: with over two writers, reads are at most
+200 ms apart; and with eight writes in doubt, a namespace is not deleted, restored or backed up again.
+They predate the pruning by stamps. With both removed at 62de183, `--seeds 500` passed in 33 s.
+
 The bugs that it found are in [bugs.md](bugs.md). None lost a write or gave a stale answer.
