@@ -165,16 +165,21 @@ impl History<'_> {
 
     /// A listing is promised to reflect only what has been acknowledged. It may run ahead of
     /// queries by a change still under way, so it may take its place as late as that change.
+    /// Only a deletion can explain a name's absence, and only a write its presence.
     fn extend_listings(&mut self) {
-        let is_change =
-            |o: &&Operation<Model>| matches!(o.op.action, Action::Write { .. } | Action::Drop);
-        let changes = self.operations.iter().filter(is_change);
-        let changes: Vec<_> =
-            changes.map(|change| (change.call_time, change.return_time)).collect();
+        let changes = self.operations.iter().filter_map(|change| match change.op.action {
+            Action::Write { .. } => Some((true, change.call_time, change.return_time)),
+            Action::Drop => Some((false, change.call_time, change.return_time)),
+            _ => None,
+        });
+        let changes: Vec<_> = changes.collect();
         for Operation { return_time, op, .. } in &mut self.operations {
-            if matches!(op.action, Action::Listed(_)) {
-                let begun = changes.iter().filter(|(sent, _)| sent <= return_time);
-                *return_time = begun.map(|(_, returned)| *returned).fold(*return_time, Micros::max);
+            if let Action::Listed(listed) = op.action {
+                let begun = changes
+                    .iter()
+                    .filter(|(exists, sent, _)| *exists == listed && sent <= return_time);
+                *return_time =
+                    begun.map(|(.., returned)| *returned).fold(*return_time, Micros::max);
             }
         }
     }
