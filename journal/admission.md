@@ -11,6 +11,7 @@ namespace or a takeover, using no CPU, while a hundred scans can be seconds of w
 - **Each line judges itself.** It is overloaded once it has stayed long (200 ms, or 512 items) for a second. It then sheds
   that backlog and takes only 20 ms of work at its own pace. A burst that drains within the second is never refused.
 - **Brief searches run on the network threads** only while the queue is empty, and on at most half of them.
+- **Many short lines are an overload too.** While more than 48 lines hold more than 512 searches, each keeps two places.
 - **Searching gives way to the network threads** when those fall behind, so every kind of overload ends up in that queue.
 - **Routers refuse for the owner**, passing on just enough that it still refuses about one in six.
 
@@ -42,6 +43,18 @@ is overloaded, and shedding. Their one run (63ab518; `--capacity 7000 --namespac
 --write-rate 200`; load average 82) settles nothing. "Greedy" kept 7,500 answers a second on 1.7 cores and refused none of
 the polite. "Spread" got 1.1 cores and collapsed: 3,100 answers a second, 429s after 5 s, writes after 5 s, and the generator
 itself up to 0.5 s late.
+
+### On a machine with cores to spare
+`freshet bench overload` on the whole headline. Before the rule for many short lines, twice capacity kept its throughput but not its latency: each
+namespace's line stayed just under its own limit, and together they held all the requests that the generator had.
+
+| | Machine | Answered/s | p99 of answers | p99 of 429s | Other misses | Write p50 |
+|---|---|---|---|---|---|---|
+| Each line by itself, 90,000 offered | AMD | 71,000 | 5,243 ms | 5,571 ms | 69,228 | 4,456 ms |
+| With the rule (42a624c), 174,000 offered | Intel | 109,000 | 101 ms | 348 ms | 0 | 225 ms |
+
+The rule's first form counted searches alone, so one greedy namespace made a crowd and 7% of the polite were refused. Counting lines too
+brought that to 0.02%. Niceness came back as well, for another reason ([a surge](publishing.md#a-surge)).
 
 ## What failed
 - **Searches on the network threads were invisible.** The first design saw only the query lane, and nearly every search was

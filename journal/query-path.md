@@ -14,6 +14,7 @@ of the hot namespace's 2,670 queries a second, on 21-23 cores, and took a fifth 
 | Fair admission and bitmap filters, `6562d86` | 770-1,065 | miss | 27 |
 | Narrow codes, adaptive probing, shelves, multiplexed links, `e337c90` | all | 7.0 ms, and 35.8 in a run that waited for its host's CPUs | 13.1-14.4 |
 | The same with link-time optimisation | all | 8.6 ms | 12.5 |
+| `85c17f6`, three runs | all | 7.4-8.5 ms | 12.2-12.9 |
 
 The second row fixed the wrong thing first: it protected the other namespaces and the writes, but a hot query still cost
 about 20 ms. The cause was the probe budget. Each segment contributed twice its calibrated budget, in bytes, whatever the filter.
@@ -22,7 +23,7 @@ about 20 ms. The cause was the probe budget. Each segment contributed twice its 
 ## Looking blocks up cost more than scoring them
 
 After that, the largest entry in the profile was the memory cache: 10.6% of the nodes' CPU, against 8% for the scoring kernels. A query
-looks up 50-150 blocks, and each look-up took a shard's lock and a reference count. Those are atomic writes to lines that other cores
+looks up dozens of blocks, and each look-up took a shard's lock and a reference count. Those are atomic writes to lines that other cores
 hold, and each waits for the last, so the cache misses of successive look-ups cannot overlap.
 
 | Option | |

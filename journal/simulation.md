@@ -25,15 +25,18 @@ A seed replays exactly on the same code: a test compares a digest of every bucke
 
 ## The recorded run
 
-`cargo run -p freshet-simulation -- --seeds 10000 --threads 12 --failures 20`, at fefa341: **9,999
+`cargo run --release -p freshet-simulation -- --seeds 10000 --threads 14`, at 85c17f6: **all 10,000 passed**,
+in 123 s, with 221,179 faults in 190 simulated hours, and 3.4 million reads and 1.5 million writes answered.
+
+The run before it was `--seeds 10000 --threads 12 --failures 20`, at fefa341: **9,999
 seeds passed and one failed**, in 474 s with about four cores to itself.
 
 The failure, seed 5501, was the check's. A write that its client had given up on took effect just
 after the final read, as it may, and the garbage check took its rows for garbage. The check now reads
 again before it fails, and goes on only if the rows differ in a way that the history explains. That
-changes no passing run, and the seed passes; the 10,000 have not been run again since.
+changes no passing run, and the seed passes.
 
-| In the seeds that passed | |
+| In that earlier run | |
 |---|---|
 | Simulated time | 187 hours |
 | Faults | 221,449 |
@@ -55,27 +58,26 @@ seeds from 0 until one fails. The first nine are the model's.
 
 | Bug | Failing seed | Seconds | Shown as |
 |---|---|---|---|
-| `no-proof` | 1 | 0.7 | not linearizable |
-| `no-quarantine` | 1 | 0.5 | not linearizable |
-| `lease-from-reply` | 23 | 0.8 | not linearizable |
-| `old-roster` | 2 | 0.7 | not linearizable |
-| `no-seal` | 20 | 26.8 | not linearizable |
-| `collect-seals` | 196 | 75.2 | not linearizable |
-| `ack-out-of-order` | 42 | 1.0 | not linearizable |
-| `early-release` | 279 | 5.1 | not linearizable |
-| `claim-while-evicted` | 147 | 5.5 | not linearizable |
-| `publish-overtaken-fold` | 139 | 2.8 | a panic |
-| `clean-up-unknown-swap` | 132 | 3.4 | a request that is never answered |
-| `publish-without-receipts` | 6 | 0.1 | not linearizable |
-| `fold-drops-tombstones` | 861 | 36.4 | not linearizable |
-| `merge-drops-tombstones` | 1468 | 25.9 | not linearizable |
-| `collect-work-in-progress` | 174 | 4.4 | live rows in no segment |
-| `collect-successors-segments` | 74 | 1.2 | a reply that makes no sense |
-| `leak-merged-segments` | 9 | 1.2 | garbage |
+| `no-proof` | 12 | 0.2 | not linearizable |
+| `no-quarantine` | 1 | 0.1 | not linearizable |
+| `lease-from-reply` | 12 | 0.2 | not linearizable |
+| `old-roster` | 2 | 0.4 | not linearizable |
+| `no-seal` | 2 | 0.3 | not linearizable |
+| `collect-seals` | 103 | 1.7 | not linearizable |
+| `ack-out-of-order` | 12 | 0.2 | not linearizable |
+| `early-release` | 1 | 0.1 | not linearizable |
+| `claim-while-evicted` | 428 | 5.3 | not linearizable |
+| `publish-overtaken-fold` | 3 | 0.3 | not linearizable |
+| `clean-up-unknown-swap` | 75 | 1.2 | a reply that makes no sense |
+| `publish-without-receipts` | 21 | 0.2 | a duplicate's answer differed |
+| `fold-drops-tombstones` | 971 | 13.9 | not linearizable |
+| `merge-drops-tombstones` | 2168 | 32.4 | not linearizable |
+| `collect-work-in-progress` | 79 | 1.3 | a reply that makes no sense |
+| `collect-successors-segments` | 82 | 1.6 | a reply that makes no sense |
+| `leak-merged-segments` | 9 | 0.8 | garbage |
 
-These were measured on 10 to 12 threads of a busy machine, in several sittings while the simulation
-was still changing, and all before the checker's last version; a rerun will name other seeds. The
-times of `no-seal` and `collect-seals` include a wait for the old checker.
+Measured at 85c17f6 with `--threads 16`. The two that drop tombstones take over 900 seeds, so the 300 of an ordinary
+test run would usually miss them.
 
 Three were not caught at first:
 

@@ -60,6 +60,9 @@ overhead, so somewhat more). The profile of that case: scoring codes 35%, waitin
 shortlist 15%, block lookups 6%. 5b6d43b took the branches out of the shortlist (97 to 88 µs), which about paid for the further
 rows that 415f0b9 scores. We also aim above 0.95, and have no setting to aim lower.
 
+Repeated at 85c17f6, with link-time optimisation: 76, 101 and 75 µs against 71-73 unfiltered; 63-66 against 131-134 at 10%; 65-66 against
+160-167 at 1%. Closer, and still a miss unfiltered.
+
 ## What failed
 - One pass of the Hadamard transform over each end of a 224- or 768-d vector left a dominant axis with equal coordinates, which
   all round one way. The test on awkward data found it; each end now gets two.
