@@ -2,6 +2,7 @@
 
 use freshet_local::{Client, Faults, KeyKind};
 use futures::future::join_all;
+use serde_json::json;
 
 use crate::fixture::{Cluster, owner_of, pause, settled, until, until_true};
 use crate::table::Table;
@@ -109,4 +110,47 @@ async fn an_idle_namespace_is_indexed_after_its_owner_died() {
     cluster.indexer(0).start().await.unwrap();
     table.until_indexed(&cast.through_other).await;
     table.check(&cast.through_other).await;
+}
+
+#[tokio::test]
+async fn short_rows_meet_a_limit_on_their_number() {
+    let cluster = Cluster::start(1, &[]).await;
+    cluster.indexer(0).kill().await;
+    let (client, table) = (cluster.client(0), Table::new("short", 1));
+    for first in [0, 70_000, 140_000] {
+        let ids: Vec<u64> = (first..first + 70_000).collect();
+        table.write(&client, &json!({"upsert_columns": {"id": ids}})).await;
+    }
+    let one_more = json!({"upsert_rows": [{"id": 210_000}]});
+    let answered =
+        async || client.write(&table.name, &one_more).await.ok().filter(|reply| reply.status < 500);
+    assert_eq!(until("the write is answered", answered).await.status, 429);
+
+    cluster.indexer(0).start().await.unwrap();
+    table.write(&client, &one_more).await;
+    assert_eq!(table.metadata(&client).await["approx_row_count"], 210_001);
+}
+
+#[tokio::test]
+async fn queries_that_share_a_pass_over_a_large_tail_each_get_their_own_answer() {
+    let cluster = Cluster::start(1, &[]).await;
+    cluster.indexer(0).kill().await;
+    let (client, mut table) = (cluster.client(0), Table::new("long", 1024));
+    // Overwritten rows count towards the tail's size, and spare the brute-force check.
+    let body = table.batch(0..200, 1);
+    for _ in 0..82 {
+        table.write(&client, &body).await;
+    }
+    table.upsert(&client, 0..200, 2).await;
+
+    let targets: Vec<_> = (0..64).map(|seed| table.vector(seed, 0)).collect();
+    let searches = targets.iter().zip(0..).map(|(target, number)| {
+        table.check_search(&client, "kNN", target, (number % 2 == 0).then_some(number % 10))
+    });
+    join_all(searches).await;
+    let metrics = client.get("/metrics").await.unwrap().body;
+    let metrics = String::from_utf8_lossy(&metrics);
+    let shared =
+        metrics.lines().find_map(|line| line.strip_prefix("freshet_shared_searches_total "));
+    assert!(shared.unwrap().parse::<u64>().unwrap() >= 64, "{shared:?}");
 }

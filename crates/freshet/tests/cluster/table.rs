@@ -119,7 +119,8 @@ impl Table {
         );
     }
 
-    async fn check_search(
+    /// Asserts that one search agrees with the map.
+    pub async fn check_search(
         &self,
         client: &Client,
         method: &str,
