@@ -76,3 +76,7 @@ The runs found no bug in the system. On 69c560f they did show two slow spots:
   the same report 6 times, always within 4 s of the cut. Changes are now recorded before they are sent.
 - **Listings** were held to linearizability in the first trial, which passed. The API promises less, so since then a
   listing may run ahead of queries by a change that is under way.
+- **That allowance was too wide.** A review found that any change under way excused any listing: a slow upsert let a
+  listing omit a namespace whose deletion was sent only afterwards. Since 85c17f6, `extend_listings` lets only a deletion
+  excuse an absence, and only a write a presence. A staged record of that case is now refused, and its correct twin is not;
+  no test in the suite holds it. Only the runs on 85c17f6 were checked with this rule.
