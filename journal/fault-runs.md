@@ -25,7 +25,7 @@ writer each, and their order is known. A record of 370,000 exchanges (211 MB) is
 ## Runs
 
 All with the bucket at 100-200 ms, four nodes, and a second audit after everything was killed and every cache wiped.
-The local ones shared a 32-core machine at a load average of 35 to 160. Recall is the lowest mean of any kind of filter.
+The local ones shared a 32-core machine at a load average of 35 to 160, or less for the last two. Recall is the lowest mean of any kind of filter.
 
 | Run | System | Faults | Writes acknowledged | Reads checked | Recall | Violations |
 |---|---|---|---|---|---|---|
@@ -35,12 +35,20 @@ The local ones shared a 32-core machine at a load average of 35 to 160. Recall i
 | Seven machines, 4 min | 69c560f | 21 | 5,441 | 20,959 | 0.998 | none |
 | `run --seconds 1500`, with the longer faults | c966c1d | 303 | 58,349 | 223,751 | 0.999 | none |
 | The same with `--lease 0` | c966c1d | 292 | 40,034 | 103,365 | 0.998 | none |
+| `run`, 30 min, after the last fixes | 85c17f6 | 357 | 64,988 | 250,776 | 0.999 | none |
+| The same with `--lease 0` | 85c17f6 | 340 | 48,833 | 127,843 | 0.998 | none |
 
 The seven machines had two cores each: the emulator, four nodes, an indexer, and the clients (`record --late-window 30000`,
 `audit`, `check`). The first run there had 13 partitions, 7 of them one-way; 15 losses of power with unsynced writes
 dropped, three of them on the bucket's machine and five on all nodes at once; 2 pauses; and 11 jumps of a wall clock by
 hours or days. Its faults came one at a time, so no clock was wrong during a takeover. In the second, every node's wall
 clock jumped by up to a day every two seconds, under partitions between nodes, from the bucket and from the clients.
+
+The runs on 85c17f6 were each made once. Their figures add the small namespaces to the large ones, and the writes include
+conditional and by-filter ones. Both records also went through a throwaway script that shares no code with the checker. It
+required that every error has a documented form, no refused write is ever seen, no search returns a row older than an
+acknowledged overwrite or delete, every acknowledged marker is counted unless its namespace is one that gets deleted, and
+a key always gets the same answer. It found no violation in 630,512 exchanges, and did find the three that were planted.
 
 Runs of 90 s on 386c138, at both leases and with 18 faults each, passed too.
 
