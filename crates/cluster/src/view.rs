@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 use freshet_model::Name;
 
 use crate::placement::Placement;
@@ -17,6 +17,8 @@ pub struct View {
     pub roster: Roster,
     /// Our incarnation, if this very roster shows it.
     pub me: Option<Incarnation>,
+    /// Our latest incarnation, even if it has been evicted. Only a planted bug acts under it.
+    pub latest_me: Option<Incarnation>,
     /// Oldest first, ending with this roster's. Only the first can have run out when the view was
     /// made: it stands for all before it, so memory is bounded by the changes in one quarantine.
     sightings: Vec<Sighting>,
@@ -48,7 +50,8 @@ pub enum Standing {
 
 /// Covers a clock 10% slow on the old owner and one 10% fast on its successor: 1.1 / 0.9 < 1.25.
 fn quarantine(roster: &Roster) -> Duration {
-    roster.lease.saturating_add(roster.lease / 4)
+    let margin = if planted("no-clock-margin") { Duration::ZERO } else { roster.lease / 4 };
+    roster.lease.saturating_add(margin)
 }
 
 impl View {
@@ -70,7 +73,8 @@ impl View {
             departed: departed.collect(),
         });
         let nodes = Placement::new(&roster.members, Role::Node);
-        Self { roster, me, sightings, nodes }
+        let latest_me = me.or(previous.and_then(|view| view.latest_me));
+        Self { roster, me, latest_me, sightings, nodes }
     }
 
     /// What this roster says of `incarnation`.

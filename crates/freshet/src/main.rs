@@ -64,3 +64,6 @@ fn main() -> anyhow::Result<()> {
         Command::Key(arguments) => key::run(arguments),
     }
 }
+
+// Cargo unifies features across a build, so only this keeps planted bugs out of the program.
+const _: () = assert!(!freshet_host::planting::IS_POSSIBLE, "`planted-bugs` is for the simulation");

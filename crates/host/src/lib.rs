@@ -4,6 +4,7 @@
 //! ([`Host::system`]) and, replayably, under simulation.
 
 mod instant;
+pub mod planting;
 mod pool;
 mod system;
 mod virtual_time;
@@ -17,6 +18,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
 
 pub use instant::Instant;
+pub use planting::planted;
 
 /// What a machine, real or simulated, provides. Code uses it through [`Host`].
 pub trait Machine: Send + Sync + 'static {

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_host::planted;
 use freshet_model::{Affected, Error, Name, Schema, Size, WriteOutcome};
 use freshet_search::{SegmentInfo, Snapshot};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -56,7 +57,9 @@ pub(crate) async fn describe(
     let namespace = registry.open(name, Intent { may_claim, may_create: false }, deadline).await?;
     namespace.usage.note_request();
     let state = namespace.read(State::clone)?;
-    namespace.prove(deadline).await?;
+    if !planted("copy-source-unproved") {
+        namespace.prove(deadline).await?;
+    }
     Ok(Description::of(&state.documents.clone().into_live(name)?.snapshot, &state))
 }
 
@@ -126,7 +129,8 @@ pub(crate) async fn copy(
     // A large copy outlasts an ordinary write's deadline; its client's patience is the limit.
     let call =
         Call { deadline: call.deadline.max(context.host.now() + DESCRIBE_LIMIT), ..call.clone() };
-    namespace.replace(&call, key, is_empty, replacement).await
+    let allowed = |now: &Documents| if planted("copy-no-recheck") { Ok(()) } else { is_empty(now) };
+    namespace.replace(&call, key, allowed, replacement).await
 }
 
 async fn ask_owner(registry: &Arc<Registry>, source: &Name) -> Result<Description, Error> {

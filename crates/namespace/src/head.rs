@@ -3,6 +3,7 @@
 //! A namespace's state is the head's contents followed by the log from the head's position.
 //! Heads are never deleted, so epochs never restart.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use freshet_bucket::{Bucket, Tag};
 use freshet_cluster::Incarnation;
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Damaged, ObjectId};
+use freshet_host::planted;
 use freshet_model::{Error, Name, Schema};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
@@ -107,16 +109,16 @@ impl Head {
     /// Whether neither this head nor any later one can need `part`. Seals are not asked about.
     pub fn is_done_with(&self, part: Part) -> bool {
         // An owner publishes only what was made for its own epoch.
-        let orphaned = |id| Epoch::of(id) < self.epoch || self.is_closed(Epoch::of(id));
+        let orphaned = |id| match Epoch::of(id).cmp(&self.epoch) {
+            Ordering::Less => true,
+            Ordering::Equal => self.owner.is_none() || planted("collect-work-in-progress"),
+            Ordering::Greater => planted("collect-successors-segments"),
+        };
         match part {
             Part::Log(position) => position < self.position,
             Part::Segment(id) => orphaned(id) && self.segments().iter().all(|s| s.object != id),
             Part::Receipts(id) => orphaned(id) && !self.receipts.contains(&id),
         }
-    }
-
-    fn is_closed(&self, epoch: Epoch) -> bool {
-        epoch == self.epoch && self.owner.is_none()
     }
 
     /// The stored size is even exactly when the namespace exists, so listing reads no heads.

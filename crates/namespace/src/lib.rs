@@ -20,6 +20,7 @@ mod ownership;
 mod passes;
 mod peer;
 mod pins;
+mod planted;
 mod position;
 mod query;
 mod settings;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use freshet_bucket::Swapped;
 use freshet_cluster::Incarnation;
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Mutex as AsyncMutex, Notify, mpsc, watch};
@@ -137,6 +137,9 @@ impl Namespace {
 
     /// The freshness rule, for whatever was read before the call.
     pub async fn prove(&self, deadline: Instant) -> Result<(), Failure> {
+        if planted("no-proof") {
+            return Ok(());
+        }
         Ok(self.context.cluster.prove(self.incarnation, deadline).await?)
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing, View};
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use futures::FutureExt;
 
@@ -120,7 +120,8 @@ impl Router {
         let overrun =
             if request.operation == Operation::Query { QUERY_OVERRUN } else { LONG_OVERRUN };
         let limit = progress.deadline + overrun;
-        let outcome = if view.me == Some(target.node) {
+        let is_local = view.me.map_or(planted("claim-while-evicted"), |me| me == target.node);
+        let outcome = if is_local {
             host.until(limit, self.owner.attempt(request, attempt, progress.received).boxed()).await
         } else {
             host.until(limit, self.courier.deliver(request, attempt, target.node)).await

@@ -13,6 +13,7 @@ mod faults;
 pub mod fleet;
 mod history;
 mod plan;
+pub mod planted;
 pub mod reference;
 mod seeds;
 mod tally;

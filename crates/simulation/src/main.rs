@@ -2,10 +2,11 @@
 #![allow(clippy::disallowed_methods, reason = "it times the runs from outside")]
 
 use std::num::NonZero;
+use std::ops::Range;
 use std::process::ExitCode;
 
 use clap::Parser;
-use freshet_simulation::{Failure, Summary, Tally, run_seeds};
+use freshet_simulation::{Failure, Summary, Tally, planted, run_seeds};
 use tracing_subscriber::fmt::format::Writer;
 
 /// Runs whole clusters under seeded faults, and checks what their clients saw.
@@ -26,10 +27,16 @@ struct Arguments {
     /// Print the log of one seed, with a filter such as `info` or `debug`.
     #[arg(long, conflicts_with = "seeds")]
     log: Option<String>,
+    /// Switch on a bug of planted.toml. It needs the feature `planted-bugs`.
+    #[arg(long, value_parser = planted::find)]
+    plant: Option<&'static str>,
+    /// Plant these bugs in turn [default: all], and require `--failures` failing seeds of each.
+    #[arg(long, num_args = 0.., value_parser = planted::find, conflicts_with_all = ["plant", "log"])]
+    hunt: Option<Vec<&'static str>>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, seeds, threads, failures, log } = Arguments::parse();
+    let Arguments { first, seeds, threads, failures, log, plant, hunt } = Arguments::parse();
     if let Some(filter) = log {
         let timer: fn(&mut Writer) -> _ = |writer| {
             static START: std::sync::OnceLock<tokio::time::Instant> = std::sync::OnceLock::new();
@@ -43,9 +50,14 @@ fn main() -> ExitCode {
         log.with_ansi(false).with_target(false).init();
     }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
+    let range = first..first.saturating_add(seeds);
+    if let Some(bugs) = hunt {
+        return hunt_bugs(bugs, &range, threads, failures.get());
+    }
+    freshet_host::planting::plant(plant);
     let (began, mut total) = (std::time::Instant::now(), Tally::new());
     let (mut passed, mut failed) = (0, 0);
-    for outcome in run_seeds(first..first.saturating_add(seeds), threads) {
+    for outcome in run_seeds(range, threads) {
         match outcome {
             Ok(Summary { tally, .. }) => {
                 tally
@@ -66,4 +78,28 @@ fn main() -> ExitCode {
     total.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
     println!("{passed} passed, {failed} failed in {:.1}s", began.elapsed().as_secs_f64());
     if passed == seeds { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// Prints a Markdown table, and fails unless each bug makes `wanted` seeds fail.
+fn hunt_bugs(
+    bugs: Vec<&'static str>,
+    seeds: &Range<u64>,
+    threads: usize,
+    wanted: usize,
+) -> ExitCode {
+    let bugs = if bugs.is_empty() { planted::names().collect() } else { bugs };
+    let began = std::time::Instant::now();
+    let mut missed = 0;
+    println!("| Bug | Failing seeds | Seeds run | First | What it showed |\n|---|---|---|---|---|");
+    for bug in &bugs {
+        let (tried, failures) = planted::hunt(bug, seeds.clone(), threads, wanted);
+        let first = failures.first().map_or("NOT CAUGHT |".into(), |Failure { seed, reason }| {
+            format!("{seed} | {:.70}", reason.lines().take(2).last().unwrap_or_default())
+        });
+        println!("| `{bug}` | {} | {tried} | {first} |", failures.len());
+        missed += usize::from(failures.len() < wanted);
+    }
+    let seconds = began.elapsed().as_secs_f64();
+    println!("{} passed, {missed} failed in {seconds:.1}s", bugs.len() - missed);
+    if missed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use freshet_host::planting;
 use parking_lot::Mutex;
 
 use crate::tally::{Counters, Tally};
@@ -60,7 +61,8 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
 }
 
 /// Runs seeds in order on `threads` threads, and gives each outcome as soon as it is known.
-/// Dropping the iterator stops the threads after their current seeds.
+/// Dropping the iterator stops the threads after their current seeds. They run with whatever bug is
+/// planted on this thread.
 pub fn run_seeds(
     seeds: Range<u64>,
     threads: usize,
@@ -70,7 +72,9 @@ pub fn run_seeds(
     let (sender, outcomes) = mpsc::sync_channel(0);
     for _ in 0..threads {
         let (progress, sender) = (progress.clone(), sender.clone());
+        let bug = planting::current();
         let work = move || loop {
+            planting::plant(bug);
             let Some(seed) = progress.lock().0.next() else { return };
             progress.lock().1.insert(seed);
             let outcome = run_seed(seed);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, ArcSwapOption};
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Tag};
-use freshet_host::{Host, Instant};
+use freshet_host::{Host, Instant, planted};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
@@ -123,7 +123,7 @@ impl Shared {
             self.advance(&mut state, roster.clone(), now);
         }
         if let Some(me) = self.view.load().me.filter(|&me| roster.member(me).is_some()) {
-            let proof = state.lease.proof(me, sent);
+            let proof = state.lease.proof(me, if planted("lease-from-reply") { now } else { sent });
             if !self.is_proved(me, proof.expires) {
                 self.proof.store(Some(Arc::new(proof)));
             }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_format::ObjectId;
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 use freshet_model::Error;
 use freshet_search::Segment;
 use parking_lot::Mutex;
@@ -161,6 +161,7 @@ impl Namespace {
         );
         let expired = old.receipts.iter().filter(|id| !new.receipts.contains(id));
         parts.extend(expired.copied().map(Part::Receipts));
+        parts.retain(|part| !(planted("leak-merged-segments") && matches!(part, Part::Segment(_))));
         self.chores.discard(context.host.now() + context.settings.grace, parts);
         let replaced = segments.into_iter().filter(|segment| is_replaced(&segment.info().object));
         context.forget(replaced.collect());

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use freshet_bucket::Listed;
 use freshet_format::ObjectId;
+use freshet_host::planted;
 use freshet_model::{Error, Name};
 use futures::{StreamExt, stream};
 
@@ -98,7 +99,7 @@ async fn adopt(namespace: &Namespace, mut markers: Vec<ObjectId>) -> Result<(), 
         namespace.mark_chores().await?;
         let parts =
             listed.iter().filter_map(|Listed { key, bytes }| match Part::parse(name, key)? {
-                Part::Log(_) if *bytes == SEAL_BYTES => None,
+                Part::Log(_) if *bytes == SEAL_BYTES && !planted("collect-seals") => None,
                 part => Some(part),
             });
         let orphans = parts.filter(|part| saved.head.is_done_with(*part));

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_format::{ObjectId, ReadError, Reader};
-use freshet_host::Lane;
+use freshet_host::{Lane, planted};
 use freshet_model::Error;
 use freshet_search::{Segment, SegmentInfo, Snapshot};
 
@@ -57,11 +57,14 @@ impl Publication {
             let info = segment.as_ref().map(|segment| segment.info().clone());
             match replaces {
                 Replaces::Entries { first, count }
-                    if state.position_after(folded_entries) == first =>
+                    if state.position_after(folded_entries) == first
+                        || planted("publish-overtaken-fold") =>
                 {
                     folded_entries += count;
                     segments.extend(info);
-                    head.receipts.extend(receipts.as_ref().map(Output::id));
+                    if !planted("publish-without-receipts") {
+                        head.receipts.extend(receipts.as_ref().map(Output::id));
+                    }
                     steps.push(Step::Fold(count, segment));
                 }
                 Replaces::Entries { .. } => continue,
@@ -100,7 +103,7 @@ impl Namespace {
         let mut saved = self.head.lock().await;
         let old = saved.head.clone();
         let state = self.read(State::clone)?;
-        let Publication { mut head, steps, folded_entries, outputs } =
+        let Publication { mut head, steps, folded_entries, mut outputs } =
             Publication::plan(self.revise(&saved), &state, finished);
         head.receipts.retain(|id| !expired.contains(id));
         let old_segments = state.documents.segments();
@@ -108,8 +111,11 @@ impl Namespace {
         if steps.is_empty() && head.position == old.position && head.receipts == old.receipts {
             return Ok(());
         }
-        outputs.into_iter().for_each(Output::keep);
+        if !planted("clean-up-unknown-swap") {
+            outputs.drain(..).for_each(Output::keep);
+        }
         self.swap_head(&mut saved, head).await?;
+        outputs.into_iter().for_each(Output::keep); // Empty, unless that bug is planted.
 
         // Commits went on during the swap. From here they wait, but queries do not.
         let _applying = self.applying.lock().await;

@@ -12,7 +12,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use freshet_format::ObjectId;
-use freshet_host::{Instant, Task};
+use freshet_host::{Instant, Task, planted};
 use freshet_model::Error;
 use freshet_search::Snapshot;
 use futures::future::{MaybeDone, maybe_done};
@@ -205,7 +205,8 @@ impl Publisher {
             let entries = unfolded.take(count);
             let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
             // The segments of folds still in work are older too, and not among the shapes.
-            let keep_tombstones = policy::needs_tombstones(shapes) || !self.folds.is_empty();
+            let follows_fold = !self.folds.is_empty() && !planted("fold-drops-tombstones");
+            let keep_tombstones = policy::needs_tombstones(shapes) || follows_fold;
             let work = Work::fold(snapshot.schema().clone(), entries, keep_tombstones);
             let job =
                 self.start(Replaces::Entries { first: first.position, count }, work, receipts);
@@ -220,8 +221,8 @@ impl Publisher {
         let inputs = snapshot.segments().skip(run.start).take(run.len());
         let replaces =
             Replaces::Segments(inputs.map(|(segment, _)| segment.info().object).collect());
-        let work =
-            Work::merge(snapshot, run.clone(), policy::needs_tombstones(&shapes[..run.start]));
+        let older = if planted("merge-drops-tombstones") { &[] } else { &shapes[..run.start] };
+        let work = Work::merge(snapshot, run.clone(), policy::needs_tombstones(older));
         let job = self.start(replaces, work, Vec::new());
         self.merges.push(job);
         // Another run may be worth merging too.

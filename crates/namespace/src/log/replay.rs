@@ -4,6 +4,7 @@
 //! that any of them did commit.
 
 use freshet_bucket::Created;
+use freshet_host::planted;
 use freshet_model::{Error, Name};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -63,7 +64,7 @@ impl EpochLog {
     async fn finish(mut self, context: &Context, name: &Name) -> Result<Vec<Logged>, Error> {
         // The old owner stops appending when it meets its backlog limit or learns of its eviction.
         while !self.sealed {
-            self.sealed = seal(context, name, self.next).await?;
+            self.sealed = planted("no-seal") || seal(context, name, self.next).await?;
             if !self.sealed {
                 self.read_on(context, name).await?;
             }

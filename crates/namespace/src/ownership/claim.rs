@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_bucket::Swapped;
 use freshet_cluster::{Incarnation, Standing, View};
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_search::Snapshot;
 use tokio::sync::oneshot;
@@ -45,15 +45,18 @@ pub(super) fn decide(
             return Err(not_found(name).into());
         }
         None => now,
+        Some(owner) if Some(owner) == view.me && planted("reclaim-no-quarantine") => now,
         // An open of ours failed, and we no longer know whose quarantine it was sitting out.
         Some(owner) if Some(owner) == view.me => now + view.quarantine(),
         Some(owner) => match view.standing(owner) {
+            Standing::Unseen if planted("old-roster") => now,
             Standing::Member | Standing::Unseen => return Err(Failure::Elsewhere(Some(owner))),
             Standing::Evicted { quarantine_ends } => quarantine_ends,
         },
     };
     // Our own eviction must come after the owner's, so that a quarantine for us covers it too.
-    let me = view.me.ok_or_else(|| unavailable("this node is not in the roster"))?;
+    let me = if planted("claim-while-evicted") { view.latest_me } else { view.me };
+    let me = me.ok_or_else(|| unavailable("this node is not in the roster"))?;
     if !intent.may_claim && head.owner != Some(me) {
         return Err(Failure::Elsewhere(None));
     }
@@ -107,7 +110,10 @@ pub(super) async fn take(
         state => state?,
     };
     tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
-    if context.host.now() < quarantine_ends {
+    if planted("early-release") {
+        crate::planted::release_if_unwanted(context, name, &head, &tag, quarantine_ends).await?;
+    }
+    if context.host.now() < quarantine_ends && !planted("no-quarantine") {
         context.host.sleep_until(quarantine_ends).await;
     }
     let how = if found.owner.is_some() { "takeover" } else { "free" };
@@ -118,7 +124,7 @@ pub(super) async fn take(
     if let Some(live) = created {
         // The creator died between its first entry and the head.
         let mut saved = namespace.head.lock().await;
-        if saved.head.contents.is_none() {
+        if saved.head.contents.is_none() && !planted("takeover-skips-creation") {
             namespace.record_creation(&mut saved, &live).await.map_err(|_| no_longer_owner())?;
         }
     }

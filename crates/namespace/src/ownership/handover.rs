@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use freshet_bucket::Tag;
 use freshet_cluster::Incarnation;
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -72,7 +72,11 @@ impl Handovers {
     ) -> Option<Arc<Namespace>> {
         let mut prepared = self.prepared.lock();
         let waiting = prepared.get(name)?;
-        let confirmed = found.filter(|saved| saved.head == waiting.head).map(|saved| &saved.tag);
+        let is_prepared = |head: &Head| {
+            *head == waiting.head
+                || planted("adopt-by-revision") && head.revision == waiting.head.revision
+        };
+        let confirmed = found.filter(|saved| is_prepared(&saved.head)).map(|saved| &saved.tag);
         let tag = confirmed.or(waiting.tag.as_ref())?.clone();
         let Prepared { head, state, as_guest, .. } = prepared.remove(name)?;
         drop(prepared);
@@ -180,8 +184,11 @@ impl Namespace {
             return self.release_paused(&mut saved, end).await;
         }
 
-        self.stop_serving().ok_or_else(no_longer_owner)?;
+        if !planted("handover-serves-through-swap") {
+            self.stop_serving().ok_or_else(no_longer_owner)?;
+        }
         self.swap_head(&mut saved, head).await?;
+        self.stop_serving(); // Done already, unless that bug is planted.
         // Told first, so that the requests we are holding find the successor ready.
         let accept = peer::tell(context, successor, Message::Accept(name.clone(), saved.clone()));
         let _ = host.timeout(PAUSE_LIMIT, accept).await;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_cluster::Incarnation;
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_search::Snapshot;
 use futures::FutureExt;
@@ -125,7 +125,7 @@ impl Registry {
             };
             let opened = opening.result.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
             // An opening that we merely joined may have read the head before we arrived.
-            let is_ours = is_new || waits > 0;
+            let is_ours = is_new || waits > 0 || planted("joined-not-found");
             match opened {
                 Err(Failure::Error(Error::NotFound(_))) if !is_ours || intent.may_create => {}
                 Err(Failure::Elsewhere(None)) if intent.may_claim => {}

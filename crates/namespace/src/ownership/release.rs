@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use freshet_host::planted;
 use freshet_model::Error;
 
 use crate::failure::no_longer_owner;
@@ -27,7 +28,9 @@ impl Namespace {
     ) -> Result<(), Error> {
         let ending = if self.is_tidy(&saved.head) { Ending::Tidy } else { Ending::Untidy };
         let head = self.revise(saved).released(end);
-        self.stop_serving().ok_or_else(no_longer_owner)?;
+        if !planted("release-serves-through-swap") {
+            self.stop_serving().ok_or_else(no_longer_owner)?;
+        }
         self.swap_head(saved, head).await?;
         self.end(ending);
         metrics::counter!("freshet_releases_total", "kind" => "free").increment(1);

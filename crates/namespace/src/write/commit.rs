@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::Created;
-use freshet_host::{Lane, Task};
+use freshet_host::{Lane, Task, planted};
 use freshet_model::{Changes, Error, Schema, WriteOutcome};
 use freshet_search::Chunk;
 use tokio::sync::{OwnedRwLockReadGuard, mpsc};
@@ -62,11 +62,21 @@ impl Commit {
     pub fn new(
         namespace: &Arc<Namespace>,
         draft: Option<Draft>,
-        replies: Replies,
+        mut replies: Replies,
         unsettled: OwnedRwLockReadGuard<()>,
     ) -> Self {
-        let append =
-            draft.map(|draft| namespace.context.host.spawn(append(namespace.clone(), draft)));
+        let append = draft.map(|draft| {
+            let (position, append) = (draft.position, append(namespace.clone(), draft));
+            if planted("ack-out-of-order") {
+                return crate::planted::acknowledge_unordered(
+                    namespace,
+                    position,
+                    append,
+                    &mut replies,
+                );
+            }
+            namespace.context.host.spawn(append)
+        });
         Self { append, replies, _unsettled: unsettled }
     }
 
@@ -108,7 +118,8 @@ fn reply_once_proved(namespace: &Arc<Namespace>, replies: Replies) {
     let host = namespace.context.host.clone();
     let deadline = host.now() + PROOF_LIMIT;
     host.detach(async move {
-        let proof = namespace.context.cluster.prove(namespace.incarnation, deadline).await;
+        let proof = namespace.context.cluster.prove(namespace.incarnation, deadline);
+        let proof = if planted("skipped-write-unproved") { Ok(()) } else { proof.await };
         for (reply, result) in replies {
             let _ = reply.send(proof.map_err(unavailable).and(result));
         }

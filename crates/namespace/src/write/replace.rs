@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
 
 use super::{IdempotencyKey, Receipt, Sequencer, store_receipts};
@@ -75,7 +76,10 @@ impl Namespace {
     ) -> Result<WriteOutcome, Failure> {
         let (mut sequencer, _) = self.pause_writes(call.deadline).await?;
         let receipt = sequencer.receipt(self, key).await?;
-        let current = self.fresh_documents(call.deadline).await?;
+        let current = self.documents()?;
+        if !planted("delete-unproved") {
+            self.prove(call.deadline).await?;
+        }
         if let Some(outcome) = receipt {
             return Ok(outcome);
         }
@@ -112,6 +116,7 @@ impl Namespace {
                 state.tail.iter().flat_map(|entry| entry.receipts.to_vec()).collect::<Vec<_>>(),
             )
         })?;
+        receipts.retain(|_| !planted("delete-drops-tail-receipts"));
         receipts.extend(receipt.clone());
 
         let mut head = self.revise(&saved);
@@ -126,8 +131,11 @@ impl Namespace {
         }
         let replaced = saved.head.clone();
         let _applying = self.applying.lock().await;
-        outputs.into_iter().for_each(Output::keep);
+        if !planted("copy-cleans-unknown-swap") {
+            outputs.drain(..).for_each(Output::keep);
+        }
         self.swap_head(&mut saved, head).await?;
+        outputs.into_iter().for_each(Output::keep); // Empty, unless that bug is planted.
 
         sequencer.restart(documents.snapshot().map(|snapshot| snapshot.schema().clone()));
         let now = context.host.now();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use freshet_host::{Instant, Lane};
+use freshet_host::{Instant, Lane, planted};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, Schema, WriteOutcome};
 use tokio::sync::mpsc::error::TrySendError;
@@ -72,7 +72,9 @@ impl Namespace {
                 {
                     return Ok(outcome);
                 }
-                self.prove(call.deadline).await?;
+                if !planted("absent-write-unproved") {
+                    self.prove(call.deadline).await?;
+                }
                 return Ok(unwritten.map(|_| request.empty_outcome())?);
             }
         };

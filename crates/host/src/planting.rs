@@ -1,0 +1,32 @@
+//! Switch points for the bugs that the simulation plants, to show that it would notice them.
+//!
+//! `planted("name")` is the constant `false` unless the feature `planted-bugs` is on, so the wrong
+//! branch is compiled out. Only the simulation turns the feature on, and the `freshet` program
+//! refuses to compile with it. `crates/simulation/planted.toml` lists the bugs.
+
+use std::cell::Cell;
+
+/// Whether this build can switch bugs on.
+pub const IS_POSSIBLE: bool = cfg!(feature = "planted-bugs");
+
+thread_local! {
+    /// A simulated cluster runs on one thread, so each can have a bug of its own.
+    static PLANTED: Cell<Option<&'static str>> = const { Cell::new(None) };
+}
+
+/// Whether the code should behave wrongly here, as the bug of this name does.
+#[inline(always)]
+pub fn planted(name: &'static str) -> bool {
+    IS_POSSIBLE && current() == Some(name)
+}
+
+/// The bug that is switched on for this thread.
+pub fn current() -> Option<&'static str> {
+    PLANTED.get()
+}
+
+/// Switches one bug, or none, on for this thread.
+pub fn plant(bug: Option<&'static str>) {
+    assert!(IS_POSSIBLE || bug.is_none(), "this build lacks the feature `planted-bugs`");
+    PLANTED.set(bug);
+}

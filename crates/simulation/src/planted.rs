@@ -1,0 +1,41 @@
+//! The bugs of `planted.toml`, and the search for seeds that fail with each.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use freshet_host::planting;
+
+use crate::{Failure, run_seeds};
+
+/// Each bug's name, and what it does.
+static BUGS: LazyLock<BTreeMap<String, String>> = LazyLock::new(|| {
+    toml::from_str(include_str!("../planted.toml")).expect("the list maps names to descriptions")
+});
+
+/// Every bug's name.
+pub fn names() -> impl Iterator<Item = &'static str> {
+    BUGS.keys().map(String::as_str)
+}
+
+/// The listed bug of this name.
+pub fn find(name: &str) -> Result<&'static str, &'static str> {
+    names().find(|listed| *listed == name).ok_or("planted.toml lists no such bug")
+}
+
+/// Runs `seeds` with `bug` planted, until `wanted` of them have failed. Gives the number that ran,
+/// and the failures in order of seed.
+pub fn hunt(
+    bug: &'static str,
+    seeds: Range<u64>,
+    threads: usize,
+    wanted: usize,
+) -> (usize, Vec<Failure>) {
+    planting::plant(Some(bug));
+    let mut tried = 0;
+    let outcomes = run_seeds(seeds, threads).inspect(|_| tried += 1);
+    let mut failures: Vec<_> = outcomes.filter_map(Result::err).take(wanted).collect();
+    planting::plant(None);
+    failures.sort();
+    (tried, failures)
+}
