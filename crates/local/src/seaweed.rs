@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 use crate::launch::launch;
@@ -28,12 +28,10 @@ pub struct Seaweed {
 
 impl Seaweed {
     /// Starts a server that keeps its files in `data`, and waits until it stores objects.
-    /// `None` if the program is not installed.
-    pub async fn start(data: &Path) -> Result<Option<Self>> {
-        let Some(program) = std::env::var_os(PROGRAM) else {
-            eprintln!("skipping SeaweedFS: {PROGRAM} is not set");
-            return Ok(None);
-        };
+    /// Fails if the program is not installed, so tests that call this are marked `#[ignore]`.
+    pub async fn start(data: &Path) -> Result<Self> {
+        let program = std::env::var_os(PROGRAM)
+            .with_context(|| format!("{PROGRAM} must name `weed`; `scripts/test rust` sets it"))?;
         let (access_key, secret_key) = ("freshet".to_owned(), "not-a-secret".to_owned());
         let credentials = [json!({"accessKey": access_key, "secretKey": secret_key})];
         let identity = json!({"name": "tests", "credentials": credentials, "actions": ["Admin"]});
@@ -62,7 +60,7 @@ impl Seaweed {
             );
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        Ok(Some(server))
+        Ok(server)
     }
 
     /// Where its bucket is, and the keys to it.

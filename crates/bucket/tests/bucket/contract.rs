@@ -47,9 +47,10 @@ async fn the_emulator_keeps_the_contract() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SeaweedFS; `scripts/test rust` installs it and runs this"]
 async fn seaweedfs_keeps_the_contract() {
     let data = TempDir::new().unwrap();
-    let Some(server) = Seaweed::start(data.path()).await.unwrap() else { return };
+    let server = Seaweed::start(data.path()).await.unwrap();
     keeps_the_contract(s3(&server.bucket(), "/under/a-prefix")).await;
     let no_bucket = s3(&server.bucket(), "-absent").get("key", None).await;
     assert!(no_bucket.is_err(), "a missing bucket must not pass for an empty one");

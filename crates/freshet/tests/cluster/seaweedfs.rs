@@ -6,9 +6,10 @@ use crate::fixture::{Cluster, Folder};
 use crate::table::Table;
 
 #[tokio::test]
+#[ignore = "needs SeaweedFS; `scripts/test rust` installs it and runs this"]
 async fn a_cluster_on_seaweedfs_indexes_fails_over_and_survives_losing_its_disks() {
     let data = Folder::new();
-    let Some(server) = Seaweed::start(data.0.path()).await.unwrap() else { return };
+    let server = Seaweed::start(data.0.path()).await.unwrap();
     let cluster = Cluster::start_on(Some(server.bucket()), 3, &["--grace=500"]).await;
     let (clients, mut table) = (cluster.clients(), Table::new("elsewhere", 32));
     table.upsert(&clients[0], 0..2000, 1).await;
