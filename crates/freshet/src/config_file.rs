@@ -41,7 +41,8 @@ fn flags_from(text: &str, subcommand: &Command, given: &ArgMatches) -> Result<Ve
             Value::String(text) => text,
             Value::Integer(number) => number.to_string(),
             Value::Float(number) => number.to_string(),
-            _ => bail!("`{setting}` must be a string or a number"),
+            Value::Boolean(truth) => truth.to_string(),
+            _ => bail!("`{setting}` must be a string, a number, true or false"),
         };
         if given.value_source(flag.get_id().as_str()) <= Some(ValueSource::DefaultValue) {
             flags.push(format!("--{long}={value}").into());

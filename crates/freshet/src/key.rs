@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use freshet_server::{Access, Grant};
+use freshet_server::{Access, Grant, Scope};
 
 /// The flags of `freshet key`.
 #[derive(clap::Args)]
@@ -16,28 +16,38 @@ pub struct Arguments {
     /// The key file to add it to, which is created if need be. To revoke a key, delete its entry.
     #[arg(long, env = "FRESHET_KEYS_FILE", value_name = "FILE")]
     keys_file: PathBuf,
-    /// What it may do. Each level includes those before; admin adds the status and the metrics.
-    #[arg(long, value_parser = PossibleValuesParser::new(["read", "write", "admin"]).map(access))]
+    /// What it may do. `write` includes `read`; `admin` may do everything; `metrics` may only
+    /// read /metrics.
+    #[arg(long, value_parser = PossibleValuesParser::new(["read", "write", "admin", "metrics"]).map(access))]
     access: Access,
     /// Limits it to the namespaces whose names start with this. May be repeated.
     #[arg(long)]
     prefix: Vec<String>,
+    /// Lets it reach every namespace. A key that reads or writes needs either this or --prefix.
+    #[arg(long, conflicts_with = "prefix")]
+    all_namespaces: bool,
 }
 
 fn access(level: String) -> Access {
     match level.as_str() {
         "admin" => Access::Admin,
         "write" => Access::Write,
+        "metrics" => Access::Metrics,
         _ => Access::Read,
     }
 }
 
 /// Adds the key's entry to the file, and prints the key.
-pub fn run(Arguments { name, keys_file, access, prefix }: Arguments) -> Result<()> {
-    let grant = Grant::new(&name, access, (!prefix.is_empty()).then_some(prefix))?;
+pub fn run(Arguments { name, keys_file, access, prefix, all_namespaces }: Arguments) -> Result<()> {
+    let scope = match (all_namespaces, prefix.is_empty()) {
+        (true, _) => Scope::AllNamespaces,
+        (false, false) => Scope::Prefixes(prefix),
+        (false, true) => Scope::Unstated,
+    };
+    let grant = Grant::new(&name, access, scope)?;
     let key = format!("freshet_{}", hex::encode(rand::random::<[u8; 24]>()));
     let mut options = std::fs::OpenOptions::new();
-    // One write, so that a node never reads an entry without its prefixes.
+    // One write, so that a node never finds half an entry, and rejects the file.
     let entry = format!("\n{}", grant.entry_for(&key));
     (options.append(true).create(true).mode(0o600).open(&keys_file))
         .and_then(|mut file| file.write_all(entry.as_bytes()))

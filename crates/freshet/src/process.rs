@@ -74,3 +74,9 @@ pub fn lower_thread_priority() {
         let _ = rustix::process::nice(5);
     }
 }
+
+/// From now on, only this user can read the files and folders that this process and its children
+/// create. Caches and the emulated bucket hold documents in the clear.
+pub fn keep_new_files_private() {
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+}

@@ -29,6 +29,6 @@ mod router;
 mod status;
 
 pub use indexer::IndexerNode;
-pub use keys::{Access, Grant, KeyError, Keys};
+pub use keys::{Access, Grant, KeyError, Keys, Scope};
 pub use limits::Limits;
 pub use node::{Node, NodeSettings, Parts};

@@ -161,10 +161,10 @@ impl Node {
 
     /// Checks all that can be checked before the body is read, the key first.
     pub(crate) fn authorize(&self, head: &Head) -> Result<Authorized, Reply> {
-        let grant = self.0.keys.authenticate(&head.headers).ok_or_else(Reply::unauthorized)?;
+        let grant = self.0.keys.authenticate(&head.headers)?;
         let endpoint = Endpoint::parse(&head.method, head.uri.path())?;
         let foreign = matches!(&endpoint, Endpoint::Namespace(name, _) if !grant.covers(name));
-        if foreign || grant.access < endpoint.access() {
+        if foreign || !grant.access.includes(endpoint.access()) {
             return Err(Reply::forbidden());
         }
         Ok(Authorized { endpoint, grant })

@@ -46,12 +46,19 @@ struct MemberArguments {
     /// Unique in the cluster, and the same after a restart [default: the advertised host and port].
     #[arg(long, env = "FRESHET_NAME")]
     name: Option<String>,
-    /// A key that may do everything.
+    /// A key that may do everything. Prefer the variable: other users of a machine can see flags.
     #[arg(long, env = "FRESHET_API_KEY", hide_env_values = true, value_name = "KEY")]
     api_key: Option<String>,
+    /// A key that may read /metrics and do nothing else, for Prometheus.
+    #[arg(long, env = "FRESHET_METRICS_KEY", hide_env_values = true, value_name = "KEY")]
+    metrics_key: Option<String>,
     /// Further keys, as `freshet key` writes them. Changes take effect within a second or so.
     #[arg(long, env = "FRESHET_KEYS_FILE", value_name = "FILE")]
     keys_file: Option<PathBuf>,
+    /// With `true`, and no keys, every user of this machine may do everything. Only on loopback.
+    #[arg(long, env = "FRESHET_ALLOW_KEYLESS", value_name = "BOOL", default_value_t = false)]
+    #[arg(action = clap::ArgAction::Set, num_args = 0..=1, default_missing_value = "true")]
+    allow_keyless: bool,
     /// A PEM certificate chain. With it the port speaks only TLS, to clients and to peers.
     #[arg(long, env = "FRESHET_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
@@ -92,6 +99,7 @@ impl MemberArguments {
         workers: usize,
         life: impl FnOnce(Stop) -> F,
     ) -> Result<()> {
+        process::keep_new_files_private();
         self.logging.start()?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime =
@@ -145,20 +153,27 @@ impl MemberArguments {
     }
 
     fn keys(&self, role: Role, listen: SocketAddr) -> Result<Keys> {
-        let api_key = self.api_key.as_deref().map(str::trim);
+        let [api_key, metrics_key] =
+            [&self.api_key, &self.metrics_key].map(|key| key.as_deref().map(str::trim));
         if api_key == Some("") {
             bail!("--api-key is empty");
         }
+        if metrics_key == Some("") {
+            bail!("--metrics-key is empty");
+        }
         if api_key.is_none() && self.keys_file.is_none() {
-            if listen.ip().is_loopback() {
+            if self.allow_keyless && listen.ip().is_loopback() && metrics_key.is_none() {
                 return Ok(Keys::open());
             }
             // All that an indexer shows to clients is its metrics, which then stay closed.
             if role == Role::Node {
-                bail!("refusing to serve {listen} without keys: give --api-key or --keys-file");
+                bail!(
+                    "refusing to serve {listen} without keys: set FRESHET_API_KEY or give \
+                     --keys-file. On loopback, --allow-keyless admits every user of this machine"
+                );
             }
         }
-        let keys = Keys::new(api_key);
+        let keys = Keys::new(api_key, metrics_key)?;
         if let Some(path) = &self.keys_file {
             key_file::follow(path.clone(), keys.clone())?;
         }

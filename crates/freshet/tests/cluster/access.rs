@@ -194,9 +194,41 @@ async fn listing_and_copying_show_nothing_of_other_tenants() {
 }
 
 #[tokio::test]
+async fn a_metrics_key_reads_the_metrics_and_nothing_else() {
+    let tenants = Tenants::start().await;
+    let from_file = tenants.mint("prometheus --access metrics").await;
+    let node = tenants.cluster.add_node(&["--metrics-key=from-setting"]).await.unwrap();
+    tenants.create(&["acme-a"]).await;
+    for key in [from_file.as_str(), "from-setting"] {
+        let client =
+            Client::new(&node.url()).with_header("authorization", &format!("Bearer {key}"));
+        let metrics = send(&client, "GET", "/metrics", "").await;
+        assert!(String::from_utf8_lossy(&metrics.body).contains("freshet_ready 1"));
+        let others = [("GET", "/v1/namespaces", "", true), ("GET", "/admin/status", "", false)];
+        for (method, template, body, _) in ENDPOINTS.into_iter().chain(others) {
+            let path = template.replace("{}", "acme-a");
+            assert_eq!(send(&client, method, &path, body).await.status, 403, "{method} {path}");
+        }
+    }
+}
+
+#[test]
+fn a_key_to_every_namespace_is_made_only_when_asked_for() {
+    let folder = Folder::new();
+    let makes = |flags: &str| {
+        let mut command = Command::new(BINARY);
+        command.args(["key", "acme", "--keys-file"]).arg(folder.0.path().join("keys.toml"));
+        command.args(flags.split(' ')).output().unwrap().status.success()
+    };
+    assert!(!makes("--access read") && !makes("--access write"));
+    assert!(!makes("--access metrics --all-namespaces"));
+    assert!(makes("--access write --all-namespaces"));
+}
+
+#[tokio::test]
 async fn a_key_is_revoked_without_a_restart() {
     let tenants = Tenants::start().await;
-    let key = tenants.mint("acme --access read").await;
+    let key = tenants.mint("acme --access read --all-namespaces").await;
     std::fs::write(tenants.file(), "").unwrap();
     tenants.until_status(&key, 401).await;
 }
@@ -217,6 +249,8 @@ fn a_node_refuses_to_start_unsafely_or_misconfigured() {
         String::from_utf8(output.stderr).unwrap()
     };
     assert!(refusal("listen = '0.0.0.0:0'").contains("without keys"));
+    assert!(refusal("listen = '0.0.0.0:0'\nallow-keyless = true").contains("without keys"));
+    assert!(refusal("listen = '127.0.0.1:0'").contains("--allow-keyless"));
     assert!(refusal("listen = '0.0.0.0:0'\napi-key = ''").contains("is empty"));
     assert!(refusal("listen = '0.0.0.0:0'\napi-key = 'k'").contains("--advertise"));
     assert!(refusal("lisen = '0.0.0.0:0'").contains("unknown setting `lisen`"));

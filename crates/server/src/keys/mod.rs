@@ -2,27 +2,54 @@
 //!
 //! Only a key's SHA-256 is kept. Keys are long and random, so a slow hash would add nothing.
 
+mod file;
+#[cfg(test)]
+mod tests;
+mod web_page;
+
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use foldhash::HashMap;
 use freshet_model::Name;
-use http::HeaderMap;
 use http::header::AUTHORIZATION;
+use http::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
-/// What a key may do. Each level includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+use crate::reply::Reply;
+
+/// What a key may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Access {
     /// Query, describe and list namespaces.
     Read,
     /// Also write, copy and delete them.
     Write,
-    /// Also see the cluster's status and metrics, which speak of every namespace.
+    /// Everything, including the cluster's status, which speaks of every namespace.
     Admin,
+    /// Read the metrics, which name no namespace, and nothing else.
+    Metrics,
+}
+
+impl Access {
+    /// Whether a key with this access may do something that takes `needed`.
+    pub(crate) fn includes(self, needed: Self) -> bool {
+        self == needed || matches!((self, needed), (Self::Admin, _) | (Self::Write, Self::Read))
+    }
+}
+
+/// The namespaces that a key reaches.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// Nothing was said. That suits admin and metrics keys, whose access settles what they reach.
+    Unstated,
+    /// Those whose names start with one of these.
+    Prefixes(Vec<String>),
+    /// Every namespace, present and future.
+    AllNamespaces,
 }
 
 /// Whose share of a node a request uses: a hash of its key's name, the same on every node.
@@ -45,60 +72,42 @@ pub struct Grant {
 pub struct KeyError(String);
 
 impl Grant {
-    /// Allows `access` to the namespaces that start with one of `prefixes`; with `None`, to all.
-    pub fn new(
-        name: &str,
-        access: Access,
-        prefixes: Option<Vec<String>>,
-    ) -> Result<Self, KeyError> {
-        if access == Access::Admin && prefixes.is_some() {
-            return Err(KeyError(format!("key `{name}`: an admin key cannot have prefixes")));
-        }
-        // An unset variable in a script or a template must not make a key to every namespace.
-        if prefixes.iter().flatten().any(String::is_empty) {
-            return Err(KeyError(format!("key `{name}`: a prefix cannot be empty")));
-        }
-        let mut prefixes = prefixes.unwrap_or_else(|| vec![String::new()]);
+    /// Allows `access` to the namespaces in `scope`. A key that reads or writes must state its
+    /// scope: if silence meant every namespace, losing a line or a flag would widen the key.
+    pub fn new(name: &str, access: Access, scope: Scope) -> Result<Self, KeyError> {
+        let refuse = |reason| Err(KeyError(format!("key `{name}`: {reason}")));
+        let mut prefixes = match (access, scope) {
+            (Access::Metrics, Scope::Unstated) => Vec::new(),
+            (Access::Metrics, _) => return refuse("a metrics key reaches no namespace"),
+            (Access::Admin, Scope::Prefixes(_)) => {
+                return refuse("an admin key cannot have prefixes");
+            }
+            (Access::Admin, _) | (_, Scope::AllNamespaces) => vec![String::new()],
+            (_, Scope::Unstated) => {
+                return refuse(
+                    "say which namespaces it reaches: `prefixes` or `all_namespaces = true` in a \
+                     key file, --prefix or --all-namespaces for `freshet key`",
+                );
+            }
+            // An unset variable in a script or a template must not make a key to every namespace.
+            (_, Scope::Prefixes(prefixes)) if prefixes.iter().any(String::is_empty) => {
+                return refuse("a prefix cannot be empty");
+            }
+            (_, Scope::Prefixes(prefixes)) => prefixes,
+        };
         prefixes.sort();
         prefixes.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
         let tenant = Tenant(first_word(&digest(name.as_bytes())));
         Ok(Self { name: name.into(), tenant, access, prefixes })
     }
 
-    fn unlimited() -> Arc<Self> {
-        Arc::new(Self::new("admin", Access::Admin, None).expect("it has no prefixes"))
+    fn built_in(name: &str, access: Access) -> Arc<Self> {
+        Arc::new(Self::new(name, access, Scope::Unstated).expect("its access settles its scope"))
     }
 
     pub(crate) fn covers(&self, name: &Name) -> bool {
         self.prefixes.iter().any(|prefix| name.as_str().starts_with(prefix))
     }
-
-    /// The entry of a key file that gives `key` this grant.
-    pub fn entry_for(&self, key: &str) -> String {
-        let entry = Entry {
-            name: self.name.clone(),
-            sha256: hex::encode(digest(key.as_bytes())),
-            access: self.access,
-            prefixes: (self.prefixes != [""]).then(|| self.prefixes.clone()),
-        };
-        toml::to_string(&File { key: vec![entry] }).expect("an entry is valid TOML")
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct File {
-    #[serde(default)]
-    key: Vec<Entry>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Entry {
-    name: String,
-    sha256: String,
-    access: Access,
-    prefixes: Option<Vec<String>>,
 }
 
 type KeyDigest = [u8; 32];
@@ -112,52 +121,63 @@ type Table = HashMap<u64, (KeyDigest, Arc<Grant>)>;
 pub struct Keys {
     /// Set only if no key is needed. An emptied key file never opens a node.
     anyone: Option<Arc<Grant>>,
-    admin: Option<KeyDigest>,
+    /// The keys that were given as settings, which outlast every key file.
+    fixed: Arc<Table>,
     table: Arc<ArcSwap<Table>>,
 }
 
 impl Keys {
-    /// Lets anyone do anything. Safe only on loopback.
+    /// Lets any program do anything, though not a web page. Safe only on the loopback interface
+    /// of a machine whose users are all trusted.
     pub fn open() -> Self {
-        Self { anyone: Some(Grant::unlimited()), ..Self::new(None) }
+        Self {
+            anyone: Some(Grant::built_in("admin", Access::Admin)),
+            ..Self::with(Table::default())
+        }
     }
 
-    /// Accepts `admin_key`, if given, and whatever is [loaded](Self::load) later.
-    pub fn new(admin_key: Option<&str>) -> Self {
-        let admin = admin_key.map(|key| digest(key.as_bytes()));
-        Self { anyone: None, admin, table: Arc::new(ArcSwap::from_pointee(admin_table(admin))) }
+    /// Accepts the keys that are given, and whatever is [loaded](Self::load) later.
+    pub fn new(admin_key: Option<&str>, metrics_key: Option<&str>) -> Result<Self, KeyError> {
+        let mut fixed = Table::default();
+        let given =
+            [("admin", Access::Admin, admin_key), ("metrics", Access::Metrics, metrics_key)];
+        for (name, access, key) in given {
+            if let Some(key) = key {
+                insert(&mut fixed, digest(key.as_bytes()), Grant::built_in(name, access))?;
+            }
+        }
+        Ok(Self::with(fixed))
+    }
+
+    fn with(fixed: Table) -> Self {
+        let fixed = Arc::new(fixed);
+        Self { anyone: None, table: Arc::new(ArcSwap::new(fixed.clone())), fixed }
     }
 
     /// Replaces the keys of the last key file with those of this one; on an error, keeps them.
     pub fn load(&self, text: &str) -> Result<(), KeyError> {
-        // Someone may have pasted a real key into the file, and the parser's messages quote it.
-        let file: File = toml::from_str(text).map_err(|error| {
-            let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or("");
-            KeyError(format!(
-                "line {}: expected [[key]] tables of `name`, `sha256`, `access` (read, write or \
-                 admin) and optionally `prefixes`",
-                before.matches('\n').count() + 1
-            ))
-        })?;
-        let mut table = admin_table(self.admin);
-        for Entry { name, sha256, access, prefixes } in file.key {
-            let mut digest = KeyDigest::default();
-            hex::decode_to_slice(&sha256, &mut digest)
-                .map_err(|_| KeyError(format!("key `{name}`: sha256 must be 64 hex digits")))?;
-            let grant = Arc::new(Grant::new(&name, access, prefixes)?);
-            if table.insert(first_word(&digest), (digest, grant)).is_some() {
-                return Err(KeyError(format!("key `{name}`: the same key is given twice")));
-            }
+        let mut table = Table::clone(&self.fixed);
+        for (digest, grant) in file::parse(text)? {
+            insert(&mut table, digest, Arc::new(grant))?;
         }
         self.table.store(Arc::new(table));
         Ok(())
     }
 
-    /// What the request's bearer key allows, if it is one of ours.
-    pub(crate) fn authenticate(&self, headers: &HeaderMap) -> Option<Arc<Grant>> {
-        if self.anyone.is_some() {
-            return self.anyone.clone();
+    /// What the request may do, or its refusal.
+    pub(crate) fn authenticate(&self, headers: &HeaderMap) -> Result<Arc<Grant>, Reply> {
+        match &self.anyone {
+            None => self.find(headers).ok_or_else(Reply::unauthorized),
+            Some(_) if web_page::is_foreign(headers) => Err(Reply::refusal(
+                StatusCode::FORBIDDEN,
+                "a process without keys answers only to a loopback name, and not to other sites",
+            )),
+            Some(grant) => Ok(grant.clone()),
         }
+    }
+
+    /// What the request's bearer key allows, if it is one of ours.
+    fn find(&self, headers: &HeaderMap) -> Option<Arc<Grant>> {
         let (scheme, key) = headers.get(AUTHORIZATION)?.as_bytes().split_at_checked(7)?;
         let offered = digest(key.trim_ascii());
         let table = self.table.load();
@@ -167,8 +187,11 @@ impl Keys {
     }
 }
 
-fn admin_table(admin: Option<KeyDigest>) -> Table {
-    admin.into_iter().map(|digest| (first_word(&digest), (digest, Grant::unlimited()))).collect()
+fn insert(table: &mut Table, digest: KeyDigest, grant: Arc<Grant>) -> Result<(), KeyError> {
+    match table.insert(first_word(&digest), (digest, grant.clone())) {
+        None => Ok(()),
+        Some(_) => Err(KeyError(format!("key `{}`: the same key is given twice", grant.name))),
+    }
 }
 
 fn digest(bytes: &[u8]) -> KeyDigest {
@@ -177,51 +200,4 @@ fn digest(bytes: &[u8]) -> KeyDigest {
 
 fn first_word(digest: &KeyDigest) -> u64 {
     u64::from_le_bytes(std::array::from_fn(|index| digest[index]))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn access(keys: &Keys, header: &str) -> Option<Access> {
-        let headers = HeaderMap::from_iter([(AUTHORIZATION, header.parse().unwrap())]);
-        keys.authenticate(&headers).map(|grant| grant.access)
-    }
-
-    #[test]
-    fn a_new_key_file_replaces_the_last_and_spares_the_admin_key() {
-        let keys = Keys::new(Some("root"));
-        let reader = Grant::new("acme", Access::Read, Some(vec!["acme-".into()])).unwrap();
-        keys.load(&reader.entry_for("old")).unwrap();
-        assert_eq!(access(&keys, "bearer old"), Some(Access::Read));
-        assert_eq!(access(&keys, "Digest old"), None);
-        keys.load(&reader.entry_for("new")).unwrap();
-        assert_eq!(access(&keys, "Bearer old"), None);
-        assert_eq!(access(&keys, "Bearer new"), Some(Access::Read));
-        keys.load("").unwrap();
-        assert_eq!(access(&keys, "Bearer new"), None);
-        assert_eq!(access(&keys, "Bearer root"), Some(Access::Admin));
-    }
-
-    #[test]
-    fn a_broken_key_file_changes_nothing_and_is_not_quoted() {
-        let keys = Keys::new(None);
-        keys.load(&Grant::new("a", Access::Write, None).unwrap().entry_for("kept")).unwrap();
-        for text in ["hunter2", "[[key]]\nhunter2 = 1", "[[key]]\naccess = 'hunter2'"] {
-            assert!(!keys.load(text).unwrap_err().to_string().contains("hunter2"));
-        }
-        assert_eq!(access(&keys, "Bearer kept"), Some(Access::Write));
-    }
-
-    #[test]
-    fn an_empty_list_of_prefixes_covers_nothing() {
-        let grant = Grant::new("a", Access::Write, Some(vec![])).unwrap();
-        assert!(!grant.covers(&Name::new("a").unwrap()));
-    }
-
-    #[test]
-    fn an_empty_prefix_is_refused_rather_than_taken_for_every_namespace() {
-        let prefixes = vec!["acme-".into(), String::new()];
-        assert!(Grant::new("acme", Access::Write, Some(prefixes)).is_err());
-    }
 }

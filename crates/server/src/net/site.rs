@@ -83,9 +83,7 @@ impl Site {
     }
 
     fn metrics(&self, head: &Head) -> Result<Response<Bytes>, Reply> {
-        let grant =
-            self.settings.keys.authenticate(&head.headers).ok_or_else(Reply::unauthorized)?;
-        if grant.access < Access::Admin {
+        if !self.settings.keys.authenticate(&head.headers)?.access.includes(Access::Metrics) {
             return Err(Reply::forbidden());
         }
         self.process

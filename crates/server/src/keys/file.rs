@@ -1,0 +1,95 @@
+//! The key file: a TOML table for each key.
+//!
+//! Damage to the file may cost a key its rights, but never gives it more. Two rules see to that.
+//! Every right is stated, so a missing line grants nothing. And `freshet key` starts each entry
+//! with a checksum of the rest, which notices a prefix that lost a letter, or one key's hash that
+//! ended up with its neighbour's rights. The checksum may be left out, to edit an entry by hand.
+//! It comes first so that a gap which joins parts of two entries leaves the first one's in place.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Access, Grant, KeyDigest, KeyError, Scope, digest};
+
+/// The checksum guards against accidents only: whoever can write the file can add any key.
+const CHECKSUM_BYTES: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    key: Vec<Entry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entry {
+    checksum: Option<String>,
+    name: String,
+    sha256: String,
+    access: Access,
+    prefixes: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    all_namespaces: bool,
+}
+
+impl Entry {
+    /// Covers the values and not their layout, so a tool may reformat the file.
+    fn expected_checksum(&self) -> String {
+        let Self { checksum: _, name, sha256, access, prefixes, all_namespaces } = self;
+        let values = serde_json::to_vec(&(name, sha256, access, prefixes, all_namespaces));
+        hex::encode(&digest(&values.expect("they are valid JSON"))[..CHECKSUM_BYTES])
+    }
+
+    fn into_grant(self) -> Result<(KeyDigest, Grant), KeyError> {
+        let refuse = |reason| Err(KeyError(format!("key `{}`: {reason}", self.name)));
+        if self.checksum.as_ref().is_some_and(|checksum| *checksum != self.expected_checksum()) {
+            return refuse(
+                "the entry does not match its checksum; if you changed it on purpose, delete its \
+                 `checksum` line",
+            );
+        }
+        let mut digest = KeyDigest::default();
+        if hex::decode_to_slice(&self.sha256, &mut digest).is_err() {
+            return refuse("sha256 must be 64 hex digits");
+        }
+        let scope = match (self.prefixes, self.all_namespaces) {
+            (Some(_), true) => return refuse("it has both `prefixes` and `all_namespaces`"),
+            (Some(prefixes), false) => Scope::Prefixes(prefixes),
+            (None, true) => Scope::AllNamespaces,
+            (None, false) => Scope::Unstated,
+        };
+        Ok((digest, Grant::new(&self.name, self.access, scope)?))
+    }
+}
+
+/// Every key in a file, or an error if any of them is unsound.
+pub(super) fn parse(text: &str) -> Result<Vec<(KeyDigest, Grant)>, KeyError> {
+    // Someone may have pasted a real key into the file, and the parser's messages quote it.
+    let file: File = toml::from_str(text).map_err(|error| {
+        let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or("");
+        KeyError(format!(
+            "line {}: expected [[key]] tables of `name`, `sha256`, `access` (read, write, admin \
+             or metrics), and `prefixes` or `all_namespaces`",
+            before.matches('\n').count() + 1
+        ))
+    })?;
+    file.key.into_iter().map(Entry::into_grant).collect()
+}
+
+impl Grant {
+    /// The entry of a key file that gives `key` this grant.
+    pub fn entry_for(&self, key: &str) -> String {
+        let all_namespaces = self.prefixes == [""];
+        let has_prefixes = !all_namespaces && self.access != Access::Metrics;
+        let mut entry = Entry {
+            checksum: None,
+            name: self.name.clone(),
+            sha256: hex::encode(digest(key.as_bytes())),
+            access: self.access,
+            prefixes: has_prefixes.then(|| self.prefixes.clone()),
+            all_namespaces,
+        };
+        entry.checksum = Some(entry.expected_checksum());
+        toml::to_string(&File { key: vec![entry] }).expect("an entry is valid TOML")
+    }
+}

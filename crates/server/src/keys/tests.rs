@@ -1,0 +1,138 @@
+use super::*;
+
+fn prefixes(prefixes: &[&str]) -> Scope {
+    Scope::Prefixes(prefixes.iter().map(ToString::to_string).collect())
+}
+
+fn grant(keys: &Keys, header: &str) -> Option<Arc<Grant>> {
+    keys.authenticate(&HeaderMap::from_iter([(AUTHORIZATION, header.parse().unwrap())])).ok()
+}
+
+fn access(keys: &Keys, header: &str) -> Option<Access> {
+    grant(keys, header).map(|grant| grant.access)
+}
+
+#[test]
+fn a_new_key_file_replaces_the_last_and_spares_the_keys_given_as_settings() {
+    let keys = Keys::new(Some("root"), Some("scraper")).unwrap();
+    let reader = Grant::new("acme", Access::Read, prefixes(&["acme-"])).unwrap();
+    keys.load(&reader.entry_for("old")).unwrap();
+    assert_eq!(access(&keys, "bearer old"), Some(Access::Read));
+    assert_eq!(access(&keys, "Digest old"), None);
+    keys.load(&reader.entry_for("new")).unwrap();
+    assert_eq!(access(&keys, "Bearer old"), None);
+    assert_eq!(access(&keys, "Bearer new"), Some(Access::Read));
+    keys.load("").unwrap();
+    assert_eq!(access(&keys, "Bearer new"), None);
+    assert_eq!(access(&keys, "Bearer root"), Some(Access::Admin));
+    assert_eq!(access(&keys, "Bearer scraper"), Some(Access::Metrics));
+}
+
+#[test]
+fn the_admin_key_cannot_double_as_the_metrics_key() {
+    assert!(Keys::new(Some("same"), Some("same")).is_err());
+}
+
+#[test]
+fn a_broken_key_file_changes_nothing_and_is_not_quoted() {
+    let keys = Keys::new(None, None).unwrap();
+    let writer = Grant::new("a", Access::Write, Scope::AllNamespaces).unwrap();
+    keys.load(&writer.entry_for("kept")).unwrap();
+    for text in ["hunter2", "[[key]]\nhunter2 = 1", "[[key]]\naccess = 'hunter2'"] {
+        assert!(!keys.load(text).unwrap_err().to_string().contains("hunter2"));
+    }
+    assert_eq!(access(&keys, "Bearer kept"), Some(Access::Write));
+}
+
+#[test]
+fn an_empty_list_of_prefixes_covers_nothing() {
+    let grant = Grant::new("a", Access::Write, prefixes(&[])).unwrap();
+    assert!(!grant.covers(&Name::new("a").unwrap()));
+}
+
+#[test]
+fn an_empty_prefix_is_refused_rather_than_taken_for_every_namespace() {
+    assert!(Grant::new("acme", Access::Write, prefixes(&["acme-", ""])).is_err());
+}
+
+/// A key file with a key of each kind, where narrow keys have wide neighbours on both sides.
+/// Each key is the same as its name.
+struct Sample {
+    grants: Vec<Grant>,
+    text: String,
+}
+
+impl Sample {
+    fn new() -> Self {
+        let grants = [
+            ("acme", Access::Read, prefixes(&["acme-eu-", "acme-us-"])),
+            ("loader", Access::Write, Scope::AllNamespaces),
+            ("scraper", Access::Metrics, Scope::Unstated),
+            ("operator", Access::Admin, Scope::Unstated),
+            ("rival", Access::Write, prefixes(&["rival-"])),
+            ("auditor", Access::Read, Scope::AllNamespaces),
+        ];
+        let grants = grants.map(|(name, access, scope)| Grant::new(name, access, scope).unwrap());
+        let text = grants.iter().map(|grant| format!("\n{}", grant.entry_for(&grant.name)));
+        let sample = Self { text: text.collect(), grants: grants.into() };
+        assert_eq!(sample.keys_that_survive(&sample.text), sample.grants.len());
+        sample
+    }
+
+    /// As someone would write it by hand.
+    fn without_checksums(self) -> Self {
+        let lines = self.text.split_inclusive('\n').filter(|line| !line.starts_with("checksum"));
+        let sample = Self { text: lines.collect(), ..self };
+        assert_eq!(sample.keys_that_survive(&sample.text), sample.grants.len());
+        sample
+    }
+
+    /// Asserts that `damaged` gives each key either nothing or exactly the rights that it had.
+    fn keys_that_survive(&self, damaged: &str) -> usize {
+        let keys = Keys::new(None, None).unwrap();
+        let _ = keys.load(damaged);
+        let survives = |meant: &&Grant| {
+            let Some(got) = grant(&keys, &format!("Bearer {}", meant.name)) else { return false };
+            assert_eq!((got.access, &got.prefixes), (meant.access, &meant.prefixes), "{damaged}");
+            true
+        };
+        self.grants.iter().filter(survives).count()
+    }
+
+    fn drop_runs_of_lines(&self, longest_run: usize) {
+        let lines: Vec<_> = self.text.split_inclusive('\n').collect();
+        for start in 0..lines.len() {
+            for end in start + 1..=lines.len().min(start + longest_run) {
+                self.keys_that_survive(&[&lines[..start], &lines[end..]].concat().concat());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_key_file_cut_at_any_byte_or_missing_any_line_widens_no_key() {
+    for sample in [Sample::new(), Sample::new().without_checksums()] {
+        for cut in 0..sample.text.len() {
+            sample.keys_that_survive(&sample.text[..cut]);
+            sample.keys_that_survive(&sample.text[cut..]);
+        }
+        sample.drop_runs_of_lines(1);
+    }
+}
+
+#[test]
+fn a_gap_or_a_wrong_bit_anywhere_in_a_key_file_widens_no_key() {
+    let sample = Sample::new();
+    let text = &sample.text;
+    sample.drop_runs_of_lines(usize::MAX / 2);
+    for start in 0..text.len() {
+        for end in start + 1..=text.len().min(start + 12) {
+            sample.keys_that_survive(&[&text[..start], &text[end..]].concat());
+        }
+        for bit in 0..7 {
+            let mut bytes = text.clone().into_bytes();
+            bytes[start] ^= 1 << bit;
+            sample.keys_that_survive(&String::from_utf8(bytes).unwrap());
+        }
+    }
+}
