@@ -10,7 +10,8 @@ image:
   pullSecrets: []
 
 keys:
-  # A Secret whose entry `api-key` is a key that may do everything.
+  # A Secret whose entry `api-key` is a key that may do everything. Its entry `metrics-key`,
+  # which `monitoring.enabled` needs, is a different key that may only read the metrics.
   secret: ""
   # Whether it also has an entry `keys.toml`, made by `freshet key`. Changes to that need no restart.
   hasFile: false

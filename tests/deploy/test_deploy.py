@@ -10,6 +10,7 @@ import socket
 import ssl
 import subprocess
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -28,7 +29,7 @@ MOST = LEAST | {
     "indexer": {"settings": {"threads": 2}},
     "monitoring": {"enabled": True, "dashboard": True},
 }
-KEY = "the-admin-key"
+SECRET = {"api-key": "the-admin-key", "metrics-key": "the-metrics-key"}
 
 
 def run(*command, text=""):
@@ -96,7 +97,7 @@ def environment_of(container, root):
         if "fieldRef" in source:
             value = fields[source["fieldRef"]["fieldPath"]]
         else:
-            value = KEY if source else variable["value"]
+            value = SECRET[source["secretKeyRef"]["key"]] if source else variable["value"]
         for name, earlier in environment.items():
             value = value.replace(f"$({name})", earlier)
         is_mounted = any(value.startswith(mount["mountPath"]) for mount in container["volumeMounts"])
@@ -104,9 +105,15 @@ def environment_of(container, root):
     return environment
 
 
-def get(url):
+def scrapers_key():
+    [monitor] = [each for each in render(MOST) if each["kind"] == "ServiceMonitor"]
+    [endpoint] = monitor["spec"]["endpoints"]
+    return SECRET[endpoint["authorization"]["credentials"]["key"]]
+
+
+def get(url, key):
     """Tries for a minute, and like the kubelet accepts any certificate."""
-    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {KEY}"})
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {key}"})
     for _ in range(300):
         with contextlib.suppress(OSError):
             return urllib.request.urlopen(request, context=ssl._create_unverified_context()).read().decode()
@@ -118,7 +125,7 @@ def get(url):
 def test_the_charts_containers_form_a_cluster_and_stop_cleanly(values, tmp_path):
     keys, tls = tmp_path / "etc/freshet/keys", tmp_path / "etc/freshet/tls"
     keys.mkdir(parents=True), tls.mkdir()
-    run("freshet", "key", "tenant", "--access=read", "--keys-file", keys / "keys.toml")
+    run("freshet", "key", "tenant", "--access=read", "--prefix=tenant-", "--keys-file", keys / "keys.toml")
     run(*"openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test".split(),
         "-keyout", tls / "tls.key", "-out", tls / "tls.crt")
     bucket = f"127.0.0.1:{free_port()}"
@@ -132,6 +139,11 @@ def test_the_charts_containers_form_a_cluster_and_stop_cleanly(values, tmp_path)
             running.enter_context(process(container["args"], environment_of(container, tmp_path) | credentials))
             for probe in [container["livenessProbe"]["httpGet"], container["readinessProbe"]["httpGet"]]:
                 url = f"{probe['scheme'].lower()}://127.0.0.1:{port}"
-                get(url + probe["path"])
-            metrics = get(f"{url}/metrics")
+                get(url + probe["path"], "none")
+            metrics = get(f"{url}/metrics", scrapers_key())
             assert "freshet_ready 1" in metrics and 'members{role="indexer"} 1' in metrics
+        # Prometheus's key can do nothing else. `url` is now the node's.
+        deletion = urllib.request.Request(
+            f"{url}/v2/namespaces/any", method="DELETE", headers={"Authorization": f"Bearer {scrapers_key()}"})
+        with pytest.raises(urllib.error.HTTPError, match="403"):
+            urllib.request.urlopen(deletion, context=ssl._create_unverified_context())

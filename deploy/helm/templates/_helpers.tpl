@@ -69,6 +69,9 @@ spec:
         - name: FRESHET_API_KEY
           valueFrom:
             secretKeyRef: {name: {{ required "keys.secret is required" $values.keys.secret | quote }}, key: api-key}
+        - name: FRESHET_METRICS_KEY
+          valueFrom:
+            secretKeyRef: {name: {{ $values.keys.secret | quote }}, key: metrics-key, optional: {{ not $values.monitoring.enabled }}}
         {{- if $values.keys.hasFile }}
         - name: FRESHET_KEYS_FILE
           value: /etc/freshet/keys/keys.toml

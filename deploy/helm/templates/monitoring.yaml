@@ -11,7 +11,7 @@ spec:
     - port: api
       interval: 15s
       authorization:
-        credentials: {name: {{ .Values.keys.secret | quote }}, key: api-key}
+        credentials: {name: {{ .Values.keys.secret | quote }}, key: metrics-key}
       {{- if .Values.tls.secret }}
       scheme: https
       tlsConfig: {{ toJson .Values.monitoring.tlsConfig }}
