@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshet_emulator::SECRET_VARIABLE;
 use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
@@ -25,7 +26,8 @@ async fn main() -> Result<()> {
         .with_allow_http(true)
         .with_bucket_name(format!("load-{}", rand::random::<u32>()))
         .with_access_key_id("load")
-        .with_secret_access_key("unchecked")
+        .with_secret_access_key(std::env::var(SECRET_VARIABLE).unwrap_or("unchecked".into()))
+        .with_unsigned_payload(true)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .build()?;
     let s3 = Arc::new(s3);

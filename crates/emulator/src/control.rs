@@ -18,6 +18,11 @@ pub(crate) const PREFIX: &str = "/_control/";
 /// Control bodies, objects included, are held in memory.
 const MAX_BODY_BYTES: usize = 256 << 20;
 
+/// Whether a call may be made without the secret: it shows no object and no namespace's name.
+pub(crate) fn is_public(uri: &http::Uri) -> bool {
+    matches!(uri.path().strip_prefix(PREFIX), Some("faults" | "stats")) && uri.query().is_none()
+}
+
 pub(crate) async fn serve(shared: &Shared, request: Request<Incoming>) -> Response<Body> {
     let (status, body) = match answer(shared, request).await {
         Ok(body) => (StatusCode::OK, body),

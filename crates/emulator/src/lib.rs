@@ -1,10 +1,12 @@
 //! A stand-in for S3 that is durable, strongly consistent, and misbehaves on request.
 //!
-//! Every bucket name exists and any credentials are accepted: the access key only names the
-//! client, so that [`Faults`] and [`Stats`] can tell processes apart. Signatures are not checked.
+//! Every bucket name exists and any access key is accepted: it only names the client, so that
+//! [`Faults`] and [`Stats`] can tell processes apart. With a [secret](Config::secret), requests
+//! must be signed with it, or carry it as `Authorization: Bearer SECRET`. Web pages are refused.
 //! A request takes effect at one random instant within its injected delay.
 //!
-//! Beside the S3 API, and free of faults and counting:
+//! Beside the S3 API, and free of faults and counting, are the calls below. Those that name an
+//! object or a namespace need the bearer token; the faults and the plain stats do not.
 //!
 //! | Call | Meaning |
 //! |---|---|
@@ -15,6 +17,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "the emulator never runs under simulation")]
 
+mod access;
 mod call;
 mod control;
 mod faults;
@@ -24,6 +27,7 @@ mod stats;
 mod store;
 mod uploads;
 
+pub use access::SECRET_VARIABLE;
 pub use faults::{EVERYONE, Faults, Latency, Profile};
 pub use server::{Config, Emulator};
 pub use stats::{Counts, KeyKind, Stats, Stored, Traffic};

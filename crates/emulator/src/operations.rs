@@ -19,6 +19,7 @@ const PLAIN_PUT: Operation = Operation::Put { conditional: false };
 
 type Reply<T> = S3Result<S3Response<T>>;
 
+#[derive(Clone)]
 pub(crate) struct Operations {
     shared: Arc<Shared>,
     uploads: Arc<Uploads>,

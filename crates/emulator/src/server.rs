@@ -7,14 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use http::header::AUTHORIZATION;
 use http::{Request, Response};
 use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
-use s3s::Body;
 use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{Body, s3_error};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
 
+use crate::access::Access;
 use crate::call::{Client, HANG_UP_HEADER, Shared};
 use crate::control;
 use crate::faults::{Faults, Latency};
@@ -36,12 +38,19 @@ pub struct Config {
     pub data: PathBuf,
     /// Added to every request, unless a fault replaces it.
     pub latency: Latency,
+    /// The secret access key of every client. With `None`, signatures are not checked.
+    pub secret: Option<String>,
 }
 
 impl Config {
-    /// A free port on loopback, and no latency.
+    /// A free port on loopback, with no latency and no secret.
     pub fn new(data: impl Into<PathBuf>) -> Self {
-        Self { listen: (Ipv4Addr::LOCALHOST, 0).into(), data: data.into(), latency: Latency::NONE }
+        Self {
+            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            data: data.into(),
+            latency: Latency::NONE,
+            secret: None,
+        }
     }
 }
 
@@ -55,7 +64,7 @@ pub struct Emulator {
 impl Emulator {
     /// Opens the store, recovering from any crash, and serves it on the current runtime.
     pub async fn start(config: Config) -> Result<Self> {
-        let Config { listen, data, latency } = config;
+        let Config { listen, data, latency, secret } = config;
         let open =
             move || Store::open(&data).with_context(|| format!("opening {}", data.display()));
         let store = tokio::task::spawn_blocking(open).await??;
@@ -63,7 +72,8 @@ impl Emulator {
         let shared = Arc::new(Shared { store, latency, faults, counters });
         let listener = bind(listen).with_context(|| format!("listening on {listen}"))?;
         let address = listener.local_addr()?;
-        let accepting = tokio::spawn(accept(listener, Arc::clone(&shared)));
+        let access = Access { secret, listens_on_loopback: listen.ip().is_loopback() };
+        let accepting = tokio::spawn(accept(listener, Arc::new(Site::new(&shared, access))));
         Ok(Self { address, shared, accepting })
     }
 
@@ -107,14 +117,31 @@ fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-async fn accept(listener: TcpListener, shared: Arc<Shared>) {
-    let s3 = S3ServiceBuilder::new(Operations::new(Arc::clone(&shared))).build();
+/// What all connections share.
+struct Site {
+    shared: Arc<Shared>,
+    access: Access,
+    /// Serves the requests that need no signature.
+    trusting: S3Service,
+    /// Serves the others, if their signature is right.
+    checking: S3Service,
+}
+
+impl Site {
+    fn new(shared: &Arc<Shared>, access: Access) -> Self {
+        let operations = Operations::new(Arc::clone(shared));
+        let trusting = S3ServiceBuilder::new(operations.clone()).build();
+        let mut checking = S3ServiceBuilder::new(operations);
+        checking.set_auth(access.clone());
+        Self { shared: Arc::clone(shared), access, trusting, checking: checking.build() }
+    }
+}
+
+async fn accept(listener: TcpListener, site: Arc<Site>) {
     let mut connections = JoinSet::new();
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => {
-                drop(connections.spawn(converse(stream, shared.clone(), s3.clone())))
-            }
+            Ok((stream, _)) => drop(connections.spawn(converse(stream, Arc::clone(&site)))),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_PAUSE).await;
@@ -124,31 +151,40 @@ async fn accept(listener: TcpListener, shared: Arc<Shared>) {
     }
 }
 
-async fn converse(stream: TcpStream, shared: Arc<Shared>, s3: S3Service) {
+async fn converse(stream: TcpStream, site: Arc<Site>) {
     let _ = stream.set_nodelay(true);
-    let service = hyper::service::service_fn(|request| route(&shared, &s3, request));
+    let service = hyper::service::service_fn(|request| route(&site, request));
     // An error here is a client that hung up, or a reply dropped on purpose.
     let _ = hyper::server::conn::http1::Builder::new()
         .serve_connection(TokioIo::new(stream), service)
         .await;
 }
 
-async fn route(
-    shared: &Shared,
-    s3: &S3Service,
-    mut request: Request<Incoming>,
-) -> io::Result<Response<Body>> {
+async fn route(site: &Site, mut request: Request<Incoming>) -> io::Result<Response<Body>> {
+    let refuse = |error: s3s::S3Error| error.to_http_response().map_err(io::Error::other);
+    if site.access.is_from_web_page(request.headers()) {
+        return refuse(s3_error!(AccessDenied, "web pages and foreign host names are refused"));
+    }
+    let is_trusted = site.access.is_trusted(request.headers());
     if request.uri().path().starts_with(control::PREFIX) {
-        return Ok(control::serve(shared, request).await);
+        if !is_trusted && !control::is_public(request.uri()) {
+            return refuse(s3_error!(AccessDenied, "this call needs the secret as a bearer token"));
+        }
+        return Ok(control::serve(&site.shared, request).await);
     }
     if request.headers().contains_key("x-amz-decoded-content-length") {
         // s3s decodes these only while checking a signature; the framing must not be stored.
-        let refusal = s3s::s3_error!(NotImplemented, "aws-chunked bodies are not supported");
-        return refusal.to_http_response().map_err(io::Error::other);
+        return refuse(s3_error!(NotImplemented, "aws-chunked bodies are not supported"));
     }
-    let authorization = request.headers_mut().remove(http::header::AUTHORIZATION);
-    let access_key = authorization.as_ref().and_then(access_key).unwrap_or("anonymous");
-    request.extensions_mut().insert(Client(access_key.into()));
+    let access_key = request.headers().get(AUTHORIZATION).and_then(access_key);
+    let client = Client(access_key.unwrap_or("anonymous").into());
+    request.extensions_mut().insert(client);
+    let s3 = if is_trusted {
+        request.headers_mut().remove(AUTHORIZATION);
+        &site.trusting
+    } else {
+        &site.checking
+    };
     match s3.call(request.map(Body::from)).await {
         Ok(response) if !response.headers().contains_key(HANG_UP_HEADER) => Ok(response),
         _ => Err(io::ErrorKind::ConnectionAborted.into()),

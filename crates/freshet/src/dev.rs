@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use freshet_local::{Latency, LocalCluster, Options, Process};
 
-use crate::process::termination;
+use crate::process::{keep_new_files_private, termination};
 use crate::units;
 
 const RESTART_AFTER: Duration = Duration::from_secs(2);
@@ -30,7 +30,8 @@ pub struct Arguments {
     /// Milliseconds added to every bucket request, uniformly; 100-200 is like a real bucket.
     #[arg(long, value_name = "MIN-MAX", default_value_t = Latency::NONE)]
     latency: Latency,
-    /// The API key. By default one is made up on the first run, and kept.
+    /// The API key. By default one is made up on the first run, and kept. Prefer the variable:
+    /// other users of a machine can see flags.
     #[arg(long, env = "FRESHET_API_KEY", hide_env_values = true)]
     api_key: Option<String>,
     /// One more argument for every indexer, such as --indexer-flag=--threads=4. May be repeated.
@@ -88,6 +89,7 @@ impl NodeFlags {
 
 /// Runs the cluster until Ctrl-C or SIGTERM. A second signal cuts the orderly stop short.
 pub fn run(arguments: Arguments) -> Result<()> {
+    keep_new_files_private();
     let options = Options {
         nodes: arguments.nodes.into(),
         indexers: arguments.indexers.into(),

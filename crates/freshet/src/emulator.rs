@@ -3,12 +3,16 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use freshet_emulator::{Config, Emulator, Latency};
+use freshet_emulator::{Config, Emulator, Latency, SECRET_VARIABLE};
 
 /// The flags of `freshet emulator`.
 #[derive(clap::Args)]
+#[command(
+    after_help = "Set FRESHET_EMULATOR_SECRET to the secret access key that clients must sign \
+    with. Without it, any program that can reach the address may read and change every object."
+)]
 pub struct Arguments {
-    /// The address to serve. Anyone who can reach it may read and change every object.
+    /// The address to serve.
     #[arg(long, env = "FRESHET_LISTEN", default_value = "127.0.0.1:9000")]
     listen: SocketAddr,
     /// The folder that holds the objects.
@@ -24,12 +28,20 @@ const THREADS: usize = 4;
 
 /// Serves until killed. There is no orderly stop: all that was acknowledged is on disk already.
 pub fn run(Arguments { listen, data, latency }: Arguments) -> anyhow::Result<()> {
+    crate::process::keep_new_files_private();
+    // There is no flag for it, since other users of a machine can see flags.
+    let secret = std::env::var_os(SECRET_VARIABLE).map(|it| it.to_string_lossy().into_owned());
+    anyhow::ensure!(secret.as_deref() != Some(""), "{SECRET_VARIABLE} is empty");
+    let is_open = secret.is_none();
     let threads = std::thread::available_parallelism()?.get().min(THREADS);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     runtime.block_on(async {
-        let emulator = Emulator::start(Config { listen, data, latency }).await?;
+        let emulator = Emulator::start(Config { listen, data, latency, secret }).await?;
         println!("listening on {}", emulator.url());
+        if is_open {
+            eprintln!("{SECRET_VARIABLE} is not set, so anyone who can connect has every object");
+        }
         std::future::pending().await
     })
 }

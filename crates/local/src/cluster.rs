@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use freshet_client::Client;
-use freshet_emulator::{Faults, Latency, Stats, Traffic};
+use freshet_emulator::{Faults, Latency, SECRET_VARIABLE, Stats, Traffic};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
-use crate::identity::{Identity, write_json};
+use crate::identity::{Identity, close_folder, create_private_folder, write_json};
 use crate::process::{Process, Recipe};
 
 /// The emulator's bucket, and so the start of every key in [`LocalCluster::objects`].
@@ -88,14 +88,16 @@ pub struct LocalCluster {
     emulator: Arc<Process>,
     control: Client,
     api_key: String,
+    bucket_secret: String,
     identity: Mutex<Identity>,
 }
 
 impl LocalCluster {
     /// Returns once every process is ready. It finds the data of an earlier run in the same folder.
     pub async fn start(mut options: Options) -> Result<Self> {
-        std::fs::create_dir_all(options.data.join("logs"))
-            .with_context(|| format!("creating {}", options.data.display()))?;
+        // The data folder may be one that the user shares, so only what is ours in it is closed.
+        create_private_folder(&options.data.join("logs"))?;
+        close_folder(&options.data.join("logs"))?;
         options.data = options.data.canonicalize()?;
         let mut identity = Identity::open(&options.data)?;
         let _ = std::fs::remove_file(options.data.join(DESCRIPTION));
@@ -103,11 +105,15 @@ impl LocalCluster {
         recipe.ready_path = "/_control/faults";
         recipe.arguments.extend(["--data".into(), recipe.directory.clone().into()]);
         recipe.arguments.extend(["--latency".into(), options.latency.to_string().into()]);
+        let bucket_secret = identity.bucket_secret().to_owned();
+        recipe.environment.push((SECRET_VARIABLE.into(), bucket_secret.clone()));
         let emulator = Arc::new(Process::new(recipe));
+        let bearer = format!("Bearer {bucket_secret}");
         let cluster = Self {
             nodes: Mutex::default(),
             indexers: Mutex::default(),
-            control: Client::new(&emulator.url()),
+            control: Client::new(&emulator.url()).with_header("authorization", &bearer),
+            bucket_secret,
             emulator,
             api_key: options.api_key.clone().unwrap_or_else(|| identity.api_key().to_owned()),
             identity: Mutex::new(identity),
@@ -195,6 +201,11 @@ impl LocalCluster {
         &self.api_key
     }
 
+    /// The secret access key that the emulator accepts, with any access key.
+    pub fn bucket_secret(&self) -> &str {
+        &self.bucket_secret
+    }
+
     /// A client of one node, with connections of its own.
     pub fn client(&self, index: usize) -> Client {
         let bearer = format!("Bearer {}", self.api_key);
@@ -235,11 +246,13 @@ impl LocalCluster {
             description["cache_dir"] = json!(node.directory());
             description
         };
+        let mut bucket = member(&self.emulator);
+        bucket["secret_key"] = json!(self.bucket_secret);
         let description = json!({
             "api_key": self.api_key,
             "nodes": self.nodes().iter().map(node).collect::<Value>(),
             "indexers": self.indexers().iter().map(member).collect::<Value>(),
-            "bucket": member(&self.emulator),
+            "bucket": bucket,
         });
         let path = self.options.data.join(DESCRIPTION);
         write_json(&path, &description).map(|()| path)
@@ -262,7 +275,6 @@ impl LocalCluster {
         recipe.arguments.extend(flags.iter().map(OsString::from));
         let nodes_on_machine = self.options.nodes.max(nodes.len() + 1).to_string();
         recipe.environment.push(("FRESHET_NODES_ON_MACHINE".into(), nodes_on_machine));
-        recipe.environment.push(("FRESHET_API_KEY".into(), self.api_key.clone()));
         Ok(Arc::clone(nodes.push_mut(Arc::new(Process::new(recipe)))))
     }
 
@@ -280,7 +292,7 @@ impl LocalCluster {
             location: format!("s3://{BUCKET_NAME}"),
             endpoint: self.emulator.url(),
             access_key: name.clone(),
-            secret_key: "unchecked".into(),
+            secret_key: self.bucket_secret.clone(),
         });
         let flags = ["--name", &name, "--bucket", &bucket.location];
         recipe.arguments.extend(flags.map(OsString::from));
@@ -288,6 +300,7 @@ impl LocalCluster {
             ("AWS_ENDPOINT_URL", bucket.endpoint.as_str()),
             ("AWS_ACCESS_KEY_ID", &bucket.access_key),
             ("AWS_SECRET_ACCESS_KEY", &bucket.secret_key),
+            ("FRESHET_API_KEY", &self.api_key),
             ("AWS_REGION", "us-east-1"),
             ("AWS_ALLOW_HTTP", "true"),
             ("NO_PROXY", "127.0.0.1"),
@@ -305,6 +318,7 @@ fn recipe(
     port: Option<u16>,
 ) -> Result<Recipe> {
     let port = identity.reserve(name, port)?;
+    close_folder(&options.data.join(name))?;
     Ok(Recipe {
         name: name.to_owned(),
         binary: options.binary.clone(),

@@ -1,13 +1,15 @@
-//! What stays the same about a cluster from one run to the next: its API key and its ports.
+//! What stays the same about a cluster from one run to the next: its secrets and its ports.
+//!
+//! Only the user who runs the cluster can read them.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{DirBuilder, File, Permissions};
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpSocket;
 
@@ -30,6 +32,8 @@ impl Port {
 #[derive(Serialize, Deserialize)]
 struct Saved {
     api_key: String,
+    #[serde(default = "new_secret")]
+    bucket_secret: String,
     ports: BTreeMap<String, u16>,
 }
 
@@ -45,9 +49,14 @@ impl Identity {
         let lock = File::create(data.join("lock"))?;
         lock.try_lock().with_context(|| format!("another cluster is using {}", data.display()))?;
         let path = data.join("identity.json");
+        // In a shared place such as /tmp, someone could have left secrets of their own choosing.
+        let me = rustix::process::geteuid().as_raw();
+        let is_foreign = std::fs::symlink_metadata(&path).is_ok_and(|file| file.uid() != me);
+        ensure!(!is_foreign, "{} belongs to another user", path.display());
         let saved = std::fs::read(&path).ok().and_then(|text| serde_json::from_slice(&text).ok());
         let saved = saved.unwrap_or_else(|| Saved {
-            api_key: format!("{:032x}", rand::random::<u128>()),
+            api_key: new_secret(),
+            bucket_secret: new_secret(),
             ports: BTreeMap::new(),
         });
         Ok(Self { saved, path, _lock: lock })
@@ -55,6 +64,10 @@ impl Identity {
 
     pub fn api_key(&self) -> &str {
         &self.saved.api_key
+    }
+
+    pub fn bucket_secret(&self) -> &str {
+        &self.saved.bucket_secret
     }
 
     /// The `required` port; without one, the port `name` had last time if that is free, or any.
@@ -71,11 +84,30 @@ impl Identity {
     }
 }
 
-/// Replaces a file in one step. Only its owner may read it, since it holds the API key.
+fn new_secret() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+/// Creates a folder that only its owner can enter, unless it exists.
+pub(crate) fn create_private_folder(path: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    created.with_context(|| format!("creating {}", path.display()))
+}
+
+/// Closes a folder to other users, if it exists.
+pub(crate) fn close_folder(path: &Path) -> Result<()> {
+    match std::fs::set_permissions(path, Permissions::from_mode(0o700)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        closed => closed.with_context(|| format!("closing {} to other users", path.display())),
+    }
+}
+
+/// Replaces a file in one step. Only its owner may read it, since it holds secrets.
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     let draft = path.with_extension("draft");
-    let mut file =
-        File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    // A draft that was left behind would keep its own owner and mode.
+    let _ = std::fs::remove_file(&draft);
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
     file.write_all(&serde_json::to_vec_pretty(value)?)?;
     Ok(std::fs::rename(draft, path)?)
 }

@@ -51,7 +51,8 @@ async fn a_kill_undoes_nothing_that_was_acknowledged_or_read() {
     let cluster = LocalCluster::start(options).await.unwrap();
     let mut known: Vec<_> = (0..8).map(|key| (format!("/bucket/{key}"), 0)).collect();
     for _ in 0..15 {
-        let client = Client::new(&cluster.bucket().url());
+        let client = Client::new(&cluster.bucket().url())
+            .with_header("authorization", &format!("Bearer {}", cluster.bucket_secret()));
         let churning = known.iter_mut().map(async |(path, version)| {
             *version = churn(&client, path, *version).await;
         });

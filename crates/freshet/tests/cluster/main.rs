@@ -16,6 +16,7 @@ mod fixture;
 mod freshness;
 mod import_export;
 mod monitoring;
+mod neighbours;
 mod seaweedfs;
 mod serving;
 mod status_command;

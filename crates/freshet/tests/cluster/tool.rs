@@ -42,7 +42,7 @@ pub async fn tool_with_input(cluster: &Cluster, line: &str, input: &str) -> Ran 
         ("FRESHET_BUCKET", format!("s3://{BUCKET_NAME}")),
         ("AWS_ENDPOINT_URL", cluster.bucket().url()),
         ("AWS_ACCESS_KEY_ID", "tool".into()),
-        ("AWS_SECRET_ACCESS_KEY", "unchecked".into()),
+        ("AWS_SECRET_ACCESS_KEY", cluster.bucket_secret().into()),
     ];
     let mut command = tokio::process::Command::new(BINARY);
     command.args(line.split(' ')).env_clear().envs(variables).kill_on_drop(true);
