@@ -21,3 +21,6 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A query was planned on an async thread, however long its filter. | An `In` of two million values under 31 `And`s, which is within the limits, took 10 s to plan (a test build), and held up that thread's other tasks. Long filters are now planned on the query threads. | Reading the code | `planning_is_forecast_to_be_slow_for_a_list_that_is_long_or_deeply_nested` in `crates/search` covers the forecast; no test covers its use |
 | A full port closed only connections that had been idle for a second, and a request that needs no key counted as use. | With no key, a caller that asked for `/livez` on enough connections kept out every new client and peer. | Reading the code | `strangers_that_keep_asking_cannot_keep_a_full_port`, in `crates/server` |
 | An empty prefix was accepted, and every name starts with it. | `freshet key --prefix "$UNSET"` made a key to every tenant's namespaces. | Reading the code | `an_empty_prefix_is_refused_rather_than_taken_for_every_namespace`, in `crates/server` |
+| An entry of the key file with no `prefixes` reached every namespace, and nothing tied a key's hash to its rights. | A file that was cut short, or lost a line, let one tenant read all the others. A longer gap could give a key its neighbour's rights ([access.md](access.md)). | Independent testing | `a_key_file_cut_at_any_byte_or_missing_any_line_widens_no_key` and `a_gap_or_a_wrong_bit_anywhere_in_a_key_file_widens_no_key`, in `crates/server` |
+| Reading `/metrics` took an admin key, and the chart gave Prometheus the master key. | Whoever could read Prometheus's configuration could read or delete any namespace. | Independent review | `a_metrics_key_reads_the_metrics_and_nothing_else`, in `crates/freshet`; `test_the_charts_containers_form_a_cluster_and_stop_cleanly`, in `tests/deploy` |
+| The development bucket and a keyless node trusted whatever reached loopback, and their files were open to all. | Any web page could write to a keyless node, and by DNS rebinding read all of the bucket. So could any other user of the machine. | Independent testing | The four tests of `crates/freshet/tests/cluster/neighbours.rs` |
