@@ -24,3 +24,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | An entry of the key file with no `prefixes` reached every namespace, and nothing tied a key's hash to its rights. | A file that was cut short, or lost a line, let one tenant read all the others. A longer gap could give a key its neighbour's rights ([access.md](access.md)). | Independent testing | `a_key_file_cut_at_any_byte_or_missing_any_line_widens_no_key` and `a_gap_or_a_wrong_bit_anywhere_in_a_key_file_widens_no_key`, in `crates/server` |
 | Reading `/metrics` took an admin key, and the chart gave Prometheus the master key. | Whoever could read Prometheus's configuration could read or delete any namespace. | Independent review | `a_metrics_key_reads_the_metrics_and_nothing_else`, in `crates/freshet`; `test_the_charts_containers_form_a_cluster_and_stop_cleanly`, in `tests/deploy` |
 | The development bucket and a keyless node trusted whatever reached loopback, and their files were open to all. | Any web page could write to a keyless node, and by DNS rebinding read all of the bucket. So could any other user of the machine. | Independent testing | The four tests of `crates/freshet/tests/cluster/neighbours.rs` |
+| A segment that kept no tombstones was taken for its namespace's oldest. In a namespace that only grows, that is every segment. | A cold open fetched every segment of up to 40 MiB whole, where 8 MiB was meant. The node that opens a namespace now decides, since it knows the order. | Review | `a_middling_segment_is_not_all_front_merely_because_it_keeps_no_tombstones` in `crates/search`, and `beyond_the_allowance_only_a_small_oldest_segment_is_read_whole` in `crates/namespace` |

@@ -79,7 +79,7 @@ pub(super) fn build(
         rows,
         tombstones: directory.tombstones.end().code,
         directory: directory_block,
-        front: front::choose(&directory, vector_front, directory_block, !keep_tombstones),
+        front: front::choose(&directory, vector_front, directory_block),
     };
     Ok(Some(Built { info, bytes: writer.finish() }))
 }

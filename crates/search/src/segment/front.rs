@@ -10,8 +10,6 @@ use super::Directory;
 
 /// A segment up to this size is fetched whole: in parallel parts, that beats two more rounds.
 const WHOLE_BYTES: u64 = 8 << 20;
-/// The same for the oldest segment, which in a small namespace is most of it.
-const WHOLE_OLDEST_BYTES: u64 = 40 << 20;
 /// Larger segments get this much for each row, or [`WHOLE_BYTES`] if that is more.
 const BYTES_PER_ROW: u64 = 32;
 /// Each range is a request, and an entry in the head.
@@ -21,10 +19,9 @@ pub(super) fn choose(
     directory: &Directory,
     vector_front: Range<u64>,
     directory_block: BlockRef,
-    oldest: bool,
 ) -> Vec<Range<u64>> {
     let whole = 0..directory_block.range().end;
-    if whole.end <= if oldest { WHOLE_OLDEST_BYTES } else { WHOLE_BYTES } {
+    if whole.end <= WHOLE_BYTES {
         return vec![whole];
     }
     let entries = u64::from(directory.rows) + u64::from(directory.tombstones.end().code);

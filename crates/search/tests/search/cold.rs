@@ -7,7 +7,7 @@ use freshet_model::{
     Aggregate, Answer, AttributeId, Document, Field, Filter, Id, Output, Projection, Query,
     Ranking, Scalar, ScalarType, Schema, Value, Vector,
 };
-use freshet_search::{Segment, Snapshot};
+use freshet_search::{Segment, Snapshot, fold};
 use rand::RngExt;
 
 use crate::generate::{Generator, attribute, field, rows, scalar};
@@ -59,6 +59,18 @@ fn the_fronts_are_modest_and_enough_to_open_a_namespace() {
     let front_bytes: u64 = info.front.iter().map(|range| range.end - range.start).sum();
     assert!(front_bytes <= 8 << 20 && info.bytes > 60 << 20, "{front_bytes} of {}", info.bytes);
     assert_eq!(open(&LARGE, 3, LARGE.fronts()), 0);
+}
+
+#[test]
+fn a_middling_segment_is_not_all_front_merely_because_it_keeps_no_tombstones() {
+    let mut generator = generator();
+    let upserts = generator.changes(50_000, 0.0).0;
+    let changes = vec![freshet_model::Changes { upserts, deletes: Vec::new() }];
+    let built = fold(freshet_format::ObjectId(1), &generator.schema, changes, false);
+    let info = built.unwrap().unwrap().info;
+    let front_bytes: u64 = info.front.iter().map(|range| range.end - range.start).sum();
+    assert!((9 << 20..40 << 20).contains(&info.bytes), "{} bytes", info.bytes);
+    assert!(front_bytes <= 8 << 20, "{front_bytes} of {}", info.bytes);
 }
 
 #[test]
