@@ -28,8 +28,27 @@ They must survive takeovers. At 4,000 batches a second, a five-minute window is 
 | **In the entry, then in a small object written beside each fold** | |
 
 The sizes are arithmetic. The objects are read only when a keyed write arrives, so a namespace that never sees a key
-pays nothing. They outlive the namespace's deletion, or a late duplicate would create it again. Expiry goes by each
-owner's own elapsed time, so a takeover can only lengthen the window.
+pays nothing. They outlive the namespace's deletion, or a late duplicate would create it again.
+
+## When receipts expire
+
+At first each owner kept a receipt for one window from when it learnt of it. That is safe, but a successor then holds its
+predecessor's 1.2 million receipts for five minutes while it adds 1.2 million of its own. The table holds about two million, so
+one orderly restart at the reference rate gave 78 s of 429s.
+
+| Option | Why not |
+|---|---|
+| A table twice the size | A rolling restart changes owner several times, and each renews everything. |
+| A time of day in each receipt | A clock that is ahead, or jumps, would forget receipts early. Nothing else here trusts it. |
+| Send the remaining times with a handover | It does nothing for a crash or a release. |
+| The time left for each object, in the head | Receipts still in the log, which are many when indexing lags, would be renewed. |
+| **A clock that belongs to the namespace** | |
+
+Only the last was built. The namespace's *age* is the sum of the times that its owners measured on their monotonic clocks. It is
+saved in every head and receipt, and a successor goes on from the greatest that it finds, once its predecessors are sealed out. It can
+lose time but not gain any, so a receipt lasts its five minutes plus whatever went uncounted: a handover's pause, or the time from
+a failed owner's last receipt or head until its successor serves. A namespace with no owner does not age at all, so a node still
+remembers when it first saw a head's receipts, and lets a later sweep delete them.
 
 ## The router makes up no keys
 

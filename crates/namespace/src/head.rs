@@ -16,6 +16,7 @@ use freshet_model::{Error, Name, Schema};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
+use crate::age::Age;
 use crate::failure::{damaged, unreachable};
 use crate::keys::{self, Part};
 use crate::position::{Epoch, Position};
@@ -35,7 +36,17 @@ pub(crate) struct Head {
     /// `None` before the namespace is created and after it is deleted.
     pub contents: Option<Contents>,
     /// The objects holding the receipts of the log before `position`, oldest first.
-    pub receipts: Vec<ObjectId>,
+    pub receipts: Vec<ReceiptsInfo>,
+    /// The namespace's age when an owner last revised the head.
+    pub age: Age,
+}
+
+/// What a head says of an object that holds receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ReceiptsInfo {
+    pub object: ObjectId,
+    /// When the last of them was issued. The object is needed for one window from then.
+    pub last_issued: Age,
 }
 
 /// The indexed part of a namespace.
@@ -58,7 +69,7 @@ pub(crate) struct SavedHead {
 
 impl Stored for Head {
     const MAGIC: [u8; 4] = *b"FRHD";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
 }
 
 impl Head {
@@ -73,6 +84,7 @@ impl Head {
             position,
             contents: None,
             receipts: vec![],
+            age: Age::default(),
         }
     }
 
@@ -106,6 +118,10 @@ impl Head {
         self.contents.as_ref().map_or(&[], |contents| &contents.segments)
     }
 
+    pub fn names_receipts(&self, object: ObjectId) -> bool {
+        self.receipts.iter().any(|info| info.object == object)
+    }
+
     /// Whether neither this head nor any later one can need `part`. Seals are not asked about.
     pub fn is_done_with(&self, part: Part) -> bool {
         // An owner publishes only what was made for its own epoch.
@@ -117,7 +133,7 @@ impl Head {
         match part {
             Part::Log(position) => position < self.position,
             Part::Segment(id) => orphaned(id) && self.segments().iter().all(|s| s.object != id),
-            Part::Receipts(id) => orphaned(id) && !self.receipts.contains(&id),
+            Part::Receipts(id) => orphaned(id) && !self.names_receipts(id),
         }
     }
 

@@ -4,6 +4,7 @@
 //! [`Indexer`] builds their segments, and [`Verifier`] checks what the bucket holds of them.
 //! Routing a request to the owner is the caller's part.
 
+mod age;
 mod collect;
 mod context;
 mod copy;

@@ -16,6 +16,7 @@ use freshet_model::{Error, Name};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Mutex as AsyncMutex, Notify, mpsc, watch};
 
+use crate::age::{Age, AgeClock};
 use crate::collect::{self, Chores};
 use crate::context::Context;
 use crate::failure::{Failure, no_longer_owner, unreachable, unsettled};
@@ -47,6 +48,7 @@ pub(crate) struct Namespace {
     /// The incarnation that claimed it, which every answer's proof must show.
     pub incarnation: Incarnation,
     pub epoch: Epoch,
+    pub clock: AgeClock,
     /// `None` once we have stopped taking snapshots.
     state: RwLock<Option<State>>,
     ending: watch::Sender<Option<Ending>>,
@@ -72,16 +74,16 @@ impl Namespace {
     /// Starts serving `state`. `head` names this node.
     pub fn start(context: Arc<Context>, name: Name, head: SavedHead, state: State) -> Arc<Self> {
         let (inbox, submissions) = mpsc::channel(write::MAX_WAITING_BATCHES);
-        let now = context.host.now();
+        let issued = state.tail_receipts().map(|receipt| receipt.issued);
+        let clock = AgeClock::resume(issued.fold(head.head.age, Ord::max), context.host.now());
+        let sequencer = Sequencer::new(&state, context.settings.idempotency_window);
         let namespace = Arc::new(Self {
             name,
             incarnation: head.head.owner.expect("a claimed head has an owner"),
             epoch: head.head.epoch,
             inbox,
-            sequencer: Arc::new(AsyncMutex::new(Sequencer::new(
-                &state,
-                now + context.settings.idempotency_window,
-            ))),
+            clock,
+            sequencer: Arc::new(AsyncMutex::new(sequencer)),
             backlog: Mutex::new(Backlog::new(&context, &state.tail)),
             state: RwLock::new(Some(state)),
             ending: watch::Sender::new(None),
@@ -177,9 +179,13 @@ impl Namespace {
         ending.expect("the sender is ours, and has sent an ending")
     }
 
+    pub fn age(&self) -> Age {
+        self.clock.age_at(self.context.host.now())
+    }
+
     /// A revision of the head to edit and pass to [`Self::swap_head`].
     pub fn revise(&self, saved: &SavedHead) -> Head {
-        saved.head.revised(self.context.host.random())
+        Head { age: self.age(), ..saved.head.revised(self.context.host.random()) }
     }
 
     /// Swaps the head. If that fails or cannot be settled, we no longer know the head, so

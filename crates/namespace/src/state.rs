@@ -202,6 +202,10 @@ impl State {
         self.tail.get(entries).map_or(self.end, |entry| entry.position)
     }
 
+    pub fn tail_receipts(&self) -> impl Iterator<Item = &Receipt> {
+        self.tail.iter().flat_map(|entry| entry.receipts.iter())
+    }
+
     /// Whether the tail is empty and no segment holds a deleted or overwritten row.
     pub fn is_purged(&self) -> bool {
         let mut segments = self.documents.snapshot().into_iter().flat_map(Snapshot::segments);

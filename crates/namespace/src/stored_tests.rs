@@ -1,13 +1,15 @@
 //! The stored forms of heads and log records: what they promise to listings, and that they are stable.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_cluster::{Incarnation, RosterVersion};
 use freshet_model::{Changes, Document, Id, Scalar, ScalarType, Schema, Vector, WriteOutcome};
 use proptest::prelude::*;
 
 use crate::IdempotencyKey;
-use crate::head::{Contents, Head};
+use crate::age::Age;
+use crate::head::{Contents, Head, ReceiptsInfo};
 use crate::keys::Part;
 use crate::log::{Entry, Record, SEAL_BYTES};
 use crate::position::{Epoch, Position, Slot};
@@ -15,6 +17,7 @@ use crate::write::Receipt;
 
 const OWNER: Incarnation = Incarnation { admitted: RosterVersion(3), token: 99 };
 const POSITION: Position = Position { epoch: Epoch(2), slot: Slot(5) };
+const AGE: Age = Age(Duration::from_secs(8));
 
 fn schema() -> Arc<Schema> {
     Arc::new(Schema { id: ScalarType::Uint, vector: None, attributes: Vec::new() })
@@ -23,7 +26,8 @@ fn schema() -> Arc<Schema> {
 fn head() -> Head {
     let contents = Contents { schema: schema(), segments: vec![], created_at: 1, updated_at: 2 };
     let head = Head::unwritten().claimed_by(OWNER).claimed_by(OWNER).revised(7);
-    Head { position: POSITION, contents: Some(contents), ..head }
+    let receipts = vec![ReceiptsInfo { object: Epoch(1).object_id(3), last_issued: AGE }];
+    Head { position: POSITION, contents: Some(contents), receipts, age: AGE, ..head }
 }
 
 fn entry() -> Entry {
@@ -35,7 +39,11 @@ fn entry() -> Entry {
         written_at: 9,
         schema: Some(schema()),
         changes: Changes { upserts, deletes: vec![Id(Scalar::Uint(2))] },
-        receipts: vec![Receipt { key: IdempotencyKey(6), outcome: WriteOutcome::default() }],
+        receipts: vec![Receipt {
+            key: IdempotencyKey(6),
+            issued: AGE,
+            outcome: WriteOutcome::default(),
+        }],
     }
 }
 
@@ -51,9 +59,9 @@ fn the_stored_forms_have_not_changed() {
     assert_eq!(
         stored.map(|bytes| hex(&bytes)),
         [
-            "46524844010001070103630202050102000000020400ed36f5c8",
-            "46524c47010000020504120102000001020101080000003f000080bf000102020106000000000010544a8e",
-            "46524c47010001020500000000000000000000000000000000000000b063255e",
+            "46524844020001070103630202050102000000020401808080808080808080808080802008000800155220f9",
+            "46524c47020000020504120102000001020101080000003f000080bf000102020106080000000000000e6a930e",
+            "46524c4702000102050000000000000000000000000000000000000098ca3b06",
         ]
     );
 }

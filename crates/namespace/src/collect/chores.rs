@@ -159,8 +159,8 @@ impl Namespace {
         parts.extend(
             old.segments().iter().map(|info| info.object).filter(is_replaced).map(Part::Segment),
         );
-        let expired = old.receipts.iter().filter(|id| !new.receipts.contains(id));
-        parts.extend(expired.copied().map(Part::Receipts));
+        let expired = old.receipts.iter().filter(|info| !new.names_receipts(info.object));
+        parts.extend(expired.map(|info| Part::Receipts(info.object)));
         parts.retain(|part| !(planted("leak-merged-segments") && matches!(part, Part::Segment(_))));
         self.chores.discard(context.host.now() + context.settings.grace, parts);
         let replaced = segments.into_iter().filter(|segment| is_replaced(&segment.info().object));

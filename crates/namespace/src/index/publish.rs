@@ -13,7 +13,7 @@ use freshet_search::{Segment, SegmentInfo, Snapshot};
 
 use super::dispatch::Product;
 use crate::collect::Output;
-use crate::head::{Contents, Head};
+use crate::head::{Contents, Head, ReceiptsInfo};
 use crate::loader::Loader;
 use crate::namespace::Namespace;
 use crate::position::Position;
@@ -30,7 +30,7 @@ pub(super) struct Finished {
     pub replaces: Replaces,
     pub product: Product,
     /// The receipts of the entries that a fold replaces, if they have any.
-    pub receipts: Option<Output>,
+    pub receipts: Option<(ReceiptsInfo, Output)>,
 }
 
 /// One change to the snapshot.
@@ -63,7 +63,7 @@ impl Publication {
                     folded_entries += count;
                     segments.extend(info);
                     if !planted("publish-without-receipts") {
-                        head.receipts.extend(receipts.as_ref().map(Output::id));
+                        head.receipts.extend(receipts.as_ref().map(|(info, _)| *info));
                     }
                     steps.push(Step::Fold(count, segment));
                 }
@@ -74,7 +74,7 @@ impl Publication {
                     steps.push(Step::Merge(run, segment));
                 }
             }
-            outputs.extend([output].into_iter().chain(receipts));
+            outputs.extend([output].into_iter().chain(receipts.map(|(_, file)| file)));
         }
         head.position = state.position_after(folded_entries);
         if let Documents::Live(live) = &state.documents {
@@ -105,7 +105,7 @@ impl Namespace {
         let state = self.read(State::clone)?;
         let Publication { mut head, steps, folded_entries, mut outputs } =
             Publication::plan(self.revise(&saved), &state, finished);
-        head.receipts.retain(|id| !expired.contains(id));
+        head.receipts.retain(|info| !expired.contains(&info.object));
         let old_segments = state.documents.segments();
         drop(state);
         if steps.is_empty() && head.position == old.position && head.receipts == old.receipts {

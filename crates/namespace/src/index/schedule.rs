@@ -20,8 +20,10 @@ use futures::future::{MaybeDone, maybe_done};
 use super::job::Work;
 use super::policy::{self, QUIET_AFTER, Shape, Unfolded};
 use super::publish::{Finished, Replaces};
+use crate::head::ReceiptsInfo;
 use crate::keys::Part;
 use crate::namespace::Namespace;
+use crate::position::Epoch;
 use crate::state::State;
 use crate::write::{Receipt, store_receipts};
 
@@ -52,8 +54,8 @@ struct Publisher {
     merges: Vec<Running>,
     /// When each segment's deleted rows should be purged.
     purge_times: BTreeMap<ObjectId, Instant>,
-    /// When each of the head's receipt objects may go.
-    receipt_expiries: BTreeMap<ObjectId, Instant>,
+    /// When the receipts of earlier owners may go at the latest.
+    inherited_expiry: Instant,
     /// Nothing has been learnt yet of what earlier owners left.
     is_new: bool,
     last_write: Instant,
@@ -72,7 +74,7 @@ pub(crate) async fn run(namespace: Arc<Namespace>) -> Error {
         folds: Vec::new(),
         merges: Vec::new(),
         purge_times: BTreeMap::new(),
-        receipt_expiries: BTreeMap::new(),
+        inherited_expiry: Instant::default(),
         is_new: true,
         retry_from: Instant::default(),
         retry_pause: FIRST_RETRY,
@@ -242,7 +244,7 @@ impl Publisher {
                 let file = namespace.new_output(Part::Receipts, Duration::ZERO);
                 store_receipts(&context.bucket, name, file.id(), receipts)
                     .await
-                    .map(|()| Some(file))
+                    .map(|info| Some((info, file)))
             };
             let (product, receipts) = futures::try_join!(namespace.build(name, work, None), store)?;
             Ok(Finished { replaces: replaced, product, receipts })
@@ -283,18 +285,19 @@ impl Publisher {
         (finished, any_failed)
     }
 
-    fn expired_receipts(&mut self, listed: &[ObjectId], now: Instant) -> Vec<ObjectId> {
-        let context = &self.namespace.context;
-        let mut first_expiry = now + context.settings.idempotency_window;
-        if let Some(&newest) = listed.last().filter(|_| self.is_new) {
-            first_expiry = context.inherited_receipts.expiry(newest, first_expiry);
+    fn expired_receipts(&mut self, listed: &[ReceiptsInfo], now: Instant) -> Vec<ObjectId> {
+        let Namespace { context, clock, epoch, .. } = &*self.namespace.clone();
+        let window = context.settings.idempotency_window;
+        if let Some(newest) = listed.last().filter(|_| self.is_new) {
+            self.inherited_expiry = context.inherited_receipts.expiry(newest.object, now + window);
         }
-        let known = std::mem::take(&mut self.receipt_expiries);
-        let expiry = |id: &ObjectId| (*id, known.get(id).copied().unwrap_or(first_expiry));
-        let expiries: BTreeMap<_, _> = listed.iter().map(expiry).collect();
-        let expired = expiries.iter().filter(|(_, time)| self.is_due(**time, now));
-        let expired = expired.map(|(id, _)| *id).collect();
-        self.receipt_expiries = expiries;
-        expired
+        let is_expired = |info: &&ReceiptsInfo| {
+            let mut expiry = clock.time_of(info.last_issued + window);
+            if Epoch::of(info.object) < *epoch {
+                expiry = expiry.min(self.inherited_expiry);
+            }
+            self.is_due(expiry, now)
+        };
+        listed.iter().filter(is_expired).map(|info| info.object).collect()
     }
 }

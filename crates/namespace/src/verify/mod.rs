@@ -129,7 +129,7 @@ impl Round<'_> {
         self.sound.extend(
             known_sound.iter().filter(|part| !matches!(part, Part::Log(_)) && needs(head, **part)),
         );
-        for &id in &head.receipts {
+        for id in head.receipts.iter().map(|info| info.object) {
             if !self.sound.contains(&Part::Receipts(id)) {
                 let read = read_receipts(self.verifier.bucket, self.name, id).await;
                 self.note(Part::Receipts(id), read.map(drop))?;
@@ -178,6 +178,6 @@ fn needs(head: &Head, part: Part) -> bool {
     match part {
         Part::Log(position) => position >= head.position,
         Part::Segment(id) => head.segments().iter().any(|segment| segment.object == id),
-        Part::Receipts(id) => head.receipts.contains(&id),
+        Part::Receipts(id) => head.names_receipts(id),
     }
 }

@@ -1,10 +1,10 @@
 //! Receipts: the outcomes of writes that carried an idempotency key.
 //!
 //! A receipt is committed in its write's own log entry, and moves to an object named by the head
-//! when that entry is indexed, so every owner knows it. An owner forgets it one window after first
-//! learning of it; a takeover can therefore only lengthen the window.
+//! when that entry is indexed, so every owner knows it. It is forgotten one window after it was
+//! issued, going by the namespace's [age](crate::age), which no change of owner sets back to zero.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use freshet_bucket::Bucket;
@@ -15,7 +15,9 @@ use freshet_model::{Error, Name, WriteOutcome};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::age::Age;
 use crate::failure::{damaged, missing, unreachable};
+use crate::head::ReceiptsInfo;
 use crate::keys::Part;
 
 /// The memory of one namespace's receipts: over a million, if they list no ids.
@@ -31,6 +33,7 @@ pub struct IdempotencyKey(pub u128);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Receipt {
     pub key: IdempotencyKey,
+    pub issued: Age,
     pub outcome: WriteOutcome,
 }
 
@@ -39,7 +42,7 @@ struct ReceiptFile(Vec<Receipt>);
 
 impl Stored for ReceiptFile {
     const MAGIC: [u8; 4] = *b"FRRC";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
 }
 
 pub(crate) async fn store_receipts(
@@ -47,9 +50,11 @@ pub(crate) async fn store_receipts(
     name: &Name,
     id: ObjectId,
     receipts: Vec<Receipt>,
-) -> Result<(), Error> {
+) -> Result<ReceiptsInfo, Error> {
+    let last_issued = receipts.iter().map(|receipt| receipt.issued).max().unwrap_or_default();
     let body = envelope::encode(&ReceiptFile(receipts));
-    bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)
+    bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)?;
+    Ok(ReceiptsInfo { object: id, last_issued })
 }
 
 pub(crate) async fn read_receipts(
@@ -64,8 +69,8 @@ pub(crate) async fn read_receipts(
     Ok(receipts)
 }
 
-/// When the receipts that this node found in a head may go. A sweep owns a namespace for less than
-/// a window, so they would never expire if each visit started the window afresh.
+/// When the receipts that this node found in a head may go. A namespace does not age between the
+/// brief visits of a sweep, so without this its receipts would outlast a great many of them.
 #[derive(Default)]
 pub(crate) struct InheritedReceipts(Mutex<(BTreeMap<ObjectId, Instant>, VecDeque<ObjectId>)>);
 
@@ -86,28 +91,49 @@ impl InheritedReceipts {
 }
 
 /// The receipts within their window.
-#[derive(Default)]
 pub(crate) struct Receipts {
-    outcomes: BTreeMap<IdempotencyKey, WriteOutcome>,
-    expiries: VecDeque<(Instant, IdempotencyKey)>,
+    window: Duration,
+    by_key: BTreeMap<IdempotencyKey, Receipt>,
+    by_age: BTreeSet<(Age, IdempotencyKey)>,
     bytes: usize,
 }
 
 impl Receipts {
-    pub fn get(&self, key: IdempotencyKey) -> Option<&WriteOutcome> {
-        self.outcomes.get(&key)
+    pub fn new(window: Duration) -> Self {
+        Self { window, by_key: BTreeMap::new(), by_age: BTreeSet::new(), bytes: 0 }
     }
 
-    pub fn remember(&mut self, Receipt { key, outcome }: Receipt, until: Instant) {
-        if let std::collections::btree_map::Entry::Vacant(place) = self.outcomes.entry(key) {
-            self.bytes += memory_bytes(place.insert(outcome));
-            self.expiries.push_back((until, key));
+    pub fn get(&self, key: IdempotencyKey) -> Option<&Receipt> {
+        self.by_key.get(&key)
+    }
+
+    /// Receipts may come in any order. Of two for one key, the later counts.
+    pub fn remember(&mut self, receipt: Receipt) {
+        if self.get(receipt.key).is_some_and(|known| known.issued >= receipt.issued) {
+            return;
+        }
+        self.forget(receipt.key);
+        self.bytes += memory_bytes(&receipt.outcome);
+        self.by_age.insert((receipt.issued, receipt.key));
+        self.by_key.insert(receipt.key, receipt);
+    }
+
+    pub fn is_expired(&self, issued: Age, now: Age) -> bool {
+        issued + self.window <= now
+    }
+
+    pub fn expire(&mut self, now: Age) {
+        while let Some(&(issued, key)) = self.by_age.first()
+            && self.is_expired(issued, now)
+        {
+            self.forget(key);
         }
     }
 
-    pub fn expire(&mut self, now: Instant) {
-        while let Some((_, key)) = self.expiries.pop_front_if(|(until, _)| *until <= now) {
-            self.bytes -= self.outcomes.remove(&key).map_or(0, |outcome| memory_bytes(&outcome));
+    fn forget(&mut self, key: IdempotencyKey) {
+        if let Some(receipt) = self.by_key.remove(&key) {
+            self.by_age.remove(&(receipt.issued, key));
+            self.bytes -= memory_bytes(&receipt.outcome);
         }
     }
 

@@ -88,7 +88,7 @@ impl Namespace {
             return Err(unavailable("the request was held for too long").into());
         }
         // In its own task, so that a client hanging up cannot leave the head and the state apart.
-        let receipt = key.map(|key| Receipt { key, outcome: outcome.clone() });
+        let receipt = key.map(|key| Receipt { key, issued: self.age(), outcome: outcome.clone() });
         let (namespace, (done, finished)) = (self.clone(), tokio::sync::oneshot::channel());
         self.context.host.detach(async move {
             let _ = done
@@ -110,12 +110,8 @@ impl Namespace {
         let Self { context, name, .. } = &**self;
         let mut saved = self.head.lock().await;
         self.mark_chores().await?;
-        let (end, mut receipts) = self.read(|state| {
-            (
-                state.end,
-                state.tail.iter().flat_map(|entry| entry.receipts.to_vec()).collect::<Vec<_>>(),
-            )
-        })?;
+        let (end, mut receipts) =
+            self.read(|state| (state.end, state.tail_receipts().cloned().collect::<Vec<_>>()))?;
         receipts.retain(|_| !planted("delete-drops-tail-receipts"));
         receipts.extend(receipt.clone());
 
@@ -125,8 +121,7 @@ impl Namespace {
         // Receipts outlive the documents, or a late duplicate would create the namespace again.
         if !receipts.is_empty() {
             let file = self.new_output(Part::Receipts, Duration::ZERO);
-            store_receipts(&context.bucket, name, file.id(), receipts).await?;
-            head.receipts.push(file.id());
+            head.receipts.push(store_receipts(&context.bucket, name, file.id(), receipts).await?);
             outputs.push(file);
         }
         let replaced = saved.head.clone();
@@ -140,7 +135,7 @@ impl Namespace {
         sequencer.restart(documents.snapshot().map(|snapshot| snapshot.schema().clone()));
         let now = context.host.now();
         if let Some(receipt) = receipt {
-            sequencer.receipts.remember(receipt, now + context.settings.idempotency_window);
+            sequencer.receipts.remember(receipt);
         }
         let old = self.update(|state| {
             (std::mem::replace(&mut state.documents, documents), std::mem::take(&mut state.tail))

@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_host::{Instant, Lane};
 use freshet_model::{Batch, Error, Schema, WriteOutcome};
@@ -67,7 +68,7 @@ pub(super) async fn run(
         let place = commits.reserve().await.map_err(|_| no_longer_owner())?;
         let mut sequencer = namespace.sequencer.lock().await;
         let started = host.now();
-        sequencer.receipts.expire(started);
+        sequencer.receipts.expire(namespace.age());
         let mut group = Group::default();
         let waiting = std::iter::from_fn(|| submissions.try_recv().ok()).take(MAX_WAITING_BATCHES);
         for submission in std::iter::once(first).chain(waiting) {
@@ -87,11 +88,9 @@ pub(super) async fn run(
 }
 
 impl Sequencer {
-    pub fn new(state: &State, remember_until: Instant) -> Self {
-        let mut receipts = Receipts::default();
-        for receipt in state.tail.iter().flat_map(|entry| entry.receipts.iter()) {
-            receipts.remember(receipt.clone(), remember_until);
-        }
+    pub fn new(state: &State, receipt_window: Duration) -> Self {
+        let mut receipts = Receipts::new(receipt_window);
+        state.tail_receipts().cloned().for_each(|receipt| receipts.remember(receipt));
         Self {
             next: state.end,
             schema: state.documents.snapshot().map(|snapshot| snapshot.schema().clone()),
@@ -128,15 +127,17 @@ impl Sequencer {
         if !self.has_head_receipts {
             // Held while reading, so that none of them expires and is collected meanwhile.
             let saved = namespace.head.lock().await;
-            let files = saved.head.receipts.iter();
-            let reads = files.map(|id| read_receipts(&context.bucket, &namespace.name, *id));
+            let (files, now) = (saved.head.receipts.iter(), namespace.age());
+            let reads = files
+                .filter(|info| !self.receipts.is_expired(info.last_issued, now))
+                .map(|info| read_receipts(&context.bucket, &namespace.name, info.object));
             let files = try_join_all(reads).await?;
-            let until = context.host.now() + context.settings.idempotency_window;
-            files.into_iter().flatten().for_each(|receipt| self.receipts.remember(receipt, until));
+            files.into_iter().flatten().for_each(|receipt| self.receipts.remember(receipt));
             self.has_head_receipts = true;
         }
+        self.receipts.expire(namespace.age());
         match self.receipts.get(key) {
-            Some(outcome) => Ok(Some(outcome.clone())),
+            Some(receipt) => Ok(Some(receipt.outcome.clone())),
             None => self.receipts.check_room().map(|()| None),
         }
     }
@@ -190,8 +191,8 @@ impl Sequencer {
         Arc::make_mut(&mut group.writes).extend(writes);
         self.schema = Some(batch.schema.clone());
         if let Some(key) = *key {
-            let receipt = Receipt { key, outcome: outcome.clone() };
-            self.receipts.remember(receipt.clone(), now + context.settings.idempotency_window);
+            let receipt = Receipt { key, issued: namespace.age(), outcome: outcome.clone() };
+            self.receipts.remember(receipt.clone());
             group.receipts.push(receipt);
         }
         Ok(outcome)

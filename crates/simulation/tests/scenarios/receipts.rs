@@ -1,0 +1,77 @@
+//! How long receipts last when a namespace changes owner.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use super::*;
+
+/// The reference load, with a key on every batch. The owner stops once its table of receipts has
+/// reached its steady size, and the load goes on for more than another window.
+#[test]
+#[ignore = "takes minutes; `scripts/test rust` runs it"]
+fn keyed_writes_at_the_reference_rate_survive_a_handover() {
+    const TICKS: u64 = 64_000;
+    const TICK_MS: u64 = 10;
+    const BATCHES_PER_TICK: u64 = 40;
+    let told = world::run(0, async |world| {
+        let fleet = Fleet::launch(&world, Plan::default());
+        fleet.settle().await;
+        let (refused, began, mut door) = (Arc::new(AtomicU64::new(0)), world.now(), 0);
+        for tick in 0..TICKS {
+            if tick == TICKS / 2 {
+                let (fleet, owner) = (fleet.clone(), fleet.holders(NAME)[0]);
+                door = (owner + 1) % 3;
+                tokio::spawn(async move { fleet.stop(owner).await });
+            }
+            let (host, node) = (fleet.computer(door).unwrap().host(), fleet.node(door).unwrap());
+            for key in tick * BATCHES_PER_TICK..(tick + 1) * BATCHES_PER_TICK {
+                let body = format!(r#"{{"upsert_rows":[{{"id":{}}}]}}"#, key % 100);
+                let request = http::Request::post(format!("/v2/namespaces/{NAME}"));
+                let request = request.header("idempotency-key", key).body(body.into()).unwrap();
+                let (node, refused) = (node.clone(), refused.clone());
+                host.detach(async move {
+                    let status = node.handle(request).await.status();
+                    refused.fetch_add(u64::from(status == 429), Relaxed);
+                });
+            }
+            sleep((began + ms(TICK_MS * (tick + 1))).saturating_sub(world.now())).await;
+            // The simulated bucket's record of requests would otherwise grow large.
+            world.storage.take_requests();
+        }
+        assert_eq!(refused.load(Relaxed), 0, "writes got a 429");
+    });
+    told.unwrap();
+}
+
+#[test]
+fn a_key_is_remembered_for_its_window_and_little_longer_however_owners_change() {
+    // With no indexer the receipt stays in the log. With one, it moves to an object of its own.
+    for indexers in [0, 1] {
+        let adjust = |plan: &mut Plan| plan.indexers = indexers;
+        tell(adjust, async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            create(client).await;
+            let sent = world.now();
+            let wait_until = |second: u64| sleep(sent + ms(second * 1_000) - world.now());
+            client.perform_under(1_001, NAME, remove(1)).await;
+            client.perform(NAME, upsert(client, [1], 0)).await;
+
+            wait_until(100).await;
+            let owner = fleet.holders(NAME)[0];
+            fleet.stop(owner).await;
+            fleet.start(owner);
+            wait_until(200).await;
+            client.perform(NAME, upsert(client, [2], 0)).await;
+            fleet.replace_all().await;
+            client.perform(NAME, READ).await;
+
+            // The repeat is not recorded, so the history fails its check if it deletes the row.
+            wait_until(299).await;
+            client.insist(1_001, NAME, &remove(1)).await;
+            client.perform(NAME, READ).await;
+            // This one is recorded, so the history fails its check unless it deletes the row.
+            wait_until(320).await;
+            client.perform_under(1_001, NAME, remove(1)).await;
+        });
+    }
+}
