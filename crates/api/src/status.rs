@@ -16,7 +16,7 @@ pub fn status(error: &Error) -> u16 {
         Error::WrongShape(_) => 422,
         Error::Overloaded { .. } => 429,
         Error::Damaged(_) => 500,
-        Error::Unavailable(_) | Error::Unsettled(_) => 503,
+        Error::Unavailable(_) | Error::Unsettled(_) | Error::Overtaken => 503,
     }
 }
 
@@ -25,6 +25,8 @@ pub fn retry_after(error: &Error) -> Option<Duration> {
     match error {
         Error::Overloaded { retry_after, .. } => Some(*retry_after),
         Error::Unavailable(_) | Error::Unsettled(_) => Some(UNAVAILABLE_WAIT),
+        // There is nothing to wait for, but the SDKs ignore a wait of zero.
+        Error::Overtaken => Some(Duration::from_millis(1)),
         _ => None,
     }
 }

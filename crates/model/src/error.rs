@@ -28,6 +28,10 @@ pub enum Error {
     /// The request cannot be served safely right now; sending it again is safe.
     #[error("{0}")]
     Unavailable(String),
+    /// A later attempt at the same request was applied, so this one may be a late duplicate. Only
+    /// the client knows whether it is, so only the client may send it again.
+    #[error("a later attempt at the same request was applied; if this one is new, send it again")]
+    Overtaken,
     /// A write may or may not have been applied.
     #[error("{0}")]
     Unsettled(String),

@@ -17,7 +17,7 @@ use crate::index::{Indexer, Work};
 use crate::ownership::{Intent, Registry};
 use crate::peer::{self, Message, Reply};
 use crate::state::{Documents, Live, State};
-use crate::write::{IdempotencyKey, Replacement};
+use crate::write::{Identity, Replacement};
 
 /// How long the source's owner may take to open it.
 const DESCRIBE_LIMIT: Duration = Duration::from_secs(10);
@@ -69,14 +69,14 @@ pub(crate) async fn copy(
     local: &Indexer,
     call: &Call,
     source: &Name,
-    key: Option<IdempotencyKey>,
+    identity: Identity,
 ) -> Result<WriteOutcome, Failure> {
     let (context, name) = (&registry.context, &call.name);
     let namespace = registry
         .open(name, Intent { may_claim: call.may_claim, may_create: true }, call.deadline)
         .await?;
     namespace.usage.note_request();
-    if let Some(outcome) = namespace.committed_receipt(call, key).await? {
+    if let Some(outcome) = namespace.committed_receipt(call, &identity).await? {
         return Ok(outcome);
     }
     let is_empty = |documents: &Documents| match documents.existing()? {
@@ -92,8 +92,8 @@ pub(crate) async fn copy(
     };
     let Description { schema, size, works } = match described.await {
         Ok(description) => description,
-        // An earlier attempt under this key may have finished meanwhile.
-        Err(failure) => return namespace.committed_receipt(call, key).await?.ok_or(failure),
+        // Another attempt at this copy may have finished meanwhile.
+        Err(failure) => return namespace.committed_receipt(call, &identity).await?.ok_or(failure),
     };
 
     let builds = stream::iter(works).map(|work| {
@@ -130,7 +130,7 @@ pub(crate) async fn copy(
     let call =
         Call { deadline: call.deadline.max(context.host.now() + DESCRIBE_LIMIT), ..call.clone() };
     let allowed = |now: &Documents| if planted("copy-no-recheck") { Ok(()) } else { is_empty(now) };
-    namespace.replace(&call, key, allowed, replacement).await
+    namespace.replace(&call, &identity, allowed, replacement).await
 }
 
 async fn ask_owner(registry: &Arc<Registry>, source: &Name) -> Result<Description, Error> {

@@ -47,6 +47,8 @@ pub(crate) struct ReceiptsInfo {
     pub object: ObjectId,
     /// When the last of them was issued. The object is needed for one window from then.
     pub last_issued: Age,
+    /// Whether any is for a resend. If none is, a first attempt need not read the object.
+    pub has_resends: bool,
 }
 
 /// The indexed part of a namespace.
@@ -69,7 +71,7 @@ pub(crate) struct SavedHead {
 
 impl Stored for Head {
     const MAGIC: [u8; 4] = *b"FRHD";
-    const VERSION: u16 = 2;
+    const VERSION: u16 = 3;
 }
 
 impl Head {

@@ -36,4 +36,4 @@ pub use index::Indexer;
 pub use namespaces::{Call, Namespaces, Status};
 pub use settings::Settings;
 pub use verify::{Verification, Verifier};
-pub use write::IdempotencyKey;
+pub use write::{Identity, NumberedAttempt, RequestHash};

@@ -26,7 +26,7 @@ use crate::ownership::Usage;
 use crate::passes::Passes;
 use crate::position::Epoch;
 use crate::state::{Documents, State};
-use crate::write::{self, Backlog, Sequencer, Submission};
+use crate::write::{self, Backlog, LastResend, Sequencer, Submission};
 use crate::{index, keys};
 
 /// A namespace that does not fit the caches must not be warmed over and over.
@@ -55,6 +55,7 @@ pub(crate) struct Namespace {
     pub inbox: mpsc::Sender<Submission>,
     /// Whoever holds this decides what is written next.
     pub sequencer: Arc<AsyncMutex<Sequencer>>,
+    pub last_resend: LastResend,
     /// Held across a swap and the change of state that follows it.
     pub head: AsyncMutex<SavedHead>,
     /// Held while the next snapshot is derived from the current one.
@@ -83,6 +84,7 @@ impl Namespace {
             epoch: head.head.epoch,
             inbox,
             clock,
+            last_resend: LastResend::inherit(&head.head, state.tail_receipts()),
             sequencer: Arc::new(AsyncMutex::new(sequencer)),
             backlog: Mutex::new(Backlog::new(&context, &state.tail)),
             state: RwLock::new(Some(state)),

@@ -14,7 +14,7 @@ use crate::collect::sweep;
 use crate::context::Context;
 use crate::namespace::Namespace;
 use crate::ownership::{self, Intent, Registry};
-use crate::{Failure, IdempotencyKey, Indexer, Settings, copy, list, peer, query};
+use crate::{Failure, Identity, Indexer, Settings, copy, list, peer, query};
 
 /// The memory for copies that a node does itself because the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
@@ -113,17 +113,17 @@ impl Namespaces {
         &self,
         call: &Call,
         request: Arc<WriteRequest>,
-        key: Option<IdempotencyKey>,
+        identity: Identity,
     ) -> Result<WriteOutcome, Failure> {
         if let Some(namespace) = self.registry.serving(&call.name) {
             namespace.usage.note_request();
-            return namespace.write(call, request, key).await;
+            return namespace.write(call, request, identity).await;
         }
         // A write that would not create the namespace must not leave a head behind.
         let unwritten = request.bind(&call.name, None).map(|batch| batch.is_none());
         let creates = unwritten == Ok(false);
         match self.open(call, creates).await {
-            Ok(namespace) => Box::pin(namespace.write(call, request, key)).await,
+            Ok(namespace) => Box::pin(namespace.write(call, request, identity)).await,
             Err(Failure::Error(Error::NotFound(_))) => {
                 Ok(unwritten.map(|_| request.empty_outcome())?)
             }
@@ -136,14 +136,14 @@ impl Namespaces {
         &self,
         call: &Call,
         source: &Name,
-        key: Option<IdempotencyKey>,
+        identity: Identity,
     ) -> Result<WriteOutcome, Failure> {
-        Box::pin(copy::copy(&self.registry, &self.local_indexer, call, source, key)).await
+        Box::pin(copy::copy(&self.registry, &self.local_indexer, call, source, identity)).await
     }
 
     /// Deletes the namespace.
-    pub async fn delete(&self, call: &Call, key: Option<IdempotencyKey>) -> Result<(), Failure> {
-        Box::pin(self.open(call, false).await?.delete(call, key)).await
+    pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
+        Box::pin(self.open(call, false).await?.delete(call, identity)).await
     }
 
     /// Describes the namespace, schema included.

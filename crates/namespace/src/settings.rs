@@ -21,7 +21,7 @@ pub struct Settings {
     pub shed_above_cores: f64,
     /// The least time between one namespace's log PUTs.
     pub commit_interval: Duration,
-    /// An idempotency key is remembered for at least this long.
+    /// An idempotency key or a resend is remembered for at least this long.
     pub idempotency_window: Duration,
 }
 

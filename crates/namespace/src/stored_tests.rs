@@ -7,13 +7,13 @@ use freshet_cluster::{Incarnation, RosterVersion};
 use freshet_model::{Changes, Document, Id, Scalar, ScalarType, Schema, Vector, WriteOutcome};
 use proptest::prelude::*;
 
-use crate::IdempotencyKey;
+use crate::RequestHash;
 use crate::age::Age;
 use crate::head::{Contents, Head, ReceiptsInfo};
 use crate::keys::Part;
 use crate::log::{Entry, Record, SEAL_BYTES};
 use crate::position::{Epoch, Position, Slot};
-use crate::write::Receipt;
+use crate::write::{Applied, Receipt};
 
 const OWNER: Incarnation = Incarnation { admitted: RosterVersion(3), token: 99 };
 const POSITION: Position = Position { epoch: Epoch(2), slot: Slot(5) };
@@ -26,7 +26,8 @@ fn schema() -> Arc<Schema> {
 fn head() -> Head {
     let contents = Contents { schema: schema(), segments: vec![], created_at: 1, updated_at: 2 };
     let head = Head::unwritten().claimed_by(OWNER).claimed_by(OWNER).revised(7);
-    let receipts = vec![ReceiptsInfo { object: Epoch(1).object_id(3), last_issued: AGE }];
+    let receipts =
+        vec![ReceiptsInfo { object: Epoch(1).object_id(3), last_issued: AGE, has_resends: true }];
     Head { position: POSITION, contents: Some(contents), receipts, age: AGE, ..head }
 }
 
@@ -39,11 +40,9 @@ fn entry() -> Entry {
         written_at: 9,
         schema: Some(schema()),
         changes: Changes { upserts, deletes: vec![Id(Scalar::Uint(2))] },
-        receipts: vec![Receipt {
-            key: IdempotencyKey(6),
-            issued: AGE,
-            outcome: WriteOutcome::default(),
-        }],
+        receipts: [Applied::Keyed(WriteOutcome::default()), Applied::Resend(2)]
+            .map(|applied| Receipt { hash: RequestHash(6), issued: AGE, applied })
+            .into(),
     }
 }
 
@@ -59,9 +58,9 @@ fn the_stored_forms_have_not_changed() {
     assert_eq!(
         stored.map(|bytes| hex(&bytes)),
         [
-            "46524844020001070103630202050102000000020401808080808080808080808080802008000800155220f9",
-            "46524c47020000020504120102000001020101080000003f000080bf000102020106080000000000000e6a930e",
-            "46524c4702000102050000000000000000000000000000000000000098ca3b06",
+            "465248440300010701036302020501020000000204018080808080808080808080808020080001080000c3de9a0d",
+            "46524c47030000020504120102000001020101080000003f000080bf00010202020608000000000000000608000102dfddae16",
+            "46524c47030001020500000000000000000000000000000000000000bfaf1e87",
         ]
     );
 }

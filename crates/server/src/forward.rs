@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_cluster::Incarnation;
 use freshet_model::{Error, Name};
-use freshet_namespace::Failure;
+use freshet_namespace::{Failure, RequestHash};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,8 @@ pub(crate) struct Request {
     pub(crate) tenant: Tenant,
     /// For a write, which may turn out to be a copy whose source has to be checked too.
     pub(crate) grant: Option<Arc<Grant>>,
-    pub(crate) idempotency_key: Option<u128>,
+    pub(crate) idempotency_key: Option<RequestHash>,
+    pub(crate) retry_count: Option<u8>,
     pub(crate) gzipped: bool,
     pub(crate) accepts_gzip: bool,
     #[serde(skip)]

@@ -49,6 +49,14 @@ pub(crate) fn inflate(body: &[u8], reservation: &mut Reservation) -> Result<Vec<
     }
 }
 
+/// Shows what a body inflates to without holding it all. [`inflate`] must have accepted the body.
+pub(crate) fn inflate_in_pieces(body: &[u8], mut visit: impl FnMut(&[u8])) {
+    let (mut decoder, mut piece) = (MultiGzDecoder::new(body), [0; 32 << 10]);
+    while let Ok(length @ 1..) = decoder.read(&mut piece) {
+        visit(&piece[..length]);
+    }
+}
+
 pub(crate) fn deflate(body: &[u8]) -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::with_capacity(body.len() / 2), Compression::fast());
     encoder.write_all(body).and_then(|()| encoder.finish()).expect("writing to memory succeeds")

@@ -15,6 +15,7 @@ mod courier;
 mod endpoint;
 mod forward;
 mod gzip;
+mod identity;
 mod indexer;
 mod keys;
 mod limits;

@@ -13,7 +13,6 @@ use freshet_model::{Error, Name};
 use freshet_namespace::{Namespaces, Settings};
 use http::request::Parts as Head;
 use http::{HeaderName, Response};
-use sha2::{Digest, Sha256};
 
 use crate::admission::Admission;
 use crate::endpoint::{Endpoint, Operation};
@@ -25,9 +24,8 @@ use crate::owner::{Owner, compress};
 use crate::reply::Reply;
 use crate::router::{Arrival, Router};
 use crate::status::{self, Report, Traffic};
-use crate::{gzip, listing};
+use crate::{gzip, identity, listing};
 
-const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 
 /// How long a node that owns nothing goes on routing, so that peers and load balancers notice.
@@ -317,17 +315,14 @@ fn describe(
     head: &Head,
     body: Bytes,
 ) -> Result<Request, Error> {
-    let idempotency_key = head.headers.get(IDEMPOTENCY_KEY).filter(|key| !key.is_empty());
     Ok(Request {
         id,
         name: name.clone(),
         operation,
         tenant: grant.tenant,
         grant: (operation == Operation::Write).then(|| grant.clone()),
-        idempotency_key: idempotency_key.map(|key| {
-            let digest = Sha256::digest(key.as_bytes());
-            u128::from_le_bytes(std::array::from_fn(|index| digest[index]))
-        }),
+        idempotency_key: identity::idempotency_key(&head.headers),
+        retry_count: identity::retry_count(&head.headers),
         gzipped: gzip::is_used(&head.headers)? && !body.is_empty(),
         accepts_gzip: gzip::is_accepted(&head.headers),
         body,

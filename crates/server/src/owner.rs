@@ -6,15 +6,15 @@ use freshet_api as api;
 use freshet_cluster::Cluster;
 use freshet_host::{Host, Instant};
 use freshet_model::{Answer, Error, QueryOutcome};
-use freshet_namespace::{Call, Failure, IdempotencyKey, Namespaces};
+use freshet_namespace::{Call, Failure, Identity, Namespaces};
 use futures::FutureExt;
 
 use crate::admission::{Admission, Admitted};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
-use crate::gzip;
 use crate::limits::{BodyMemory, Reservation, SMALL_BODY_BYTES, sized};
 use crate::reply::Reply;
+use crate::{gzip, identity};
 
 pub(crate) struct Owner {
     pub(crate) host: Host,
@@ -30,12 +30,6 @@ struct Work<'a> {
     call: Call,
     attempt: Attempt,
     began: Instant,
-}
-
-impl Work<'_> {
-    fn key(&self) -> Option<IdempotencyKey> {
-        self.request.idempotency_key.map(IdempotencyKey)
-    }
 }
 
 impl Owner {
@@ -69,6 +63,10 @@ impl Owner {
         }
     }
 
+    fn identity(&self, work: &Work<'_>) -> Identity {
+        identity::of(&self.host, work.request)
+    }
+
     fn admit(&self, work: &Work<'_>) -> Result<Admitted, Failure> {
         let Request { tenant, name, .. } = work.request;
         self.admission.admit(*tenant, name, work.began).map_err(Failure::Error)
@@ -91,13 +89,13 @@ impl Owner {
         let outcome = match write {
             api::Write::Batch(batch) => {
                 memory.cover_parsed(batch.memory_bytes()).map_err(Failure::Error)?;
-                self.namespaces.write(&work.call, batch, work.key()).await?
+                self.namespaces.write(&work.call, batch, self.identity(work)).await?
             }
             api::Write::Copy(source) => {
                 if !work.request.grant.as_ref().is_some_and(|grant| grant.covers(&source)) {
                     return Ok(Reply::forbidden());
                 }
-                self.namespaces.copy(&work.call, &source, work.key()).boxed().await?
+                self.namespaces.copy(&work.call, &source, self.identity(work)).boxed().await?
             }
         };
         let total = work.attempt.waited + (self.host.now() - work.began);
@@ -112,13 +110,13 @@ impl Owner {
         let body = match work.request.operation {
             Operation::Delete => {
                 self.check_writable(work)?;
-                namespaces.delete(call, work.key()).await?;
+                namespaces.delete(call, self.identity(work)).await?;
                 api::render_delete()
             }
             Operation::UpdateSchema => {
                 let (update, _memory) = self.parse(work, api::parse_schema_update).await?;
                 self.check_writable(work)?;
-                namespaces.write(call, Arc::new(update), work.key()).await?;
+                namespaces.write(call, Arc::new(update), self.identity(work)).await?;
                 // The update is done, so no failure from here on may say that nothing was.
                 let unread = |_| Error::Unsettled("the new schema could not be read back".into());
                 let metadata = namespaces.metadata(call).await.map_err(unread);

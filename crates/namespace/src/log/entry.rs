@@ -50,7 +50,7 @@ pub(crate) struct Entry {
 
 impl Stored for Record {
     const MAGIC: [u8; 4] = *b"FRLG";
-    const VERSION: u16 = 2;
+    const VERSION: u16 = 3;
 }
 
 impl Record {

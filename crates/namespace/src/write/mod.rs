@@ -5,6 +5,8 @@
 
 mod backlog;
 mod commit;
+mod duplicates;
+mod identity;
 mod receipts;
 mod replace;
 mod resolve;
@@ -17,8 +19,10 @@ use freshet_model::Error;
 use tokio::sync::mpsc;
 
 pub(crate) use backlog::{Backlog, backlog_bytes};
-pub use receipts::IdempotencyKey;
-pub(crate) use receipts::{InheritedReceipts, Receipt, read_receipts, store_receipts};
+pub use identity::{Identity, NumberedAttempt, RequestHash};
+#[cfg(test)]
+pub(crate) use receipts::Applied;
+pub(crate) use receipts::{InheritedReceipts, LastResend, Receipt, read_receipts, store_receipts};
 pub(crate) use replace::Replacement;
 pub(crate) use sequence::Sequencer;
 pub(crate) use submit::Submission;

@@ -1,11 +1,10 @@
-//! Receipts: the outcomes of writes that carried an idempotency key.
+//! Receipts: what is remembered of a change that carried an idempotency key, or was a resend.
 //!
 //! A receipt is committed in its write's own log entry, and moves to an object named by the head
 //! when that entry is indexed, so every owner knows it. It is forgotten one window after it was
 //! issued, going by the namespace's [age](crate::age), which no change of owner sets back to zero.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
@@ -15,26 +14,70 @@ use freshet_model::{Error, Name, WriteOutcome};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::RequestHash;
 use crate::age::Age;
 use crate::failure::{damaged, missing, unreachable};
-use crate::head::ReceiptsInfo;
+use crate::head::{Head, ReceiptsInfo};
 use crate::keys::Part;
-
-/// The memory of one namespace's receipts: over a million, if they list no ids.
-const MAX_RECEIPT_BYTES: usize = 256 << 20;
 
 /// Several times the namespaces that a lost node can leave to be swept.
 const MAX_INHERITED: usize = 1 << 16;
 
-/// The SHA-256 of an `Idempotency-Key` header, cut to 128 bits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct IdempotencyKey(pub u128);
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Receipt {
-    pub key: IdempotencyKey,
+    pub hash: RequestHash,
     pub issued: Age,
-    pub outcome: WriteOutcome,
+    pub applied: Applied,
+}
+
+/// The attempt that was applied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Applied {
+    /// It carried an idempotency key, and had this outcome.
+    Keyed(WriteOutcome),
+    /// It had this retry count, which is above 0.
+    Resend(u8),
+}
+
+impl Receipt {
+    /// `None` unless it is for a resend.
+    pub fn retry_count(&self) -> Option<u8> {
+        match self.applied {
+            Applied::Keyed(_) => None,
+            Applied::Resend(retry_count) => Some(retry_count),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let Applied::Keyed(outcome) = &self.applied else { return size_of::<Self>() };
+        let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted].into_iter().flatten();
+        size_of::<Self>() + kinds.map(|affected| size_of_val(&affected.ids[..])).sum::<usize>()
+    }
+}
+
+/// An age after which no receipt for a resend was issued; `None` if there is no such receipt.
+/// It spares first attempts their hash, and can be read without the sequencer's lock.
+pub(crate) struct LastResend(Mutex<Option<Age>>);
+
+impl LastResend {
+    pub fn inherit<'a>(head: &Head, tail: impl Iterator<Item = &'a Receipt>) -> Self {
+        let stored = head.receipts.iter().filter(|info| info.has_resends);
+        let logged = tail.filter(|receipt| receipt.retry_count().is_some());
+        let issued =
+            stored.map(|info| info.last_issued).chain(logged.map(|receipt| receipt.issued));
+        Self(Mutex::new(issued.max()))
+    }
+
+    pub fn note(&self, receipt: &Receipt) {
+        if receipt.retry_count().is_some() {
+            let mut last = self.0.lock();
+            *last = (*last).max(Some(receipt.issued));
+        }
+    }
+
+    pub fn get(&self) -> Option<Age> {
+        *self.0.lock()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,7 +85,7 @@ struct ReceiptFile(Vec<Receipt>);
 
 impl Stored for ReceiptFile {
     const MAGIC: [u8; 4] = *b"FRRC";
-    const VERSION: u16 = 2;
+    const VERSION: u16 = 3;
 }
 
 pub(crate) async fn store_receipts(
@@ -52,9 +95,10 @@ pub(crate) async fn store_receipts(
     receipts: Vec<Receipt>,
 ) -> Result<ReceiptsInfo, Error> {
     let last_issued = receipts.iter().map(|receipt| receipt.issued).max().unwrap_or_default();
+    let has_resends = receipts.iter().any(|receipt| receipt.retry_count().is_some());
     let body = envelope::encode(&ReceiptFile(receipts));
     bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)?;
-    Ok(ReceiptsInfo { object: id, last_issued })
+    Ok(ReceiptsInfo { object: id, last_issued, has_resends })
 }
 
 pub(crate) async fn read_receipts(
@@ -88,66 +132,4 @@ impl InheritedReceipts {
         expiries.insert(newest, fresh);
         fresh
     }
-}
-
-/// The receipts within their window.
-pub(crate) struct Receipts {
-    window: Duration,
-    by_key: BTreeMap<IdempotencyKey, Receipt>,
-    by_age: BTreeSet<(Age, IdempotencyKey)>,
-    bytes: usize,
-}
-
-impl Receipts {
-    pub fn new(window: Duration) -> Self {
-        Self { window, by_key: BTreeMap::new(), by_age: BTreeSet::new(), bytes: 0 }
-    }
-
-    pub fn get(&self, key: IdempotencyKey) -> Option<&Receipt> {
-        self.by_key.get(&key)
-    }
-
-    /// Receipts may come in any order. Of two for one key, the later counts.
-    pub fn remember(&mut self, receipt: Receipt) {
-        if self.get(receipt.key).is_some_and(|known| known.issued >= receipt.issued) {
-            return;
-        }
-        self.forget(receipt.key);
-        self.bytes += memory_bytes(&receipt.outcome);
-        self.by_age.insert((receipt.issued, receipt.key));
-        self.by_key.insert(receipt.key, receipt);
-    }
-
-    pub fn is_expired(&self, issued: Age, now: Age) -> bool {
-        issued + self.window <= now
-    }
-
-    pub fn expire(&mut self, now: Age) {
-        while let Some(&(issued, key)) = self.by_age.first()
-            && self.is_expired(issued, now)
-        {
-            self.forget(key);
-        }
-    }
-
-    fn forget(&mut self, key: IdempotencyKey) {
-        if let Some(receipt) = self.by_key.remove(&key) {
-            self.by_age.remove(&(receipt.issued, key));
-            self.bytes -= memory_bytes(&receipt.outcome);
-        }
-    }
-
-    /// Forgetting early would break the promise, so a full table refuses instead.
-    pub fn check_room(&self) -> Result<(), Error> {
-        if self.bytes < MAX_RECEIPT_BYTES {
-            return Ok(());
-        }
-        let reason = "too many idempotency keys are being remembered".into();
-        Err(Error::Overloaded { reason, retry_after: Duration::from_secs(1) })
-    }
-}
-
-fn memory_bytes(outcome: &WriteOutcome) -> usize {
-    let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted].into_iter().flatten();
-    size_of::<Receipt>() + kinds.map(|affected| size_of_val(&affected.ids[..])).sum::<usize>()
 }

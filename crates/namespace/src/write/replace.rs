@@ -9,7 +9,8 @@ use std::time::Duration;
 use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
 
-use super::{IdempotencyKey, Receipt, Sequencer, store_receipts};
+use super::duplicates::Verdict;
+use super::{Identity, Receipt, Sequencer, store_receipts};
 use crate::Call;
 use crate::collect::Output;
 use crate::failure::{Failure, not_found, unavailable, unsettled};
@@ -37,11 +38,7 @@ impl Namespace {
     }
 
     /// Deletes the namespace.
-    pub async fn delete(
-        self: &Arc<Self>,
-        call: &Call,
-        key: Option<IdempotencyKey>,
-    ) -> Result<(), Failure> {
+    pub async fn delete(self: &Arc<Self>, call: &Call, identity: Identity) -> Result<(), Failure> {
         let allowed = |documents: &Documents| match documents {
             Documents::Absent => Err(not_found(&call.name)),
             Documents::Live(_) | Documents::Damaged(_) => Ok(()),
@@ -51,44 +48,49 @@ impl Namespace {
             outputs: vec![],
             outcome: WriteOutcome::default(),
         };
-        self.replace(call, key, allowed, nothing).await.map(drop)
+        self.replace(call, &identity, allowed, nothing).await.map(drop)
     }
 
-    /// The outcome of an earlier write with this key, once that write is committed.
+    /// The outcome of an earlier write with this key, once that write is committed. An attempt that
+    /// a resend has overtaken is refused.
     pub async fn committed_receipt(
         &self,
         call: &Call,
-        key: Option<IdempotencyKey>,
+        identity: &Identity,
     ) -> Result<Option<WriteOutcome>, Failure> {
         let (mut sequencer, _) = self.pause_writes(call.deadline).await?;
-        let receipt = sequencer.receipt(self, key).await?;
+        let verdict = sequencer.judge(self, identity, call.arrived).await?;
         self.fresh_documents(call.deadline).await?;
-        Ok(receipt)
+        Ok(match verdict {
+            Verdict::Repeat(outcome) => Some(outcome),
+            Verdict::Apply(_) => None,
+        })
     }
 
     /// Replaces everything, if `allowed` accepts what is there.
     pub async fn replace(
         self: &Arc<Self>,
         call: &Call,
-        key: Option<IdempotencyKey>,
+        identity: &Identity,
         allowed: impl Fn(&Documents) -> Result<(), Error>,
         Replacement { documents, outputs, outcome }: Replacement,
     ) -> Result<WriteOutcome, Failure> {
         let (mut sequencer, _) = self.pause_writes(call.deadline).await?;
-        let receipt = sequencer.receipt(self, key).await?;
+        let verdict = sequencer.judge(self, identity, call.arrived).await?;
         let current = self.documents()?;
         if !planted("delete-unproved") {
             self.prove(call.deadline).await?;
         }
-        if let Some(outcome) = receipt {
-            return Ok(outcome);
-        }
+        let attempt = match verdict {
+            Verdict::Repeat(outcome) => return Ok(outcome),
+            Verdict::Apply(attempt) => attempt,
+        };
         allowed(&current)?;
         if call.arrived < self.context.cluster.last_woke() {
             return Err(unavailable("the request was held for too long").into());
         }
+        let receipt = sequencer.receipts.issue(attempt, &outcome, self.age());
         // In its own task, so that a client hanging up cannot leave the head and the state apart.
-        let receipt = key.map(|key| Receipt { key, issued: self.age(), outcome: outcome.clone() });
         let (namespace, (done, finished)) = (self.clone(), tokio::sync::oneshot::channel());
         self.context.host.detach(async move {
             let _ = done
@@ -135,7 +137,7 @@ impl Namespace {
         sequencer.restart(documents.snapshot().map(|snapshot| snapshot.schema().clone()));
         let now = context.host.now();
         if let Some(receipt) = receipt {
-            sequencer.receipts.remember(receipt);
+            sequencer.remember(self, receipt);
         }
         let old = self.update(|state| {
             (std::mem::replace(&mut state.documents, documents), std::mem::take(&mut state.tail))

@@ -12,12 +12,10 @@ use futures::future::try_join_all;
 use tokio::sync::{OwnedMutexGuard, RwLock, mpsc};
 
 use super::commit::{Commit, Draft};
-use super::receipts::Receipts;
+use super::duplicates::{Attempt, Receipts, Verdict};
 use super::resolve::{Resolved, Sequenced, Unresolved, Writes, reads_documents, resolve};
 use super::submit::Reply;
-use super::{
-    IdempotencyKey, MAX_WAITING_BATCHES, Receipt, Submission, backlog_bytes, read_receipts,
-};
+use super::{Identity, MAX_WAITING_BATCHES, Receipt, Submission, backlog_bytes, read_receipts};
 use crate::failure::{no_longer_owner, unavailable};
 use crate::loader::Loader;
 use crate::namespace::Namespace;
@@ -39,7 +37,7 @@ pub(crate) struct Sequencer {
     /// Each group holds a read guard until it has replied, so a writer waits for them all.
     unsettled: Arc<RwLock<()>>,
     pub(super) receipts: Receipts,
-    /// The head's receipts are read when the first key arrives; most namespaces never see one.
+    /// The head's receipts are read when first needed, which in most namespaces is never.
     has_head_receipts: bool,
 }
 
@@ -116,36 +114,46 @@ impl Sequencer {
         self.schema = schema;
     }
 
-    /// The outcome of an earlier write with this key.
-    pub(super) async fn receipt(
+    /// Decides by the receipts whether an attempt may be applied. The verdict holds for as long as
+    /// the sequencer stays locked.
+    pub(super) async fn judge(
         &mut self,
         namespace: &Namespace,
-        key: Option<IdempotencyKey>,
-    ) -> Result<Option<WriteOutcome>, Error> {
-        let Some(key) = key else { return Ok(None) };
-        let context = &namespace.context;
+        identity: &Identity,
+        arrived: Instant,
+    ) -> Result<Verdict, Error> {
+        let attempt = namespace.identify(identity, arrived).await;
+        if attempt == Attempt::Unmatched {
+            return Ok(Verdict::Apply(attempt));
+        }
         if !self.has_head_receipts {
-            // Held while reading, so that none of them expires and is collected meanwhile.
-            let saved = namespace.head.lock().await;
-            let (files, now) = (saved.head.receipts.iter(), namespace.age());
-            let reads = files
-                .filter(|info| !self.receipts.is_expired(info.last_issued, now))
-                .map(|info| read_receipts(&context.bucket, &namespace.name, info.object));
-            let files = try_join_all(reads).await?;
-            files.into_iter().flatten().for_each(|receipt| self.receipts.remember(receipt));
-            self.has_head_receipts = true;
+            Box::pin(self.read_head_receipts(namespace)).await?;
         }
-        self.receipts.expire(namespace.age());
-        match self.receipts.get(key) {
-            Some(receipt) => Ok(Some(receipt.outcome.clone())),
-            None => self.receipts.check_room().map(|()| None),
-        }
+        self.receipts.judge(attempt, namespace.age())
+    }
+
+    async fn read_head_receipts(&mut self, namespace: &Namespace) -> Result<(), Error> {
+        // Held while reading, so that none of them expires and is collected meanwhile.
+        let saved = namespace.head.lock().await;
+        let (files, now) = (saved.head.receipts.iter(), namespace.age());
+        let reads = files
+            .filter(|info| !self.receipts.is_expired(info.last_issued, now))
+            .map(|info| read_receipts(&namespace.context.bucket, &namespace.name, info.object));
+        let files = try_join_all(reads).await?;
+        files.into_iter().flatten().for_each(|receipt| self.receipts.remember(receipt));
+        self.has_head_receipts = true;
+        Ok(())
+    }
+
+    pub(super) fn remember(&mut self, namespace: &Namespace, receipt: Receipt) {
+        namespace.last_resend.note(&receipt);
+        self.receipts.remember(receipt);
     }
 
     async fn add(&mut self, namespace: &Namespace, group: &mut Group, submission: Submission) {
         match self.sequence(namespace, group, &submission).await {
             // These say nothing about the documents, so they need not wait for any commit.
-            Err(error @ (Error::Overloaded { .. } | Error::Unavailable(_))) => {
+            Err(error @ (Error::Overloaded { .. } | Error::Unavailable(_) | Error::Overtaken)) => {
                 let _ = submission.reply.send(Err(error));
             }
             result => group.replies.push((submission.reply, result)),
@@ -158,11 +166,12 @@ impl Sequencer {
         group: &mut Group,
         submission: &Submission,
     ) -> Result<WriteOutcome, Error> {
-        let Submission { request, key, .. } = submission;
+        let Submission { request, identity, arrived, .. } = submission;
         let context = &namespace.context;
-        if let Some(outcome) = Box::pin(self.receipt(namespace, *key)).await? {
-            return Ok(outcome);
-        }
+        let attempt = match self.judge(namespace, identity, *arrived).await? {
+            Verdict::Repeat(outcome) => return Ok(outcome),
+            Verdict::Apply(attempt) => attempt,
+        };
         let batch = if is_same(&submission.bound_to, &self.schema) {
             Some(submission.batch.clone())
         } else {
@@ -177,7 +186,7 @@ impl Sequencer {
         let now = context.host.now();
         let schema_changed = !is_same(&Some(batch.schema.clone()), &self.schema);
         let bytes = writes.iter().map(|(id, document)| backlog_bytes(id, document.as_ref())).sum();
-        if !writes.is_empty() || schema_changed || key.is_some() {
+        if !writes.is_empty() || schema_changed || attempt.may_leave_receipt() {
             namespace.backlog.lock().reserve(bytes, now)?;
         }
         let abandoned =
@@ -190,9 +199,8 @@ impl Sequencer {
         group.schema_changed |= schema_changed;
         Arc::make_mut(&mut group.writes).extend(writes);
         self.schema = Some(batch.schema.clone());
-        if let Some(key) = *key {
-            let receipt = Receipt { key, issued: namespace.age(), outcome: outcome.clone() };
-            self.receipts.remember(receipt.clone());
+        if let Some(receipt) = self.receipts.issue(attempt, &outcome, namespace.age()) {
+            self.remember(namespace, receipt.clone());
             group.receipts.push(receipt);
         }
         Ok(outcome)

@@ -13,8 +13,9 @@ use freshet_model::{Batch, Error, Schema, WriteOutcome};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::oneshot;
 
+use super::duplicates::Attempt;
 use super::resolve::{Sequenced, reads_documents};
-use super::{IdempotencyKey, backlog_bytes};
+use super::{Identity, backlog_bytes};
 use crate::Call;
 use crate::failure::{Failure, no_longer_owner, unavailable, unsettled};
 use crate::namespace::Namespace;
@@ -30,7 +31,7 @@ pub(crate) struct Submission {
     /// The request bound to `bound_to`, which spares the sequencer if that is still the schema.
     pub(super) batch: Arc<Batch>,
     pub(super) bound_to: Option<Arc<Schema>>,
-    pub(super) key: Option<IdempotencyKey>,
+    pub(super) identity: Identity,
     pub(super) arrived: Instant,
     pub(super) ticket: Ticket,
     pub(super) reply: Reply,
@@ -52,9 +53,11 @@ impl Namespace {
         &self,
         call: &Call,
         request: Arc<WriteRequest>,
-        key: Option<IdempotencyKey>,
+        identity: Identity,
     ) -> Result<WriteOutcome, Failure> {
         let host = &self.context.host;
+        // Any hash is made here, beside other writes', so that the sequencer finds it ready.
+        let is_keyed = matches!(self.identify(&identity, call.arrived).await, Attempt::Keyed(_));
         let documents = self.documents()?;
         if documents.existing().is_err() {
             // If we have been superseded, what looks like damage may be a successor's collection.
@@ -67,8 +70,8 @@ impl Namespace {
             Ok(Some(batch)) => batch,
             unwritten => {
                 // An earlier attempt may have been applied to a namespace that was deleted since.
-                if key.is_some()
-                    && let Some(outcome) = Box::pin(self.committed_receipt(call, key)).await?
+                if is_keyed
+                    && let Some(outcome) = Box::pin(self.committed_receipt(call, &identity)).await?
                 {
                     return Ok(outcome);
                 }
@@ -83,7 +86,7 @@ impl Namespace {
             let before = Sequenced { committed, pending: Vec::new() };
             let rehearsal = Box::pin(self.resolve(batch.clone(), WriteOutcome::default(), before));
             let _ = host.until(call.deadline, rehearsal).await;
-        } else if key.is_none() {
+        } else if !is_keyed {
             drop(committed);
             // Under a surge, refuse at once rather than hold the batch until its turn.
             let upserts = batch.upserts.iter().map(|row| backlog_bytes(&row.id, Some(row)));
@@ -92,8 +95,15 @@ impl Namespace {
 
         let (ticket, (reply, replied)) = (Ticket::default(), oneshot::channel());
         let arrived = call.arrived;
-        let submission =
-            Submission { request, batch, bound_to, key, arrived, ticket: ticket.clone(), reply };
+        let submission = Submission {
+            request,
+            batch,
+            bound_to,
+            identity,
+            arrived,
+            ticket: ticket.clone(),
+            reply,
+        };
         self.inbox.try_send(submission).map_err(|error| match error {
             TrySendError::Closed(_) => no_longer_owner(),
             TrySendError::Full(_) => Error::Overloaded {
@@ -105,6 +115,20 @@ impl Namespace {
             Ok(Ok(result)) => Ok(result?),
             _ if ticket.take() => Err(unavailable("the write did not get its turn").into()),
             _ => Err(unsettled().into()),
+        }
+    }
+
+    /// Hashes a numbered request only if it is a resend, or some resend could have overtaken it.
+    pub(super) async fn identify(&self, identity: &Identity, arrived: Instant) -> Attempt {
+        let window = self.context.settings.idempotency_window;
+        let has_resends = || self.last_resend.get().is_some_and(|last| self.age() < last + window);
+        match identity {
+            Identity::Keyed(hash) => Attempt::Keyed(*hash),
+            Identity::Numbered(numbered) if numbered.retry_count > 0 || has_resends() => {
+                let (retry_count, arrived) = (numbered.retry_count, self.clock.age_at(arrived));
+                Attempt::Numbered { hash: numbered.hash().await, retry_count, arrived }
+            }
+            Identity::Numbered(_) | Identity::Anonymous => Attempt::Unmatched,
         }
     }
 

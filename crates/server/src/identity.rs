@@ -1,0 +1,65 @@
+//! The headers by which the attempts at one change are recognised, and the hashes made of them.
+
+use freshet_host::Host;
+use freshet_namespace::{Identity, NumberedAttempt, RequestHash};
+use http::{HeaderMap, HeaderName};
+use sha2::{Digest, Sha256};
+
+use crate::endpoint::Operation;
+use crate::forward::Request;
+use crate::gzip;
+use crate::limits::{SMALL_BODY_BYTES, sized};
+
+const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+/// The official SDKs send 0 with a first attempt, 1 with the first resend, and so on.
+const RETRY_COUNT: HeaderName = HeaderName::from_static("x-stainless-retry-count");
+
+/// The hash of the request's idempotency key, if it has one.
+pub(crate) fn idempotency_key(headers: &HeaderMap) -> Option<RequestHash> {
+    let key = headers.get(IDEMPOTENCY_KEY).filter(|key| !key.is_empty())?;
+    Some(finish(Sha256::new_with_prefix(key.as_bytes())))
+}
+
+/// How many attempts came before this one, if the request says. Counts above 255 are all alike.
+pub(crate) fn retry_count(headers: &HeaderMap) -> Option<u8> {
+    let count: u64 = headers.get(RETRY_COUNT)?.to_str().ok()?.parse().ok()?;
+    Some(u8::try_from(count).unwrap_or(u8::MAX))
+}
+
+/// A key promises more than a retry count does, so a request with both goes by its key.
+/// The body must have been parsed already, which shows that it inflates to an allowed size.
+pub(crate) fn of(host: &Host, request: &Request) -> Identity {
+    match (request.idempotency_key, request.retry_count) {
+        (Some(key), _) => Identity::Keyed(key),
+        (None, None) => Identity::Anonymous,
+        (None, Some(retry_count)) => {
+            let (host, request) = (host.clone(), request.clone());
+            // A small gzipped body can inflate a thousandfold.
+            let size = if request.gzipped { SMALL_BODY_BYTES + 1 } else { request.body.len() };
+            let hash = async move { sized(&host, size, move || hash_request(&request)).await };
+            Identity::Numbered(NumberedAttempt::new(retry_count, hash))
+        }
+    }
+}
+
+/// Covers the method, the path, the API key and the body.
+fn hash_request(request: &Request) -> RequestHash {
+    // No header value holds a zero byte, so this is never also the hash of an idempotency key.
+    let (operation, name, tenant) = (request.operation.label(), &request.name, request.tenant.0);
+    let mut hasher = Sha256::new_with_prefix(format!("{operation}\0{name}\0{tenant}\0"));
+    match request.operation {
+        // A deletion's body is never parsed, and means nothing.
+        Operation::Delete => {}
+        // The Python SDK compresses each attempt to different bytes.
+        _ if request.gzipped => {
+            gzip::inflate_in_pieces(&request.body, |piece| hasher.update(piece))
+        }
+        _ => hasher.update(&request.body),
+    }
+    finish(hasher)
+}
+
+fn finish(hasher: Sha256) -> RequestHash {
+    let digest = hasher.finalize();
+    RequestHash(u128::from_le_bytes(std::array::from_fn(|index| digest[index])))
+}
