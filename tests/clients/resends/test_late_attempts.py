@@ -1,0 +1,160 @@
+"""The official SDKs, unmodified, behind a proxy that holds a first attempt back until after its resend.
+
+These tests pause nodes, so they need a cluster to themselves. NODE_PATH says where the TypeScript SDK is.
+"""
+
+import gzip
+import http.client
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+import uuid
+from contextlib import closing, contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+from turbopuffer import Turbopuffer
+
+NODES = json.loads(Path(os.environ["CLUSTER_FOLDER"], "cluster.json").read_text())["nodes"]
+# Long enough for the SDKs to compress.
+ROWS = [{"id": id, "text": "hereinafter " * 200} for id in (1, 2)]
+
+
+def send(url, method, path, headers, body=None):
+    with closing(http.client.HTTPConnection(url.removeprefix("http://"), timeout=60)) as connection:
+        connection.request(method, path, body, headers)
+        reply = connection.getresponse()
+        return reply.status, reply.headers, reply.read()
+
+
+class Proxy(ThreadingHTTPServer):
+    """Keeps the first request that it gets and drops that connection. It passes on the rest."""
+
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), Relay)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.requests = []
+
+    def assert_late_attempt_is_refused(self, url):
+        status, headers, _ = send(url, *self.requests[0])
+        assert (status, headers["retry-after-ms"]) == (503, "1")
+
+
+class Relay(BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers.get("content-length", 0)))
+        request = (self.command, self.path, dict(self.headers), body)
+        self.server.requests.append(request)
+        if len(self.server.requests) == 1:
+            # A gzip header holds the time in seconds, so the resend will be different bytes.
+            time.sleep(1)
+            return
+        status, headers, body = send(NODES[0]["url"], *request)
+        self.send_response_only(status)
+        for name, value in headers.items():
+            self.send_header(name, value)
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_DELETE = do_POST
+
+
+@pytest.fixture
+def proxy():
+    with Proxy() as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        yield proxy
+        proxy.shutdown()
+
+
+@pytest.fixture
+def name():
+    return f"late-{uuid.uuid4().hex}"
+
+
+def through(url, name):
+    return Turbopuffer(base_url=url, compression=True).namespace(name)
+
+
+def ids(url, name):
+    return [row.id for row in through(url, name).query(rank_by=("id", "asc"), top_k=10).rows]
+
+
+def owner_of(name, url):
+    key = {"authorization": f"Bearer {os.environ['TURBOPUFFER_API_KEY']}"}
+    status = json.loads(send(url, "GET", "/admin/status", key)[2])
+    return next(each["owner"] for each in status["namespaces"] if each["name"] == name)
+
+
+@contextmanager
+def another_owner(name):
+    """Pauses the namespace's owner, and gives the URL of a node that is running."""
+    owner = owner_of(name, NODES[0]["url"])
+    pid = next(node["pid"] for node in NODES if node["name"] == owner)
+    url = next(node["url"] for node in NODES if node["name"] != owner)
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        ids(url, name)
+        assert owner_of(name, url) != owner
+        yield url
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    paused = next(node["url"] for node in NODES if node["name"] == owner)
+    ids(paused, name)
+
+
+def write_with_python(url, name):
+    through(url, name).write(upsert_rows=ROWS)
+
+
+def write_with_typescript(url, name):
+    script = """
+        const [baseURL, name, rows] = process.argv.slice(1);
+        const { Turbopuffer } = require("@turbopuffer/turbopuffer");
+        new Turbopuffer({ baseURL }).namespace(name).write({ upsert_rows: JSON.parse(rows) });
+    """
+    subprocess.run(["node", "-e", script, url, name, json.dumps(ROWS)], check=True)
+
+
+@pytest.mark.parametrize("write", [write_with_python, write_with_typescript])
+def test_a_row_deleted_after_the_resend_stays_deleted(proxy, name, write):
+    write(proxy.url, name)
+    url = NODES[1]["url"]
+    through(url, name).write(deletes=[1])
+    proxy.assert_late_attempt_is_refused(url)
+    assert ids(url, name) == [2]
+    with another_owner(name) as url:
+        proxy.assert_late_attempt_is_refused(url)
+        assert ids(url, name) == [2]
+
+
+def test_a_new_write_of_the_same_rows_gets_through_by_the_sdks_own_retry(proxy, name):
+    write_with_python(proxy.url, name)
+    through(proxy.url, name).write(deletes=[1])
+    write_with_python(proxy.url, name)
+    assert ids(proxy.url, name) == [1, 2]
+    first, resend, _, refused, applied = [body for *_, body in proxy.requests[:5]]
+    assert first != resend
+    assert len({gzip.decompress(body) for body in (first, resend, refused, applied)}) == 1
+
+
+def test_an_abandoned_schema_update_does_not_undo_a_later_one(proxy, name):
+    direct = through(NODES[0]["url"], name)
+    direct.write(upsert_rows=[{"id": 1, "court": "appeals"}])
+    through(proxy.url, name).update_schema(schema={"court": {"type": "string", "filterable": False}})
+    direct.update_schema(schema={"court": {"type": "string", "filterable": True}})
+    proxy.assert_late_attempt_is_refused(NODES[1]["url"])
+    assert direct.schema()["court"].filterable
+
+
+def test_an_abandoned_deletion_spares_the_next_namespace_of_that_name(proxy, name):
+    url = NODES[0]["url"]
+    write_with_python(url, name)
+    through(proxy.url, name).delete_all()
+    write_with_python(url, name)
+    proxy.assert_late_attempt_is_refused(url)
+    assert ids(url, name) == [1, 2]
