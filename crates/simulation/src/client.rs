@@ -1,5 +1,7 @@
 //! Sends operations to nodes, and records what came of them.
 
+mod sdk;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -23,6 +25,9 @@ pub(crate) const RESEND_LIMIT: Duration = ms(120_000);
 /// Long enough for any request in a cluster without faults.
 pub const CALM_PATIENCE: Duration = ms(30_000);
 const INDEXING_LIMIT: Duration = ms(60_000);
+
+/// The header by which an attempt is matched with others.
+type Header = (&'static str, u64);
 
 /// What one attempt came to.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,16 +122,8 @@ impl Client {
         key: Option<u64>,
         patience: Duration,
     ) -> Attempt<Answer> {
-        let attempt = match self.send(node, Call::of(namespace, operation), key, patience).await {
-            Attempt::Answered((status, reply)) => {
-                match wire::answer(namespace, operation, status, &reply) {
-                    Some(answer) => Attempt::Answered(answer),
-                    None => panic!("`{namespace}` replied to {operation:?} with {status} {reply}"),
-                }
-            }
-            Attempt::Refused(status) => Attempt::Refused(status),
-            Attempt::Unknown => Attempt::Unknown,
-        };
+        let reply = self.send(node, Call::of(namespace, operation), key, patience).await;
+        let attempt = interpret(namespace, operation, reply);
         tracing::debug!(node, namespace, key, ?operation, ?attempt, "client");
         attempt
     }
@@ -135,37 +132,12 @@ impl Client {
     pub(crate) async fn send(
         &self,
         node: usize,
-        Call { method, path, body }: Call,
+        call: Call,
         key: Option<u64>,
         patience: Duration,
     ) -> Attempt<(u16, Value)> {
-        let mut request = http::Request::builder().method(method).uri(path);
-        if let Some(key) = key {
-            request = request.header("idempotency-key", key);
-        }
-        let body = body.map_or_else(Bytes::new, |body| body.to_string().into());
-        let request = request.body(body).expect("the request is well formed");
-        let (fleet, world) = (self.fleet.clone(), &self.fleet.world);
-        let accept = move || {
-            let (host, node) = (fleet.computer(node)?.host(), fleet.node(node)?);
-            Some((host, async move { node.handle(request).await }.boxed()))
-        };
-        let exchange = world.exchange(Place::Client, Place::Process(node), accept);
-        let response = match timeout(patience, exchange).await {
-            Ok(Ok(response)) => response,
-            Ok(Err(CallError::NotDelivered(_))) => return Attempt::Refused(0),
-            Ok(Err(CallError::NoReply(_))) | Err(_) => return Attempt::Unknown,
-        };
-        world.note(response.body());
-        let reply: Value = serde_json::from_slice(response.body()).expect("every reply is JSON");
-        // Stricter than the API, which lets any 5xx be applied: the router relies on the difference.
-        let is_in_doubt = reply["error"].as_str().is_some_and(|it| it.contains("may or may not"));
-        let status = response.status().as_u16();
-        match status {
-            503 if is_in_doubt => Attempt::Unknown,
-            429 | 503 => Attempt::Refused(status),
-            _ => Attempt::Answered((status, reply)),
-        }
+        let header = key.map(|key| ("idempotency-key", key));
+        exchange(self.fleet.clone(), node, call, header, patience).await
     }
 
     /// Waits until `namespace` says that its index is up to date, or does not exist.
@@ -194,7 +166,14 @@ impl Client {
 
     pub(crate) fn writes_in_doubt(&self, namespace: &str) -> usize {
         let history = self.history.lock();
-        history.get(namespace).into_iter().flatten().filter(|event| event.ended.is_none()).count()
+        let events = history.get(namespace).map_or(&[][..], Vec::as_slice);
+        let is_overtaken = |attempt: &Event| {
+            let mut resends = events.iter().filter(|event| event.is_resend_of(attempt));
+            resends.any(|Event { operation, ended, .. }| {
+                ended.as_ref().is_some_and(|(_, answer)| leaves_receipt(operation, answer))
+            })
+        };
+        events.iter().filter(|event| event.ended.is_none() && !is_overtaken(event)).count()
     }
 
     pub(crate) fn moment(&self) -> Moment {
@@ -208,13 +187,17 @@ impl Client {
         began: Moment,
         answer: Option<Answer>,
     ) {
-        let what = match (&answer, operation.is_read()) {
+        let ended = answer.map(|answer| (self.moment(), answer));
+        self.push(namespace, Event { operation, began, ended, numbered: None });
+    }
+
+    fn push(&self, namespace: &str, event: Event) {
+        let what = match (&event.ended, event.operation.is_read()) {
             (None, _) => "writes of unknown outcome",
             (_, false) => "writes answered",
             (_, true) => "reads answered",
         };
         metrics::counter!(what).increment(1);
-        let event = Event { operation, began, ended: answer.map(|answer| (self.moment(), answer)) };
         self.history.lock().entry(namespace.into()).or_default().push(event);
     }
 
@@ -223,6 +206,59 @@ impl Client {
         for (namespace, events) in &*self.history.lock() {
             checker::check(events).unwrap_or_else(|reason| panic!("`{namespace}`: {reason}"));
         }
+    }
+}
+
+async fn exchange(
+    fleet: Arc<Fleet>,
+    node: usize,
+    Call { method, path, body }: Call,
+    header: Option<Header>,
+    patience: Duration,
+) -> Attempt<(u16, Value)> {
+    let mut request = http::Request::builder().method(method).uri(path);
+    if let Some((name, value)) = header {
+        request = request.header(name, value);
+    }
+    let body = body.map_or_else(Bytes::new, |body| body.to_string().into());
+    let request = request.body(body).expect("the request is well formed");
+    let world = fleet.world.clone();
+    let accept = move || {
+        let (host, node) = (fleet.computer(node)?.host(), fleet.node(node)?);
+        Some((host, async move { node.handle(request).await }.boxed()))
+    };
+    let exchange = world.exchange(Place::Client, Place::Process(node), accept);
+    let response = match timeout(patience, exchange).await {
+        Ok(Ok(response)) => response,
+        Ok(Err(CallError::NotDelivered(_))) => return Attempt::Refused(0),
+        Ok(Err(CallError::NoReply(_))) | Err(_) => return Attempt::Unknown,
+    };
+    world.note(response.body());
+    let reply: Value = serde_json::from_slice(response.body()).expect("every reply is JSON");
+    // Stricter than the API, which lets any 5xx be applied: the router relies on the difference.
+    let is_in_doubt = reply["error"].as_str().is_some_and(|it| it.contains("may or may not"));
+    let status = response.status().as_u16();
+    match status {
+        503 if is_in_doubt => Attempt::Unknown,
+        429 | 503 => Attempt::Refused(status),
+        _ => Attempt::Answered((status, reply)),
+    }
+}
+
+fn interpret(
+    namespace: &str,
+    operation: &Operation,
+    reply: Attempt<(u16, Value)>,
+) -> Attempt<Answer> {
+    match reply {
+        Attempt::Answered((status, reply)) => {
+            match wire::answer(namespace, operation, status, &reply) {
+                Some(answer) => Attempt::Answered(answer),
+                None => panic!("`{namespace}` replied to {operation:?} with {status} {reply}"),
+            }
+        }
+        Attempt::Refused(status) => Attempt::Refused(status),
+        Attempt::Unknown => Attempt::Unknown,
     }
 }
 

@@ -201,6 +201,10 @@ impl Workload {
             client.try_once(node, namespace, operation, patience).await;
             return;
         }
+        if may_be_left_in_doubt && dice.chance(0.4) {
+            client.perform_as_sdk(namespace, operation).await;
+            return;
+        }
         if let Operation::Write(batch) = &mut operation
             && !may_be_left_in_doubt
             && batch.upserts.is_empty()

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
 
 use super::identity::RequestHash;
@@ -83,7 +84,7 @@ impl Receipts {
                 Ok(Verdict::Repeat(outcome.clone()))
             }
             (Attempt::Numbered { retry_count, .. }, Some(&Applied::Resend(greatest)))
-                if retry_count < greatest =>
+                if retry_count < greatest && !planted("apply-overtaken-attempt") =>
             {
                 if self.recent_refusals.len() == MAX_RECENT_REFUSALS {
                     self.recent_refusals.pop_front();

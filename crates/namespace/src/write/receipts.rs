@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name, WriteOutcome};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -65,7 +65,7 @@ impl LastResend {
         let logged = tail.filter(|receipt| receipt.retry_count().is_some());
         let issued =
             stored.map(|info| info.last_issued).chain(logged.map(|receipt| receipt.issued));
-        Self(Mutex::new(issued.max()))
+        Self(Mutex::new(issued.max().filter(|_| !planted("successor-forgets-resends"))))
     }
 
     pub fn note(&self, receipt: &Receipt) {

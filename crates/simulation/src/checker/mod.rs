@@ -148,9 +148,12 @@ impl Possibility {
     /// The writes that could take effect next. Of equal unknown ones, any is as good as the first.
     fn writes(&self, events: &[Event]) -> impl Iterator<Item = usize> {
         let is_first = move |&&index: &&usize| {
-            self.optional
-                .range(..index)
-                .all(|&other| events[other].operation != events[index].operation)
+            let (event, mut earlier) = (&events[index], self.optional.range(..index));
+            !earlier.any(|&other| match (event.numbered, events[other].numbered) {
+                (None, None) => events[other].operation == event.operation,
+                // Attempts at different requests are not alike: different resends rule them out.
+                _ => event.is_resend_of(&events[other]),
+            })
         };
         let owed = self.owed.iter().filter(move |&&index| !events[index].operation.is_read());
         owed.chain(self.optional.iter().filter(is_first)).copied()
@@ -175,6 +178,9 @@ impl Possibility {
         next.optional.remove(&index);
         if has_no_receipt {
             next.optional.extend(index.checked_sub(1).filter(|&it| is_earlier_attempt(events, it)));
+        } else {
+            // An abandoned attempt may take effect before its resend, but never after.
+            next.optional.retain(|&other| !events[index].is_resend_of(&events[other]));
         }
         next.place_reads(events, |_| true);
         Some(next)

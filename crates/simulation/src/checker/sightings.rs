@@ -1,9 +1,10 @@
 //! Which reads saw which rows.
 //!
 //! A row is made once, by the write whose stamp it bears. So a write whose row was seen did take
-//! effect, and a row that is replaced is never seen again. Only the template's rows can come back.
+//! effect, and a row that is replaced is never seen again. Only the template's rows can come back,
+//! and those of a write that was resent with no key, which may be applied more than once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::history::{Event, Moment};
 use crate::reference::{Answer, Operation, Row, TEMPLATE_STAMP};
@@ -18,9 +19,15 @@ pub(super) struct Sightings {
 impl Sightings {
     pub(super) fn of(events: &[Event]) -> Self {
         let mut sightings = Self::default();
+        let mut repeatable = BTreeSet::from([TEMPLATE_STAMP]);
+        for Event { operation, ended, numbered, .. } in events {
+            if let (Operation::Write(batch), None, Some(_)) = (operation, ended, numbered) {
+                repeatable.insert(batch.stamp);
+            }
+        }
         for (index, event) in events.iter().enumerate() {
             let Some((ended, Answer::Rows(rows))) = &event.ended else { continue };
-            for &(id, row) in rows.iter().filter(|(_, row)| row.stamp != TEMPLATE_STAMP) {
+            for &(id, row) in rows.iter().filter(|(_, row)| !repeatable.contains(&row.stamp)) {
                 sightings.readers.entry((id, row)).or_default().push(index);
                 let first = sightings.first_seen.entry(row.stamp).or_insert(*ended);
                 *first = (*first).min(*ended);

@@ -1,7 +1,8 @@
 use std::time::Duration;
 
 use super::*;
-use crate::reference::{Batch, Query};
+use crate::history::Numbered;
+use crate::reference::{Batch, Query, Row};
 use crate::world::Dice;
 
 /// Tries every order, with no shortcut.
@@ -35,7 +36,12 @@ fn random_history(dice: &Dice) -> Vec<Event> {
         let began = (stamp + dice.within(0..=4)) * 100 + stamp;
         let ended = moment(began + dice.within(0..=3) * 100 + 50);
         let is_known = operation.is_read() || dice.chance(0.7);
-        Event { operation, began: moment(began), ended: is_known.then_some((ended, answer)) }
+        Event {
+            operation,
+            began: moment(began),
+            ended: is_known.then_some((ended, answer)),
+            numbered: None,
+        }
     };
     (0..8).map(event).collect()
 }
@@ -45,11 +51,11 @@ fn moment(sequence: u64) -> Moment {
 }
 
 fn event(operation: Operation, began: u64, ended: u64, answer: Answer) -> Event {
-    Event { operation, began: moment(began), ended: Some((moment(ended), answer)) }
+    Event { operation, began: moment(began), ended: Some((moment(ended), answer)), numbered: None }
 }
 
 fn unknown(operation: Operation, began: u64) -> Event {
-    Event { operation, began: moment(began), ended: None }
+    Event { operation, began: moment(began), ended: None, numbered: None }
 }
 
 fn create(began: u64) -> Event {
@@ -99,6 +105,28 @@ fn an_attempt_may_follow_its_retry_only_if_that_found_no_namespace() {
         ])
     };
     assert!(created_at(30).is_ok() && created_at(10).is_err());
+}
+
+#[test]
+fn an_abandoned_attempt_may_take_effect_before_its_resend_but_not_after() {
+    let upsert = Operation::Write(Batch { stamp: 1, upserts: vec![1], ..Batch::default() });
+    let remove = Operation::Write(Batch { deletes: vec![1], ..Batch::default() });
+    let numbered = |retry_count, event| Event {
+        numbered: Some(Numbered { request: 1, retry_count }),
+        ..event
+    };
+    let with_resend_at = |began| {
+        let upserted = Answer::Affected([[1].into(), [].into(), [].into()]);
+        let row = Answer::Rows(vec![(1, Row { born: 1, stamp: 1, score: 0 })]);
+        check(&[
+            create(1),
+            numbered(0, unknown(upsert.clone(), 10)),
+            numbered(1, event(upsert.clone(), began, began + 5, upserted)),
+            event(remove.clone(), 30, 35, Answer::Affected(Default::default())),
+            event(Operation::Read(Query::All), 40, 45, row),
+        ])
+    };
+    assert!(with_resend_at(50).is_ok() && with_resend_at(20).is_err());
 }
 
 #[test]

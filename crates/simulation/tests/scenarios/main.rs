@@ -4,6 +4,7 @@
 mod moves;
 mod receipts;
 mod regressions;
+mod resends;
 mod traps;
 
 use std::time::Duration;

@@ -1,0 +1,168 @@
+//! Attempts that an SDK abandoned, and that arrive after their resends.
+
+use super::*;
+
+const REFUSED: Attempt<Answer> = Attempt::Refused(503);
+
+/// These stories check their own answers, so they use a namespace whose history is not recorded.
+const OTHER: &str = "resent";
+
+async fn send(client: &Client, operation: &Operation, retry_count: u64) -> Attempt<Answer> {
+    client.send_numbered(client.any_node(), OTHER, operation, retry_count, CALM_PATIENCE).await
+}
+
+async fn apply(client: &Client, operation: &Operation, retry_count: u64) -> Answer {
+    match send(client, operation, retry_count).await {
+        Attempt::Answered(answer) => answer,
+        other => panic!("attempt {retry_count} at {operation:?} came to {other:?}"),
+    }
+}
+
+async fn ids(client: &Client) -> Option<Vec<u64>> {
+    let Answer::Rows(rows) = client.insist(0, OTHER, &READ).await.0 else { return None };
+    Some(rows.into_iter().map(|(id, _)| id).collect())
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Meanwhile {
+    Nothing,
+    Takeover,
+    Handover,
+    Release,
+}
+
+impl Meanwhile {
+    const ALL: [Self; 4] = [Self::Nothing, Self::Takeover, Self::Handover, Self::Release];
+
+    fn adjust(self, plan: &mut Plan) {
+        if matches!(self, Self::Release) {
+            // Unlike idleness, a full node releases a namespace even if its log is not indexed.
+            (plan.nodes, plan.settings.max_open_namespaces) = (1, 2);
+        }
+    }
+
+    async fn happen(self, client: &Client) {
+        let fleet = &client.fleet;
+        match self {
+            Self::Nothing => {}
+            Self::Takeover => fleet.replace_all().await,
+            Self::Handover => {
+                let owner = fleet.holders(OTHER)[0];
+                fleet.stop(owner).await;
+                fleet.start(owner);
+                fleet.settle().await;
+            }
+            Self::Release => {
+                sleep(ms(2_000)).await;
+                for name in ["busy-1", "busy-2"] {
+                    client.perform(name, upsert(client, [0], 0)).await;
+                }
+                let is_released = || fleet.holders(OTHER).is_empty();
+                fleet.world.wait_for(ms(200_000), is_released).await.unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_row_deleted_after_a_resend_stays_deleted() {
+    // With no indexer the receipt is found in the log; with one, in an object that the head names.
+    for (meanwhile, indexers) in Meanwhile::ALL.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let adjust = |plan: &mut Plan| {
+            plan.indexers = indexers;
+            meanwhile.adjust(plan);
+        };
+        tell(adjust, async |client| {
+            let write = upsert(client, [1, 2], 0);
+            apply(client, &write, 2).await;
+            apply(client, &remove(1), 0).await;
+            if indexers > 0 {
+                client.await_index(OTHER).await;
+            }
+            meanwhile.happen(client).await;
+            for abandoned in [0, 1] {
+                assert_eq!(send(client, &write, abandoned).await, REFUSED, "{meanwhile:?}");
+            }
+            assert_eq!(ids(client).await, Some(vec![2]));
+        });
+    }
+}
+
+#[test]
+fn an_abandoned_write_or_copy_does_not_bring_back_a_deleted_namespace() {
+    for meanwhile in Meanwhile::ALL {
+        tell(
+            |plan| meanwhile.adjust(plan),
+            async |client| {
+                create(client).await;
+                let changes =
+                    [Operation::Copy(NAME.into(), Default::default()), upsert(client, [1], 0)];
+                for change in &changes {
+                    apply(client, change, 1).await;
+                }
+                apply(client, &Operation::Delete, 0).await;
+                meanwhile.happen(client).await;
+                for change in &changes {
+                    assert_eq!(send(client, change, 0).await, REFUSED, "{meanwhile:?}");
+                }
+                assert_eq!(ids(client).await, None);
+            },
+        );
+    }
+}
+
+#[test]
+fn an_abandoned_deletion_spares_the_next_namespace_of_that_name() {
+    for meanwhile in Meanwhile::ALL {
+        tell(
+            |plan| meanwhile.adjust(plan),
+            async |client| {
+                apply(client, &upsert(client, [1], 0), 0).await;
+                apply(client, &Operation::Delete, 1).await;
+                apply(client, &upsert(client, [2], 0), 0).await;
+                meanwhile.happen(client).await;
+                assert_eq!(send(client, &Operation::Delete, 0).await, REFUSED, "{meanwhile:?}");
+                assert_eq!(ids(client).await, Some(vec![2]));
+            },
+        );
+    }
+}
+
+#[test]
+fn a_new_write_of_the_same_bytes_is_only_delayed_and_only_for_five_minutes() {
+    tell(
+        |_| {},
+        async |client| {
+            let (write, world) = (upsert(client, [1], 0), &client.fleet.world);
+            apply(client, &write, 1).await;
+            let resent = world.now();
+            for second in [100, 200, 290] {
+                sleep(resent + ms(second * 1_000) - world.now()).await;
+                apply(client, &remove(1), 0).await;
+                assert_eq!(send(client, &write, 0).await, REFUSED);
+                apply(client, &write, 1).await;
+                assert_eq!(ids(client).await, Some(vec![1]));
+            }
+            sleep(resent + ms(300_000) - world.now()).await;
+            apply(client, &write, 0).await;
+        },
+    );
+}
+
+#[test]
+fn first_attempts_neither_read_nor_write_receipts() {
+    tell(
+        |_| {},
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            client.insist(1_001, OTHER, &upsert(client, [1], 0)).await;
+            client.await_index(OTHER).await;
+            client.fleet.replace_all().await;
+            storage.take_requests();
+            apply(client, &upsert(client, [2], 0), 0).await;
+            client.await_index(OTHER).await;
+            apply(client, &Operation::Delete, 0).await;
+            assert!(storage.take_requests().iter().all(|it| !it.key.contains("/receipts/")));
+        },
+    );
+}
