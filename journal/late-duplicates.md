@@ -14,9 +14,37 @@ is sequenced after its retry *and* after a later delete, a deleted row comes bac
 - The waiting writer and the sequencer race for one ticket. A writer that times out and wins it knows that its batch
   can never be applied, and says so; only one that loses reports an unknown outcome.
 
-That leaves an attempt delayed in the network, which only an `Idempotency-Key` closes.
+That leaves an attempt delayed in the network. We first left it to `Idempotency-Key`, guessing that it would be too rare to see. Then
+an overwritten value came back twice in fault runs on real machines: a write abandoned in a short network fault landed 2 s later. That client
+sent no header at all, which nothing can fix, but the official SDKs were open to the same race.
 
-## Where keys are remembered
+## Using the SDKs' retry count
+
+The SDKs number their attempts in `X-Stainless-Retry-Count`. Nothing says which attempts belong together, so the request's own hash must.
+
+| Option | Why not |
+|---|---|
+| Treat the hash as an idempotency key | Upsert, delete, and the same upsert again is ordinary use. The third would be acknowledged and lost. |
+| Remember every request's hash, and answer a resend from it | The same, whenever the third needs a resend. And every write would pay for a hash and a receipt. |
+| Hash the bytes as they were sent | Python's gzip header holds the time, so its attempts differ. The SDK test asserts that they do. |
+| **Remember only resends, and refuse lower counts with a 503** | |
+
+Only the last was built. A wrong match costs it a retry and never a write. [The guarantees](../docs/guarantees.md#late-duplicates) list what it leaves open.
+
+- **One mechanism.** A resend's receipt is stored, inherited and expired exactly like a key's, so it survives whatever that does.
+- **First attempts are not hashed,** unless the namespace applied a resend in the last five minutes. The head says which objects of
+  receipts hold one, so a new owner knows that without reading them. The decision is made again in the sequencer, since the resend can
+  overtake an attempt that is already inside the node; so the hash is a lazy value that travels with the write.
+- **One resend makes its namespace hash every SDK write for five minutes,** and inflate a compressed one a second time. That is done beside
+  other writes and not in the sequencer. Its cost was not measured.
+- **A refusal must not feed itself.** A write repeated every minute would be refused, resent, and so renew its receipt for ever, shutting
+  out any client with fewer retries. So a resend whose lower counts were all just refused leaves no receipt. Each refusal excuses one resend.
+  A flag for each count would not do: two clients in step would clear each other's, or one stray refusal would excuse every later resend.
+
+The simulation's SDK-like clients have half of their first attempts held back for up to 8 s. Its checker lets such an attempt take effect
+before a later attempt at the same request does, but never after. The planted bugs `apply-overtaken-attempt` and `successor-forgets-resends` test that.
+
+## Where receipts are kept
 
 They must survive takeovers. At 4,000 batches a second, a five-minute window is 1.2 million keys.
 
@@ -27,8 +55,8 @@ They must survive takeovers. At 4,000 batches a second, a five-minute window is 
 | In the segments | Merges would have to carry and expire them, and deleting the namespace would forget them. |
 | **In the entry, then in a small object written beside each fold** | |
 
-The sizes are arithmetic. The objects are read only when a keyed write arrives, so a namespace that never sees a key
-pays nothing. They outlive the namespace's deletion, or a late duplicate would create it again.
+The sizes are arithmetic. The objects are read only when a write needs them, so a namespace that never sees a key
+or a resend pays nothing. They outlive the namespace's deletion, or a late duplicate would create it again.
 
 ## When receipts expire
 
