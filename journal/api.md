@@ -54,6 +54,8 @@ through `parse_*` and `bind` in a throwaway release program; memory is the rise 
 | 100 million zeros in one array | 1.7 s, 200 MiB | 2.6 s, nothing |
 | 16 million `0` cells, 38 MiB: a valid write | 2.8 s, 1.1 GiB | the same |
 
+*The program behind this table was not kept, so the table cannot be reproduced from this repository.*
+
 The first parser split each level of a filter into raw parts, which is simple and rescans the text once for each level.
 It is now one visitor. The second row is serde quoting the unexpected string, escaped, into its error.
 

@@ -1,6 +1,6 @@
 # The baseline
 
-`baseline` is commit `5a5a395`, the first that does the whole main job: durable writes, fresh filtered
+The baseline is commit `5a5a395`, the first that does the whole main job: durable writes, fresh filtered
 queries over an index and a tail, indexers, backpressure and caches. Nothing in it had been tuned as
 a whole; the first run below was the first time its parts ran together under load.
 
@@ -8,7 +8,7 @@ Measure it with today's generator, since the one in that commit has a flaw under
 ([load-generator.md](load-generator.md)):
 
 ```sh
-git worktree add ../baseline baseline && (cd ../baseline && cargo build --release)
+git worktree add ../baseline 5a5a395 && (cd ../baseline && cargo build --release)
 freshet bench headline --binary ../baseline/target/release/freshet
 ```
 

@@ -15,6 +15,8 @@ an early split is found late, and those rows set the budget. So rows then move t
 | 6 x 128 | 0.894 | 7.3 |
 | 10 x 1,000 | 0.915 | 37 |
 
+*The program behind this table was not kept, so the table cannot be reproduced from this repository.*
+
 Training the splits harder bought nothing; refining halves the rows that a search needs. To afford it, a kernel of its own interleaves
 the centroids, which took 2 x 400 from 8.1 s to 2.1 s. We use 4 x 256: about 3 s for a million rows, and 0.2 s for 15,000 x 768.
 A whole fold of a million rows, attributes included, is 5 to 8 s of CPU.

@@ -36,8 +36,7 @@ recovery runs at every start and is well tested.
 The profile is flat: no function takes over 5%, the kernel takes 37%, and the committing thread 16%.
 
 ## What it does not do
-- It does not check signatures, which would hash every body for nothing: the access key is only a name. The contract suite
-  on SeaweedFS covers signing. For the same reason it refuses `aws-chunked` bodies.
+- It checks signatures only if it is given a secret, as local clusters do ([access.md](access.md)). It refuses `aws-chunked` bodies.
 - Small bodies cost more disk than their size: 797 MB for those 410 MB, since 4 KiB and a key just overflow a page. Pages
   freed by a delete are reused, but seldom returned. Files are removed at once (2.1 GB to 56 KB after the delete above).
 - A restart forgets unfinished multipart uploads, the faults in force and the counts.

@@ -45,7 +45,7 @@ hours or days. Its faults came one at a time, so no clock was wrong during a tak
 clock jumped by up to a day every two seconds, under partitions between nodes, from the bucket and from the clients.
 
 The runs on 85c17f6 were each made once. Their figures add the small namespaces to the large ones, and the writes include
-conditional and by-filter ones. Both records also went through a throwaway script that shares no code with the checker. It
+conditional and by-filter ones. Both records also went through a script that shares no code with the checker, and was not kept. It
 required that every error has a documented form, no refused write is ever seen, no search returns a row older than an
 acknowledged overwrite or delete, every acknowledged marker is counted unless its namespace is one that gets deleted, and
 a key always gets the same answer. It found no violation in 630,512 exchanges, and did find the three that were planted.

@@ -25,6 +25,8 @@ Against 200,000 MiniLM embeddings of the US Code (128-d), with faiss IVF-Flat, 1
 | real | 20.6 | 0.735 | 0.840 | 0.911 | 0.955 | 0.981 |
 | generated | 26.6 | 0.599 | 0.754 | 0.874 | 0.946 | 0.980 |
 
+*The program behind this table was not kept, so the table cannot be reproduced from this repository.*
+
 The first parameters tried were a little harder than the real set and level with it near recall
 0.95, so they were kept untuned. Only this size and dimension were compared. At 768-d the local
 dimension stays 24, which may be easier than a native 768-d model.
@@ -68,6 +70,8 @@ machine with a load average near 27:
 |--:|--:|--:|
 | 20,000 | 1.4 | 0.08 / 0.5 ms |
 | 100,000 | 4.2 | 0.11 / 10 ms |
+
+*The program behind this table was not kept, so the table cannot be reproduced from this repository.*
 
 Against a real cluster, checking every answer (`freshet bench headline --rows 250000 --seconds 10`,
 load average 57), 20,000 queries and 4,100 batches a second took 1.7 cores. Lateness was 0.14 ms at

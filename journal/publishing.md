@@ -30,6 +30,9 @@ of a 500 MB segment:
 | 2 | 1/2 | 3.8, 6 | 7.0 |
 | 1 | 1/4 | 2.9, 4 | 10.7 |
 
+*The program behind this table is not in the repository. `steady_ingestion_keeps_segments_few_and_rewriting_logarithmic` checks only
+the chosen rule, on other sizes.*
+
 We had guessed that the chosen rule would keep to eight segments; a test of it found nine. Four segments cost a query about
 45% more than one ([clustering](clustering.md)), so a step down the table might save the hot namespace a tenth of its search for half
 as much indexing again. On the headline those are about equal, and we did not measure it end to end. Once writes have paused for five

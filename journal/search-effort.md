@@ -20,6 +20,8 @@ Each cell is recall / rows scored. "Away" keeps the furthest half.
 | Stop when a softmax over the unvisited centroids holds under 3% | 0.978 / 57k | 0.952 / 179k | 0.975 / 41k | 0.771 / 86k | 0.852 / 47k |
 | **A floor from the budget and the filter, then until near rows dry up** | 0.964 / 7.7k | 0.949 / 35k | 0.969 / 9.7k | 0.975 / 244k | 0.980 / 113k |
 
+*The program behind this table was not kept, so the table cannot be reproduced from this repository.*
+
 We expected adaptive stopping to make measuring unnecessary. It does adapt to any filter, but it needs over twice the rows of a
 measured budget for about the same recall, and it cannot see neighbours that only turn up at the very end. The softmax was worse.
 

@@ -47,7 +47,7 @@ with the cleaning up done behind. Each check has its own key, because some store
 It cannot show that conditions are *atomic*; the contract suite races writers for that.
 
 ## How it was checked
-    cargo test -p freshet-bucket -- settling contract    # SeaweedFS needs FRESHET_TEST_WEED, which scripts/test sets
+    cargo test -p freshet-bucket -- settling contract    # SeaweedFS is ignored here; scripts/test rust runs it
 
 In 200 seeded runs, 40 writers each append a mark to one object while 7 requests in 16 fail, hang, crawl, conflict or land late.
 The final body tells who was saved. No report was false, and `Unknown` turned out both ways. The same contract suite

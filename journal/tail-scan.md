@@ -16,6 +16,8 @@ a first sieve, with the index's answer as the seed and no filter (throwaway harn
 | Legal text, six rows joined to make 768-d | 350 | 13,400 (sieve left out) |
 | Gaussian noise, 128-d | 1,100 | 14,800 (sieve left out) |
 
+*The program behind this table was not kept, so the table cannot be reproduced from this repository.*
+
 So rows pass a 4-bit sieve, then one of bytes, and are then measured in full. The first is left out for a while whenever it lets
 most rows through, so that the worst case stays near that of bytes alone. It costs half as much again in codes, and encoding
 went from 0.35 to 0.8 µs a row at 128-d (3 µs at 768-d).
