@@ -27,3 +27,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A segment that kept no tombstones was taken for its namespace's oldest. In a namespace that only grows, that is every segment. | A cold open fetched every segment of up to 40 MiB whole, where 8 MiB was meant. The node that opens a namespace now decides, since it knows the order. | Review | `a_middling_segment_is_not_all_front_merely_because_it_keeps_no_tombstones` in `crates/search`, and `beyond_the_allowance_only_a_small_oldest_segment_is_read_whole` in `crates/namespace` |
 | A new owner kept every inherited receipt for five more minutes, beside its own. | At 4,000 keyed batches a second, one orderly restart filled the table of receipts, and every write got a 429 for 78 s. Receipts now expire by [the namespace's age](late-duplicates.md#when-receipts-expire). | A staged run at the reference rate | `keyed_writes_at_the_reference_rate_survive_a_handover` and `a_key_is_remembered_for_its_window_and_little_longer_however_owners_change`, in `receipts.rs` |
 | An attempt that an SDK had abandoned could be applied after its resend. | A deleted row or an overwritten value came back. The SDKs' retry count now [stops the common case](late-duplicates.md#using-the-sdks-retry-count). | Fault runs on real machines, twice, with a client that sent no header, for which it stays open | `a_row_deleted_after_a_resend_stays_deleted` in `resends.rs`, and `tests/clients/resends` with the official SDKs |
+| The recall endpoint searched for stored rows, and counted each row and its copies among the answers. It also let a tie for last place stand in for a nearer row. | It reported 1.00 on data with copies, where real queries got 0.67. | Independent testing | `the_recall_endpoint_leaves_out_a_sampled_row_and_its_copies_but_nothing_for_a_query` in `crates/freshet`, and `a_tie_for_last_place_is_no_miss_and_hides_none` in `crates/namespace` |

@@ -1,8 +1,8 @@
 //! The bodies of queries, multi-queries and recall measurements.
 
 use freshet_model::request::limits::{
-    MAX_AGGREGATES, MAX_ATTRIBUTES, MAX_QUERY_BYTES, MAX_QUERY_ROWS, MAX_RECALL_SAMPLES,
-    MAX_SUBQUERIES,
+    MAX_AGGREGATES, MAX_ATTRIBUTES, MAX_GROUND_TRUTH_ROWS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
+    MAX_RECALL_SAMPLES, MAX_SUBQUERIES,
 };
 use freshet_model::request::{
     AggregateRequest, Attributes, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
@@ -95,7 +95,8 @@ struct RecallBody<'a> {
     top_k: Option<u64>,
     #[serde(borrow)]
     filters: Option<&'a RawValue>,
-    rank_by: Later,
+    #[serde(borrow)]
+    rank_by: Option<Elements<&'a RawValue, MAX_RANK_BY_PARTS>>,
     include_ground_truth: Option<bool>,
 }
 
@@ -133,13 +134,24 @@ pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
 pub fn parse_recall(body: &[u8]) -> Result<RecallRequest, Error> {
     let recall: RecallBody =
         if body.is_empty() { RecallBody::default() } else { parse_body(body)? };
-    refuse_later([("rank_by", recall.rank_by)])?;
-    if recall.include_ground_truth == Some(true) {
-        return Err(unsupported("`include_ground_truth`"));
+    let rank_by = recall.rank_by.map(|Elements(parts)| parse_rank_by(&parts)).transpose()?;
+    let samples = match (&rank_by, recall.num) {
+        (None, num) => count("num", num.unwrap_or(DEFAULT_RECALL_SAMPLES), MAX_RECALL_SAMPLES)?,
+        (Some(_), None | Some(1)) => 1,
+        (Some(_), Some(_)) => refuse!("`num` must be 1 or absent when `rank_by` is given"),
+    };
+    let top_k = count("top_k", recall.top_k.unwrap_or(DEFAULT_RECALL_TOP_K), MAX_QUERY_ROWS)?;
+    let include_ground_truth = recall.include_ground_truth == Some(true);
+    if include_ground_truth && samples * top_k > MAX_GROUND_TRUTH_ROWS {
+        refuse!(
+            "with `include_ground_truth`, `num` times `top_k` may be at most {MAX_GROUND_TRUTH_ROWS}"
+        );
     }
     Ok(RecallRequest {
-        samples: count("num", recall.num.unwrap_or(DEFAULT_RECALL_SAMPLES), MAX_RECALL_SAMPLES)?,
-        top_k: count("top_k", recall.top_k.unwrap_or(DEFAULT_RECALL_TOP_K), MAX_QUERY_ROWS)?,
+        samples,
+        rank_by,
+        include_ground_truth,
+        top_k,
         filter: optional_filter("filters", recall.filters)?,
     })
 }

@@ -139,11 +139,22 @@ pub fn render_warm() -> Vec<u8> {
 
 /// The reply to a request to measure recall.
 pub fn render_recall(recall: &Recall) -> Vec<u8> {
-    render(&json!({
-        "avg_recall": recall.recall,
-        "avg_ann_count": recall.ann_rows,
-        "avg_exhaustive_count": recall.exact_rows,
-    }))
+    let mut out = Buffer(Vec::with_capacity(FIXED_BYTES));
+    out.text(r#"{"avg_recall":"#).json(&recall.recall);
+    out.member("avg_ann_count").json(&recall.ann_rows);
+    out.member("avg_exhaustive_count").json(&recall.exact_rows);
+    if let Some(ground_truth) = &recall.ground_truth {
+        out.member("ground_truth").array(ground_truth, |out, truth| {
+            out.text(r#"{"query_vector":"#).vector(&truth.query, ReplyOptions::default());
+            out.member("nearest_neighbors").array(&truth.nearest, |out, row| {
+                out.open_row(row);
+                out.text("}");
+            });
+            out.text("}");
+        });
+    }
+    out.text("}");
+    out.0
 }
 
 /// The reply to deleting a namespace.
@@ -235,11 +246,17 @@ impl Buffer {
         }
     }
 
-    fn row(&mut self, Row { document, distance }: &Row, schema: &Schema, options: ReplyOptions) {
+    /// Starts a row's object, with its id and its distance.
+    fn open_row(&mut self, Row { document, distance }: &Row) {
         self.text(r#"{"id":"#).scalar(&document.id.0);
         if let Some(distance) = distance {
             self.text(r#","$dist":"#).json(&distance.min(f32::MAX));
         }
+    }
+
+    fn row(&mut self, row: &Row, schema: &Schema, options: ReplyOptions) {
+        self.open_row(row);
+        let document = &row.document;
         if let (Some(vector), Some(attribute)) = (&document.vector, &schema.vector) {
             self.member(&attribute.name).vector(vector, options);
         }

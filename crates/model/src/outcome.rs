@@ -99,7 +99,7 @@ pub struct Metadata {
 }
 
 /// ANN compared with exact search, as means over the queries tried.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Recall {
     /// The share of the exact rows that ANN found.
     pub recall: f64,
@@ -107,6 +107,17 @@ pub struct Recall {
     pub ann_rows: f64,
     /// Rows that exact search returned.
     pub exact_rows: f64,
+    /// One for each query, if the request asked for them.
+    pub ground_truth: Option<Vec<GroundTruth>>,
+}
+
+/// One query of a measurement of recall, with its exact answer.
+#[derive(Clone, Debug, PartialEq)]
+pub struct GroundTruth {
+    /// The vector that was searched for.
+    pub query: crate::Vector,
+    /// Ids and distances, nearest first.
+    pub nearest: Vec<Row>,
 }
 
 /// One page of namespace names, in byte order.

@@ -24,6 +24,7 @@ mod pins;
 mod planted;
 mod position;
 mod query;
+mod recall;
 mod settings;
 mod state;
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Answering from a snapshot: queries, metadata and recall.
+//! Answering from a snapshot: queries and metadata.
 //!
 //! A request loads one snapshot, proves it fresh, and uses it to the end. When it is warm, nothing
 //! here waits for the bucket.
@@ -7,10 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::Lane;
-use freshet_model::request::{QueryRequest, RecallRequest};
-use freshet_model::{
-    Answer, Error, Metadata, Name, Output, Projection, Query, QueryOutcome, Ranking, Recall, Row,
-};
+use freshet_model::request::QueryRequest;
+use freshet_model::{Answer, Error, Metadata, Name, Query, QueryOutcome};
 use freshet_search::{Search, Snapshot};
 
 use crate::Call;
@@ -68,52 +66,6 @@ impl Namespace {
         })
     }
 
-    /// Compares ANN with exact search, using stored vectors as queries.
-    pub async fn recall(
-        self: &Arc<Self>,
-        call: &Call,
-        request: &RecallRequest,
-    ) -> Result<Recall, Failure> {
-        let snapshot = self.fresh_documents(call.deadline).await?.into_live(&self.name)?.snapshot;
-        let filter = request.bind(snapshot.schema())?;
-        let mut loader = Loader::for_query(&self.context, &self.name);
-        let (source, samples, seed) =
-            (snapshot.clone(), request.samples, self.context.host.random());
-        let vectors = loader
-            .run(Some(Lane::Query), move |reader| source.sample_vectors(samples, seed, reader))
-            .await?;
-        let mut sums = Recall { recall: 0.0, ann_rows: 0.0, exact_rows: 0.0 };
-        for vector in &vectors {
-            let query = |exact| {
-                let ranking = Ranking::Nearest { vector: vector.clone(), exact };
-                let output = Output::Rows {
-                    ranking,
-                    offset: 0,
-                    limit: request.top_k,
-                    projection: Projection::default(),
-                };
-                Query { filter: filter.clone(), output }
-            };
-            let approximate = rows(self.search(call, &mut loader, &snapshot, query(false)).await?);
-            let exact = rows(self.search(call, &mut loader, &snapshot, query(true)).await?);
-            // By distance rather than by id, so that a tie for the last place is not a miss.
-            let farthest = exact.last().and_then(|row| row.distance);
-            let found = approximate.iter().filter(|row| row.distance <= farthest).count();
-            sums.recall += if exact.is_empty() { 1.0 } else { found as f64 / exact.len() as f64 };
-            sums.ann_rows += approximate.len() as f64;
-            sums.exact_rows += exact.len() as f64;
-        }
-        if vectors.is_empty() {
-            return Ok(Recall { recall: 1.0, ..sums });
-        }
-        let count = vectors.len() as f64;
-        Ok(Recall {
-            recall: sums.recall / count,
-            ann_rows: sums.ann_rows / count,
-            exact_rows: sums.exact_rows / count,
-        })
-    }
-
     /// Runs `search`, and counts its time towards the namespace's load.
     pub fn timed<T>(&self, search: impl FnOnce() -> T) -> T {
         let started = self.context.host.now();
@@ -122,7 +74,7 @@ impl Namespace {
         output
     }
 
-    async fn search(
+    pub(crate) async fn search(
         self: &Arc<Self>,
         call: &Call,
         loader: &mut Loader<'_>,
@@ -171,11 +123,4 @@ async fn plan(context: &Context, snapshot: Snapshot, query: Query) -> Search {
         return Search::new(snapshot, query);
     }
     Box::pin(context.host.compute(Lane::Query, move || Search::new(snapshot, query))).await
-}
-
-fn rows(answer: Answer) -> Vec<Row> {
-    match answer {
-        Answer::Rows(rows) => rows,
-        Answer::Aggregates(_) => Vec::new(),
-    }
 }

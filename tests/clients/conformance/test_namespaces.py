@@ -92,7 +92,12 @@ def test_the_warm_hint_and_recall(namespace):
     ]:
         reply = send("POST", f"{namespace.v1}/_debug/recall", body).ok()
         assert reply == {"avg_recall": 1, "avg_ann_count": rows, "avg_exhaustive_count": rows}
-    send("POST", f"{namespace.v1}/_debug/recall", {"include_ground_truth": True}).refused(400)
+    own = {"rank_by": ["vector", "ANN", [2, 1]], "top_k": 2, "include_ground_truth": True}
+    nearest = [{"id": 2, "$dist": 0}, {"id": 1, "$dist": 1}]
+    reply = send("POST", f"{namespace.v1}/_debug/recall", own).ok()
+    assert reply["ground_truth"] == [{"query_vector": [2, 1], "nearest_neighbors": nearest}]
+    for wrong in [{"num": 2}, {"rank_by": ["id", "asc"]}, {"rank_by": ["vector", "ANN", [1]]}]:
+        send("POST", f"{namespace.v1}/_debug/recall", own | wrong).refused(400)
 
 
 def test_a_copy_is_whole_and_independent(namespace):

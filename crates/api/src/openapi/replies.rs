@@ -110,10 +110,20 @@ fn page() -> Value {
     ])
 }
 
+#[rustfmt::skip]
 fn recall() -> Value {
-    record([
+    let row = record([
+        ("id", named("Id"), "The document's id."),
+        ("$dist", number(), "The true distance."),
+    ]);
+    let truth = record([
+        ("query_vector", array(number()), "The vector that was searched for."),
+        ("nearest_neighbors", array(row), "Its exact answer, nearest first."),
+    ]);
+    object(&["avg_recall", "avg_ann_count", "avg_exhaustive_count"], [
         ("avg_recall", number(), "The share of the exact rows that ANN found."),
         ("avg_ann_count", number(), "Rows that ANN returned."),
         ("avg_exhaustive_count", number(), "Rows that exact search returned."),
+        ("ground_truth", array(truth), "With `include_ground_truth`, one for each query."),
     ])
 }

@@ -163,9 +163,12 @@ fn multi_query() -> Value {
 
 #[rustfmt::skip]
 fn recall() -> Value {
+    let rank_by = tuple(&[string(), one_of(&["ANN"]), named("Vector")]);
     object(&[], [
         ("num", integer_up_to(MAX_RECALL_SAMPLES), "How many stored vectors to use as queries."),
         ("top_k", integer_up_to(MAX_QUERY_ROWS), "How many rows each asks for."),
         ("filters", named("Filter"), "Applied to both searches."),
+        ("rank_by", rank_by, "Your own query, in place of stored vectors. `num` is then 1."),
+        ("include_ground_truth", boolean(), "Return each query with its exact answer."),
     ])
 }

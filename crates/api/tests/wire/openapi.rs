@@ -9,7 +9,7 @@ use crate::fixture::json;
 
 /// Known to the parser only so that it can name them when it refuses.
 const NOT_BUILT: &str = "branch_from_namespace encryption sharding group_by compute_attributes \
-    rerank_by regex glob fuzzy embed sparse_knn drop include_ground_truth";
+    rerank_by regex glob fuzzy embed sparse_knn drop";
 
 /// The names that serde lists when it refuses an unknown one.
 fn listed<T>(refusal: Result<T, Error>) -> BTreeSet<String> {
@@ -30,9 +30,7 @@ fn each_request_is_described_with_exactly_the_fields_that_the_parser_takes() {
     assert_eq!(described(&["Batch", "Copy"]), listed(parse_write(unknown)));
     assert_eq!(described(&["Query", "MultiQuery"]), listed(parse_query(unknown)));
     assert_eq!(described(&["Declaration"]), listed(parse_schema_update(unknown)));
-    let mut recall = listed(parse_recall(unknown));
-    recall.remove("rank_by");
-    assert_eq!(described(&["RecallTest"]), recall);
+    assert_eq!(described(&["RecallTest"]), listed(parse_recall(unknown)));
 
     let operators = schemas["Filter"]["anyOf"][0]["prefixItems"][1]["enum"].clone();
     let operators: BTreeSet<String> = serde_json::from_value(operators).unwrap();

@@ -118,8 +118,8 @@ fn recall_has_defaults_and_needs_vectors() {
     let table = r#"
         400 | without vectors | {}
         400 | `num` must be | {"num": 0}
-        400 | `rank_by` is not supported | {"rank_by": ["vector", "ANN", [1]]}
-        400 | `include_ground_truth` is not supported | {"include_ground_truth": true}"#;
+        400 | `num` must be 1 or absent | {"num": 2, "rank_by": ["vector", "ANN", [1]]}
+        400 | may be at most 100000 | {"num": 11, "top_k": 10000, "include_ground_truth": true}"#;
     let plain = Namespace::with(r#"{"upsert_rows": [{"id": 1}]}"#);
     assert_refusals(table, |body| parse_recall(body.as_bytes())?.bind(plain.schema()));
 }

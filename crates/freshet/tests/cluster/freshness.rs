@@ -136,3 +136,41 @@ async fn the_recall_endpoint_measures_the_index() {
         assert!((0.9..=1.0).contains(&recall) && found == 10.0 && exact == 10.0, "{reply:?}");
     }
 }
+
+#[tokio::test]
+async fn the_recall_endpoint_leaves_out_a_sampled_row_and_its_copies_but_nothing_for_a_query() {
+    const COPIES: u64 = 12;
+    let cluster = Cluster::start(1, &[]).await;
+    let (client, table) = (cluster.client(0), Table::new("drafts", 24));
+    // Of each document's copies, half are exact and half differ a little in one coordinate.
+    let row = |id: u64| {
+        let mut vector = table.vector(id / COPIES, 1);
+        vector[0] += (id % 2 * (id % COPIES)) as f64 / 8.0;
+        json!({"id": id, "vector": vector})
+    };
+    let rows = Vec::from_iter((0..500 * COPIES).map(row));
+    table
+        .write(&client, &json!({"distance_metric": "euclidean_squared", "upsert_rows": rows}))
+        .await;
+    table.until_indexed(&client).await;
+    let measure = async |request: serde_json::Value| {
+        let path = "/v1/namespaces/drafts/_debug/recall";
+        settled(async || client.send("POST", path, request.to_string()).await).await.ok().unwrap()
+    };
+
+    let sampled = measure(json!({"num": 40, "include_ground_truth": true})).await;
+    assert_eq!(sampled["ground_truth"].as_array().unwrap().len(), 40);
+    for truth in sampled["ground_truth"].as_array().unwrap() {
+        let nearest = truth["nearest_neighbors"].as_array().unwrap();
+        // Copies are within 2 of each other, and other documents are hundreds away.
+        assert!(nearest.len() == 10 && nearest[0]["$dist"].as_f64().unwrap() > 10.0, "{truth}");
+    }
+    assert!(sampled["avg_recall"].as_f64().unwrap() > 0.5, "both searches leave them out");
+
+    let vector = table.vector(3, 1);
+    let own = json!({"rank_by": ["vector", "ANN", vector], "include_ground_truth": true});
+    let exact = json!({"rank_by": ["vector", "kNN", vector], "top_k": 10});
+    let exact = table.query(&client, &exact).await;
+    let expected = json!([{"query_vector": vector, "nearest_neighbors": exact["rows"]}]);
+    assert_eq!(measure(own).await["ground_truth"], expected);
+}

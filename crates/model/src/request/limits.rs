@@ -41,3 +41,5 @@ pub const MAX_WRITE_VALUES: usize = 16 << 20;
 pub const MAX_FULL_TEXT_SEARCH_BYTES: usize = 1024;
 /// Queries in one measurement of recall, each of which is an exact search.
 pub const MAX_RECALL_SAMPLES: usize = 1000;
+/// The rows of all the exact answers that one measurement of recall returns.
+pub const MAX_GROUND_TRUTH_ROWS: usize = 100_000;

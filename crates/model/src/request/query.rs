@@ -84,6 +84,10 @@ pub enum AggregateRequest {
 pub struct RecallRequest {
     /// How many stored vectors to use as queries.
     pub samples: usize,
+    /// The caller's own query, to use in place of those.
+    pub rank_by: Option<RankBy>,
+    /// Whether to return each query with its exact answer.
+    pub include_ground_truth: bool,
     /// How many rows each query asks for.
     pub top_k: usize,
     /// `filters`
@@ -98,12 +102,17 @@ impl QueryRequest {
 }
 
 impl RecallRequest {
-    /// Checks that the namespace has vectors, and gives the filter.
-    pub fn bind(&self, schema: &Schema) -> Result<Option<Filter>, Error> {
+    /// Checks that the namespace has vectors, and gives the filter and the caller's own query.
+    pub fn bind(&self, schema: &Schema) -> Result<(Option<Filter>, Option<Vector>), Error> {
         if schema.vector.is_none() {
             refuse!("recall cannot be measured in a namespace without vectors");
         }
-        self.filter.as_ref().map(|filter| filter.bind(schema)).transpose()
+        let vector = match self.rank_by.as_ref().map(|rank_by| rank_by.bind(schema)).transpose()? {
+            None => None,
+            Some(Ranking::Nearest { vector, exact: false }) => Some(vector),
+            Some(_) => refuse!("recall can only be measured for a `rank_by` with `ANN`"),
+        };
+        Ok((self.filter.as_ref().map(|filter| filter.bind(schema)).transpose()?, vector))
     }
 }
 

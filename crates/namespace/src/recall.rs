@@ -1,0 +1,149 @@
+//! Measures recall: the share of the truly nearest rows that an approximate search finds.
+//!
+//! The best query to measure with is the caller's own. Without one, stored vectors stand in, and
+//! they flatter the index: a row lies in one cluster with its copies and drafts, so a search finds
+//! them all at once, and they may be the whole answer. Each sampled row is therefore left out of
+//! both searches together with its copies, as if it had been held back when the data was loaded.
+
+use std::sync::Arc;
+
+use freshet_host::Lane;
+use freshet_model::request::RecallRequest;
+use freshet_model::{
+    Answer, Field, Filter, GroundTruth, Output, Projection, Query, Ranking, Recall, Row, Vector,
+};
+use freshet_search::Snapshot;
+
+use crate::Call;
+use crate::failure::Failure;
+use crate::loader::Loader;
+use crate::namespace::Namespace;
+
+/// The most rows that are left out for one sample. A larger group of copies is not recognised.
+const MAX_COPIES: usize = 4096;
+
+/// A sample's nearest rows count as its copies if they are all within this share of the distance to
+/// the next row. A ratio suits every metric and scale, where a fixed distance would not.
+const COPY_DISTANCE_SHARE: f32 = 0.5;
+
+impl Namespace {
+    /// Compares approximate with exact search, on one snapshot.
+    pub async fn recall(
+        self: &Arc<Self>,
+        call: &Call,
+        request: &RecallRequest,
+    ) -> Result<Recall, Failure> {
+        let snapshot = self.fresh_documents(call.deadline).await?.into_live(&self.name)?.snapshot;
+        let (filter, own_query) = request.bind(snapshot.schema())?;
+        let mut loader = Loader::for_query(&self.context, &self.name);
+        let max_copies = if own_query.is_some() { 0 } else { MAX_COPIES };
+        let vectors = match own_query {
+            Some(vector) => vec![vector],
+            None => self.sample(&mut loader, &snapshot, request.samples).await?,
+        };
+        let (mut recall, mut ann_rows, mut exact_rows) = (0.0, 0, 0);
+        let mut ground_truth = request.include_ground_truth.then(Vec::new);
+        for vector in &vectors {
+            let query = nearest(vector, true, max_copies + request.top_k, filter.clone());
+            let mut exact = rows(self.search(call, &mut loader, &snapshot, query).await?);
+            let copies = count_copies(&distances(&exact), request.top_k);
+            let others = without(filter.clone(), exact.drain(..copies));
+            exact.truncate(request.top_k);
+
+            let query = nearest(vector, false, request.top_k, others);
+            let found = rows(self.search(call, &mut loader, &snapshot, query).await?);
+            recall += share_found(&distances(&found), &distances(&exact));
+            ann_rows += found.len();
+            exact_rows += exact.len();
+            if let Some(ground_truth) = &mut ground_truth {
+                exact.shrink_to_fit();
+                ground_truth.push(GroundTruth { query: vector.clone(), nearest: exact });
+            }
+        }
+        let count = vectors.len().max(1) as f64;
+        Ok(Recall {
+            recall: if vectors.is_empty() { 1.0 } else { recall / count },
+            ann_rows: ann_rows as f64 / count,
+            exact_rows: exact_rows as f64 / count,
+            ground_truth,
+        })
+    }
+
+    async fn sample(
+        &self,
+        loader: &mut Loader<'_>,
+        snapshot: &Snapshot,
+        count: usize,
+    ) -> Result<Vec<Vector>, Failure> {
+        let (snapshot, seed) = (snapshot.clone(), self.context.host.random());
+        let vectors = loader
+            .run(Some(Lane::Query), move |reader| snapshot.sample_vectors(count, seed, reader));
+        Ok(vectors.await?)
+    }
+}
+
+fn nearest(vector: &Vector, exact: bool, limit: usize, filter: Option<Filter>) -> Query {
+    let ranking = Ranking::Nearest { vector: vector.clone(), exact };
+    let output = Output::Rows { ranking, offset: 0, limit, projection: Projection::default() };
+    Query { filter, output }
+}
+
+fn rows(answer: Answer) -> Vec<Row> {
+    match answer {
+        Answer::Rows(rows) => rows,
+        Answer::Aggregates(_) => Vec::new(),
+    }
+}
+
+fn distances(rows: &[Row]) -> Vec<f32> {
+    rows.iter().filter_map(|row| row.distance).collect()
+}
+
+/// Narrows `filter` so that it matches none of `rows`.
+fn without(filter: Option<Filter>, rows: impl Iterator<Item = Row>) -> Option<Filter> {
+    let mut ids: Vec<_> = rows.map(|row| row.document.id).collect();
+    if ids.is_empty() {
+        return filter;
+    }
+    ids.sort_unstable();
+    let listed = Filter::In(Field::Id, ids.into_iter().map(|id| id.0).collect());
+    Some(Filter::And(filter.into_iter().chain([Filter::Not(Box::new(listed))]).collect()))
+}
+
+/// How many of a sample's nearest rows, whose `distances` ascend, are the sample or copies of it:
+/// all those before the last wide gap that still leaves `top_k` rows to search for.
+fn count_copies(distances: &[f32], top_k: usize) -> usize {
+    let is_gap = |&next: &usize| distances[next - 1] < COPY_DISTANCE_SHARE * distances[next];
+    (1..=distances.len().saturating_sub(top_k)).rev().find(is_gap).unwrap_or(0)
+}
+
+/// The share of the `exact` distances, which ascend, that are among those `found`. Any row that ties
+/// for last place may stand in for another such row, but not for a nearer one that was missed.
+fn share_found(found: &[f32], exact: &[f32]) -> f64 {
+    let Some(&last) = exact.last() else { return 1.0 };
+    let nearer = found.iter().filter(|&&distance| distance < last).count();
+    let ties = |distances: &[f32]| distances.iter().filter(|&&distance| distance == last).count();
+    (nearer + ties(found).min(ties(exact))) as f64 / exact.len() as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tie_for_last_place_is_no_miss_and_hides_none() {
+        assert_eq!(share_found(&[1.0, 2.0, 2.0, 2.0], &[1.0, 2.0, 2.0, 2.0]), 1.0);
+        assert_eq!(share_found(&[2.0, 2.0, 2.0, 2.0], &[1.0, 1.5, 1.5, 2.0]), 0.25);
+        assert_eq!(share_found(&[1.5, 2.0, 3.0, 3.0], &[1.0, 1.5, 1.5, 2.0]), 0.5);
+        assert_eq!(share_found(&[], &[]), 1.0);
+    }
+
+    #[test]
+    fn copies_end_at_the_last_wide_gap_that_leaves_a_full_answer() {
+        let distances = [0.0, 0.0, 0.01, 0.012, 0.3, 0.31, 0.35];
+        assert_eq!(count_copies(&distances, 3), 4);
+        assert_eq!(count_copies(&distances, 4), 2);
+        assert_eq!(count_copies(&distances, 7), 0);
+        assert_eq!(count_copies(&distances[4..], 1), 0);
+    }
+}
