@@ -1,11 +1,11 @@
 //! The benchmarks: for each, its sizes and the story it tells.
 
 mod capacity;
+mod churn;
 mod cold;
 mod faults;
 mod ingestion;
 mod limits;
-mod recall;
 mod skew;
 
 use anyhow::{Result, bail};
@@ -26,7 +26,7 @@ pub enum Scenario {
     /// 4,000 batches a second into one namespace.
     Writes,
     /// Recall at 10 and at 100, by data, metric and filter, before and after half the rows change.
-    Recall,
+    Churn,
     /// Full write load while the indexers are paused, and the draining afterwards.
     StalledIndexers,
     /// Queries and writes on one node, over four times the data that its memory cache holds.
@@ -71,7 +71,7 @@ impl Scenario {
             Self::Headline768 => Plan { dimensions: 768, ..headline.scaled(0.25) },
             Self::Hot768 => Plan { dimensions: 768, ..Plan::one_namespace(250_000) },
             Self::Writes => Plan { query_rate: 0.0, seconds: 30.0, ..Plan::one_namespace(10_000) },
-            Self::Recall => recall::plan(),
+            Self::Churn => churn::plan(),
             Self::StalledIndexers => Plan { seconds: 90.0, ..Plan::one_namespace(200_000) },
             Self::BeyondMemory => limits::beyond_memory_plan(),
             Self::Space => limits::space_plan(),
@@ -97,7 +97,7 @@ impl Scenario {
             | Self::Writes
             | Self::BeyondMemory
             | Self::LargeNamespace => ingestion::steady(session).await,
-            Self::Recall => recall::matrix(session).await,
+            Self::Churn => churn::matrix(session).await,
             Self::StalledIndexers => ingestion::stalled_indexers(session).await,
             Self::Space => limits::space(session).await,
             Self::Surge => ingestion::surge(session).await,

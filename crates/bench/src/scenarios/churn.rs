@@ -1,4 +1,4 @@
-//! Recall for every kind of data, metric, filter and top-k.
+//! Recall under load, before and after half of the rows change, by data, metric, filter and top-k.
 
 use anyhow::Result;
 
