@@ -57,8 +57,27 @@ impl Simd {
 
     fn fastest() -> Self {
         static FASTEST: LazyLock<Simd> = LazyLock::new(|| Simd::available()[0]);
+        #[cfg(test)]
+        if let Some(forced) = FORCED.get() {
+            return forced;
+        }
         *FASTEST
     }
+}
+
+#[cfg(test)]
+thread_local! {
+    static FORCED: std::cell::Cell<Option<Simd>> = const { std::cell::Cell::new(None) };
+}
+
+/// Runs `test` once for each instruction set that the processor has, with all kernels using it.
+#[cfg(test)]
+pub fn for_each_instruction_set(mut test: impl FnMut()) {
+    for simd in Simd::available() {
+        FORCED.set(Some(simd));
+        test();
+    }
+    FORCED.set(None);
 }
 
 /// Compiles each function once for each instruction set, and calls the fastest.

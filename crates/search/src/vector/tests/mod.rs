@@ -4,3 +4,4 @@ mod exactness;
 mod fixture;
 mod recall;
 mod storage;
+mod tail;
