@@ -15,7 +15,7 @@ pub struct Arguments {
     pub(crate) scenario: Scenario,
     /// For `merge`: the report.json of each shard.
     pub(crate) reports: Vec<PathBuf>,
-    /// Only those of the scenario's runs whose name contains this.
+    /// Only those of the scenario's runs whose name contains this, or one of these with commas between.
     #[arg(long)]
     pub(crate) only: Option<String>,
     /// Where report.json and the plots go [default: target/bench/SCENARIO].
@@ -59,6 +59,12 @@ pub struct DataArguments {
     /// A CSV file with a header and a line for each row. The `correlated` filters use its first column.
     #[arg(long, value_name = "FILE", requires = "vectors")]
     pub attributes: Option<PathBuf>,
+    /// Makes the loaded rows groups of this many copies. From 100 up, half of the rows stay distinct.
+    #[arg(long, value_name = "ROWS", value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
+    pub copies: Option<u32>,
+    /// How far each copy is moved from its original, as a share of its length.
+    #[arg(long, default_value_t = 0.0, value_name = "SHARE", requires = "copies")]
+    pub copy_spread: f32,
     /// Fixes the rows that are loaded [default: random]. Queries and arrival times are always new.
     #[arg(long)]
     pub seed: Option<u32>,
@@ -97,6 +103,9 @@ pub struct LoadArguments {
     /// For `overload`: the queries a second that the cluster can serve [default: found by a sweep].
     #[arg(long)]
     pub capacity: Option<f64>,
+    /// For `recall`: leave out the cold queries, which take most of its time.
+    #[arg(long)]
+    pub warm_only: bool,
     /// Threads that offer load [default: by the rates].
     #[arg(long)]
     pub threads: Option<usize>,

@@ -14,6 +14,7 @@ use crate::arguments::Arguments;
 use crate::check::ledger::Ledger;
 use crate::client::nodes::Nodes;
 use crate::client::wire::Wire;
+use crate::data::hard::Copies;
 use crate::data::{Dataset, Source};
 use crate::load::bulk::Bulk;
 use crate::load::observations::Observations;
@@ -92,17 +93,21 @@ impl Session {
     }
 
     pub fn wants(&self, run: &str) -> bool {
-        self.arguments.only.as_ref().is_none_or(|part| run.contains(part))
+        self.arguments.only.as_ref().is_none_or(|parts| parts.split(',').any(|it| run.contains(it)))
     }
 
     /// The vectors that the command line asks for.
     pub fn source(&self) -> Source {
         let (data, dimensions) = (&self.arguments.data, self.plan.dimensions);
         let (queries, attributes) = (data.queries.clone(), data.attributes.clone());
-        match data.vectors.clone() {
+        let source = match data.vectors.clone() {
             Some(vectors) => Source::File { vectors, queries, attributes },
             None if data.gaussian => Source::Gaussian { dimensions },
             None => Source::Generated { dimensions },
+        };
+        match data.copies {
+            Some(rows) => source.copied(Copies { rows, spread: data.copy_spread }),
+            None => source,
         }
     }
 
@@ -142,6 +147,14 @@ impl Session {
             tokio::time::sleep(wait.context("loading went on past --start-at")?).await;
         }
         Ok(target)
+    }
+
+    /// New namespaces, for a scenario that loads them in its own way. They are never kept.
+    pub fn unloaded(&mut self, corpus: &Corpus) -> Result<Arc<Target>> {
+        let seed = self.arguments.data.seed.unwrap_or_else(rand::random);
+        let Saved { corpus, seed, ledgers } = Saved::unwritten(corpus.clone(), seed);
+        self.report.seeds.push(seed);
+        Ok(Arc::new(self.aim(&corpus, seed, ledgers)?))
     }
 
     fn aim(&self, corpus: &Corpus, seed: u32, ledgers: Vec<Ledger>) -> Result<Target> {

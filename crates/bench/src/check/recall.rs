@@ -36,7 +36,7 @@ pub fn recalls(
 }
 
 /// The share of the nearest `found.len()` distances that were found. Ties go to the answer.
-fn recall(found: &[f32], mut missed: Vec<f32>) -> Option<f64> {
+pub fn recall(found: &[f32], mut missed: Vec<f32>) -> Option<f64> {
     missed.sort_by(f32::total_cmp);
     let is_true = |(rank, distance): &(usize, &f32)| {
         rank + missed.partition_point(|missed| missed < distance) < found.len()

@@ -38,15 +38,23 @@ impl Wire {
     }
 
     pub fn query(&self, query: &Query) -> Vec<u8> {
+        self.page(query, 0)
+    }
+
+    /// A query for the rows that follow the first `offset`.
+    pub fn page(&self, query: &Query, offset: usize) -> Vec<u8> {
         let mut body = Vec::with_capacity(OVERHEAD_BYTES + 6 * query.vector.len());
         body.extend_from_slice(br#"{"include_attributes":["version"],"rank_by":["vector","ANN","#);
         self.put_vector(&mut body, &query.vector);
         put(&mut body, format_args!(r#"],"top_k":{}"#, query.top_k));
+        if offset > 0 {
+            put(&mut body, format_args!(r#","offset":{offset}"#));
+        }
         if !matches!(query.filter, Filter::All) {
             put(&mut body, format_args!(r#","filters":{}"#, query.filter));
         }
         body.push(b'}');
-        self.request("POST", query.namespace, "/query", &body)
+        self.request("POST /v2", query.namespace, "/query", &body)
     }
 
     pub fn write(&self, data: &Dataset, namespace: usize, changes: &[Change]) -> Vec<u8> {
@@ -71,18 +79,25 @@ impl Wire {
             put(&mut body, format_args!(r#","deletes":{deletes:?}"#));
         }
         body.push(b'}');
-        self.request("POST", namespace, "", &body)
+        self.request("POST /v2", namespace, "", &body)
     }
 
     pub fn metadata(&self, namespace: usize) -> Vec<u8> {
-        self.request("GET", namespace, "/metadata", &[])
+        self.request("GET /v2", namespace, "/metadata", &[])
     }
 
-    fn request(&self, method: &str, namespace: usize, suffix: &str, body: &[u8]) -> Vec<u8> {
+    /// Asks the server to measure its own recall at 10, with so many stored rows as queries.
+    pub fn recall(&self, namespace: usize, samples: usize) -> Vec<u8> {
+        let body = format!(r#"{{"num":{samples}}}"#);
+        self.request("POST /v1", namespace, "/_debug/recall", body.as_bytes())
+    }
+
+    /// `opening` is the method and the version of the API.
+    fn request(&self, opening: &str, namespace: usize, suffix: &str, body: &[u8]) -> Vec<u8> {
         let Self { api_key, prefix, .. } = self;
         let mut request = Vec::with_capacity(OVERHEAD_BYTES + body.len());
         let head = format_args!(
-            "{method} /v2/namespaces/{prefix}{namespace}{suffix} HTTP/1.1\r\nHost: freshet\r\n\
+            "{opening}/namespaces/{prefix}{namespace}{suffix} HTTP/1.1\r\nHost: freshet\r\n\
              Authorization: Bearer {api_key}\r\nContent-Type: application/json\r\n\
              Content-Length: {}\r\n\r\n",
             body.len()
@@ -116,6 +131,23 @@ pub fn parse_hits(body: &[u8]) -> Result<Vec<Hit>, Wrong> {
     }
     let answer = serde_json::from_slice::<Answer>(body);
     answer.map(|answer| answer.rows).map_err(|error| Wrong::Unreadable(error.to_string()))
+}
+
+/// What a reply says of how its query was served.
+#[derive(Deserialize)]
+pub struct Performance {
+    pub cache_hit_ratio: f64,
+    /// The namespace's unindexed rows.
+    pub exhaustive_search_count: u64,
+}
+
+pub fn parse_hits_and_performance(body: &[u8]) -> serde_json::Result<(Vec<Hit>, Performance)> {
+    #[derive(Deserialize)]
+    struct Answer {
+        rows: Vec<Hit>,
+        performance: Performance,
+    }
+    serde_json::from_slice(body).map(|Answer { rows, performance }| (rows, performance))
 }
 
 /// The bytes that a metadata reply says are not indexed yet; `None` once it is up to date.

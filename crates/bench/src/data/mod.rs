@@ -7,6 +7,7 @@ pub mod attributes;
 mod file;
 pub mod filter;
 mod generated;
+pub mod hard;
 pub mod layout;
 pub mod metric;
 
@@ -22,12 +23,18 @@ use attributes::Attributes;
 use file::FileVectors;
 use filter::FarTopics;
 use generated::Topics;
+use hard::{Copies, Shape, Shaped};
 
 /// Every vector belongs to one of this many regions of the space, named by a `u8`.
 pub const TOPICS: usize = 256;
 
 /// How far a query strays from the vector it is derived from, as a share of that vector's length.
 const QUERY_JITTER: f32 = 0.02;
+
+/// Where copies come in large groups, this share of the queries is about one of the groups, and
+/// strays this far from it. Few would come near one by chance.
+const GROUP_QUERY_SHARE: f64 = 0.25;
+const GROUP_QUERY_JITTER: f32 = 0.4;
 
 /// Where vectors come from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,12 +45,28 @@ pub enum Source {
     Gaussian { dimensions: usize },
     /// The rows of a `.npy` file, with held-out queries and a CSV of attributes if there are any.
     File { vectors: PathBuf, queries: Option<PathBuf>, attributes: Option<PathBuf> },
+    /// The generated topics, made hard in one way.
+    Shaped { dimensions: usize, shape: Shape },
+    /// Another source, some of whose rows are repeated in place of the others.
+    Copied { originals: Box<Source>, copies: Copies },
 }
 
 impl Source {
+    /// The same source with these copies, in place of any that it had.
+    pub fn copied(self, copies: Copies) -> Self {
+        Self::Copied { originals: Box::new(self.originals().clone()), copies }
+    }
+
+    fn originals(&self) -> &Self {
+        match self {
+            Self::Copied { originals, .. } => originals,
+            source => source,
+        }
+    }
+
     /// How many rows the file has, if the vectors come from one.
     pub fn file_rows(&self) -> Result<Option<u32>> {
-        let Self::File { vectors, .. } = self else { return Ok(None) };
+        let Self::File { vectors, .. } = self.originals() else { return Ok(None) };
         Ok(Some(freshet_tools::Npy::open(vectors)?.rows() as u32))
     }
 }
@@ -60,12 +83,32 @@ enum Vectors {
     Generated(Topics),
     Gaussian { dimensions: usize },
     File(FileVectors),
+    Shaped(Shaped),
+}
+
+impl Vectors {
+    fn new(source: &Source, rng: &mut SmallRng) -> Result<Self> {
+        Ok(match *source {
+            Source::Generated { dimensions } => Self::Generated(Topics::new(dimensions, rng)),
+            Source::Gaussian { dimensions } => Self::Gaussian { dimensions },
+            Source::File { ref vectors, ref queries, ref attributes } => {
+                Self::File(FileVectors::read(vectors, queries.as_deref(), attributes.as_deref())?)
+            }
+            Source::Shaped { dimensions, shape } => {
+                let offsets =
+                    [(); 2].map(|()| normals(dimensions, (dimensions as f32).powf(-0.5), rng));
+                Self::Shaped(Shaped { shape, topics: Topics::new(dimensions, rng), offsets })
+            }
+            Source::Copied { ref originals, .. } => Self::new(originals, rng)?,
+        })
+    }
 }
 
 /// All the rows that a seed and a source define.
 pub struct Dataset {
     seed: u64,
     vectors: Vectors,
+    copies: Option<Copies>,
     /// The rows each namespace is loaded with: ids from 0, at version 0.
     sizes: Vec<u32>,
     noise: Noise,
@@ -75,28 +118,26 @@ pub struct Dataset {
 impl Dataset {
     pub fn new(source: &Source, sizes: Vec<u32>, seed: u64) -> Result<Self> {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let vectors = match source {
-            Source::Generated { dimensions } => {
-                Vectors::Generated(Topics::new(*dimensions, &mut rng))
-            }
-            Source::Gaussian { dimensions } => Vectors::Gaussian { dimensions: *dimensions },
-            Source::File { vectors, queries, attributes } => Vectors::File(FileVectors::read(
-                vectors,
-                queries.as_deref(),
-                attributes.as_deref(),
-            )?),
+        let vectors = Vectors::new(source, &mut rng)?;
+        let copies = match source {
+            Source::Copied { copies, .. } => Some(*copies),
+            _ => None,
         };
         let far_topics = FarTopics::new(&match &vectors {
-            Vectors::Generated(topics) => topics.centres().to_vec(),
+            Vectors::Generated(topics) | Vectors::Shaped(Shaped { topics, .. }) => {
+                topics.centres().to_vec()
+            }
             Vectors::Gaussian { .. } => generated::orthants(),
             Vectors::File(file) => file.centres().to_vec(),
         });
-        Ok(Self { seed, vectors, sizes, noise: Noise::new(&mut rng), far_topics })
+        Ok(Self { seed, vectors, copies, sizes, noise: Noise::new(&mut rng), far_topics })
     }
 
     pub fn dimensions(&self) -> usize {
         match &self.vectors {
-            Vectors::Generated(topics) => topics.centres()[0].len(),
+            Vectors::Generated(topics) | Vectors::Shaped(Shaped { topics, .. }) => {
+                topics.centres()[0].len()
+            }
             Vectors::Gaussian { dimensions } => *dimensions,
             Vectors::File(file) => file.centres()[0].len(),
         }
@@ -106,9 +147,24 @@ impl Dataset {
         &self.sizes
     }
 
-    pub fn attributes(&self, key: RowKey) -> Attributes {
+    pub fn copies(&self) -> Option<Copies> {
+        self.copies
+    }
+
+    /// The id that names the row's group of copies, if it is in one. Only loaded rows are.
+    pub fn original(&self, key: RowKey) -> Option<u32> {
+        let loaded_rows = self.sizes[key.namespace];
+        let copies = self.copies.filter(|_| key.version == 0 && key.id < loaded_rows)?;
+        copies.original(key.id, loaded_rows)
+    }
+
+    pub fn attributes(&self, mut key: RowKey) -> Attributes {
         let mut draws = self.draws(key);
-        let topic = self.topic(key, &mut draws);
+        let mut topic = self.topic(key, &mut draws);
+        if let Some(id) = self.original(key) {
+            key.id = id;
+            topic = self.topic(key, &mut self.draws(key));
+        }
         let source = match &self.vectors {
             Vectors::File(file) => file.source(file.row_for(key)),
             _ => u32::from(topic / 8),
@@ -118,6 +174,17 @@ impl Dataset {
 
     /// Replaces `vector` with the row's.
     pub fn vector(&self, key: RowKey, vector: &mut Vec<f32>) {
+        let Some((id, copies)) = self.original(key).zip(self.copies) else {
+            return self.own_vector(key, vector);
+        };
+        self.own_vector(RowKey { id, ..key }, vector);
+        if copies.spread > 0.0 {
+            self.noise.jitter(vector, copies.spread, &mut self.draws(key));
+        }
+    }
+
+    /// The vector that the row would have if there were no copies.
+    fn own_vector(&self, key: RowKey, vector: &mut Vec<f32>) {
         let mut draws = self.draws(key);
         let topic = self.topic(key, &mut draws);
         let mut draws = draws.fork();
@@ -127,6 +194,7 @@ impl Dataset {
             Vectors::Gaussian { dimensions } => {
                 generated::gaussian(topic, *dimensions, &mut draws, vector);
             }
+            Vectors::Shaped(shaped) => shaped.row(key, topic, &self.noise, &mut draws, vector),
             Vectors::File(file) => {
                 let row = file.row_for(key);
                 vector.extend_from_slice(file.vector(row));
@@ -140,6 +208,12 @@ impl Dataset {
 
     /// A vector that no row and no earlier query has, and its topic.
     pub fn query(&self, namespace: usize, rng: &mut SmallRng) -> (Vec<f32>, u8) {
+        if self.copies.is_some_and(Copies::are_large) && rng.random_bool(GROUP_QUERY_SHARE) {
+            let key = RowKey { namespace, id: self.any_id(namespace, rng) & !1, version: 0 };
+            let mut vector = self.query_near(key, rng);
+            self.noise.jitter(&mut vector, GROUP_QUERY_JITTER, &mut Draws(rng.random()));
+            return (vector, self.attributes(key).topic);
+        }
         if let Vectors::File(file) = &self.vectors
             && let Some((held_out, topic)) = file.held_out_query(rng)
         {
@@ -150,7 +224,13 @@ impl Dataset {
         // A version that no run reaches, so it is distributed as the rows are without being one.
         let version = rng.random_range(1 << 30..u32::MAX);
         let key = RowKey { namespace, id: self.any_id(namespace, rng), version };
-        (self.query_near(key, rng), self.attributes(key).topic)
+        let topic = self.attributes(key).topic;
+        if let Vectors::Shaped(shaped) = &self.vectors
+            && let Some(question) = shaped.question(topic, &self.noise, &mut Draws(rng.random()))
+        {
+            return (question, topic);
+        }
+        (self.query_near(key, rng), topic)
     }
 
     /// A new vector very close to the row's.
@@ -172,7 +252,10 @@ impl Dataset {
 
     fn topic(&self, key: RowKey, draws: &mut Draws) -> u8 {
         match &self.vectors {
-            Vectors::Generated(_) => {
+            Vectors::Shaped(Shaped { shape: Shape::UnequalClusters, .. }) => {
+                hard::zipf_topic(draws)
+            }
+            Vectors::Generated(_) | Vectors::Shaped(_) => {
                 generated::drifting_topic(key.id, self.sizes[key.namespace], draws)
             }
             Vectors::Gaussian { .. } => draws.next() as u8,

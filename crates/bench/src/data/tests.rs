@@ -1,4 +1,4 @@
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use super::filter::CLASSES;
 use super::metric::squared_distance;
@@ -93,4 +93,41 @@ fn heavy_tailed_sizes_add_up() {
     assert_eq!(sizes[0], 1_000_000);
     assert!(sizes.iter().sum::<u32>().abs_diff(5_000_000) < 100);
     assert!(sizes.is_sorted_by(|a, b| a >= b));
+}
+
+/// For each size of a group of equal rows, how many such groups there are.
+fn group_sizes(copies: Copies) -> BTreeMap<u32, u32> {
+    let source = Source::Generated { dimensions: 16 }.copied(copies);
+    let data = Dataset::new(&source, vec![ROWS], 7).unwrap();
+    let mut groups = BTreeMap::new();
+    for id in 0..ROWS {
+        let bits: Vec<_> = vector(&data, key(id, 0)).into_iter().map(f32::to_bits).collect();
+        *groups.entry((bits, data.attributes(key(id, 0)).topic)).or_insert(0) += 1;
+    }
+    let mut sizes = BTreeMap::new();
+    groups.into_values().for_each(|rows| *sizes.entry(rows).or_insert(0) += 1);
+    sizes
+}
+
+#[test]
+fn copies_come_in_groups_of_the_size_asked_for() {
+    assert_eq!(group_sizes(Copies { rows: 5, spread: 0.0 }), [(5, ROWS / 5)].into());
+    assert_eq!(
+        group_sizes(Copies { rows: 2_000, spread: 0.0 }),
+        [(1, ROWS / 2), (2_000, 10)].into()
+    );
+    assert_eq!(group_sizes(Copies { rows: 5, spread: 0.05 }), [(1, ROWS)].into());
+}
+
+#[test]
+fn a_near_copy_stays_near_its_original_and_later_writes_are_distinct() {
+    let source = Source::Generated { dimensions: 64 }.copied(Copies { rows: 5, spread: 0.05 });
+    let (data, plain) = (Dataset::new(&source, vec![ROWS], 7).unwrap(), generated());
+    for id in (0..ROWS).step_by(997) {
+        let original = vector(&plain, key(data.original(key(id, 0)).unwrap(), 0));
+        assert!(squared_distance(&vector(&data, key(id, 0)), &original) < 0.01);
+        for written in [key(id, 1), key(ROWS + id, 0)] {
+            assert_eq!(vector(&data, written), vector(&plain, written));
+        }
+    }
 }

@@ -1,17 +1,19 @@
-//! Work that is not measured, done as fast as the cluster allows: loading, rewriting, waiting for
-//! the indexers.
+//! Work that is not timed, done as fast as the cluster allows: loading, rewriting, searching, and
+//! waiting for the indexers.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::check::ledger::{Change, Fate};
+use crate::check::{Hit, Query};
 use crate::client::http::{Pool, Reply};
-use crate::client::wire::parse_backlog;
+use crate::client::wire::{Performance, parse_backlog, parse_hits_and_performance};
 use crate::clock;
 use crate::progress::Progress;
 use crate::target::Target;
@@ -42,6 +44,22 @@ impl Bulk {
         let batches = self.batches();
         let rows: usize = batches.iter().map(|(_, ids)| ids.len()).sum();
         let in_flight = FULL_BATCHES_IN_FLIGHT * self.batch_rows() * batches.len() / rows.max(1);
+        self.load_batches(batches, in_flight).await
+    }
+
+    /// Writes version 0 of some rows of one namespace, whether or not it has them already.
+    pub async fn load_ids(&self, namespace: usize, ids: Range<u32>) -> Result<()> {
+        let step = self.batch_rows();
+        let batch = |first: u32| (namespace, first..ids.end.min(first + step as u32));
+        let batches = ids.clone().step_by(step).map(batch).collect();
+        self.load_batches(batches, FULL_BATCHES_IN_FLIGHT / 8).await
+    }
+
+    async fn load_batches(
+        &self,
+        batches: Vec<(usize, Range<u32>)>,
+        in_flight: usize,
+    ) -> Result<()> {
         self.each("loading", batches, in_flight, |bulk, (namespace, ids)| async move {
             let changes: Vec<_> = ids.map(|id| Change { id, version: 0, deletes: false }).collect();
             bulk.write(namespace, &changes).await
@@ -90,11 +108,23 @@ impl Bulk {
         Ok(parse_backlog(&self.insist(&self.target.wire.metadata(namespace)).await?)?)
     }
 
+    /// The rows of `query` that follow the first `offset`.
+    pub async fn search(&self, query: &Query, offset: usize) -> Result<(Vec<Hit>, Performance)> {
+        Ok(parse_hits_and_performance(&self.insist(&self.target.wire.page(query, offset)).await?)?)
+    }
+
+    /// The recall at 10 that the server itself measures, with so many stored rows as queries.
+    pub async fn claimed_recall(&self, namespace: usize, samples: usize) -> Result<f64> {
+        let reply = self.insist(&self.target.wire.recall(namespace, samples)).await?;
+        let reply: serde_json::Value = serde_json::from_slice(&reply)?;
+        reply["avg_recall"].as_f64().context("the reply has no `avg_recall`")
+    }
+
     fn batch_rows(&self) -> usize {
         BATCH_ELEMENTS.div_ceil(self.target.data.dimensions())
     }
 
-    fn batches(&self) -> Vec<(usize, std::ops::Range<u32>)> {
+    fn batches(&self) -> Vec<(usize, Range<u32>)> {
         let mut batches = Vec::new();
         for namespace in self.target.own_namespaces() {
             let (size, step) = (self.target.data.sizes()[namespace], self.batch_rows());
@@ -126,7 +156,7 @@ impl Bulk {
         Ok(())
     }
 
-    async fn write(&self, namespace: usize, changes: &[Change]) -> Result<()> {
+    pub async fn write(&self, namespace: usize, changes: &[Change]) -> Result<()> {
         self.insist(&self.target.wire.write(&self.target.data, namespace, changes)).await.map(drop)
     }
 

@@ -1,6 +1,7 @@
 //! Results: summed up from observations, merged across shards, and written as JSON, plots and text.
 
 mod plot;
+pub mod recall;
 mod summary;
 pub mod tally;
 
@@ -31,6 +32,9 @@ pub struct Report {
     /// Of each family of namespaces that was loaded.
     pub seeds: Vec<u32>,
     pub runs: Vec<Run>,
+    /// What the `recall` scenario found, in place of runs.
+    #[serde(default)]
+    pub recall: Vec<recall::RecallRow>,
     /// What concerns no single run.
     pub figures: Figures,
 }

@@ -14,6 +14,7 @@ impl Display for Report {
             write_classes(out, run)?;
         }
         self.runs.iter().try_for_each(|run| write!(out, "{run}"))?;
+        self.recall.iter().try_for_each(|row| write!(out, "{row}"))?;
         write_figures(out, &self.figures)
     }
 }

@@ -6,6 +6,7 @@ mod cold;
 mod faults;
 mod ingestion;
 mod limits;
+mod recall;
 mod skew;
 
 use anyhow::{Result, bail};
@@ -25,6 +26,8 @@ pub enum Scenario {
     Hot768,
     /// 4,000 batches a second into one namespace.
     Writes,
+    /// Recall on hard data, by filter and depth, warm and cold; new rows; and paging through ties.
+    Recall,
     /// Recall at 10 and at 100, by data, metric and filter, before and after half the rows change.
     Churn,
     /// Full write load while the indexers are paused, and the draining afterwards.
@@ -71,6 +74,7 @@ impl Scenario {
             Self::Headline768 => Plan { dimensions: 768, ..headline.scaled(0.25) },
             Self::Hot768 => Plan { dimensions: 768, ..Plan::one_namespace(250_000) },
             Self::Writes => Plan { query_rate: 0.0, seconds: 30.0, ..Plan::one_namespace(10_000) },
+            Self::Recall => recall::plan(),
             Self::Churn => churn::plan(),
             Self::StalledIndexers => Plan { seconds: 90.0, ..Plan::one_namespace(200_000) },
             Self::BeyondMemory => limits::beyond_memory_plan(),
@@ -97,6 +101,7 @@ impl Scenario {
             | Self::Writes
             | Self::BeyondMemory
             | Self::LargeNamespace => ingestion::steady(session).await,
+            Self::Recall => recall::hard_data(session).await,
             Self::Churn => churn::matrix(session).await,
             Self::StalledIndexers => ingestion::stalled_indexers(session).await,
             Self::Space => limits::space(session).await,
