@@ -2,8 +2,8 @@
 
 ## The problem
 
-`model/check` covers the lease, claims and seals for two or three nodes, but it checks a model, and
-leaves out rejoining, unknown outcomes, conditions, deletion, segments and progress. Tests on real
+`model/check` covers [the rules of ownership](model-checking.md) for two or three nodes, but it checks a model, and
+leaves out rejoining, conditions, deletion, segments and progress. Tests on real
 processes cover the code, but meet a few hundred faults an hour and cannot be replayed. Bugs that
 need three things to go wrong within one round trip fall between the two.
 

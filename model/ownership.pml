@@ -1,171 +1,437 @@
 /*
- * Ownership, freshness and the log of ONE namespace.
- * Each bucket operation is one step, and any step may be delayed for ever,
- * so pauses, crashes and partitions are all covered. Eviction is arbitrary:
- * the failure detector may always be wrong.
+ * Who may answer for ONE namespace: claims, the log, release and handover.
  *
- * Checked: a query's snapshot holds every write that was acknowledged, or
- * seen by another query, before the snapshot was taken.
- * Each -DBUG_* drops one rule of the design and must break that (./check).
+ * The namespace's head names its owner, and changes only by compare-and-swap.
+ * Each owner appends to the log of a new epoch. A node becomes the owner by
+ * claiming the head, or by being handed it. Any step may be delayed for ever,
+ * which covers pauses, crashes and partitions, and any node may be evicted at
+ * any time, because the failure detector may always be wrong.
  *
- * Change these rules in crates/cluster and crates/namespace only together with
- * this model. It leaves out rejoining, swaps of unknown outcome, conditions,
- * deletes, segments and liveness: crates/simulation covers those.
+ * Two properties are checked, in answer_query:
+ *   - Freshness. An answer holds every write that was acknowledged, or seen by
+ *     another query, before its snapshot was taken.
+ *   - Order. A write that was passed over never turns up beneath a later one.
+ *
+ * Each BUG_* drops one rule, and ./check requires that this breaks a property.
+ * Skip those lines on a first reading. README.md maps the steps to the code,
+ * and says what is left out. Change the rules only together with the code.
  */
+
 #ifndef NODES
 #define NODES  2
 #endif
 #ifndef EPOCHS
-#define EPOCHS 3
+#define EPOCHS 3    /* Claims and handovers, in all. */
 #endif
 #ifndef WRITES
 #define WRITES 2
 #endif
 #ifndef LEASE
-#define LEASE  1          /* in ticks; 0 is the mode that trusts no clock */
+#define LEASE  1    /* In ticks. Zero is the mode that trusts no clock. */
 #endif
-#define SLOTS  (WRITES + 1)
+/* Larger searches can leave out handovers, or swaps that land after their sender has moved on. */
+#ifndef HANDOVER
+#define HANDOVER 1
+#endif
+#ifndef LATE_SWAPS
+#define LATE_SWAPS 1
+#endif
+
 #define NOBODY NODES
-#define EMPTY  0
-#define SEAL   255
-#define LOG(e, s) log[(e) * SLOTS + (s)]
+
+/* A set of writes or of nodes is a bit mask. Writes are numbered as they are issued. */
+#define BIT(n)      (1 << (n))
+#define OLDEST(set) ((set) & -(set))
+
+/* A position is an index into the log. An epoch has room for every write and a seal. */
+#define SLOTS              (WRITES + 1)
+#define START(epoch)       (((epoch) - 1) * SLOTS)
+#define EPOCH_OF(position) ((position) / SLOTS + 1)
+#define EMPTY              0
+#define SEAL               255
+#define IS_ENTRY(position) (log[position] != EMPTY && log[position] != SEAL)
+
+/* ---- The bucket ---- */
+
+typedef Head {
+  byte revision;    /* Also stands for the tag that a swap expects. */
+  bool by_handover; /* Stands for the token, which tells rival drafts of one revision apart. */
+  byte owner = NOBODY;
+  byte epoch;
+  byte position;    /* The log before this is in the index. */
+  byte index        /* A set of writes. */
+}
 
 mtype = { outside, member, evicted };
 
-/* The bucket. A set of writes is a bit mask. */
+Head head;
+byte log[EPOCHS * SLOTS];
 mtype roster[NODES] = outside;
-byte log[(EPOCHS + 1) * SLOTS];
-byte h_rev, h_owner = NOBODY, h_epoch;
-byte h_index, h_e = 1, h_s;   /* the index holds h_index: the log before (h_e, h_s) */
 
-/* Countdowns from a node's eviction, at their worst: its last roster read began
-   just before it, and its successor learns of it at once. */
-byte lease[NODES], quarantine[NODES + 1];
+/* ---- Requests that may still land, though nobody waits for them any more ---- */
 
-byte writes;                  /* issued so far */
-byte visible;                 /* acknowledged, or returned by a query */
-byte flying[WRITES];          /* PUTs on their way: 1 + index into log[] */
+byte sent_to[WRITES];       /* The position of each write that has been issued. */
+Head late_swap[NODES + 1];  /* Each node's claim, and then the owner's swap. Revision 0 is none. */
+#define OWNERS_SWAP NODES
 
-/* The environment: time, evictions, PUTs that land late, garbage collection. */
-active proctype world() {
-  byte i;
-  do
-  :: d_step {
-       for (i : 0 .. NODES - 1) {
-         lease[i] = (lease[i] -> lease[i] - 1 : 0);
-         quarantine[i] = (quarantine[i] -> quarantine[i] - 1 : 0)
-       }; i = 0 }
-  :: atomic { select (i : 0 .. NODES - 1);
-       if :: roster[i] == member -> roster[i] = evicted;
+/* ---- The nodes ---- */
+
+typedef Node {
+  Head draft;       /* The head as we last knew it, or as we are about to swap it in. */
+  byte state;       /* The writes in our snapshot. */
+  byte applied;     /* The position of the next entry to apply. */
+  byte next;        /* The position of the next entry to send. */
+  bool serving;
+  bool paused;      /* No new writes are taken. */
+  byte wait;        /* Ticks left of the quarantine that we are sitting out. */
+  byte outlived;    /* The nodes that were evicted before we were. */
+
+  /* A handover to this node. Revision 0 is none. */
+  Head prepared;
+  byte prepared_state;
+  bool accepted     /* The owner has said that its swap was saved. */
+}
+
+Node node[NODES];
+#define my node[me]
+
+/* Countdowns from a node's eviction, at their worst: its last read of the roster
+   began just before the eviction, and everyone else learns of it at once. */
+byte lease[NODES], quarantine[NODES];
+
+/* ---- What clients know ---- */
+
+byte issued;        /* How many writes have been issued. */
+byte visible;       /* The writes that an acknowledgment or an answer has reflected. */
+
+hidden byte k;      /* A loop counter, used only within one indivisible step. */
+
+/* ---- Heads ---- */
+
+inline copy(to, from) {
+  to.revision = from.revision; to.by_handover = from.by_handover; to.owner = from.owner;
+  to.epoch = from.epoch; to.position = from.position; to.index = from.index
+}
+
+/* Values that no longer matter are cleared throughout, so that equal states look equal. */
+inline clear(it) {
+  it.revision = 0; it.by_handover = false; it.owner = NOBODY;
+  it.epoch = 0; it.position = 0; it.index = 0
+}
+
+inline revise(it) { it.revision++; it.by_handover = false }
+
+inline claimed_by(it, claimant) { it.owner = claimant; it.epoch++ }
+
+/* If the log is all indexed, the epoch closes here and needs no seal. */
+inline released(it, end) {
+  it.owner = NOBODY;
+#ifdef BUG_CLOSE_UNINDEXED_LOG
+  it.position = START(it.epoch + 1)
+#else
+  it.position = (it.position == end -> START(it.epoch + 1) : it.position)
+#endif
+}
+
+/* What shows a successor that the swap of a handover has landed: the owner's word, or the very head. */
+#if defined(BUG_ADOPT_UNCONFIRMED)
+#define IS_CONFIRMED(it) true
+#elif defined(BUG_ADOPT_BY_REVISION)
+#define IS_CONFIRMED(it) (it.accepted || head.revision == it.prepared.revision)
+#else
+#define IS_CONFIRMED(it) (it.accepted || (head.revision == it.prepared.revision && head.by_handover))
+#endif
+
+inline forget_prepared(whose) { clear(whose.prepared); whose.prepared_state = 0; whose.accepted = false }
+
+/* A swap lands. Every other swap on its way expected the old head, and so can no longer land.
+   A handover that can no longer be confirmed is forgotten too, which only saves states. */
+inline land(it) {
+  copy(head, it);
+  for (k : 0 .. NODES) { clear(late_swap[k]) };
+  for (k : 0 .. NODES - 1) {
+    if :: node[k].prepared.revision <= head.revision && !IS_CONFIRMED(node[k]) -> forget_prepared(node[k]) :: else fi
+  }
+}
+
+/* Swaps the draft in. Unless it is `saved`, we cannot tell what became of it: it may have been
+   refused or lost, or it may land at any time, from at once to long after we have moved on. */
+inline swap_head(which) {
+  if
+  :: d_step { my.draft.revision == head.revision + 1 -> land(my.draft); saved = true }
+  :: d_step { LATE_SWAPS && my.draft.revision == head.revision + 1 -> copy(late_swap[which], my.draft) }
+  :: else
+  fi
+}
+
+/* ---- The environment ---- */
+
+inline tick() {
+  for (k : 0 .. NODES - 1) {
+    lease[k] = (lease[k] > 0 -> lease[k] - 1 : 0);
+    quarantine[k] = (quarantine[k] > 0 -> quarantine[k] - 1 : 0);
+    node[k].wait = (node[k].wait > 0 -> node[k].wait - 1 : 0)
+  }
+}
+
+inline evict(n) {
+  roster[n] = evicted;
+  for (k : 0 .. NODES - 1) {
+    node[k].outlived = node[k].outlived | (roster[k] != evicted -> BIT(n) : 0)
+  };
 #ifndef BUG_NO_QUARANTINE
-             quarantine[i] = LEASE;
+  quarantine[n] = LEASE;
 #endif
-#ifdef BUG_LEASE_FROM_REPLY   /* a slow reply stretches the lease */
-             lease[i] = LEASE + 1
+#ifdef BUG_LEASE_FROM_REPLY   /* A slow reply stretches the lease. */
+  lease[n] = LEASE + 1
 #else
-             lease[i] = LEASE
+  lease[n] = LEASE
 #endif
-          :: else fi; i = 0 }
-  :: atomic { select (i : 0 .. WRITES - 1);      /* may land again: a retry */
-       if :: flying[i] && log[flying[i] - 1] == EMPTY -> log[flying[i] - 1] = 1 << i
-          :: else fi; i = 0 }
-  :: atomic { select (i : 0 .. (EPOCHS + 1) * SLOTS - 1);
-       if
+}
+
+/* Each family of processes numbers its members from the process ids, in order of declaration. */
+active proctype clock() {
+  do :: d_step { tick(); skip } od
+}
+
+active [NODES] proctype detector() {
+  byte n = _pid - 1;
+  d_step { roster[n] == member -> evict(n) };
+  false   /* It stays, so that states do not differ by whether it has exited. */
+}
+
+/* An entry lands if its slot is empty, and is collected once indexed. A retry may land again. */
+active [WRITES] proctype entry() {
+  byte n = _pid - 1 - NODES;
+  do
+  :: d_step { n < issued && log[sent_to[n]] == EMPTY -> log[sent_to[n]] = BIT(n) }
+  :: d_step { sent_to[n] < head.position && log[sent_to[n]] == BIT(n) -> log[sent_to[n]] = EMPTY }
 #ifdef BUG_COLLECT_SEALS
-       :: i < h_e * SLOTS + h_s -> log[i] = EMPTY
-#else
-       :: i < h_e * SLOTS + h_s && log[i] != SEAL -> log[i] = EMPTY
+  :: d_step { sent_to[n] < head.position && log[sent_to[n]] == SEAL -> log[sent_to[n]] = EMPTY }
 #endif
-       :: else fi; i = 0 }
   od
 }
 
-active [NODES] proctype node() {
-  byte me = _pid - 1;
-  byte rev, prev, epoch, state, e, s, next, known, i;
-  byte mine[SLOTS];
+active [NODES + 1] proctype late_landing() {
+  byte n = _pid - 1 - NODES - WRITES;
+  do :: d_step { late_swap[n].revision > 0 -> land(late_swap[n]); skip } od
+}
 
-  d_step { roster[me] = member;
+#define FIRST_SERVER (2 * NODES + WRITES + 2)
+
+/* ---- Serving, which goes on beside everything else that a node does ---- */
+
+/* The proof is a lease, or a read of the roster that was sent after the snapshot was taken. */
+#ifdef BUG_NO_PROOF
+#define HAS_PROOF true
+#else
+#define HAS_PROOF (lease[me] > 0 || roster[me] == member)
+#endif
+
+inline answer_query() {
+  assert((visible & ~my.state) == 0);                                     /* Freshness. */
+  assert(my.state == visible || OLDEST(my.state & ~visible) > visible);   /* Order. */
+  visible = my.state
+}
+
+inline acknowledge(position) {
+  my.state = my.state | log[position];
+  visible = visible | my.state
+}
+
+active [NODES] proctype server() {
+  byte me = _pid - FIRST_SERVER;
+  do
+  :: d_step { my.serving && HAS_PROOF -> answer_query() }
+  /* Entries are sent without waiting for earlier ones, but are acknowledged in order. */
+  :: d_step { my.serving && !my.paused && issued < WRITES -> sent_to[issued] = my.next; issued++; my.next++ }
+  :: d_step { my.serving && my.applied < my.next && IS_ENTRY(my.applied) -> acknowledge(my.applied); my.applied++ }
+#ifdef BUG_ACK_OUT_OF_ORDER
+  :: d_step { my.serving && my.applied + 1 < my.next && IS_ENTRY(my.applied + 1) -> acknowledge(my.applied + 1) }
+#endif
+  od
+}
+
+/* ---- Gaining and giving up ownership ---- */
+
+/* Bounds the search. The nodes are all alike, so we may as well call the first owner node 0. */
+#ifdef IN_TURN   /* A much smaller search, in which only node n may claim epoch n + 1. */
+#define MAY_CLAIM (head.epoch < EPOCHS && head.epoch == me)
+#else
+#define MAY_CLAIM (head.epoch < EPOCHS && (head.epoch > 0 || me == 0))
+#endif
+
+/* Our view of the roster may be old, so we may claim after our own eviction. But one roster
+   must have shown us in and the owner out, so that a quarantine for us covers the owner too. */
+#if defined(BUG_CLAIM_WHILE_EVICTED)
+#define MAY_DEPOSE(n) (roster[n] == evicted)
+#elif defined(BUG_OLD_ROSTER)   /* It is absent from a roster older than its joining. */
+#define MAY_DEPOSE(n) ((my.outlived | unseen) & BIT(n))
+#else
+#define MAY_DEPOSE(n) (my.outlived & BIT(n))
+#endif
+
+inline start_serving() { my.applied = START(my.draft.epoch); my.next = my.applied; my.serving = true }
+
+inline stop_serving() { my.serving = false; my.paused = false; my.state = 0; my.applied = 0; my.next = 0 }
+
+/* One step of a replay: take the entry, or else end its epoch with a seal. */
+inline replay_or_seal() {
+  if
+  :: IS_ENTRY(my.applied) -> my.state = my.state | log[my.applied]; my.applied++
+  :: else ->
+#ifndef BUG_NO_SEAL
+     log[my.applied] = SEAL;
+#endif
+     my.applied = START(EPOCH_OF(my.applied) + 1)
+  fi
+}
+
+/* The successor loads the index and the tail that the owner names: the owner's final state. */
+inline prepare(it) {
+  copy(it.prepared, my.draft); claimed_by(it.prepared, successor); it.prepared.by_handover = true;
+  it.accepted = false;
+#ifdef BUG_PREPARE_WITHOUT_TAIL
+  it.prepared_state = my.draft.index
+#else
+  it.prepared_state = my.state
+#endif
+}
+
+active [NODES] proctype lifecycle() {
+  byte me = _pid - FIRST_SERVER - NODES;
+  byte successor, unseen;
+  bool saved;
+
+  d_step {
+    roster[me] = member;
 #ifdef BUG_OLD_ROSTER
-           for (i : 0 .. NODES - 1) { known = known | ((roster[i] != outside) << i) }; i = 0
+    for (k : 0 .. NODES - 1) { unseen = unseen | (roster[k] == outside -> BIT(k) : 0) }
 #endif
   };
 
 idle:
-  atomic { rev = h_rev; prev = h_owner; epoch = h_epoch + 1; state = h_index; e = h_e; s = h_s };
-  epoch <= EPOCHS;
   if
-  :: prev == NOBODY
-#ifdef BUG_CLAIM_WHILE_EVICTED
-  :: prev != NOBODY && roster[prev] == evicted
-#else
-  :: prev != NOBODY && roster[prev] == evicted && roster[me] == member
+  /* Adopt what a handover prepared. There is no quarantine, because the owner stopped first. */
+  :: atomic { my.prepared.revision > 0 && IS_CONFIRMED(my) ->
+       d_step {
+         copy(my.draft, my.prepared); my.state = my.prepared_state; start_serving();
+#ifndef BUG_ADOPT_TWICE
+         forget_prepared(my)
 #endif
-#ifdef BUG_OLD_ROSTER   /* absent from a roster older than its join */
-  :: prev != NOBODY && !(known & (1 << prev))
-#endif
-  :: atomic { rev = 0; prev = 0; epoch = 0; state = 0; e = 0; s = 0; goto idle }
-  fi;
-  atomic {
-    if :: rev == h_rev -> h_rev++; rev++; h_owner = me; h_epoch = epoch
-       :: else -> rev = 0; prev = 0; epoch = 0; state = 0; e = 0; s = 0; goto idle fi };
-
-  /* Replay every earlier epoch that is still open, and seal its first gap. */
-  do
-  :: d_step { e < epoch ->
+       };
+       goto serve }
+  /* Or read the head and decide to claim it. Whatever was prepared may have expired by now. */
+  :: d_step { MAY_CLAIM && (head.owner == NOBODY || head.owner == me || MAY_DEPOSE(head.owner)) ->
        if
-       :: LOG(e, s) == EMPTY ->
-#ifndef BUG_NO_SEAL
-          LOG(e, s) = SEAL;
+       :: head.owner == NOBODY
+       :: head.owner == me ->   /* We no longer know whose quarantine we were sitting out. */
+#ifdef BUG_RECLAIM_WITHOUT_QUARANTINE
+          skip
+#else
+          my.wait = LEASE
 #endif
-          e++; s = 0
-       :: LOG(e, s) == SEAL -> e++; s = 0
-       :: else -> state = state | LOG(e, s); s++
-       fi }
-  :: e == epoch -> break
-  od;
-
-  if
-  :: atomic { quarantine[prev] == 0 -> prev = 0 }
-#ifdef BUG_EARLY_RELEASE
-  :: goto release
-#endif
+       :: else -> my.wait = quarantine[head.owner]
+       fi;
+       forget_prepared(my);
+       copy(my.draft, head); revise(my.draft); claimed_by(my.draft, me) }
   fi;
 
+  /* Claim. */
+  atomic {
+    swap_head(me);
+    if
+    :: saved -> saved = false; my.state = my.draft.index; my.applied = my.draft.position
+    :: else -> goto give_up
+    fi };
+
+  /* Replay and seal every earlier epoch that is still open, then sit out the quarantine. */
   do
-  /* Append, without waiting for earlier appends. */
-  :: d_step { writes < WRITES ->
-       mine[next] = 1 << writes; flying[writes] = 1 + epoch * SLOTS + next; writes++; next++ }
-  /* Apply in slot order, then acknowledge. */
-  :: d_step { s < next && LOG(epoch, s) == mine[s] ->
-       state = state | mine[s]; visible = visible | mine[s]; s++ }
-#ifdef BUG_ACK_OUT_OF_ORDER
-  :: d_step { s + 1 < next && LOG(epoch, s + 1) == mine[s + 1] ->
-       state = state | mine[s + 1]; visible = visible | mine[s + 1] }
+  :: d_step { my.applied < START(my.draft.epoch) -> replay_or_seal() }
+  :: atomic { my.applied == START(my.draft.epoch) && my.wait == 0 -> start_serving(); goto serve }
+#ifdef BUG_EARLY_RELEASE
+  :: atomic { my.applied == START(my.draft.epoch) ->
+       revise(my.draft); released(my.draft, my.applied); goto release }
 #endif
-  /* A query. Its proof is a lease, or a roster read begun after its snapshot. */
-  :: d_step {
-#ifdef BUG_NO_PROOF
-       true ->
-#else
-       lease[me] > 0 || roster[me] == member ->
-#endif
-       assert((visible & ~state) == 0); visible = visible | state }
-  /* Publish an index of everything applied. */
-  :: d_step { rev == h_rev && (h_e != epoch || h_s != s) ->
-       h_rev++; rev++; h_index = state; h_e = epoch; h_s = s }
-  /* Give the namespace up. Queries have stopped by now. */
-  :: s == next -> break
+  :: atomic { true -> goto give_up }
   od;
 
-release:
+serve:
+  do
+  /* Publish an index of everything applied. */
+  :: atomic { my.draft.position != my.applied ->
+       d_step { revise(my.draft); my.draft.index = my.state; my.draft.position = my.applied };
+       swap_head(OWNERS_SWAP);
+       if :: saved -> saved = false :: else -> goto give_up fi }
+  /* Pause writes, with all earlier ones settled, to release or to hand over. */
+  :: atomic {
+#ifndef BUG_LEAVE_UNSETTLED
+       my.applied == my.next ->
+#endif
+#ifndef BUG_WRITE_WHILE_LEAVING
+       my.paused = true;
+#endif
+       revise(my.draft); released(my.draft, my.next); break }
+  :: atomic { true -> goto give_up }
+  od;
+
+  /* Choose a successor, even an evicted one, and have it prepare. Queries are still answered. */
+  atomic {
+    select (successor : 0 .. NODES - 1);
+    if
+    :: d_step { HANDOVER && successor != me && roster[successor] != outside && my.draft.epoch < EPOCHS ->
+         prepare(node[successor]) }
+    :: successor = 0; goto release
+    fi };
+
+  /* Seal our own log, unless it closed. If the seal or the successor is late, just release. */
   atomic {
     if
-    :: rev == h_rev -> h_rev++; h_owner = NOBODY;
-       /* With everything indexed the epoch closes here, and needs no seal. */
-       if :: h_e == epoch && h_s == next -> h_e++; h_s = 0 :: else fi
+    :: my.draft.position < START(my.draft.epoch + 1) && log[my.next] == EMPTY -> log[my.next] = SEAL
     :: else
     fi;
-    for (i : 0 .. SLOTS - 1) { mine[i] = 0 }; i = 0; next = 0;
-    rev = 0; prev = 0; epoch = 0; state = 0; e = 0; s = 0; goto idle }
+    if :: skip :: successor = 0; goto release fi };
+
+  /* Hand over: stop serving, and only then swap in a head that is a release and a claim at once. */
+  d_step {
+#ifndef BUG_SERVE_THROUGH_HANDOVER
+    stop_serving();
+#endif
+    claimed_by(my.draft, successor); my.draft.by_handover = true };
+  atomic {
+    swap_head(OWNERS_SWAP);
+    /* The successor may act on our word at any later time or never, as if it were delayed or lost. */
+    if
+#ifdef BUG_ACCEPT_UNKNOWN_SWAP
+    :: node[successor].prepared.revision == my.draft.revision -> node[successor].accepted = true
+#else
+    :: saved && node[successor].prepared.revision == my.draft.revision -> node[successor].accepted = true
+#endif
+    :: else
+    fi;
+#ifndef BUG_SERVE_THROUGH_HANDOVER
+    goto give_up
+#endif
+  };
+#ifdef BUG_SERVE_THROUGH_HANDOVER
+  atomic { true -> goto give_up };
+#endif
+
+  /* Release: stop serving, and only then swap. Stopping is final, whatever becomes of the swap. */
+release:
+#if defined(BUG_SERVE_THROUGH_RELEASE)
+  atomic { swap_head(OWNERS_SWAP) };
+#elif defined(BUG_RESUME_AFTER_UNKNOWN_SWAP)
+  atomic { my.serving = false };
+  atomic { swap_head(OWNERS_SWAP); if :: saved -> goto give_up :: else -> my.serving = true fi };
+#else
+  atomic { stop_serving() };
+  atomic { swap_head(OWNERS_SWAP); goto give_up };
+#endif
+
+  /* Ownership, or the attempt at it, may end at any point. The head may go on naming us. */
+give_up:
+  atomic {
+    saved = false; successor = 0; my.wait = 0; clear(my.draft); stop_serving();
+    goto idle }
 }

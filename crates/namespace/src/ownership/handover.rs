@@ -2,8 +2,10 @@
 //!
 //! The successor warms its cache. The owner then pauses writes and seals its own log while the
 //! successor loads the final state. Only then does the owner stop serving, and swap in a head that
-//! is its release and the successor's claim at once. To the model this is a release followed
-//! immediately by a claim.
+//! is its release and the successor's claim at once.
+//!
+//! A prepared state must be adopted at most once, because it lacks whatever is written afterwards.
+//! So a `Prepare` must never be resent: a late copy would put the old state back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
