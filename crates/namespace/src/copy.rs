@@ -75,7 +75,7 @@ pub(crate) async fn copy(
     let namespace = registry
         .open(name, Intent { may_claim: call.may_claim, may_create: true }, call.deadline)
         .await?;
-    namespace.usage.note_request();
+    let _in_use = namespace.usage.begin_long_request();
     if let Some(outcome) = namespace.committed_receipt(call, &identity).await? {
         return Ok(outcome);
     }
@@ -96,10 +96,7 @@ pub(crate) async fn copy(
         Err(failure) => return namespace.committed_receipt(call, &identity).await?.ok_or(failure),
     };
 
-    let builds = stream::iter(works).map(|work| {
-        namespace.usage.note_request();
-        namespace.build(source, work, Some(local))
-    });
+    let builds = stream::iter(works).map(|work| namespace.build(source, work, Some(local)));
     // Neither the source's owner nor our successor keeps objects for a copy that outlasts them.
     let overtaken = |error| match error {
         Error::Damaged(reason) => {

@@ -93,7 +93,8 @@ impl Registry {
         let mut movable = Vec::new();
         for namespace in self.all_serving() {
             let record = namespace.usage.record.lock().clone();
-            if !record.is_guest || record.owned_for(now) >= SETTLING {
+            let is_settled = !record.is_guest || record.owned_for(now) >= SETTLING;
+            if is_settled && !namespace.usage.has_long_request() {
                 movable.push((record.load, namespace));
             }
         }

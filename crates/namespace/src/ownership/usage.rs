@@ -23,6 +23,8 @@ pub(crate) struct Usage {
     requests: AtomicU64,
     search_nanos: AtomicU64,
     was_searched: AtomicBool,
+    /// Requests that may outlast many ticks, and would have to start again after a move.
+    long_requests: AtomicU64,
     pub(super) record: Mutex<Record>,
 }
 
@@ -47,7 +49,27 @@ pub(super) struct Record {
     pub standby: Option<(Incarnation, Vec<ObjectId>)>,
 }
 
+/// Keeps a namespace in use until it is dropped.
+pub(crate) struct LongRequest<'a>(&'a Usage);
+
+impl Drop for LongRequest<'_> {
+    fn drop(&mut self) {
+        self.0.long_requests.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
 impl Usage {
+    /// While the request lasts, the namespace is neither idle nor shed.
+    pub fn begin_long_request(&self) -> LongRequest<'_> {
+        self.note_request();
+        self.long_requests.fetch_add(1, Ordering::Relaxed);
+        LongRequest(self)
+    }
+
+    pub(super) fn has_long_request(&self) -> bool {
+        self.long_requests.load(Ordering::Relaxed) > 0
+    }
+
     pub fn note_request(&self) {
         self.requests.fetch_add(1, Ordering::Relaxed);
     }
@@ -69,7 +91,7 @@ impl Usage {
         let work = searching.as_secs_f64() + REQUEST_WORK.as_secs_f64() * requests as f64;
         let mut record = self.record.lock();
         record.first_seen.get_or_insert(now);
-        if requests > 0 {
+        if requests > 0 || self.has_long_request() {
             record.last_used = Some(now);
         }
         if self.was_searched.swap(false, Ordering::Relaxed) {
