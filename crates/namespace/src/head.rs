@@ -69,6 +69,25 @@ pub(crate) struct SavedHead {
     pub tag: Tag,
 }
 
+/// What an observer of the bucket, such as the simulation, can tell from a stored head.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HeadSummary {
+    /// Who owns the namespace.
+    pub owner: Option<Incarnation>,
+    /// How often it has been claimed.
+    pub epoch: u32,
+    /// Whether it has been created, and not deleted since.
+    pub exists: bool,
+}
+
+impl HeadSummary {
+    /// `None` if the bytes are not a head.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let head = Head::decode(bytes).ok()?;
+        Some(Self { owner: head.owner, epoch: head.epoch.0, exists: head.contents.is_some() })
+    }
+}
+
 impl Stored for Head {
     const MAGIC: [u8; 4] = *b"FRHD";
     const VERSION: u16 = 3;

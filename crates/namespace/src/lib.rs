@@ -33,6 +33,7 @@ mod verify;
 mod write;
 
 pub use failure::Failure;
+pub use head::HeadSummary;
 pub use index::Indexer;
 pub use namespaces::{Call, Namespaces, Status};
 pub use settings::Settings;

@@ -53,6 +53,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
             tracing::info!("the faults are over");
         };
         tokio::join!(biased; faults, workload.run(end));
+        workload.finish_follow_ups().await;
         aftermath::check(&workload).await;
         metrics::counter!("simulated seconds").increment(world.now().as_secs());
         Summary { digest: world.digest(), tally: counters.tally() }

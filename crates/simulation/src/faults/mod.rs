@@ -1,4 +1,9 @@
 //! What goes wrong, and when. Faults overlap freely, and each ends by itself.
+//!
+//! Most strike at a random time. An ambush waits for one step of the protocol, and strikes there.
+
+mod ambush;
+mod moves;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::fleet::Fleet;
 use crate::workload::Workload;
-use crate::world::{Place, World, ms};
+use crate::world::{Obstruction, Phase, Place, Step, World, ms};
 
 const LONGEST_FAULT: Duration = ms(12_000);
 const MAX_PROCESSES: usize = 9;
@@ -38,10 +43,20 @@ pub(crate) enum Fault {
     StaleRoster,
     WallClockJump,
     DiskDamage,
+    /// An owner is evicted and cannot read the roster, but reaches the rest of the bucket.
+    Zombie,
+    /// A node is evicted, knows it, and cannot rejoin. Meanwhile an owner is deposed.
+    Outcast,
+    /// Some kinds of request from one process hang or fail, while the others work.
+    Obstruct,
+    /// Another fault, aimed at one of the plan's steps.
+    Ambush,
+    /// As `Depose`, with an ambush for its successor.
+    DeposeIntoAmbush,
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 14] = [
+    pub(crate) const ALL: [Self; 19] = [
         Self::Crash,
         Self::CrashAll,
         Self::Stop,
@@ -56,11 +71,20 @@ impl Fault {
         Self::StaleRoster,
         Self::WallClockJump,
         Self::DiskDamage,
+        Self::Zombie,
+        Self::Outcast,
+        Self::Obstruct,
+        Self::Ambush,
+        Self::DeposeIntoAmbush,
     ];
 }
 
 /// Strikes until `end`, and then waits for the last fault to pass.
-pub(crate) async fn run(workload: &Workload, end: Duration) {
+pub(crate) async fn run(workload: &Arc<Workload>, end: Duration) {
+    tokio::join!(biased; strike_repeatedly(workload, end), moves::run(workload, end));
+}
+
+async fn strike_repeatedly(workload: &Arc<Workload>, end: Duration) {
     let fleet = &workload.client.fleet;
     let (world, plan, mut strikes) = (&fleet.world, &fleet.plan, JoinSet::new());
     world.network.set_trouble(plan.network_trouble);
@@ -69,29 +93,56 @@ pub(crate) async fn run(workload: &Workload, end: Duration) {
         if world.now() >= end || plan.faults.is_empty() {
             break;
         }
-        let namespace = world.dice.pick(&workload.namespaces);
+        let namespace = workload.choose_namespace();
         // Owners matter most.
         let mut victims = fleet.holders(&namespace);
         victims.push(world.dice.pick(&fleet.addresses().collect::<Vec<_>>()));
-        let strike = Strike { fleet: fleet.clone(), namespace, victim: world.dice.pick(&victims) };
-        strikes.spawn(strike.of(world.dice.pick(&plan.faults)));
+        let victim = world.dice.pick(&victims);
+        let strike = Strike { workload: workload.clone(), fleet: fleet.clone(), namespace, victim };
+        let fault = world.dice.pick(&plan.faults);
+        strikes.spawn(async move { strike.of(fault).await });
         metrics::counter!("faults").increment(1);
     }
     while strikes.join_next().await.is_some() {}
     world.network.set_trouble(0.0);
 }
 
+#[derive(Clone)]
 struct Strike {
+    workload: Arc<Workload>,
     fleet: Arc<Fleet>,
     namespace: String,
     victim: usize,
 }
 
 impl Strike {
-    async fn of(self, fault: Fault) {
+    async fn of(&self, fault: Fault) {
+        tracing::info!(?fault, self.victim, "fault begins");
+        match fault {
+            Fault::Ambush => self.ambush(self.world().dice.pick(&self.fleet.plan.targets)).await,
+            Fault::DeposeIntoAmbush => {
+                let step = self.world().dice.pick(&[Step::Claim, Step::Seal, Step::LogRead]);
+                tokio::join!(biased; self.probed(self.depose()), self.ambush(step));
+            }
+            _ => self.probed(self.inflict(fault)).await,
+        }
+        tracing::info!(?fault, self.victim, "fault ends");
+    }
+
+    /// While `fault` lasts, clients may write around its victim and then ask the victim.
+    async fn probed(&self, fault: impl Future<Output = ()>) {
+        let (lasts, is_over) = tokio::sync::oneshot::channel::<()>();
+        let fault = async {
+            fault.await;
+            drop(lasts);
+        };
+        tokio::join!(biased; fault, self.workload.probe(&self.namespace, self.victim, is_over));
+    }
+
+    /// Does a fault that needs no aim.
+    async fn inflict(&self, fault: Fault) {
         let (fleet, world, victim) = (&self.fleet, self.world(), self.victim);
         let (dice, place) = (&world.dice, Place::Process(victim));
-        tracing::info!(?fault, victim, "fault begins");
         match fault {
             Fault::Crash => self.crash(&[victim]).await,
             Fault::CrashAll => self.crash(&fleet.addresses().collect::<Vec<_>>()).await,
@@ -117,8 +168,11 @@ impl Strike {
                 fleet.computer(victim).inspect(|computer| computer.set_wall_error(error_ms));
             }
             Fault::DiskDamage => fleet.disk(victim).damage(),
+            Fault::Zombie => self.zombie().await,
+            Fault::Outcast => self.outcast().await,
+            Fault::Obstruct => self.obstruct().await,
+            Fault::Ambush | Fault::DeposeIntoAmbush => unreachable!("these are aimed"),
         }
-        tracing::info!(?fault, victim, "fault ends");
     }
 
     async fn crash(&self, victims: &[usize]) {
@@ -166,6 +220,52 @@ impl Strike {
         sleep(world.dice.millis(0..=lease_ms * 2 + 500)).await;
         drop(replies);
         self.linger().await;
+    }
+
+    async fn zombie(&self) {
+        let (world, place) = (self.world(), Place::Process(self.victim));
+        let _peers = world.dice.chance(0.5).then(|| world.sever(place, Place::Processes));
+        let _deaf = world.cut(Place::Roster, place);
+        world.evict(self.victim);
+        sleep(self.fleet.plan.lease * 2).await;
+        self.linger().await;
+        self.linger().await;
+    }
+
+    async fn outcast(&self) {
+        let (world, outcast) = (self.world(), self.workload.client.any_node());
+        // Peers would add it to the roster on its behalf.
+        let _peers = world.cut(Place::Process(outcast), Place::Processes);
+        let steps = vec![Step::RosterSwap];
+        let _swaps = world.obstruct(Obstruction {
+            sender: outcast,
+            steps,
+            key: None,
+            phase: Phase::Before,
+            fails: true,
+        });
+        world.evict(outcast);
+        sleep(self.fleet.plan.lease * 2).await;
+        let victim =
+            self.fleet.holders(&self.namespace).first().map_or(self.victim, |owner| *owner);
+        Self { victim, ..self.clone() }.depose().await;
+    }
+
+    async fn obstruct(&self) {
+        let dice = &self.world().dice;
+        let share = dice.pick(&[0.2, 0.5, 1.0]);
+        // A process that cannot read the roster soon stops trying anything else.
+        let steps =
+            Step::ALL.into_iter().filter(|step| *step != Step::RosterRead && dice.chance(share));
+        let _obstructed = self.world().obstruct(Obstruction {
+            sender: self.victim,
+            steps: steps.collect(),
+            key: None,
+            phase: dice.pick(&[Phase::Before, Phase::After]),
+            fails: dice.chance(0.5),
+        });
+        // Half of them outlast the time for which a call to the bucket is retried.
+        sleep(dice.pick(&[dice.span(LONGEST_FAULT), dice.millis(5_000..=8_000)])).await;
     }
 
     async fn stale_roster(&self) {

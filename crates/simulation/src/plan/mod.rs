@@ -2,6 +2,9 @@
 //!
 //! Each seed leaves out about half of the kinds of fault and operation and takes settings to
 //! extremes (swarm testing): a run that has everything a little has nothing often enough to matter.
+//! Most seeds also have a theme, which gathers what one family of races needs.
+
+mod themes;
 
 use std::time::Duration;
 
@@ -9,7 +12,7 @@ use freshet_namespace::Settings;
 
 use crate::faults::Fault;
 use crate::workload::Action;
-use crate::world::{Dice, Temper, Weather, ms};
+use crate::world::{Dice, Step, Temper, Weather, ms};
 
 /// What a run consists of.
 #[derive(Clone, Debug)]
@@ -36,12 +39,23 @@ pub struct Plan {
     pub(crate) length: Duration,
     pub(crate) faults: Vec<Fault>,
     pub(crate) fault_gap: Duration,
+    /// The steps that ambushes wait for.
+    pub(crate) targets: Vec<Step>,
+    /// About how often an owner is made to give its namespaces up, if ever.
+    pub(crate) move_gap: Option<Duration>,
+    /// The chance that clients write around a fault's victim, and that they ask again straight after an acknowledgment.
+    pub(crate) probe_chance: f64,
+    /// Namespaces in use at any one time.
     pub(crate) namespaces: usize,
+    /// Further namespaces, which take their places one by one.
+    pub(crate) later_namespaces: usize,
     /// Writes choose among this many ids.
     pub(crate) ids: u64,
     /// Whether namespaces start as copies of a template with one very large row.
     pub(crate) has_ballast: bool,
     pub(crate) actions: Vec<Action>,
+    /// The chance that a deletion or a copy is carried out when it is drawn.
+    pub(crate) replacement_chance: f64,
     pub(crate) writers: usize,
     pub(crate) write_gap: Duration,
     pub(crate) read_gap: Duration,
@@ -64,10 +78,15 @@ impl Default for Plan {
             length: ms(10_000),
             faults: Vec::new(),
             fault_gap: ms(1_000),
+            targets: Step::ALL.to_vec(),
+            move_gap: None,
+            probe_chance: 0.0,
             namespaces: 1,
+            later_namespaces: 0,
             ids: 12,
             has_ballast: false,
             actions: vec![Action::Upsert],
+            replacement_chance: 0.3,
             writers: 2,
             write_gap: ms(100),
             read_gap: ms(50),
@@ -77,6 +96,16 @@ impl Default for Plan {
 
 impl Plan {
     pub(crate) fn draw(dice: &Dice) -> Self {
+        themes::apply_any(Self::draw_without_theme(dice), dice)
+    }
+
+    pub(crate) fn deletes_namespaces(&self) -> bool {
+        self.actions
+            .iter()
+            .any(|action| matches!(action, Action::DeleteNamespace | Action::Restore))
+    }
+
+    fn draw_without_theme(dice: &Dice) -> Self {
         let lease = ms(dice.pick(&[0, 300, 1_000, 1_000, 1_000, 3_000]));
         let weather = draw_weather(dice);
         let mut actions = vec![Action::Upsert; 3];
@@ -112,6 +141,7 @@ impl Plan {
             writers,
             write_gap: ms(dice.pick(&[20, 200, 200, 2_000])),
             read_gap: ms(dice.pick(&[30, 30, 100, longest_read_gap])),
+            ..Self::default()
         }
     }
 }
@@ -125,6 +155,7 @@ fn draw_weather(dice: &Dice) -> Weather {
         conflict: chance(),
         lost_reply: chance(),
         late_landing: chance(),
+        bytes_per_second: dice.pick(&[None, None, Some(4 << 20), Some(20 << 20)]),
     }
 }
 

@@ -1,15 +1,18 @@
 //! What the clients do while the faults strike.
 
+mod probes;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::Plan;
-use crate::client::{Attempt, Client, RESEND_LIMIT, leaves_receipt};
+use crate::client::{Attempt, CALM_PATIENCE, Client, RESEND_LIMIT, leaves_receipt};
 use crate::fleet::Fleet;
 use crate::reference::{Answer, Batch, Operation, Query, Rows, State, TEMPLATE_STAMP, vector};
 use crate::wire::{BALLAST_ID, Call};
@@ -67,6 +70,14 @@ pub(crate) struct Workload {
     /// The template and the backups, which must hold these rows for ever.
     pub(crate) frozen: Mutex<Vec<(String, Arc<Rows>)>>,
     acknowledged: Mutex<Vec<Acknowledged>>,
+    /// When the clients began.
+    began: Duration,
+    /// Places for writes beyond the plan's writers.
+    extra_writers: Semaphore,
+    /// Places for the clients that write around a fault's victim.
+    probers: Semaphore,
+    /// Requests that follow an acknowledgment, which their writer does not wait for.
+    follow_ups: Mutex<JoinSet<()>>,
 }
 
 impl Workload {
@@ -91,7 +102,8 @@ impl Workload {
             founder.perform(TEMPLATE, write.clone()).await;
             founder.fleet.kill(0);
         }
-        let namespaces: Vec<_> = (1..=plan.namespaces).map(|length| "a".repeat(length)).collect();
+        let count = plan.namespaces + plan.later_namespaces;
+        let namespaces: Vec<_> = (1..=count).map(|length| "a".repeat(length)).collect();
         let client = Client::new(Fleet::launch(world, plan));
         if has_ballast {
             for namespace in &namespaces {
@@ -105,6 +117,10 @@ impl Workload {
             namespaces,
             frozen: Mutex::new(vec![(TEMPLATE.into(), template)]),
             acknowledged: Mutex::default(),
+            began: world.now(),
+            extra_writers: Semaphore::new(probes::MAX_EXTRA_WRITERS),
+            probers: Semaphore::new(probes::MAX_PROBERS),
+            follow_ups: Mutex::default(),
         }
     }
 
@@ -113,7 +129,7 @@ impl Workload {
         let (world, plan) = (&self.client.fleet.world, self.plan());
         let writer = async |_| {
             while world.now() < end {
-                self.write(&world.dice.pick(&self.namespaces)).await;
+                self.write(&self.choose_namespace(), None).await;
                 sleep(world.dice.span(plan.write_gap * 4)).await;
             }
         };
@@ -121,7 +137,7 @@ impl Workload {
         let readers = async {
             let mut reads = JoinSet::new();
             while world.now() < end {
-                reads.spawn(self.clone().read());
+                reads.spawn(self.clone().read_anywhere());
                 sleep(world.dice.millis(0..=plan.read_gap.as_millis() as u64 * 2)).await;
             }
             while reads.join_next().await.is_some() {}
@@ -129,13 +145,28 @@ impl Workload {
         tokio::join!(biased; join_all((0..plan.writers).map(writer)), readers);
     }
 
-    async fn read(self: Arc<Self>) {
+    /// One of the namespaces now in use. They give way to the later ones at an even pace.
+    pub(crate) fn choose_namespace(&self) -> String {
+        let Plan { namespaces, later_namespaces, length, .. } = *self.plan();
+        let progress = (self.client.fleet.world.now() - self.began).div_duration_f64(length);
+        let first = later_namespaces.min((progress * (later_namespaces + 1) as f64) as usize);
+        self.dice().pick(&self.namespaces[first..first + namespaces])
+    }
+
+    async fn read_anywhere(self: Arc<Self>) {
+        // Some reads go to namespaces that are idle by now, or do not exist yet.
+        let dice = self.dice();
+        let namespace =
+            if dice.chance(0.05) { dice.pick(&self.namespaces) } else { self.choose_namespace() };
+        self.read(self.choose_node(&namespace), &namespace).await;
+    }
+
+    async fn read(&self, node: usize, namespace: &str) {
         let (client, dice) = (&self.client, self.dice());
-        let (namespace, patience) = (dice.pick(&self.namespaces), dice.millis(500..=12_000));
-        let node = self.choose_node(&namespace);
+        let patience = dice.millis(500..=12_000);
         let operation = match dice.within(0..=19) {
             0 => Operation::Listed,
-            1 => return self.hint(node, &namespace, patience).await,
+            1 => return self.hint(node, namespace, patience).await,
             2 => Operation::Exists,
             3 | 4 => Operation::Read(Query::Count(dice.within(1..=SCORES))),
             5..=11 => Operation::Read(Query::Nearest {
@@ -146,7 +177,7 @@ impl Workload {
             }),
             _ => Operation::Read(Query::All),
         };
-        client.try_once(node, &namespace, operation, patience).await;
+        client.try_once(node, namespace, operation, patience).await;
     }
 
     /// Stale answers come from nodes that believe they are the owner, so those get extra traffic.
@@ -165,7 +196,8 @@ impl Workload {
         }
     }
 
-    async fn write(&self, namespace: &str) {
+    /// Does one of the plan's actions, through the node `via` if that is given and can be done.
+    async fn write(self: &Arc<Self>, namespace: &str, via: Option<usize>) {
         let dice = self.dice();
         let plain = Batch { stamp: self.client.unique(), score: self.score(), ..Batch::default() };
         let batch = match dice.pick(&self.plan().actions) {
@@ -179,31 +211,46 @@ impl Workload {
             }
             Action::Duplicate => return self.duplicate().await,
             // These are rarer, to leave a namespace time to grow.
-            _ if dice.chance(0.7) => return,
+            _ if !dice.chance(self.plan().replacement_chance) => return,
             // And even under a key they can be left in doubt.
             _ if self.client.writes_in_doubt(namespace) >= 2 * MAX_IN_DOUBT => return,
-            Action::DeleteNamespace => return self.submit(namespace, Operation::Delete).await,
+            Action::DeleteNamespace => return self.submit(namespace, Operation::Delete, via).await,
             Action::Restore => {
-                self.submit(namespace, Operation::Delete).await;
+                self.submit(namespace, Operation::Delete, via).await;
                 let (template, rows) = self.frozen.lock()[0].clone();
-                return self.submit(namespace, Operation::Copy(template, rows)).await;
+                return self.submit(namespace, Operation::Copy(template, rows), via).await;
             }
             Action::BackUp => return self.back_up(namespace).await,
         };
-        self.submit(namespace, Operation::Write(batch)).await;
+        self.submit(namespace, Operation::Write(batch), via).await;
     }
 
-    async fn submit(&self, namespace: &str, mut operation: Operation) {
+    async fn submit(self: &Arc<Self>, namespace: &str, operation: Operation, via: Option<usize>) {
+        if self.send_change(namespace, operation, via).await {
+            self.follow_up(namespace);
+        }
+    }
+
+    /// True if it was answered.
+    async fn send_change(
+        &self,
+        namespace: &str,
+        mut operation: Operation,
+        via: Option<usize>,
+    ) -> bool {
         let (client, dice) = (&self.client, self.dice());
-        let may_be_left_in_doubt = client.writes_in_doubt(namespace) < MAX_IN_DOUBT;
-        if may_be_left_in_doubt && dice.chance(0.5) {
-            let (node, patience) = (self.choose_node(namespace), dice.millis(200..=8_000));
-            client.try_once(node, namespace, operation, patience).await;
-            return;
+        let may_be_left_in_doubt = self.may_be_left_in_doubt(namespace);
+        if may_be_left_in_doubt && (via.is_some() || dice.chance(0.5)) {
+            let (node, patience) = match via {
+                Some(node) => (node, CALM_PATIENCE),
+                None => (self.choose_node(namespace), dice.millis(200..=8_000)),
+            };
+            let attempt = client.try_once(node, namespace, operation, patience).await;
+            return matches!(attempt, Attempt::Answered(_));
         }
         if may_be_left_in_doubt && dice.chance(0.4) {
             client.perform_as_sdk(namespace, operation).await;
-            return;
+            return true;
         }
         if let Operation::Write(batch) = &mut operation
             && !may_be_left_in_doubt
@@ -218,6 +265,11 @@ impl Workload {
             let namespace = namespace.into();
             self.acknowledged.lock().push(Acknowledged { key, sent, namespace, operation, answer });
         }
+        true
+    }
+
+    fn may_be_left_in_doubt(&self, namespace: &str) -> bool {
+        self.client.writes_in_doubt(namespace) < MAX_IN_DOUBT
     }
 
     /// It is not recorded, so any effect that it has is a violation.

@@ -3,10 +3,12 @@
 //! Everything runs on one thread and on Tokio's paused clock, and all chance comes from one seed,
 //! so a run is a function of its seed and the code. Faults are guards: they last until dropped.
 
+mod bandwidth;
 mod dice;
 mod disk;
 mod machine;
 mod network;
+mod steps;
 mod store;
 
 use std::cell::RefCell;
@@ -22,6 +24,7 @@ pub use dice::Dice;
 pub use disk::CacheDisk;
 pub use machine::{Computer, Pause, Temper};
 pub use network::{Cut, Network, Place};
+pub(crate) use steps::{Obstruction, Phase, Step};
 pub use store::{Request, Storage, Verb, Weather};
 
 thread_local! {
@@ -42,6 +45,8 @@ pub struct World {
     pub network: Network,
     /// The bucket.
     pub storage: Storage,
+    hazards: steps::Hazards,
+    links: bandwidth::Links,
     began: tokio::time::Instant,
     digest: Mutex<DefaultHasher>,
 }
@@ -89,6 +94,8 @@ pub fn run<T>(seed: u64, story: impl AsyncFnOnce(Arc<World>) -> T) -> Result<T, 
             dice: Dice::new(seed),
             network: Network::default(),
             storage: Storage::default(),
+            hazards: Default::default(),
+            links: Default::default(),
             began: tokio::time::Instant::now(),
             digest: Mutex::default(),
         });

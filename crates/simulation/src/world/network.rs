@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
-use super::{World, ms};
+use super::steps::Passage;
+use super::{Phase, Step, World, ms};
 
 /// The longest that an unlucky message is held up.
 const LONGEST_HOLD_UP: Duration = ms(4_000);
@@ -109,7 +110,7 @@ impl World {
 
     /// How the process at `address` calls its peers, whose addresses are numbers too.
     pub fn transport(self: &Arc<Self>, address: usize) -> Arc<dyn Transport> {
-        Arc::new(Dialer { world: self.clone(), from: Place::Process(address) })
+        Arc::new(Dialer { world: self.clone(), address })
     }
 
     /// One request and its reply. `accept` runs on arrival, and gives the callee's host and work,
@@ -171,7 +172,22 @@ async fn serve<T: Send + 'static>(
 
 struct Dialer {
     world: Arc<World>,
-    from: Place,
+    address: usize,
+}
+
+impl Dialer {
+    /// Takes a call past any trap or obstruction. The failure detector's calls meet none.
+    async fn pass(&self, service: Service, phase: Phase) -> Result<(), CallError> {
+        let step = match service {
+            Service::Cluster => return Ok(()),
+            Service::Forward => Step::Forward,
+            Service::Namespace => Step::PeerCall,
+            Service::Job => Step::Job,
+        };
+        let passage = Passage { sender: self.address, step, key: String::new() };
+        let passed = self.world.pass(&passage, phase).await;
+        if passed { Ok(()) } else { Err(CallError::NoReply("connection reset".into())) }
+    }
 }
 
 #[async_trait]
@@ -191,7 +207,12 @@ impl Transport for Dialer {
             let work = async move { callee.answer(incarnation, service, body).await };
             Some((host, Box::pin(work) as BoxFuture<Option<Bytes>>))
         };
-        let reply = self.world.exchange(self.from, Place::Process(address), accept).await?;
+        self.pass(service, Phase::Before).await?;
+        let reply = self
+            .world
+            .exchange(Place::Process(self.address), Place::Process(address), accept)
+            .await?;
+        self.pass(service, Phase::After).await?;
         reply.ok_or_else(|| CallError::NotDelivered("another incarnation listens there".into()))
     }
 }

@@ -18,7 +18,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{Place, World, ms};
+use super::steps::Passage;
+use super::{Phase, Place, World, ms};
 
 const LISTING_SLOWNESS: u32 = 10;
 const LONGEST_SLOW_LEG: Duration = ms(3_000);
@@ -39,6 +40,8 @@ pub struct Weather {
     pub lost_reply: f64,
     /// A write fails, and is applied later.
     pub late_landing: f64,
+    /// What each process can send and receive in all, if there is a limit.
+    pub bytes_per_second: Option<u64>,
 }
 
 impl Weather {
@@ -52,6 +55,7 @@ impl Weather {
             conflict: none,
             lost_reply: none,
             late_landing: none,
+            bytes_per_second: None,
         }
     }
 }
@@ -138,7 +142,7 @@ impl Storage {
 impl World {
     /// The bucket as the process at `address` reaches it.
     pub fn bucket(self: &Arc<Self>, address: usize, host: &Host) -> Bucket {
-        let connection = Connection { world: self.clone(), from: Place::Process(address) };
+        let connection = Connection { world: self.clone(), address };
         Bucket::new(host.clone(), Arc::new(connection))
     }
 
@@ -153,10 +157,17 @@ impl World {
     }
 }
 
+/// One request's way to the bucket and back.
+struct Trip {
+    passage: Passage,
+    body_bytes: usize,
+    legs: [Duration; 2],
+}
+
 #[derive(Clone)]
 struct Connection {
     world: Arc<World>,
-    from: Place,
+    address: usize,
 }
 
 impl Connection {
@@ -164,10 +175,21 @@ impl Connection {
         self.world.dice.chance(chance(&self.world.storage.weather.lock()))
     }
 
-    /// Records a request, and returns how long it and its reply will travel.
-    fn send(&self, verb: Verb, key: &str) -> [Duration; 2] {
+    fn place(&self) -> Place {
+        Place::Process(self.address)
+    }
+
+    async fn transfer(&self, bytes: usize) {
+        let limit = self.world.storage.weather.lock().bytes_per_second;
+        if let Some(bytes_per_second) = limit {
+            self.world.transfer(self.address, bytes, bytes_per_second).await;
+        }
+    }
+
+    /// Records a request, and decides how long it and its reply will travel.
+    fn send(&self, verb: Verb, key: &str, body: &[u8]) -> Trip {
         let (world, dice) = (&self.world, &self.world.dice);
-        world.note((self.from, verb, key));
+        world.note((self.place(), verb, key));
         world.storage.requests.lock().push(Request { at: world.now(), verb, key: key.into() });
         let latency = dice.millis(world.storage.weather.lock().latency_ms.clone());
         let latency = latency * if verb == Verb::List { LISTING_SLOWNESS } else { 1 };
@@ -176,34 +198,41 @@ impl Connection {
         if self.happens(|weather| weather.slow) {
             legs[dice.pick(&[0, 1])] += dice.millis(0..=LONGEST_SLOW_LEG.as_millis() as u64);
         }
-        legs
+        Trip {
+            passage: world.classify(self.address, verb, key, body),
+            body_bytes: body.len(),
+            legs,
+        }
     }
 
     async fn round_trip<T>(
         &self,
-        [outward, homeward]: [Duration; 2],
+        Trip { passage, body_bytes, legs: [outward, homeward] }: Trip,
         apply: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
+        self.transfer(body_bytes).await;
         sleep(outward).await;
-        self.world.network.cross(self.from, Place::Bucket).await;
-        let is_unavailable = self.happens(|weather| weather.unavailable);
+        self.world.network.cross(self.place(), Place::Bucket).await;
+        let is_unavailable = !self.world.pass(&passage, Phase::Before).await
+            || self.happens(|weather| weather.unavailable);
         let outcome = if is_unavailable { Err(failed("503")) } else { apply.await };
+        let is_heard = self.world.pass(&passage, Phase::After).await;
         sleep(homeward).await;
-        self.world.network.cross(Place::Bucket, self.from).await;
-        outcome
+        self.world.network.cross(Place::Bucket, self.place()).await;
+        if is_heard { outcome } else { Err(failed("reset")) }
     }
 
     async fn write<T: Send + 'static>(
         &self,
-        mut legs: [Duration; 2],
+        mut trip: Trip,
         apply: impl Future<Output = Result<T, StoreError>> + Send + 'static,
     ) -> Result<T, StoreError> {
-        let (this, usual) = (self.clone(), legs[0] + legs[1]);
+        let (this, usual) = (self.clone(), trip.legs[0] + trip.legs[1]);
         let is_late = self.happens(|weather| weather.late_landing);
         if is_late {
-            legs[0] += usual + self.world.dice.span(LATEST_LANDING);
+            trip.legs[0] += usual + self.world.dice.span(LATEST_LANDING);
         }
-        let request = tokio::spawn(async move { this.round_trip(legs, apply).await });
+        let request = tokio::spawn(async move { this.round_trip(trip, apply).await });
         if is_late {
             sleep(usual).await;
             return Err(failed("timed out"));
@@ -225,17 +254,20 @@ impl Store for Connection {
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, StoreError> {
         let get = self.world.storage.objects.get(key, range);
-        let outcome = self.round_trip(self.send(Verb::Get, key), get).await;
+        let outcome = self.round_trip(self.send(Verb::Get, key, &[]), get).await;
+        if let Ok(Some(object)) = &outcome {
+            self.transfer(object.body.len()).await;
+        }
         if key == ROSTER_KEY {
-            self.world.network.cross(Place::Roster, self.from).await;
+            self.world.network.cross(Place::Roster, self.place()).await;
         }
         outcome
     }
 
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
-        let (legs, key) = (self.send(Verb::Put, key), key.to_owned());
+        let (trip, key) = (self.send(Verb::Put, key, &body), key.to_owned());
         let conflicts = when != Precondition::None && self.happens(|weather| weather.conflict);
-        let Self { world, from } = self.clone();
+        let Self { world, address: from } = self.clone();
         world.note(&body);
         let (sent, name) = (world.now(), key.clone());
         let apply = async move {
@@ -244,22 +276,22 @@ impl Store for Connection {
             if outcome.is_ok() {
                 world.storage.strays.lock().insert(key.clone(), world.now() - sent);
             }
-            tracing::debug!(?from, key, is_saved = outcome.is_ok(), "put");
+            tracing::debug!(from, key, is_saved = outcome.is_ok(), "put");
             outcome
         };
-        let tag = self.write(legs, apply).await?;
+        let tag = self.write(trip, apply).await?;
         self.world.storage.strays.lock().remove(&name);
         Ok(tag)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let legs = self.send(Verb::Delete, keys.first().map_or("", String::as_str));
-        let (Self { world, from }, keys) = (self.clone(), keys.to_vec());
+        let trip = self.send(Verb::Delete, keys.first().map_or("", String::as_str), &[]);
+        let (Self { world, address: from }, keys) = (self.clone(), keys.to_vec());
         let apply = async move {
-            tracing::debug!(?from, ?keys, "delete");
+            tracing::debug!(from, ?keys, "delete");
             world.storage.objects.delete(&keys).await
         };
-        self.write(legs, apply).await
+        self.write(trip, apply).await
     }
 
     async fn list(
@@ -269,6 +301,6 @@ impl Store for Connection {
         limit: usize,
     ) -> Result<Vec<Listed>, StoreError> {
         let list = self.world.storage.objects.list(prefix, after, limit);
-        self.round_trip(self.send(Verb::List, prefix), list).await
+        self.round_trip(self.send(Verb::List, prefix, &[]), list).await
     }
 }

@@ -1,0 +1,136 @@
+//! Themes: each bends a drawn plan towards one family of races.
+//!
+//! A race needs several things at once, and also a cluster healthy enough to acknowledge writes
+//! meanwhile. So a theme adds what its family needs, and takes most other trouble away.
+
+use super::Plan;
+use crate::faults::Fault;
+use crate::workload::Action;
+use crate::world::{Dice, Step, Weather, ms};
+
+type Theme = fn(Plan, &Dice) -> Plan;
+
+const THEMES: [(&str, Theme); 5] = [
+    ("none", |plan, _| plan),
+    ("moves", moves),
+    ("takeovers", takeovers),
+    ("lifecycles", lifecycles),
+    ("indexing", indexing),
+];
+
+pub(super) fn apply_any(plan: Plan, dice: &Dice) -> Plan {
+    let (name, theme) = dice.pick(&THEMES);
+    metrics::counter!("runs with theme", "name" => name).increment(1);
+    theme(plan, dice)
+}
+
+/// Handovers, releases and shedding without end, with faults at their steps.
+fn moves(plan: Plan, dice: &Dice) -> Plan {
+    let steps = [
+        Step::Handover,
+        Step::Release,
+        Step::Seal,
+        Step::PeerCall,
+        Step::Claim,
+        Step::HeadRead,
+        Step::Forward,
+    ];
+    let mut plan = aimed_at(&steps, plan, dice);
+    plan.targets.push(dice.pick(&[Step::Handover, Step::Release]));
+    Plan { move_gap: Some(ms(dice.pick(&[500, 2_000]))), ..plan }
+}
+
+/// Owners that are replaced without knowing it, with clocks as far apart as is allowed.
+fn takeovers(plan: Plan, dice: &Dice) -> Plan {
+    let steps =
+        [Step::RosterRead, Step::RosterSwap, Step::Append, Step::Claim, Step::Seal, Step::Forward];
+    let mut plan = aimed_at(&steps, plan, dice);
+    let faults = [
+        Fault::Depose,
+        Fault::Zombie,
+        Fault::Outcast,
+        Fault::DeposeTwice,
+        Fault::DeposeIntoAmbush,
+        Fault::StaleRoster,
+    ];
+    plan.faults.extend(some_of(&faults, dice));
+    // Only a long quarantine has room for a whole open to fail and be tried again.
+    let lease = ms(dice.pick(&[0, 1_000, 3_000, 3_000, 10_000]));
+    if lease > ms(3_000) {
+        plan.faults.push(Fault::DeposeIntoAmbush);
+        (plan.length, plan.fault_gap, plan.read_gap) = (plan.length * 3, lease, ms(200));
+    }
+    Plan { lease, clock_rates: vec![0.9, 1.1], ..plan }
+}
+
+/// Namespaces that are created, deleted and copied all the time, and requests that are resent.
+fn lifecycles(plan: Plan, dice: &Dice) -> Plan {
+    let steps =
+        [Step::HeadMiss, Step::Creation, Step::Deletion, Step::Claim, Step::Upload, Step::Publish];
+    let mut plan = aimed_at(&steps, plan, dice);
+    plan.faults.extend(some_of(&[Fault::Zombie, Fault::Depose, Fault::Ambush], dice));
+    plan.actions = vec![Action::Upsert, Action::DeleteNamespace, Action::Duplicate];
+    plan.actions
+        .extend(some_of(&[Action::Restore, Action::BackUp, Action::Mixed, Action::ByFilter], dice));
+    Plan {
+        replacement_chance: dice.pick(&[0.3, 1.0]),
+        later_namespaces: dice.pick(&[3, 10]),
+        has_ballast: false,
+        ..plan
+    }
+}
+
+/// Folds and merges that overlap, and namespaces that are reopened between them.
+fn indexing(plan: Plan, dice: &Dice) -> Plan {
+    let steps = [
+        Step::Publish,
+        Step::Upload,
+        Step::Download,
+        Step::Job,
+        Step::Marker,
+        Step::List,
+        Step::Delete,
+    ];
+    let mut plan = aimed_at(&steps, plan, dice);
+    plan.settings.backlog_limit_bytes = dice.pick(&[4 << 10, 8 << 10]);
+    plan.actions.extend([Action::Remove, Action::Remove]);
+    let has_ballast = dice.chance(0.4);
+    Plan {
+        has_ballast,
+        later_namespaces: if has_ballast { 0 } else { 5 },
+        ids: 40,
+        write_gap: ms(dice.pick(&[20, 200])),
+        fault_gap: ms(dice.pick(&[2_000, 5_000])),
+        move_gap: Some(ms(dice.pick(&[1_000, 3_000]))),
+        ..plan
+    }
+}
+
+/// A few nodes, few writers and many probes, with ambushes at some of `steps` and little else.
+fn aimed_at(steps: &[Step], mut plan: Plan, dice: &Dice) -> Plan {
+    if dice.chance(0.7) {
+        let bytes_per_second = plan.weather.bytes_per_second;
+        plan.weather = Weather { bytes_per_second, ..Weather::fair(plan.weather.latency_ms) };
+        plan.network_trouble = 0.0;
+    }
+    plan.faults.truncate(dice.pick(&[0, 0, 1]));
+    plan.faults.extend([Fault::Ambush; 2]);
+    Plan {
+        nodes: dice.pick(&[2, 3, 3, 4]),
+        targets: some_of(steps, dice),
+        probe_chance: 1.0,
+        fault_gap: ms(dice.pick(&[1_000, 2_000, 4_000])),
+        namespaces: dice.pick(&[1, 1, 2]),
+        later_namespaces: if plan.has_ballast { 0 } else { dice.pick(&[0, 3]) },
+        writers: dice.pick(&[1, 2]),
+        read_gap: ms(dice.pick(&[50, 100])),
+        ..plan
+    }
+}
+
+/// At least one of `choices`.
+fn some_of<T: Copy>(choices: &[T], dice: &Dice) -> Vec<T> {
+    let mut chosen = vec![dice.pick(choices)];
+    chosen.extend(choices.iter().filter(|_| dice.chance(0.25)));
+    chosen
+}

@@ -1,0 +1,219 @@
+//! The steps of the protocol as the bucket and the network see them, so that faults can be aimed.
+//!
+//! A swap takes a few milliseconds of a run, so a fault at a random time almost never meets one.
+//! Instead, a trap catches the next request of a chosen kind, just before or just after it takes
+//! effect, and holds it while the fault strikes. An obstruction holds or fails every such request.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_cluster::ROSTER_KEY;
+use freshet_namespace::HeadSummary;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+
+use super::{Verb, World};
+
+const SEAL_BYTES: usize = 32;
+
+/// What a request is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    RosterRead,
+    RosterSwap,
+    HeadRead,
+    /// A read of a head that shows no namespace.
+    HeadMiss,
+    Claim,
+    Handover,
+    Release,
+    /// A swap of the head after which the namespace exists: its first write, or a copy.
+    Creation,
+    Deletion,
+    /// Any other swap of a head.
+    Publish,
+    Append,
+    Seal,
+    LogRead,
+    /// A PUT of a segment or of receipts.
+    Upload,
+    Download,
+    /// Any request for an object that belongs to no namespace's state, such as a marker.
+    Marker,
+    List,
+    Delete,
+    /// A call between nodes about a namespace, as in a handover or a copy.
+    PeerCall,
+    Forward,
+    Job,
+}
+
+impl Step {
+    #[rustfmt::skip]
+    pub(crate) const ALL: [Self; 21] = [
+        Self::RosterRead, Self::RosterSwap, Self::HeadRead, Self::HeadMiss, Self::Claim,
+        Self::Handover, Self::Release, Self::Creation, Self::Deletion, Self::Publish, Self::Append,
+        Self::Seal, Self::LogRead, Self::Upload, Self::Download, Self::Marker, Self::List,
+        Self::Delete, Self::PeerCall, Self::Forward, Self::Job,
+    ];
+}
+
+/// Where a request is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// It has been sent, and has had no effect yet.
+    Before,
+    /// It has taken effect, and its sender does not know.
+    After,
+}
+
+/// One request on its way.
+#[derive(Clone, Debug)]
+pub(crate) struct Passage {
+    pub(crate) sender: usize,
+    pub(crate) step: Step,
+    /// Empty for a call to a peer.
+    pub(crate) key: String,
+}
+
+impl Passage {
+    /// The namespace that its key belongs to, if any.
+    pub(crate) fn namespace(&self) -> Option<&str> {
+        self.key.split('/').nth(1)
+    }
+}
+
+/// A request in a trap. Dropping this lets it go on.
+pub(crate) struct Caught {
+    pub(crate) passage: Passage,
+    fails: oneshot::Sender<()>,
+}
+
+impl Caught {
+    /// Gives the sender an error instead.
+    pub(crate) fn fail(self) {
+        let _ = self.fails.send(());
+    }
+}
+
+/// What happens to one process's requests of some kinds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Obstruction {
+    pub(crate) sender: usize,
+    pub(crate) steps: Vec<Step>,
+    /// If given, requests for other keys pass.
+    pub(crate) key: Option<String>,
+    pub(crate) phase: Phase,
+    /// Otherwise they are held until the obstruction ends.
+    pub(crate) fails: bool,
+}
+
+/// Keeps an obstruction in place.
+pub(crate) struct Obstructed(Arc<World>, Obstruction);
+
+impl Drop for Obstructed {
+    fn drop(&mut self) {
+        let mut obstructions = self.0.hazards.obstructions.lock();
+        if let Some(index) = obstructions.iter().position(|it| *it == self.1) {
+            obstructions.remove(index);
+        }
+        self.0.hazards.cleared.notify_waiters();
+    }
+}
+
+/// The traps and obstructions that are in place.
+#[derive(Default)]
+pub(super) struct Hazards {
+    traps: Mutex<Vec<(Step, Phase, oneshot::Sender<Caught>)>>,
+    obstructions: Mutex<Vec<Obstruction>>,
+    cleared: Notify,
+}
+
+impl World {
+    /// Catches the next request of this kind from any process. Dropping the future removes the trap.
+    pub(crate) async fn trap(&self, step: Step, phase: Phase) -> Option<Caught> {
+        let (sender, caught) = oneshot::channel();
+        self.hazards.traps.lock().push((step, phase, sender));
+        caught.await.ok()
+    }
+
+    pub(crate) fn obstruct(self: &Arc<Self>, obstruction: Obstruction) -> Obstructed {
+        self.hazards.obstructions.lock().push(obstruction.clone());
+        Obstructed(self.clone(), obstruction)
+    }
+
+    /// Takes a request past any trap or obstruction. False if it is to fail.
+    pub(super) async fn pass(&self, passage: &Passage, phase: Phase) -> bool {
+        if let Some(trap) = self.spring_trap(passage.step, phase) {
+            let (fails, failed) = oneshot::channel();
+            let _ = trap.send(Caught { passage: passage.clone(), fails });
+            if failed.await.is_ok() {
+                return false;
+            }
+        }
+        let applies = |it: &&Obstruction| {
+            it.sender == passage.sender
+                && it.phase == phase
+                && it.steps.contains(&passage.step)
+                && it.key.as_ref().is_none_or(|key| *key == passage.key)
+        };
+        loop {
+            let cleared = self.hazards.cleared.notified();
+            let fails = self.hazards.obstructions.lock().iter().find(applies).map(|it| it.fails);
+            match fails {
+                Some(false) => cleared.await,
+                _ => return fails.is_none(),
+            }
+        }
+    }
+
+    fn spring_trap(&self, step: Step, phase: Phase) -> Option<oneshot::Sender<Caught>> {
+        let mut traps = self.hazards.traps.lock();
+        traps.retain(|(.., trap)| !trap.is_closed());
+        let index = traps.iter().position(|trap| (trap.0, trap.1) == (step, phase))?;
+        Some(traps.remove(index).2)
+    }
+
+    /// Says what a request to the bucket is for. Only a PUT has a `body`.
+    pub(super) fn classify(&self, sender: usize, verb: Verb, key: &str, body: &[u8]) -> Passage {
+        let mut folders = key.split('/');
+        let (top, kind) = (folders.next(), folders.nth(1));
+        let step = match (verb, top, kind) {
+            (Verb::List, ..) => Step::List,
+            (Verb::Delete, ..) => Step::Delete,
+            (Verb::Get, ..) if key == ROSTER_KEY => Step::RosterRead,
+            (Verb::Put, ..) if key == ROSTER_KEY => Step::RosterSwap,
+            (Verb::Get, Some("heads"), _) if self.head(key).exists => Step::HeadRead,
+            (Verb::Get, Some("heads"), _) => Step::HeadMiss,
+            (Verb::Put, Some("heads"), _) => self.classify_swap(sender, key, body),
+            (Verb::Get, Some("namespaces"), Some("log")) => Step::LogRead,
+            (Verb::Put, Some("namespaces"), Some("log")) if body.len() == SEAL_BYTES => Step::Seal,
+            (Verb::Put, Some("namespaces"), Some("log")) => Step::Append,
+            (Verb::Get, Some("namespaces"), _) => Step::Download,
+            (Verb::Put, Some("namespaces"), _) => Step::Upload,
+            _ => Step::Marker,
+        };
+        Passage { sender, step, key: key.into() }
+    }
+
+    fn classify_swap(&self, sender: usize, key: &str, body: &[u8]) -> Step {
+        let (old, new) = (self.head(key), HeadSummary::decode(body).unwrap_or_default());
+        let Some(owner) = new.owner else { return Step::Release };
+        if new.epoch != old.epoch {
+            let mut members = self.storage.roster().into_iter().flat_map(|roster| roster.members);
+            let named = members.find(|member| member.incarnation == owner);
+            let names_another = named.is_some_and(|member| member.address != sender.to_string());
+            return if names_another { Step::Handover } else { Step::Claim };
+        }
+        match (old.exists, new.exists) {
+            (false, true) => Step::Creation,
+            (true, false) => Step::Deletion,
+            _ => Step::Publish,
+        }
+    }
+
+    fn head(&self, key: &str) -> HeadSummary {
+        let body: Option<Bytes> = self.storage.read(key);
+        body.and_then(|body| HeadSummary::decode(&body)).unwrap_or_default()
+    }
+}
