@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 
 use crate::attempts::{Attempts, Kind, NO_REPLY};
-use crate::{Listed, Object, Precondition, Store, StoreError};
+use crate::{Doubt, Listed, Object, Precondition, Store, StoreError};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
 pub(crate) const PART_BYTES: u64 = 2 << 20;
@@ -47,6 +47,7 @@ pub struct Bucket {
     pub(crate) host: Host,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) kinds: Arc<Kinds>,
+    pub(crate) doubt: Doubt,
 }
 
 impl Bucket {
@@ -61,7 +62,12 @@ impl Bucket {
             delete: Kind::patient("delete", 64, Duration::from_secs(2)),
             list: Kind::patient("list", 64, Duration::from_secs(4)),
         };
-        Self { host, store, kinds: Arc::new(kinds) }
+        Self { host, store, kinds: Arc::new(kinds), doubt: Doubt::default() }
+    }
+
+    /// The same bucket, raising `doubt` whenever one of its PUTs may yet land unobserved.
+    pub fn reporting_to(&self, doubt: &Doubt) -> Self {
+        Self { doubt: doubt.clone(), ..self.clone() }
     }
 
     /// The whole object, as of some moment during the call. Hedged.
@@ -118,10 +124,12 @@ impl Bucket {
         let size = AtomicU64::new(body.len() as u64);
         if body.len() >= LARGE_PUT_BYTES {
             return self
-                .call(&self.kinds.large_put, &size, || self.store.put_large(key, body.clone()))
+                .call(&self.kinds.large_put, &size, || {
+                    self.doubt.watch(self.store.put_large(key, body.clone()))
+                })
                 .await;
         }
-        let attempt = || self.store.put(key, body.clone(), Precondition::None);
+        let attempt = || self.doubt.watch(self.store.put(key, body.clone(), Precondition::None));
         self.call(&self.kinds.put, &size, attempt).await.map(drop)
     }
 

@@ -6,17 +6,21 @@
 mod attempts;
 mod bucket;
 mod cache;
+mod doubt;
 mod memory_store;
 mod pace;
 mod probe;
 mod s3;
 mod settle;
 mod store;
+mod upload_note;
 
 pub use bucket::{Bucket, Unreachable};
 pub use cache::{Cache, Disk, FetchError, Fetched};
+pub use doubt::Doubt;
 pub use memory_store::MemoryStore;
 pub use probe::ProbeError;
 pub use s3::{BadSettings, S3Store};
 pub use settle::{Created, Swapped};
 pub use store::{Listed, Object, Precondition, Store, StoreError, Tag};
+pub use upload_note::parse_upload_note;

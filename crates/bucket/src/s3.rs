@@ -21,7 +21,7 @@ use object_store::{
 };
 
 use crate::attempts::NO_REPLY;
-use crate::{Listed, Object, Precondition, Store, StoreError, Tag};
+use crate::{Listed, Object, Precondition, Store, StoreError, Tag, parse_upload_note, upload_note};
 
 /// S3 closes a connection idle for about 20 s. A PUT that meets that close is of unknown outcome.
 const IDLE_CONNECTION_LIMIT: Duration = Duration::from_secs(15);
@@ -96,6 +96,18 @@ impl S3Store {
         Path::parse(format!("{}{key}", self.root)).map_err(failed)
     }
 
+    async fn delete_objects(&self, keys: &[String]) -> Result<(), StoreError> {
+        let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
+        let mut outcomes = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(_) | Err(Error::NotFound { .. }) => {}
+                Err(error) => return Err(failed(error)),
+            }
+        }
+        Ok(())
+    }
+
     async fn read(
         &self,
         key: &str,
@@ -158,6 +170,8 @@ impl Store for S3Store {
         let path = self.path(key)?;
         let id = self.client.create_multipart(&path).await.map_err(failed)?;
         let mut upload = Upload { client: self.client.clone(), path, id, complete: false };
+        let note = upload_note::key(key, &upload.id);
+        self.put(&note, Bytes::new(), Precondition::None).await?;
         let parts = stream::iter(0..body.len().div_ceil(UPLOAD_PART_BYTES))
             .map(|index| upload.put_part(index, &body))
             .buffered(UPLOAD_PARTS_IN_FLIGHT)
@@ -165,19 +179,19 @@ impl Store for S3Store {
             .await?;
         self.client.complete_multipart(&upload.path, &upload.id, parts).await.map_err(failed)?;
         upload.complete = true;
-        Ok(())
+        self.delete_objects(&[note]).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
-        let mut outcomes = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
-        while let Some(outcome) = outcomes.next().await {
-            match outcome {
-                Ok(_) | Err(Error::NotFound { .. }) => {}
-                Err(error) => return Err(failed(error)),
+        for (object, id) in keys.iter().filter_map(|key| parse_upload_note(key)) {
+            match self.client.abort_multipart(&self.path(object)?, &id).await {
+                Err(error) if !error.to_string().contains("<Code>NoSuchUpload") => {
+                    return Err(failed(error));
+                }
+                _ => {}
             }
         }
-        Ok(())
+        self.delete_objects(keys).await
     }
 
     async fn list(

@@ -138,7 +138,7 @@ impl Bucket {
         };
         tokio::select! {
             biased;
-            reply = self.store.put(key, body.clone(), when.clone()) => reply,
+            reply = self.doubt.watch(self.store.put(key, body.clone(), when.clone())) => reply,
             Some(ours) = already_saved, if in_doubt => Ok(ours.tag),
         }
     }

@@ -83,7 +83,7 @@ pub trait Store: Send + Sync + 'static {
     async fn put_large(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
         self.put(key, body, Precondition::None).await.map(drop)
     }
-    /// Deletes up to 1,000 keys; absent ones are no error.
+    /// Deletes up to 1,000 keys; absent ones are no error. Deleting an upload note aborts its upload.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
     /// Up to `limit` keys with `prefix` after `after`, in byte order; fewer only at the end.
     async fn list(

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_bucket::{
     Bucket, Created, MemoryStore, Precondition, S3Store, Store, StoreError, Swapped,
+    parse_upload_note,
 };
 use freshet_emulator::{Config, Emulator, Faults, Latency, Profile};
 use freshet_host::Host;
@@ -44,6 +45,7 @@ async fn the_emulator_keeps_the_contract() {
     let (_emulator, bucket) = emulator(&data).await;
     keeps_the_contract(s3(&bucket, "")).await;
     keeps_the_contract(s3(&bucket, "/under/a-prefix")).await;
+    an_unfinished_upload_is_listed_and_can_be_aborted(&*s3(&bucket, "/uploads")).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -52,6 +54,7 @@ async fn seaweedfs_keeps_the_contract() {
     let data = TempDir::new().unwrap();
     let server = Seaweed::start(data.path()).await.unwrap();
     keeps_the_contract(s3(&server.bucket(), "/under/a-prefix")).await;
+    an_unfinished_upload_is_listed_and_can_be_aborted(&*s3(&server.bucket(), "/uploads")).await;
     let no_bucket = s3(&server.bucket(), "-absent").get("key", None).await;
     assert!(no_bucket.is_err(), "a missing bucket must not pass for an empty one");
 }
@@ -88,6 +91,28 @@ async fn over_real_sockets_a_lone_writer_is_never_told_that_it_lost() {
     }
     inject(Profile::default());
     assert_eq!(bucket.get("head").await.unwrap().unwrap().body, "59");
+}
+
+async fn an_unfinished_upload_is_listed_and_can_be_aborted(store: &dyn Store) {
+    let body = Bytes::from(vec![7; 20 << 20]);
+    // The upload moves only when it is polled, so it stands still like a paused or dead indexer's.
+    let mut upload = store.put_large("large", body.clone());
+    let note = loop {
+        assert!(futures::poll!(&mut upload).is_pending(), "the upload left no note");
+        if let Some(listed) = store.list("", None, 10).await.unwrap().pop() {
+            break listed.key;
+        }
+    };
+    assert_eq!(parse_upload_note(&note).unwrap().0, "large");
+    // The second time, the upload is already gone.
+    for _ in 0..2 {
+        store.delete(std::slice::from_ref(&note)).await.unwrap();
+    }
+    assert!(upload.await.is_err(), "an aborted upload was completed");
+    assert_eq!(store.list("", None, 10).await.unwrap(), []);
+
+    store.put_large("large", body).await.unwrap();
+    assert_eq!(store.list("", None, 10).await.unwrap().len(), 1, "the note goes with the upload");
 }
 
 async fn keeps_the_contract(store: Arc<dyn Store>) {

@@ -1,0 +1,50 @@
+//! Noticing PUTs that may still land.
+//!
+//! A call can succeed while one of its attempts is still on its way: one that timed out, or that a
+//! hedge overtook. If the object is deleted before that attempt lands, the object comes back.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::StoreError;
+
+/// A flag that is raised when a PUT ends without the bucket's answer. Clones share the flag.
+#[derive(Clone, Debug, Default)]
+pub struct Doubt(Arc<AtomicBool>);
+
+impl Doubt {
+    /// Raises the flag.
+    pub fn raise(&self) {
+        self.0.store(true, Ordering::SeqCst);
+    }
+
+    /// Lowers the flag, and says whether it was raised.
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Ordering::SeqCst)
+    }
+
+    /// Raises the flag if `put` fails or is dropped.
+    pub(crate) fn watch<'a, T: 'a>(
+        &'a self,
+        put: BoxFuture<'a, Result<T, StoreError>>,
+    ) -> BoxFuture<'a, Result<T, StoreError>> {
+        let watched = async move {
+            let mut unanswered = RaiseOnDrop(Some(self));
+            let reply = put.await;
+            unanswered.0.take_if(|_| !matches!(reply, Err(StoreError::Failed(_))));
+            reply
+        };
+        watched.boxed()
+    }
+}
+
+struct RaiseOnDrop<'a>(Option<&'a Doubt>);
+
+impl Drop for RaiseOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.inspect(|doubt| doubt.raise());
+    }
+}
