@@ -143,6 +143,15 @@ impl Head {
         self.receipts.iter().any(|info| info.object == object)
     }
 
+    /// Whether `part` is one of the head's objects, or lies in the log that follows it.
+    pub fn needs(&self, part: Part) -> bool {
+        match part {
+            Part::Log(position) => position >= self.position,
+            Part::Segment(id) => self.segments().iter().any(|segment| segment.object == id),
+            Part::Receipts(id) => self.names_receipts(id),
+        }
+    }
+
     /// Whether neither this head nor any later one can need `part`. Seals are not asked about.
     pub fn is_done_with(&self, part: Part) -> bool {
         // An owner publishes only what was made for its own epoch.

@@ -1,17 +1,20 @@
-//! What nodes say to one another about namespaces: handover, standby warming, shedding and copying.
+//! What nodes say to one another about namespaces: handover, standby warming, shedding, copying
+//! and sweeping.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_cluster::{Incarnation, Service};
+use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
+use crate::collect::sweep::visit;
 use crate::context::Context;
 use crate::copy::{Description, describe};
-use crate::failure::{Failure, unavailable};
+use crate::failure::{Failure, no_longer_owner, unavailable};
 use crate::head::SavedHead;
 use crate::ownership::{Load, Prepare, Registry};
 
@@ -27,6 +30,8 @@ pub(crate) enum Message {
     Describe { name: Name, may_claim: bool },
     /// Say how busy you are, if you will take namespaces from an overloaded node.
     Room,
+    /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
+    Visit(Name, Vec<ObjectId>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +46,7 @@ pub(crate) enum Reply {
 
 impl Stored for Message {
     const MAGIC: [u8; 4] = *b"FRNM";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
 }
 
 impl Stored for Reply {
@@ -84,6 +89,11 @@ pub(crate) async fn reply_to(registry: &Arc<Registry>, message: Message) -> Repl
         Message::Prepare(name, prepare) => registry.prepare(&name, prepare).await,
         Message::Accept(name, saved) => registry.accept(&name, saved).await,
         Message::Room => return Reply::Room(registry.offer_room()),
+        Message::Visit(name, markers) => match visit(registry, &name, markers, false).await {
+            Ok(()) => Ok(()),
+            Err(Failure::Elsewhere(_)) => Err(no_longer_owner()),
+            Err(Failure::Error(error)) => Err(error),
+        },
         Message::Describe { name, may_claim } => match describe(registry, &name, may_claim).await {
             Ok(description) => return Reply::Described(description),
             Err(Failure::Elsewhere(owner)) => return Reply::Elsewhere(owner),

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use freshet_bucket::{Bucket, Doubt};
 use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
 use freshet_model::Error;
@@ -15,7 +15,8 @@ use freshet_search::Segment;
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify};
 
-use crate::failure::unreachable;
+use super::{last_time_to_put, put_marker, put_while_watched, watch_period};
+use crate::failure::unavailable;
 use crate::head::Head;
 use crate::keys::{self, Part};
 use crate::namespace::{Ending, Namespace};
@@ -30,8 +31,13 @@ const MAX_GARBAGE: usize = 1 << 20;
 /// The least pause between deletions, however short the grace period.
 const LEAST_PAUSE: Duration = Duration::from_millis(100);
 
+/// How long one attempt to confirm this node's membership may take.
+const PROOF_LIMIT: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub(crate) struct Chores {
+    /// Raised when the bucket may hold, or may yet get, an object that the ledger does not know of.
+    doubt: Doubt,
     ledger: Mutex<Ledger>,
     /// Held while the marker is written or given up.
     marking: AsyncMutex<()>,
@@ -42,9 +48,20 @@ pub(crate) struct Chores {
 struct Ledger {
     marker: Option<ObjectId>,
     /// With the time from which each may be deleted.
-    garbage: BTreeSet<(Instant, Part)>,
+    garbage: BTreeSet<(Instant, Garbage)>,
     /// Outputs that are neither kept nor abandoned yet.
-    open_outputs: usize,
+    open_outputs: BTreeSet<ObjectId>,
+    /// The indexers' markers for outputs that are named by a head that is not saved yet.
+    offered_markers: Vec<ObjectId>,
+    /// Until when we may send data without confirming that we have not been replaced.
+    may_put_until: Instant,
+}
+
+/// In the order of deletion: an indexer's marker must not go before its segment.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Garbage {
+    Part(Part),
+    Marker(ObjectId),
 }
 
 impl Chores {
@@ -52,14 +69,29 @@ impl Chores {
         self.ledger.lock().marker
     }
 
-    /// Disowns the marker, so that the next sweep lists the namespace.
+    /// Has a sweep list the namespace. The caller has made sure of a marker.
     pub fn leave_to_sweep(&self) {
-        self.ledger.lock().marker = None;
+        self.doubt.raise();
+    }
+
+    /// Our marker. If there is reason to list the namespace, it becomes the sweep's instead.
+    pub(super) fn marker_unless_in_doubt(&self) -> Option<ObjectId> {
+        let mut ledger = self.ledger.lock();
+        ledger.marker.take_if(|_| self.doubt.take());
+        ledger.marker
+    }
+
+    pub(super) fn is_open(&self, output: ObjectId) -> bool {
+        self.ledger.lock().open_outputs.contains(&output)
     }
 
     pub fn discard(&self, due: Instant, parts: impl IntoIterator<Item = Part>) {
+        self.schedule(due, parts.into_iter().map(Garbage::Part));
+    }
+
+    fn schedule(&self, due: Instant, garbage: impl IntoIterator<Item = Garbage>) {
         let mut ledger = self.ledger.lock();
-        ledger.garbage.extend(parts.into_iter().map(|part| (due, part)));
+        ledger.garbage.extend(garbage.into_iter().map(|item| (due, item)));
         if ledger.garbage.len() > MAX_GARBAGE {
             ledger.garbage.clear();
             ledger.marker = None;
@@ -67,9 +99,9 @@ impl Chores {
         self.changed.notify_one();
     }
 
-    fn take_due(&self, now: Instant) -> Vec<Part> {
+    fn take_due(&self, now: Instant) -> Vec<Garbage> {
         let garbage = &mut self.ledger.lock().garbage;
-        garbage.extract_if(.., |(due, _)| *due <= now).map(|(_, part)| part).collect()
+        garbage.extract_if(.., |(due, _)| *due <= now).map(|(_, item)| item).collect()
     }
 }
 
@@ -79,8 +111,8 @@ pub(crate) struct Output {
     id: ObjectId,
     /// `None` once kept.
     part: Option<Part>,
-    /// Until when someone may still be writing it.
-    written_by: Instant,
+    /// The markers that its indexer saved, and that need no sweep.
+    markers: Vec<ObjectId>,
 }
 
 impl Output {
@@ -88,38 +120,56 @@ impl Output {
         self.id
     }
 
+    /// Takes over the deletion of the markers that the object's indexer saved.
+    pub fn take_over(&mut self, markers: Vec<ObjectId>) {
+        self.markers = markers;
+    }
+
     /// Call before sending a head that names the object: whatever the outcome, it must then stay.
     pub fn keep(mut self) {
         self.part = None;
+        self.namespace.chores.ledger.lock().offered_markers.append(&mut self.markers);
     }
 }
 
 impl Drop for Output {
     fn drop(&mut self) {
         let Namespace { context, chores, .. } = &*self.namespace;
-        let (now, grace) = (context.host.now(), context.settings.grace);
-        chores.discard(now + grace, self.part);
-        chores.discard(now.max(self.written_by) + grace, self.part);
-        chores.ledger.lock().open_outputs -= 1;
+        let markers = self.markers.drain(..).map(Garbage::Marker);
+        let garbage = self.part.map(Garbage::Part).into_iter().chain(markers);
+        chores.schedule(context.host.now() + context.settings.grace, garbage);
+        chores.ledger.lock().open_outputs.remove(&self.id);
+        chores.changed.notify_one();
     }
 }
 
 impl Namespace {
-    /// Names an object that will be written within `time_limit`.
-    pub fn new_output(
-        self: &Arc<Self>,
-        kind: fn(ObjectId) -> Part,
-        time_limit: Duration,
-    ) -> Output {
-        let host = &self.context.host;
-        let id = self.epoch.object_id(host.token());
-        self.chores.ledger.lock().open_outputs += 1;
-        Output {
-            namespace: self.clone(),
-            id,
-            part: Some(kind(id)),
-            written_by: host.now() + time_limit,
-        }
+    /// Names an object that is about to be written.
+    pub fn new_output(self: &Arc<Self>, kind: fn(ObjectId) -> Part) -> Output {
+        let id = self.epoch.object_id(self.context.host.token());
+        self.chores.ledger.lock().open_outputs.insert(id);
+        Output { namespace: self.clone(), id, part: Some(kind(id)), markers: Vec::new() }
+    }
+
+    /// Stores one of the namespace's objects by `put`, in such a way that a sweep will find it even if
+    /// it lands late. If we are replaced, our successor leaves a marker, whose watch period cannot
+    /// have begun while we were still a member.
+    pub async fn put_watched<Put: Future<Output = Result<(), Error>>>(
+        &self,
+        put: impl FnOnce(Bucket) -> Put,
+    ) -> Result<(), Error> {
+        let Self { context, chores, .. } = self;
+        let confirm = || async {
+            let asked = context.host.now();
+            let proof = context.cluster.prove(self.incarnation, asked + PROOF_LIMIT).await;
+            proof.map_err(unavailable)?;
+            let until = last_time_to_put(asked, watch_period(&context.settings));
+            chores.ledger.lock().may_put_until = until;
+            Ok(until)
+        };
+        let until = chores.ledger.lock().may_put_until;
+        let put = put(context.bucket.reporting_to(&chores.doubt));
+        put_while_watched(&context.host, until, || Box::pin(context.persist(confirm)), put).await
     }
 
     /// Makes sure that the bucket has our marker. The caller already has a reason for it to stay:
@@ -127,17 +177,15 @@ impl Namespace {
     pub async fn mark_chores(&self) -> Result<(), Error> {
         let _marking = self.chores.marking.lock().await;
         if self.chores.marker().is_none() {
-            let marker = self.put_marker().await?;
+            let marker = self.put_own_marker().await?;
             self.chores.ledger.lock().marker = Some(marker);
             self.chores.changed.notify_one();
         }
         Ok(())
     }
 
-    async fn put_marker(&self) -> Result<ObjectId, Error> {
-        let marker = self.epoch.object_id(self.context.host.token());
-        let key = keys::chore(&self.name, marker);
-        self.context.bucket.put(&key, Bytes::new()).await.map(|()| marker).map_err(unreachable)
+    async fn put_own_marker(&self) -> Result<ObjectId, Error> {
+        put_marker(&self.context.host, &self.context.bucket, &self.name, self.epoch).await
     }
 
     /// Discards what `old` needed and the saved head `new` does not: the log `entries` that it
@@ -163,6 +211,9 @@ impl Namespace {
         parts.extend(expired.map(|info| Part::Receipts(info.object)));
         parts.retain(|part| !(planted("leak-merged-segments") && matches!(part, Part::Segment(_))));
         self.chores.discard(context.host.now() + context.settings.grace, parts);
+        let markers = std::mem::take(&mut self.chores.ledger.lock().offered_markers);
+        let markers = markers.into_iter().map(Garbage::Marker);
+        self.chores.schedule(context.host.now() + context.settings.grace, markers);
         let replaced = segments.into_iter().filter(|segment| is_replaced(&segment.info().object));
         context.forget(replaced.collect());
     }
@@ -180,8 +231,9 @@ impl Namespace {
         let _marking = self.chores.marking.lock().await;
         let tidy = self.ending() == Some(Ending::Tidy) || self.is_tidy(&saved.head);
         let mut ledger = self.chores.ledger.lock();
-        let needless = tidy && ledger.garbage.is_empty() && ledger.open_outputs == 0;
-        ledger.marker.take_if(|_| needless)
+        let needless = tidy && ledger.garbage.is_empty() && ledger.open_outputs.is_empty();
+        // One that is given up in doubt stays in the bucket, for a sweep.
+        ledger.marker.take_if(|_| needless).filter(|_| !self.chores.doubt.take())
     }
 }
 
@@ -192,12 +244,16 @@ pub(crate) async fn run(namespace: Arc<Namespace>) {
     loop {
         let ending = namespace.ending();
         let due = chores.take_due(host.now());
-        let keys: Vec<String> = due.iter().map(|part| part.key(name)).collect();
+        let key = |garbage: &Garbage| match *garbage {
+            Garbage::Part(part) => part.key(name),
+            Garbage::Marker(marker) => keys::chore(name, marker),
+        };
+        let keys: Vec<String> = due.iter().map(key).collect();
         if !keys.is_empty() && Box::pin(context.bucket.delete(&keys)).await.is_err() {
             if ending.is_some() {
                 return;
             }
-            chores.discard(host.now() + grace, due);
+            chores.schedule(host.now() + grace, due);
         }
         let next_due = chores.ledger.lock().garbage.first().map(|(due, _)| *due);
         if let Some(due) = next_due {
@@ -212,17 +268,13 @@ pub(crate) async fn run(namespace: Arc<Namespace>) {
             // A marker that stays behind only costs a sweep one listing.
             let _ = Box::pin(context.bucket.delete(&[keys::chore(name, marker)])).await;
         }
-        match ending {
-            None => tokio::select! {
-                biased;
-                () = chores.changed.notified() => {}
-                _ = namespace.ended() => {}
-            },
-            // We may have been asleep while a successor swept, and have written since.
-            Some(Ending::Untidy) if chores.marker().is_some() => {
-                return drop(Box::pin(namespace.put_marker()).await);
-            }
-            Some(_) => return,
+        if ending.is_some() {
+            return;
+        }
+        tokio::select! {
+            biased;
+            () = chores.changed.notified() => {}
+            _ = namespace.ended() => {}
         }
     }
 }

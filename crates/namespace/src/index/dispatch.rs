@@ -9,8 +9,8 @@ use freshet_model::{Error, Name};
 use freshet_search::{Segment, SegmentInfo};
 
 use super::Indexer;
-use super::job::{Job, JobReply, Work};
-use crate::collect::Output;
+use super::job::{Done, Job, JobReply, Work};
+use crate::collect::{Output, watch_period};
 use crate::failure::unavailable;
 use crate::keys::Part;
 use crate::loader::Loader;
@@ -31,16 +31,23 @@ impl Namespace {
         fallback: Option<&Indexer>,
     ) -> Result<Product, Error> {
         let (context, time_limit, kind) = (&self.context, work.time_limit(), work.kind());
-        let output = self.new_output(Part::Segment, time_limit);
+        let mut output = self.new_output(Part::Segment);
         self.mark_chores().await?;
         let merged = work.merged_objects();
-        let job =
-            Job { source: source.clone(), target: self.name.clone(), output: output.id(), work };
+        let job = Job {
+            source: source.clone(),
+            target: self.name.clone(),
+            output: output.id(),
+            work,
+            watch_period: watch_period(&context.settings),
+        };
         let result = context.host.timeout(time_limit, self.send(job, fallback)).await;
         let result = result.unwrap_or_else(|_| Err(unavailable("the indexer took too long")));
         let outcome = if result.is_ok() { "done" } else { "failed" };
         metrics::counter!("freshet_jobs_total", "work" => kind, "outcome" => outcome).increment(1);
-        let segment = match result? {
+        let Done { segment, markers } = result?;
+        output.take_over(markers);
+        let segment = match segment {
             Some(info) if info.object == output.id() => Some(self.load(info, &merged).await?),
             Some(_) => return Err(unavailable("the indexer built another segment")),
             None => None,
@@ -48,11 +55,7 @@ impl Namespace {
         Ok(Product { segment, output })
     }
 
-    async fn send(
-        &self,
-        job: Job,
-        fallback: Option<&Indexer>,
-    ) -> Result<Option<SegmentInfo>, Error> {
+    async fn send(&self, job: Job, fallback: Option<&Indexer>) -> Result<Done, Error> {
         let context = &self.context;
         let view = context.cluster.view();
         let indexers = view.ranked(&self.name, Role::Indexer);

@@ -6,18 +6,21 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_bucket::Bucket;
-use freshet_format::{Block, BlockKey, ReadError, Reader, envelope};
+use freshet_bucket::{Bucket, Doubt};
+use freshet_format::{Block, BlockKey, ObjectId, ReadError, Reader, envelope};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name};
 use freshet_search::{Built, SegmentInfo};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::{Semaphore, oneshot};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::job::{Inputs, Job, JobReply, Work};
-use crate::failure::{damaged, missing, unavailable, unreachable};
+use super::job::{Done, Inputs, Job, JobReply, Work};
+use crate::collect::{last_time_to_put, put_marker, put_while_watched};
+use crate::failure::{damaged, missing, unreachable};
 use crate::keys::{self, Part};
 use crate::log::read_entries;
+use crate::position::Epoch;
 
 /// Memory is shared out in units of this, and every job takes at least one.
 const MEMORY_UNIT_BYTES: u64 = 1 << 20;
@@ -63,10 +66,38 @@ impl Indexer {
         envelope::encode(&JobReply(result))
     }
 
-    pub(crate) async fn run(&self, job: Job) -> Result<Option<SegmentInfo>, Error> {
-        let Job { source, target, output, work } = job;
-        let (kind, bytes, deadline) =
-            (work.kind(), work.input_bytes(), self.host.now() + work.time_limit());
+    /// The owner may be gone by the time of the upload, and we may die straight after it. So a marker
+    /// of our own goes first, which leads a sweep to the segment unless the owner hears of it.
+    pub(crate) async fn run(&self, job: Job) -> Result<Done, Error> {
+        let Job { source, target, output, work, watch_period } = job;
+        let Self { host, bucket, .. } = self;
+        let markers = Mutex::new(Vec::new());
+        let mark = || async {
+            let sent = host.now();
+            let marker = put_marker(host, bucket, &target, Epoch::of(output)).await?;
+            markers.lock().push(marker);
+            Ok(last_time_to_put(sent, watch_period))
+        };
+        let ((built, _memory), allowed_until) =
+            futures::try_join!(self.build(&source, output, work), mark())?;
+        let (doubt, segment) = (Doubt::default(), built.as_ref().map(|built| built.info.clone()));
+        if let Some(Built { bytes, .. }) = built {
+            let (bucket, key) = (bucket.reporting_to(&doubt), Part::Segment(output).key(&target));
+            let put = async { bucket.put(&key, bytes.into()).await.map_err(unreachable) };
+            put_while_watched(host, allowed_until, mark, put).await?;
+        }
+        let markers = if doubt.take() { Vec::new() } else { markers.into_inner() };
+        Ok(Done { segment, markers })
+    }
+
+    /// The segment, and the share of memory that it still takes up.
+    async fn build(
+        &self,
+        source: &Name,
+        output: ObjectId,
+        work: Work,
+    ) -> Result<(Option<Built>, OwnedSemaphorePermit), Error> {
+        let (kind, bytes) = (work.kind(), work.input_bytes());
         let class = &self.classes[match work.inputs {
             Inputs::Log { .. } => 0,
             Inputs::Segments(_) if bytes <= SMALL_MERGE_BYTES => 1,
@@ -81,7 +112,7 @@ impl Indexer {
         // The memory goes with the computation, which outlasts a caller that hangs up.
         let (built, memory) = match inputs {
             Inputs::Log { positions, .. } => {
-                let entries = read_entries(&self.host, &self.bucket, &source, positions).await?;
+                let entries = read_entries(&self.host, &self.bucket, source, positions).await?;
                 let changes: Vec<Changes> =
                     entries.into_iter().map(|entry| entry.changes).collect();
                 let fold = move || {
@@ -96,7 +127,7 @@ impl Indexer {
             Inputs::Segments(inputs) => {
                 let reader = self
                     .read_segments(
-                        &source,
+                        source,
                         inputs.iter().map(|(info, _)| info.clone()).collect(),
                         class.lane,
                     )
@@ -110,25 +141,10 @@ impl Indexer {
                 self.host.compute(class.lane, merge).await
             }
         };
-        let built = built.map_err(|error: ReadError| damaged(&keys::prefix(&source), error))?;
-        let Some(Built { info, bytes }) = built else { return Ok(None) };
-        metrics::counter!("freshet_segment_bytes_total", "work" => kind)
-            .increment(bytes.len() as u64);
-
-        let (Self { host, bucket, .. }, key) = (self.clone(), Part::Segment(output).key(&target));
-        let (sender, stored) = oneshot::channel();
-        self.host.detach(async move {
-            let mut result = bucket.put(&key, bytes.into()).await.map_err(unreachable);
-            drop(memory);
-            if host.now() > deadline {
-                result = Err(unavailable("the job ran out of time"));
-            }
-            // An owner that never hears of the segment cannot publish it, and may be done collecting.
-            if result.is_err() | sender.send(result).is_err() {
-                let _ = bucket.delete(&[key]).await;
-            }
-        });
-        stored.await.map_err(unavailable)?.map(|()| Some(info))
+        let built = built.map_err(|error: ReadError| damaged(&keys::prefix(source), error))?;
+        let built_bytes = built.as_ref().map_or(0, |built| built.bytes.len() as u64);
+        metrics::counter!("freshet_segment_bytes_total", "work" => kind).increment(built_bytes);
+        Ok((built, memory))
     }
 
     async fn read_segments(

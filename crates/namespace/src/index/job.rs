@@ -30,6 +30,17 @@ pub(crate) struct Job {
     pub target: Name,
     pub output: ObjectId,
     pub work: Work,
+    /// For how long a sweep will watch a marker that the indexer saves.
+    pub watch_period: Duration,
+}
+
+/// What a job came to.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Done {
+    /// `None` if nothing was left to store.
+    pub segment: Option<SegmentInfo>,
+    /// The indexer's markers, for the owner to delete. They are left to a sweep if a PUT may yet land.
+    pub markers: Vec<ObjectId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,18 +62,18 @@ pub(crate) enum Inputs {
     Segments(Vec<(SegmentInfo, Hidden)>),
 }
 
-/// The segment, if anything was left to store; or why the job failed.
+/// What was done, or why the job failed.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct JobReply(pub Result<Option<SegmentInfo>, String>);
+pub(crate) struct JobReply(pub Result<Done, String>);
 
 impl Stored for Job {
     const MAGIC: [u8; 4] = *b"FRJB";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
 }
 
 impl Stored for JobReply {
     const MAGIC: [u8; 4] = *b"FRJR";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
 }
 
 impl Work {

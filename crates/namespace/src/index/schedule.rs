@@ -162,9 +162,6 @@ impl Publisher {
     }
 
     fn shapes(&mut self, snapshot: &Snapshot, now: Instant) -> Vec<Shape> {
-        // Half of the promised time is left for a takeover, whose owner cannot know how long
-        // inherited rows have waited and so hurries.
-        let delay = self.namespace.context.settings.purge_within / if self.is_new { 8 } else { 2 };
         let is_retiring = self.namespace.retiring.load(Ordering::Relaxed);
         let known = std::mem::take(&mut self.purge_times);
         let mut shapes = Vec::new();
@@ -173,7 +170,8 @@ impl Publisher {
             let is_input = |job: &Running| matches!(&job.replaces, Replaces::Segments(inputs) if inputs.contains(&info.object));
             let mut overdue = false;
             if hidden > 0 || info.tombstones > 0 {
-                let time = known.get(&info.object).copied().unwrap_or(now + delay);
+                let time =
+                    known.get(&info.object).copied().unwrap_or(now + self.purge_delay(info.object));
                 self.purge_times.insert(info.object, time);
                 overdue = self.is_due(time, now) || is_retiring;
             }
@@ -181,6 +179,18 @@ impl Publisher {
             shapes.push(Shape { merging, overdue, ..Shape::of(info, hidden) });
         }
         shapes
+    }
+
+    /// How long a segment's deleted rows may wait, from when this owner first sees them.
+    fn purge_delay(&self, segment: ObjectId) -> Duration {
+        let purge_within = self.namespace.context.settings.purge_within;
+        // A new owner cannot know how long inherited rows have waited. It hurries, and waits not at
+        // all if another heir may have waited before it, or constant moves would put the purge off.
+        match self.is_new {
+            false => purge_within / 2,
+            true if Epoch::of(segment).next() == self.namespace.epoch => purge_within / 8,
+            true => Duration::ZERO,
+        }
     }
 
     fn start_folds(&mut self, state: &State, snapshot: &Snapshot, shapes: &[Shape], now: Instant) {
@@ -194,7 +204,8 @@ impl Publisher {
             let Some(first) = unfolded.clone().next() else { return };
             let bytes = unfolded.clone().map(|entry| entry.backlog_bytes).sum();
             let tail = Unfolded { bytes, oldest: first.committed_at, newest: self.last_write };
-            if !self.is_due(policy::fold_due(tail, limit_bytes), now) {
+            let is_retiring = self.namespace.retiring.load(Ordering::Relaxed);
+            if !is_retiring && !self.is_due(policy::fold_due(tail, limit_bytes), now) {
                 return;
             }
             let mut taken_bytes = 0;
@@ -236,15 +247,13 @@ impl Publisher {
         let work = Work { patience: self.patience, ..work };
         let runs_out = namespace.context.host.now() + work.time_limit();
         let task = self.namespace.context.host.spawn(async move {
-            let Namespace { context, name, .. } = &*namespace;
+            let name = &namespace.name;
             let store = async {
                 if receipts.is_empty() {
                     return Ok(None);
                 }
-                let file = namespace.new_output(Part::Receipts, Duration::ZERO);
-                store_receipts(&context.bucket, name, file.id(), receipts)
-                    .await
-                    .map(|info| Some((info, file)))
+                let file = namespace.new_output(Part::Receipts);
+                store_receipts(&namespace, file.id(), receipts).await.map(|info| Some((info, file)))
             };
             let (product, receipts) = futures::try_join!(namespace.build(name, work, None), store)?;
             Ok(Finished { replaces: replaced, product, receipts })

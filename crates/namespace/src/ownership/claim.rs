@@ -9,6 +9,7 @@ use freshet_model::{Error, Name};
 use freshet_search::Snapshot;
 use tokio::sync::oneshot;
 
+use crate::collect::put_marker;
 use crate::context::Context;
 use crate::failure::{Failure, no_longer_owner, not_found, unavailable, unreachable};
 use crate::head::{Head, SavedHead};
@@ -96,7 +97,14 @@ pub(super) async fn take(
         }
         Ok(indexed)
     };
-    let ((tag, log), indexed) = futures::try_join!(log, segments)?;
+    // An owner that did not release the namespace may have PUTs under way, and no marker for them.
+    let marker = async {
+        if found.owner.is_some() {
+            put_marker(&context.host, &context.bucket, name, found.epoch).await?;
+        }
+        Ok(())
+    };
+    let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
     let state = match async { State::replay(context, name, &head, indexed?, log).await }.await {
         Err(error @ Error::Damaged(_)) => {
             tracing::error!(namespace = %name, %error, "a namespace is damaged");

@@ -40,7 +40,8 @@ const PURGE_LIMIT: Duration = Duration::from_secs(600);
 /// A damaged namespace is opened afresh this often, in case its objects have been restored.
 const DAMAGED_RELEASE: Duration = Duration::from_secs(10);
 
-/// A namespace that only a sweep wants stays for this long, which covers the sweep's listing.
+/// A namespace that only a sweep wants stays for this long, in case the next sweep wants it too,
+/// unless other namespaces may be waiting for its place.
 const SWEEP_STAY: Duration = Duration::from_secs(10);
 
 /// A namespace this busy has a standby.
@@ -101,8 +102,9 @@ fn tick(registry: &Registry, actions: &Arc<Semaphore>, is_draining: bool) {
     if !context.cluster.is_ready() && !is_draining {
         return;
     }
+    let sweep_stay = if registry.has_room_for_sweep() { SWEEP_STAY } else { Duration::ZERO };
     for (rank, (record, namespace)) in namespaces.into_iter().enumerate() {
-        if record.is_acting || now < record.next_action {
+        if record.is_acting || now < record.next_action || record.visits > 0 && !is_draining {
             continue;
         }
         let places = match record.last_used {
@@ -110,7 +112,9 @@ fn tick(registry: &Registry, actions: &Arc<Semaphore>, is_draining: bool) {
             None => registry.places_with_sweeps(),
         };
         let must_go = is_draining || rank >= places;
-        let Ok(Some(action)) = choose(&namespace, &record, &view, must_go, now) else { continue };
+        let Ok(Some(action)) = choose(&namespace, &record, &view, must_go, sweep_stay, now) else {
+            continue;
+        };
         let Ok(turn) = actions.clone().try_acquire_owned() else { return };
         namespace.usage.record.lock().is_acting = true;
         context.host.detach(act(namespace, action, turn));
@@ -122,6 +126,7 @@ fn choose(
     record: &Record,
     view: &View,
     must_go: bool,
+    sweep_stay: Duration,
     now: Instant,
 ) -> Result<Option<Action>, Error> {
     let documents = namespace.documents()?;
@@ -136,7 +141,7 @@ fn choose(
         let hand_over = Action::HandOver { successor, as_guest: Some(successor) != preferred };
         return Ok(Some(if is_warm { hand_over } else { Action::Release }));
     }
-    if must_go || retire_if_idle(namespace, record, now)? {
+    if must_go || retire_if_idle(namespace, record, sweep_stay, now)? {
         return Ok(Some(Action::Release));
     }
     Ok(standby_news(namespace, &documents, record, view))
@@ -144,10 +149,15 @@ fn choose(
 
 /// Has an idle namespace purged, so that it leaves nothing to sweep, and merged, so that it opens
 /// quickly. True once it should be released.
-fn retire_if_idle(namespace: &Namespace, record: &Record, now: Instant) -> Result<bool, Error> {
+fn retire_if_idle(
+    namespace: &Namespace,
+    record: &Record,
+    sweep_stay: Duration,
+    now: Instant,
+) -> Result<bool, Error> {
     let idle_from = match record.last_used {
         Some(used) => used + namespace.context.settings.idle_release,
-        None => record.first_seen.unwrap_or(now) + SWEEP_STAY,
+        None => record.first_seen.unwrap_or(now) + sweep_stay,
     };
     let is_idle = now >= idle_from;
     if namespace.retiring.swap(is_idle, Ordering::Relaxed) != is_idle {

@@ -18,6 +18,7 @@ use super::claim::{self, Intent};
 use super::handover::Handovers;
 use super::shedding::Offers;
 use super::standby::Standbys;
+use crate::collect::sweep::FirstVisits;
 use crate::context::Context;
 use crate::failure::{Failure, no_longer_owner, unavailable};
 use crate::head::{Head, SavedHead};
@@ -48,12 +49,20 @@ pub(crate) struct Registry {
     pub(super) handovers: Handovers,
     pub(super) standbys: Standbys,
     pub(super) offers: Offers,
+    pub first_visits: FirstVisits,
 }
 
 impl Registry {
     pub fn new(context: Context) -> Arc<Self> {
-        let (held, handovers, standbys, offers) = Default::default();
-        Arc::new(Self { context: Arc::new(context), held, handovers, standbys, offers })
+        let (held, handovers, standbys, offers, first_visits) = Default::default();
+        Arc::new(Self {
+            context: Arc::new(context),
+            held,
+            handovers,
+            standbys,
+            offers,
+            first_visits,
+        })
     }
 
     pub fn holds(&self, name: &Name) -> bool {
@@ -70,9 +79,8 @@ impl Registry {
         places.saturating_add(places.div_ceil(2))
     }
 
-    pub fn has_room_to_sweep(&self, name: &Name) -> bool {
-        let held = self.held.read();
-        held.contains_key(name) || held.len() < self.places_with_sweeps()
+    pub fn has_room_for_sweep(&self) -> bool {
+        self.held.read().len() < self.places_with_sweeps()
     }
 
     pub fn serving(&self, name: &Name) -> Option<Arc<Namespace>> {

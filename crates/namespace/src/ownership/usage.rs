@@ -44,6 +44,8 @@ pub(super) struct Record {
     /// Where this node has decided to shed it.
     pub shed_to: Option<Incarnation>,
     pub is_acting: bool,
+    /// The visits by sweeps that are under way. A release would make them start again.
+    pub visits: u32,
     pub next_action: Instant,
     /// Who was last asked to warm what.
     pub standby: Option<(Incarnation, Vec<ObjectId>)>,
@@ -58,6 +60,15 @@ impl Drop for LongRequest<'_> {
     }
 }
 
+/// Keeps housekeeping from giving a namespace up while a sweep visits it.
+pub(crate) struct Visiting<'a>(&'a Usage);
+
+impl Drop for Visiting<'_> {
+    fn drop(&mut self) {
+        self.0.record.lock().visits -= 1;
+    }
+}
+
 impl Usage {
     /// While the request lasts, the namespace is neither idle nor shed.
     pub fn begin_long_request(&self) -> LongRequest<'_> {
@@ -68,6 +79,11 @@ impl Usage {
 
     pub(super) fn has_long_request(&self) -> bool {
         self.long_requests.load(Ordering::Relaxed) > 0
+    }
+
+    pub fn begin_visit(&self) -> Visiting<'_> {
+        self.record.lock().visits += 1;
+        Visiting(self)
     }
 
     pub fn note_request(&self) {

@@ -9,7 +9,7 @@ mod segment;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_bucket::{Bucket, Listed};
+use freshet_bucket::{Bucket, Listed, parse_upload_note};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
 
@@ -101,7 +101,7 @@ impl Verifier<'_> {
             let latest = self.read_head(name).await?;
             // What looked like the log's end may have been an entry that was collected.
             let outrun = open_end.is_some_and(|end| end < after_log.position);
-            if !outrun && round.faults.keys().all(|part| needs(&latest, *part)) {
+            if !outrun && round.faults.keys().all(|part| latest.needs(*part)) {
                 return Ok(round.conclude(listed));
             }
             known_sound.append(&mut round.sound);
@@ -127,7 +127,7 @@ impl Round<'_> {
     async fn check_objects(&mut self, known_sound: &BTreeSet<Part>) -> Result<(), Error> {
         let head = self.head;
         self.sound.extend(
-            known_sound.iter().filter(|part| !matches!(part, Part::Log(_)) && needs(head, **part)),
+            known_sound.iter().filter(|part| !matches!(part, Part::Log(_)) && head.needs(**part)),
         );
         for id in head.receipts.iter().map(|info| info.object) {
             if !self.sound.contains(&Part::Receipts(id)) {
@@ -157,6 +157,7 @@ impl Round<'_> {
         };
         for object in listed {
             match Part::parse(self.name, &object.key) {
+                None if parse_upload_note(&object.key).is_some() => found.unfinished.push(object),
                 None => found.foreign.push(object),
                 Some(part) if self.faults.contains_key(&part) => {}
                 // Seals stay for ever.
@@ -171,13 +172,5 @@ impl Round<'_> {
         }
         found.exists |= found.entries > 0;
         Verification { damage: self.faults.into_values().collect(), ..found }
-    }
-}
-
-fn needs(head: &Head, part: Part) -> bool {
-    match part {
-        Part::Log(position) => position >= head.position,
-        Part::Segment(id) => head.segments().iter().any(|segment| segment.object == id),
-        Part::Receipts(id) => head.names_receipts(id),
     }
 }

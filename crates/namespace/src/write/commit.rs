@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_bucket::Created;
+use freshet_bucket::{Bucket, Created};
 use freshet_host::{Lane, Task, planted};
 use freshet_model::{Changes, Error, Schema, WriteOutcome};
 use freshet_search::Chunk;
@@ -153,7 +153,8 @@ async fn append(namespace: Arc<Namespace>, draft: Draft) -> Result<Appended, Err
         chunk.map_err(|error| damaged(&key, error))
     };
     let marked = namespace.context.persist(|| namespace.mark_chores());
-    let ((), (), chunk) = futures::try_join!(put(&namespace.context, &key, body), marked, chunk)?;
+    let stored = namespace.put_watched(|bucket| put(&namespace.context, bucket, &key, body));
+    let ((), (), chunk) = futures::try_join!(stored, marked, chunk)?;
     Ok(Appended { entry, schema, chunk, written_at })
 }
 
@@ -178,10 +179,10 @@ impl Draft {
     }
 }
 
-async fn put(context: &Context, key: &str, body: Bytes) -> Result<(), Error> {
+async fn put(context: &Context, bucket: Bucket, key: &str, body: Bytes) -> Result<(), Error> {
     context
         .persist(|| async {
-            match context.bucket.create(key, body.clone()).await {
+            match bucket.create(key, body.clone()).await {
                 Created::Ours(_) => Ok(()),
                 Created::Theirs(_) => Err(unsettled()),
                 Created::Unknown(error) => Err(unavailable(error)),

@@ -19,6 +19,7 @@ use crate::age::Age;
 use crate::failure::{damaged, missing, unreachable};
 use crate::head::{Head, ReceiptsInfo};
 use crate::keys::Part;
+use crate::namespace::Namespace;
 
 /// Several times the namespaces that a lost node can leave to be swept.
 const MAX_INHERITED: usize = 1 << 16;
@@ -89,15 +90,16 @@ impl Stored for ReceiptFile {
 }
 
 pub(crate) async fn store_receipts(
-    bucket: &Bucket,
-    name: &Name,
+    namespace: &Namespace,
     id: ObjectId,
     receipts: Vec<Receipt>,
 ) -> Result<ReceiptsInfo, Error> {
     let last_issued = receipts.iter().map(|receipt| receipt.issued).max().unwrap_or_default();
     let has_resends = receipts.iter().any(|receipt| receipt.retry_count().is_some());
     let body = envelope::encode(&ReceiptFile(receipts));
-    bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)?;
+    let key = Part::Receipts(id).key(&namespace.name);
+    let put = |bucket: Bucket| async move { bucket.put(&key, body).await.map_err(unreachable) };
+    namespace.put_watched(put).await?;
     Ok(ReceiptsInfo { object: id, last_issued, has_resends })
 }
 

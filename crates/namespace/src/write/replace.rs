@@ -4,7 +4,6 @@
 //! move the position past the log that they replace, so seals and collection need no special case.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
@@ -109,7 +108,7 @@ impl Namespace {
         mut outputs: Vec<Output>,
         receipt: Option<Receipt>,
     ) -> Result<(), Error> {
-        let Self { context, name, .. } = &**self;
+        let context = &self.context;
         let mut saved = self.head.lock().await;
         self.mark_chores().await?;
         let (end, mut receipts) =
@@ -122,8 +121,8 @@ impl Namespace {
         head.contents = documents.existing()?.map(Live::contents);
         // Receipts outlive the documents, or a late duplicate would create the namespace again.
         if !receipts.is_empty() {
-            let file = self.new_output(Part::Receipts, Duration::ZERO);
-            head.receipts.push(store_receipts(&context.bucket, name, file.id(), receipts).await?);
+            let file = self.new_output(Part::Receipts);
+            head.receipts.push(store_receipts(self, file.id(), receipts).await?);
             outputs.push(file);
         }
         let replaced = saved.head.clone();
