@@ -29,3 +29,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | An attempt that an SDK had abandoned could be applied after its resend. | A deleted row or an overwritten value came back. The SDKs' retry count now [stops the common case](late-duplicates.md#using-the-sdks-retry-count). | Fault runs on real machines, twice, with a client that sent no header, for which it stays open | `a_row_deleted_after_a_resend_stays_deleted` in `resends.rs`, and `tests/clients/resends` with the official SDKs |
 | The recall endpoint searched for stored rows, and counted each row and its copies among the answers. It also let a tie for last place stand in for a nearer row. | It reported 1.00 on data with copies, where real queries got 0.67. | Independent testing | `the_recall_endpoint_leaves_out_a_sampled_row_and_its_copies_but_nothing_for_a_query` in `crates/freshet`, and `a_tie_for_last_place_is_no_miss_and_hides_none` in `crates/namespace` |
 | A copy counted as use of its destination only when one of its jobs began. | A copy whose jobs took longer than `--idle-release` had its destination released under it, and so did every resend. Shedding could do the same. | Simulation, with limited bandwidth: 1 of 500 seeds | `a_namespace_is_not_released_as_idle_while_a_copy_into_it_runs` |
+| A sweep looked once and deleted the marker, so a segment or log entry that landed afterwards was never found. | Deleted rows stayed in the bucket for ever: 1.8 GiB outlived a deleted namespace. | Independent testing, and 2 of 22,000 seeds | `an_indexer_that_uploads_an_hour_late_and_dies_leaves_nothing` and the four after it, in `purging.rs` |
+| A sweep left a namespace to the live node that its head named, though that node had given it up and was not preferred for it. | Its deleted rows stayed until a client asked for it. | Independent testing | `rows_are_purged_though_the_head_names_a_live_node_that_gave_the_namespace_up`, in `purging.rs` |
+| Each new owner started the wait before a purge afresh. | Owners that changed every few minutes put the purge off for ever. | Reading the code, after 2 of 80 purges were late under constant faults | `owners_that_keep_dying_do_not_put_the_purge_off`, in `purging.rs` |
+| On a full node, a sweep's visit failed while the inherited tail was unindexed, and each namespace held the one spare place for ten seconds. | Purges missed the deadline. | Simulation, once it checked the deadline: seed 43 of the first 200 | `a_full_node_purges_what_it_inherits_by_the_deadline`, in `purging.rs` |

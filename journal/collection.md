@@ -30,11 +30,46 @@ cluster that has never lost a node makes no listing in its first quarter of an h
   earlier epoch is an orphan for ever, and one of a later epoch is none of our business.
 - **An output is kept from the moment a head naming it is *sent*.** If the swap's outcome is unknown, nothing is
   cleaned up; a successor's sweep decides by the head that it finds.
-- **An indexer deletes a segment that it could not report.** A paused indexer may finish its PUT long after the owner
-  has collected the abandoned name. Since the owner never heard of the result, it cannot have published it.
-- **A fenced owner leaves a fresh marker** as it goes, since its last PUTs may have landed after its successor's sweep.
 - **Purging is by elapsed time, not by a wall clock in the head.** A successor cannot know how long inherited rows have
-  waited, so it purges them after an eighth of the promised time where an owner takes half.
+  waited, so it purges them after an eighth of the promised time where an owner takes half. That eighth used to start afresh
+  with every owner, so owners that kept dying put the purge off for ever. Now only the first heir of a segment waits, which the
+  epoch in the segment's id tells without storing anything. It costs no extra rewriting for a single move, but an old segment with
+  deleted rows is rewritten straight after a move rather than minutes later.
+
+## PUTs that land late
+
+The first design swept once, a grace period after a loss, and then deleted the marker. Anything that landed afterwards stayed for
+ever: independent testing left 1.8 GiB behind a deleted namespace that way. It had two patches, an indexer that deleted a segment
+that it could not report and a fenced owner that left a fresh marker. Both acted *after* the PUT, so both failed if the sender died.
+They are gone. The options below were weighed by argument and arithmetic; only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| The sender checks the head after its PUT, and cleans up | Fails when it dies in between, and cannot see an attempt that is still in the network. |
+| The sender leaves a marker before its PUT, and nothing else changes | A sweep deletes the marker while the sender is paused. |
+| List all of `namespaces/` now and then | Finds everything, but needs each head to judge it: 60,000 reads for each pass, for idle namespaces. |
+| Fence each abandoned name with an empty object, and upload only if absent | Needs no bound on lateness, but leaves an object for ever for each failed job, and cannot serve for log entries unless none is ever deleted. |
+| Delete all garbage twice | Keeps every written namespace's marker for half an hour, and misses what the owner never knew of. |
+| Wait for every PUT's marker, the log's included | Doubles the latency of the first write of each burst. |
+| **A marker is watched for a period, and data is sent only while most of a period is known to lie ahead** | Chosen. |
+
+An indexer knows that a period lies ahead because it has just saved a marker, beside its reading of the inputs, so a job takes no
+longer. An owner knows it from its lease, since its successor saves a marker. Both read the clock before every step of a PUT, so a
+process that wakes after an hour renews first and sends afterwards. A live owner's own abandoned attempts, such as the loser of a
+hedge, can also land after their object was collected, so the bucket's client reports them and the owner leaves its marker to the sweep.
+
+It costs one empty PUT for each job and each takeover, one more key in a batched DELETE, and two more round trips for a segment of 32 MiB
+or more. A namespace that was taken over, or that had an unanswered PUT, is visited twice, and then costs nothing again.
+
+The parts of an unfinished upload hold rows too, and a lifecycle rule takes a day at least. The S3 library cannot list uploads, and
+doing so needs another permission, so the upload's id goes into the key of an empty object instead.
+
+## What checking the deadline showed
+
+The simulation used to read every namespace before it looked at the bucket, which did the sweep's work for it, and then allowed twenty
+minutes over. Holding it to the deadline with no request showed that sweeps were slow on a full node: a visit failed if the
+inherited tail was not indexed yet, the namespace was often released before the next attempt, and each one held its place for ten
+seconds. A visit now tells entries beyond a seal from the tail by what it replayed, and a finished namespace gives its place up at once.
 
 ## Left open
 

@@ -1,8 +1,11 @@
-//! What must come about once the faults have stopped.
+//! What must come about once the faults have stopped: progress, purging by the documented deadline, and
+//! the same answers from the bucket alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
+use freshet_namespace::Settings;
 use tokio::time::sleep;
 
 use crate::client::Client;
@@ -11,8 +14,11 @@ use crate::wire;
 use crate::workload::Workload;
 use crate::world::ms;
 
-/// How much longer than `purge_within` garbage may take to go, after faults.
-const COLLECTION_LIMIT: Duration = ms(1_200_000);
+/// How much longer than `purge_within` markers and receipts, which hold no row, may take to go.
+const CHORES_LIMIT: Duration = ms(1_200_000);
+
+/// The bucket's contents at one moment.
+type Objects = BTreeMap<String, Bytes>;
 
 /// Each namespace's rows, as `(born, id)`.
 type Marks = BTreeMap<String, BTreeSet<(u64, u64)>>;
@@ -21,6 +27,11 @@ pub(crate) async fn check(workload: &Workload) {
     let client = &workload.client;
     let (fleet, world) = (&client.fleet, &client.fleet.world);
     fleet.settle().await;
+    // A request would open its namespace, and so do the sweep's work. The other runs show instead that
+    // requests succeed straight after the faults.
+    if world.dice.chance(0.5) {
+        check_unprompted_purge(workload).await;
+    }
     for namespace in &workload.namespaces {
         if world.dice.chance(0.5) {
             let batch = Batch { stamp: client.unique(), upserts: vec![0], ..Batch::default() };
@@ -58,6 +69,23 @@ pub(crate) async fn check(workload: &Workload) {
     }
 }
 
+/// The deadline in `docs/guarantees.md`, counted from the deletion or from the end of the last fault.
+pub fn purge_deadline(settings: &Settings) -> Duration {
+    settings.purge_within + settings.grace * 3 + ms(60_000)
+}
+
+/// Sends nothing until the deadline, and only then asks which rows should have been in the bucket.
+async fn check_unprompted_purge(workload: &Workload) {
+    let client = &workload.client;
+    sleep(purge_deadline(&client.fleet.plan.settings)).await;
+    let objects = client.fleet.world.storage.objects.contents();
+    let live = read_everything(workload).await;
+    if let Some(garbage) = find_stale_row(client, &objects, &live) {
+        panic!("garbage: at the deadline, with no request since the faults, {garbage}");
+    }
+    metrics::counter!("unprompted purges").increment(1);
+}
+
 async fn read_everything(workload: &Workload) -> Marks {
     let (client, read) = (&workload.client, Operation::Read(Query::All));
     let mut marks = Marks::new();
@@ -77,33 +105,39 @@ async fn read_everything(workload: &Workload) -> Marks {
     marks
 }
 
-/// With no further request, the bucket must come to hold each live row once, in a segment, and no
-/// trace of any other row.
+/// With no further request, the rows must be right by the deadline, and stay so while chores end.
 async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> Result<(), String> {
     let (world, settings) = (&client.fleet.world, &client.fleet.plan.settings);
-    let give_up = world.now() + settings.purge_within + COLLECTION_LIMIT;
-    while let Some(garbage) = find_garbage(client, live, is_thorough) {
-        if world.now() >= give_up {
+    let deadline = world.now() + purge_deadline(settings);
+    let chores_end = world.now() + settings.purge_within + CHORES_LIMIT;
+    loop {
+        let objects = world.storage.objects.contents();
+        let is_chore = |key: &&String| {
+            key.starts_with("chores/") || key.contains("/receipts/") && !is_stray(client, key)
+        };
+        let chore = objects.keys().find(is_chore).filter(|_| is_thorough);
+        let (garbage, limit) = match (find_stale_row(client, &objects, live), chore) {
+            (Some(garbage), _) => (garbage, deadline),
+            (None, Some(key)) => (format!("{key} is still there"), chores_end),
+            (None, None) => return Ok(()),
+        };
+        if world.now() >= limit {
             return Err(garbage);
         }
-        sleep(ms(2_000)).await;
+        sleep(ms(2_000).min(limit - world.now())).await;
     }
-    Ok(())
 }
 
-fn find_garbage(client: &Client, live: &Marks, is_thorough: bool) -> Option<String> {
+/// The bucket must hold each live row once, in a segment, and no trace of any other row.
+fn find_stale_row(client: &Client, objects: &Objects, live: &Marks) -> Option<String> {
     let mut unseen = live.clone();
-    let mut objects: Vec<_> = client.fleet.world.storage.objects.contents().into_iter().collect();
+    let mut objects: Vec<_> = objects.iter().collect();
     // Strays come last, so that a copy in one is not held against the segment in use.
     objects.sort_by_key(|(key, _)| is_stray(client, key));
     for (key, body) in objects {
-        let is_excused = is_stray(client, &key);
-        if is_thorough && (key.starts_with("chores/") || key.contains("/receipts/") && !is_excused)
-        {
-            return Some(format!("{key} is still there"));
-        }
-        let Some(unseen) = unseen.get_mut(owner(&key)) else { continue };
-        for mark in wire::marks(&body).collect::<BTreeSet<_>>() {
+        let is_excused = is_stray(client, key);
+        let Some(unseen) = unseen.get_mut(owner(key)) else { continue };
+        for mark in wire::marks(body).collect::<BTreeSet<_>>() {
             if !(key.contains("/segments/") && unseen.remove(&mark) || is_excused) {
                 return Some(format!("{key} still holds row {mark:?}"));
             }
@@ -113,10 +147,11 @@ fn find_garbage(client: &Client, live: &Marks, is_thorough: bool) -> Option<Stri
     lost.map(|(namespace, marks)| format!("no segment of `{namespace}` holds rows {marks:?}"))
 }
 
-/// Collection assumes that a PUT lands within the grace period or never. Runs break that on
+/// Collection assumes that a PUT lands within a documented time or never. Runs break that on
 /// purpose, to show that it costs no answer; what it may cost is that one object's space.
 fn is_stray(client: &Client, key: &str) -> bool {
-    client.fleet.world.storage.is_stray(key, client.fleet.plan.settings.grace)
+    let limit = (client.fleet.plan.settings.purge_within / 4).max(ms(10_000));
+    client.fleet.world.storage.is_stray(key, limit)
 }
 
 /// The namespace that an object belongs to.

@@ -1,0 +1,204 @@
+//! Deleted rows leave the bucket by the documented deadline, whoever dies and whenever a PUT lands.
+
+use freshet_simulation::purge_deadline;
+
+use super::*;
+
+const HOUR: Duration = ms(3_600_000);
+
+/// The objects of `NAME` that hold a version of row 7.
+fn traces(client: &Client) -> Vec<String> {
+    let holds_row = |body: &[u8]| {
+        body.windows(17).any(|mark| mark.starts_with(b"<mark:") && mark.ends_with(b"/0007"))
+    };
+    let objects = client.fleet.world.storage.objects.contents().into_iter();
+    let found = objects.filter(|(key, body)| key.contains(NAME) && holds_row(body));
+    found.map(|(key, _)| key).collect()
+}
+
+async fn expect_purge(client: &Client) {
+    sleep(purge_deadline(&client.fleet.plan.settings)).await;
+    assert_eq!(traces(client), [""; 0], "these outlasted the deadline");
+}
+
+/// Waits until a request is sent for a key that contains `part`, and gives the key.
+async fn await_request(client: &Client, verb: Verb, part: &str) -> String {
+    let world = &client.fleet.world;
+    let give_up = world.now() + ms(30_000);
+    world.storage.take_requests();
+    loop {
+        let mut sent = world.storage.take_requests().into_iter();
+        if let Some(request) = sent.find(|it| it.verb == verb && it.key.contains(part)) {
+            return request.key;
+        }
+        assert!(world.now() < give_up, "no {verb:?} of {part} was sent");
+        sleep(ms(1)).await;
+    }
+}
+
+/// Shows that the story reached its point: the deleted row is back in the bucket.
+async fn await_late_arrival(client: &Client) {
+    let arrival = client.fleet.world.wait_for(ms(20_000), || !traces(client).is_empty());
+    arrival.await.expect("nothing landed late");
+}
+
+/// Stops the indexer as it reads `input`, for an hour during which it hears from nobody and `NAME` is
+/// deleted. It then finishes the job, and dies as soon as its segment is stored.
+async fn finish_a_job_an_hour_late(client: &Client, input: &str) {
+    let (fleet, world) = (&client.fleet, &client.fleet.world);
+    await_request(client, Verb::Get, input).await;
+    let _deaf = world.sever(Place::Process(INDEXER), Place::Processes);
+    let _unaware = world.cut(Place::Roster, Place::Process(INDEXER));
+    // The bucket has answered by the time of the pause, so the input is in hand on waking.
+    let replies = world.cut(Place::Bucket, Place::Process(INDEXER));
+    sleep(ms(250)).await;
+    let pause = fleet.computer(INDEXER).unwrap().pause();
+    drop(replies);
+    sleep(ms(30_000)).await;
+    client.perform(NAME, Operation::Delete).await;
+    sleep(HOUR).await;
+    assert!(traces(client).is_empty());
+    drop(pause);
+    await_late_arrival(client).await;
+    fleet.kill(INDEXER);
+}
+
+fn purge_soon(plan: &mut Plan) {
+    plan.settings.purge_within = ms(240_000);
+}
+
+#[test]
+fn an_indexer_that_uploads_an_hour_late_and_dies_leaves_nothing() {
+    tell(purge_soon, async |client| {
+        create(client).await;
+        finish_a_job_an_hour_late(client, "tenant/log/").await;
+        expect_purge(client).await;
+    });
+}
+
+#[test]
+fn the_output_of_an_abandoned_copy_is_collected() {
+    tell(purge_soon, async |client| {
+        client.perform("origin", upsert(client, 0..20, 0)).await;
+        client.await_index("origin").await;
+        sleep(ms(10_000)).await;
+        let copy = Operation::Copy("origin".into(), Default::default());
+        tokio::join!(
+            client.try_once(0, NAME, copy, ms(5_000)),
+            finish_a_job_an_hour_late(client, "origin/segments/"),
+        );
+        expect_purge(client).await;
+    });
+}
+
+/// The simulated bucket has no parts, so this stages the note that a real store would have saved.
+#[test]
+fn the_upload_of_an_indexer_that_died_halfway_is_aborted() {
+    tell(purge_soon, async |client| {
+        let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+        create(client).await;
+        let note = await_request(client, Verb::Put, "tenant/segments/").await + ".upload-61";
+        storage.overwrite(&note, Some(Default::default()));
+        fleet.kill(INDEXER);
+        client.perform(NAME, Operation::Delete).await;
+        expect_purge(client).await;
+        assert_eq!(storage.read(&note), None);
+    });
+}
+
+#[test]
+fn a_dead_owners_entry_that_lands_after_the_sweep_is_collected() {
+    tell(purge_soon, async |client| {
+        let (fleet, world) = (&client.fleet, &client.fleet.world);
+        let (owner, _) = create(client).await;
+        let held = world.cut(Place::Process(owner), Place::Bucket);
+        // The first of these meets the successor's seal, and the second lands beyond it.
+        for _ in 0..2 {
+            client.try_once(owner, NAME, upsert(client, [7], 0), ms(200)).await;
+        }
+        fleet.kill(owner);
+        client.perform(NAME, Operation::Delete).await;
+        sleep(ms(50_000)).await;
+        assert!(traces(client).is_empty());
+        drop(held);
+        await_late_arrival(client).await;
+        expect_purge(client).await;
+    });
+}
+
+#[test]
+fn a_failed_attempt_that_lands_after_its_entry_was_collected_is_collected_too() {
+    tell(purge_soon, async |client| {
+        let storage = &client.fleet.world.storage;
+        create(client).await;
+        storage.set_weather(Weather { late_landing: 0.5, ..Weather::fair(100..=200) });
+        join_all((0..20).map(async |turn| {
+            sleep(ms(50 * turn)).await;
+            // Unrecorded, since the deletion hides the order in which they were applied.
+            client.insist(client.unique(), NAME, &upsert(client, [7], 0)).await
+        }))
+        .await;
+        storage.set_weather(Weather::fair(100..=200));
+        client.perform(NAME, Operation::Delete).await;
+        sleep(ms(1_000)).await;
+        await_late_arrival(client).await;
+        expect_purge(client).await;
+    });
+}
+
+#[test]
+fn rows_are_purged_though_the_head_names_a_live_node_that_gave_the_namespace_up() {
+    tell(purge_soon, async |client| {
+        let (fleet, world) = (&client.fleet, &client.fleet.world);
+        let (owner, _) = create(client).await;
+        client.await_index(NAME).await;
+        client.perform(NAME, remove(7)).await;
+        // Placement now prefers another node, and the owner cannot settle its next swap of the head.
+        fleet.cluster(owner).unwrap().set_weight(0).await;
+        world.storage.set_weather(Weather { conflict: 1.0, ..Weather::fair(100..=200) });
+        sleep(ms(140_000)).await;
+        assert!(!traces(client).is_empty());
+        world.storage.set_weather(Weather::fair(100..=200));
+        expect_purge(client).await;
+    });
+}
+
+#[test]
+fn owners_that_keep_dying_do_not_put_the_purge_off() {
+    tell(purge_soon, async |client| {
+        let (fleet, world) = (&client.fleet, &client.fleet.world);
+        // One deleted row is too little waste in so large a segment to be merged away early.
+        client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+        client.await_index(NAME).await;
+        client.perform(NAME, remove(7)).await;
+        let deadline = world.now() + fleet.plan.settings.purge_within;
+        while !traces(client).is_empty() {
+            assert!(world.now() < deadline, "{:?} outlasted the deadline", traces(client));
+            sleep(ms(20_000)).await;
+            let owner = fleet.holders(NAME)[0];
+            fleet.kill(owner);
+            fleet.start(owner);
+            fleet.settle().await;
+            client.perform(NAME, READ).await;
+        }
+    });
+}
+
+#[test]
+fn a_full_node_purges_what_it_inherits_by_the_deadline() {
+    let adjust = |plan: &mut Plan| {
+        (plan.nodes, plan.settings.max_open_namespaces) = (1, 2);
+        plan.settings.purge_within = ms(20_000);
+    };
+    tell(adjust, async |client| {
+        for name in ["a", "b", "c", "d", "e", "f", "g", "h", NAME] {
+            client.perform(name, upsert(client, [7], 0)).await;
+        }
+        client.perform(NAME, remove(7)).await;
+        client.fleet.replace_all().await;
+        for name in ["busy-1", "busy-2"] {
+            client.perform(name, upsert(client, [0], 0)).await;
+        }
+        expect_purge(client).await;
+    });
+}
