@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify};
 
 use super::{last_time_to_put, put_marker, put_while_watched, watch_period};
-use crate::failure::unavailable;
+use crate::failure::{no_longer_owner, unavailable};
 use crate::head::Head;
 use crate::keys::{self, Part};
 use crate::namespace::{Ending, Namespace};
@@ -169,7 +169,15 @@ impl Namespace {
         };
         let until = chores.ledger.lock().may_put_until;
         let put = put(context.bucket.reporting_to(&chores.doubt));
-        put_while_watched(&context.host, until, || Box::pin(context.persist(confirm)), put).await
+        // An evicted owner never gets its proof, and the caller may be holding the head's lock.
+        let renew = || async {
+            tokio::select! {
+                biased;
+                _ = self.ended() => Err(no_longer_owner()),
+                until = Box::pin(context.persist(confirm)) => until,
+            }
+        };
+        put_while_watched(&context.host, until, renew, put).await
     }
 
     /// Makes sure that the bucket has our marker. The caller already has a reason for it to stay:

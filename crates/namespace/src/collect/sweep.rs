@@ -17,7 +17,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::watch_period;
-use crate::failure::{Failure, unreachable};
+use crate::failure::{Failure, no_longer_owner, unreachable};
 use crate::head::Head;
 use crate::keys::{self, Part};
 use crate::list::list_all;
@@ -134,7 +134,12 @@ pub(crate) async fn visit(
     let (watched, others): (Vec<_>, Vec<_>) =
         markers.into_iter().partition(|marker| has_waited(marker) == Some(true));
     let began = host.now();
-    adopt_orphans(&namespace).await?;
+    // A change that is still settling can hold the head's lock for minutes after ownership has ended.
+    tokio::select! {
+        biased;
+        _ = namespace.ended() => return Err(no_longer_owner().into()),
+        adopted = adopt_orphans(&namespace) => adopted?,
+    }
     // An owner that has been replaced judges orphans by an old head.
     namespace.prove(host.now() + OPEN_LIMIT).await?;
     for marker in others {

@@ -202,3 +202,26 @@ fn a_full_node_purges_what_it_inherits_by_the_deadline() {
         expect_purge(client).await;
     });
 }
+
+#[test]
+fn a_deletion_that_an_eviction_interrupts_does_not_hold_up_the_sweep() {
+    let adjust = |plan: &mut Plan| (plan.nodes, plan.settings.purge_within) = (1, ms(20_000));
+    tell(adjust, async |client| {
+        let world = &client.fleet.world;
+        succeed(client, 0, upsert(client, 0..20, 0)).await;
+        sleep(ms(20_000)).await;
+        let marker = format!("chores/{NAME}/1-{:024x}", 1);
+        world.storage.overwrite(&marker, Some(Default::default()));
+        await_request(client, Verb::List, "namespaces/tenant/").await;
+        // The deletion takes the head's lock while the sweep is listing.
+        let evict = async {
+            await_request(client, Verb::Put, "chores/").await;
+            let _deaf = world.cut(Place::Bucket, Place::Process(0));
+            world.evict(0);
+            sleep(ms(2_000)).await;
+        };
+        tokio::join!(client.perform(NAME, Operation::Delete), evict);
+        expect_purge(client).await;
+        assert_eq!(world.storage.read(&marker), None);
+    });
+}
