@@ -70,6 +70,11 @@ impl Bucket {
         Self { doubt: doubt.clone(), ..self.clone() }
     }
 
+    /// See [`Store::location`].
+    pub fn location(&self) -> String {
+        self.store.location()
+    }
+
     /// The whole object, as of some moment during the call. Hedged.
     pub async fn get(&self, key: &str) -> Result<Option<Object>, Unreachable> {
         let size = AtomicU64::new(0);

@@ -7,6 +7,7 @@ mod attempts;
 mod bucket;
 mod cache;
 mod doubt;
+mod genuine;
 mod memory_store;
 mod pace;
 mod probe;

@@ -1,6 +1,7 @@
 //! The [`Store`] for S3 and its likes, on `object_store`.
 //!
 //! The library's own retries are off: they report a conditional PUT that landed as refused.
+//! The library goes by status codes alone, so [`genuine`] checks replies before it sees them.
 #![allow(clippy::disallowed_methods, reason = "real sockets never run under simulation")]
 
 use std::ops::Range;
@@ -16,11 +17,12 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{
-    ClientOptions, Error, GetOptions, GetRange, MultipartId, ObjectStore, PutMode, RetryConfig,
-    UpdateVersion,
+    ClientOptions, Error, GetOptions, GetRange, MultipartId, ObjectStore, PutMode, PutOptions,
+    RetryConfig, UpdateVersion,
 };
 
 use crate::attempts::NO_REPLY;
+use crate::genuine::{self, Call};
 use crate::{Listed, Object, Precondition, Store, StoreError, Tag, parse_upload_note, upload_note};
 
 /// S3 closes a connection idle for about 20 s. A PUT that meets that close is of unknown outcome.
@@ -42,6 +44,7 @@ pub struct S3Store {
     client: AmazonS3,
     /// Empty, or ending in a slash.
     root: String,
+    location: String,
 }
 
 impl S3Store {
@@ -86,10 +89,14 @@ impl S3Store {
         }
         let client = builder
             .with_bucket_name(bucket)
+            // The reply to a bulk delete names the keys. That to a single one is a bare status.
+            .with_disable_bulk_delete(false)
+            .with_http_connector(genuine::Connector(&genuine::S3))
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .build()
             .map_err(|error| BadSettings(error.to_string()))?;
-        Ok(Arc::new(Self { client, root }))
+        let location = format!("s3://{bucket}/{root}").trim_end_matches('/').to_owned();
+        Ok(Arc::new(Self { client, root, location }))
     }
 
     fn path(&self, key: &str) -> Result<Path, StoreError> {
@@ -99,12 +106,8 @@ impl S3Store {
     async fn delete_objects(&self, keys: &[String]) -> Result<(), StoreError> {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
         let mut outcomes = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
-        while let Some(outcome) = outcomes.next().await {
-            match outcome {
-                Ok(_) | Err(Error::NotFound { .. }) => {}
-                Err(error) => return Err(failed(error)),
-            }
-        }
+        // S3 reports an absent key as deleted, so a 404 here is about the bucket or from a proxy.
+        while outcomes.try_next().await.map_err(failed)?.is_some() {}
         Ok(())
     }
 
@@ -114,15 +117,10 @@ impl S3Store {
         range: Option<GetRange>,
         size: &AtomicU64,
     ) -> Result<Option<Object>, StoreError> {
-        let options = GetOptions { range, ..GetOptions::default() };
+        let options = GetOptions { range, extensions: Call::Get.mark(), ..GetOptions::default() };
         let reply = match self.client.get_opts(&self.path(key)?, options).await {
             Ok(reply) => reply,
-            // A missing bucket is a 404 too, and must not pass for an empty one.
-            Err(Error::NotFound { source, .. })
-                if !source.to_string().contains("<Code>NoSuchBucket") =>
-            {
-                return Ok(None);
-            }
+            Err(Error::NotFound { .. }) => return Ok(None),
             Err(error) => return Err(failed(error)),
         };
         size.store(reply.range.end - reply.range.start, Ordering::Relaxed);
@@ -133,6 +131,10 @@ impl S3Store {
 
 #[async_trait]
 impl Store for S3Store {
+    fn location(&self) -> String {
+        self.location.clone()
+    }
+
     async fn get(
         &self,
         key: &str,
@@ -157,7 +159,8 @@ impl Store for S3Store {
                 PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
             }
         };
-        match self.client.put_opts(&self.path(key)?, body.into(), mode.into()).await {
+        let options = PutOptions { mode, extensions: Call::Put.mark(), ..PutOptions::default() };
+        match self.client.put_opts(&self.path(key)?, body.into(), options).await {
             Ok(reply) => tag(reply.e_tag),
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {
                 Err(StoreError::Refused)
@@ -210,6 +213,7 @@ impl Store for S3Store {
                 offset: offset.take(),
                 page_token,
                 max_keys: Some(limit - listed.len()),
+                extensions: Call::List.mark(),
                 ..PaginatedListOptions::default()
             };
             let page = self.client.list_paginated(Some(&prefix), options).await.map_err(failed)?;

@@ -64,6 +64,10 @@ pub enum StoreError {
 /// Object storage with strongly consistent reads, listings and conditional writes.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
+    /// The bucket's name and prefix as a URL, without the endpoint. Empty for a store with no name.
+    fn location(&self) -> String {
+        String::new()
+    }
     /// The object, or a range that starts within it and is cut short at its end; `None` if the key
     /// is absent.
     async fn get(&self, key: &str, range: Option<Range<u64>>)

@@ -1,0 +1,157 @@
+//! Tells the store's own replies from those of a proxy in front of it.
+//!
+//! A status code alone proves nothing. A gateway with no route answers 404, and a maintenance page
+//! or a login form answers 200. Taken at face value, the first means "this namespace does not
+//! exist", and the second "your write is saved" or "the listing is empty". So a reply that would
+//! settle anything must also have the form that the store gives it. Any other reply becomes a
+//! failed request, whose outcome is unknown and which is retried.
+//!
+//! This guards against accidents. A proxy that imitates the store on purpose cannot be detected.
+
+use async_trait::async_trait;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+use object_store::{ClientOptions, Extensions};
+use quick_xml::events::Event;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+/// How much of a foreign reply is quoted in the error.
+const MAX_QUOTED_BYTES: usize = 300;
+/// We store nothing of these types, and they are what web servers and gateways answer with.
+const PAGE_TYPES: [&str; 3] = ["html", "json", "xml"];
+
+/// The words that one kind of store uses. Each store's error is `<Error><Code>..</Code></Error>`.
+#[derive(Debug)]
+pub(crate) struct Dialect {
+    /// The error code for a key that is absent from a bucket that exists.
+    pub no_such_key: &'static str,
+    /// The error codes for a conditional write that was not applied.
+    pub refusals: &'static [&'static str],
+    /// The root element of a listing.
+    pub listing: &'static str,
+}
+
+pub(crate) const S3: Dialect = Dialect {
+    no_such_key: "NoSuchKey",
+    refusals: &["PreconditionFailed", "ConditionalRequestConflict", "OperationAborted"],
+    listing: "ListBucketResult",
+};
+
+/// Marks a request whose reply is to be checked. The client's requests for credentials share its
+/// connector, and carry no mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Call {
+    Get,
+    Put,
+    List,
+}
+
+impl Call {
+    pub(crate) fn mark(self) -> Extensions {
+        let mut extensions = Extensions::new();
+        extensions.insert(self);
+        extensions
+    }
+}
+
+/// Makes HTTP clients that let only genuine replies through.
+#[derive(Debug)]
+pub(crate) struct Connector(pub &'static Dialect);
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let client = ReqwestConnector::default().connect(options)?;
+        Ok(HttpClient::new(CheckedClient { client, dialect: self.0 }))
+    }
+}
+
+#[derive(Debug)]
+struct CheckedClient {
+    client: HttpClient,
+    dialect: &'static Dialect,
+}
+
+#[async_trait]
+impl HttpService for CheckedClient {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let call = request.extensions().get::<Call>().copied();
+        let response = self.client.execute(request).await?;
+        let Some(call) = call else { return Ok(response) };
+        let status = response.status();
+        if call == Call::Get && status.is_success() && is_object(&response) {
+            return Ok(response); // Its body may be large, and has checksums of its own.
+        }
+        let has_tag = has_strong_tag(&response);
+        let (head, body) = response.into_parts();
+        let body = body.bytes().await?;
+        if self.dialect.accepts(call, status.as_u16(), has_tag, &body) {
+            return Ok(HttpResponse::from_parts(head, body.into()));
+        }
+        let quoted = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BYTES)]);
+        let reason = format!("not the store's answer about this key: {status} {quoted:?}");
+        Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(reason)))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct ErrorDocument {
+    code: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Listing {
+    #[serde(default)]
+    is_truncated: bool,
+    next_continuation_token: Option<String>,
+}
+
+impl Dialect {
+    /// Whether a reply other than an object may be passed on, to be judged by its status.
+    fn accepts(&self, call: Call, status: u16, has_tag: bool, body: &[u8]) -> bool {
+        let code = || parse::<ErrorDocument>("Error", body).map(|error| error.code);
+        match (status, call) {
+            (200, Call::Put) => has_tag && body.trim_ascii().is_empty(),
+            // A page that is cut short with no way to go on would pass for the last one.
+            (200, Call::List) => parse::<Listing>(self.listing, body)
+                .is_some_and(|page| !page.is_truncated || page.next_continuation_token.is_some()),
+            (200..=399, _) => false,
+            (404, _) => code().is_some_and(|code| code == self.no_such_key),
+            (409 | 412, _) => code().is_some_and(|code| self.refusals.contains(&code.as_str())),
+            // Every other status is a failure already, whoever sent it.
+            _ => true,
+        }
+    }
+}
+
+fn is_object(response: &HttpResponse) -> bool {
+    let content_type = header(response, "content-type").unwrap_or_default().to_ascii_lowercase();
+    has_strong_tag(response) && !PAGE_TYPES.iter().any(|page| content_type.contains(page))
+}
+
+/// Web frameworks put weak tags on their pages. A store's are strong, as `If-Match` requires.
+fn has_strong_tag(response: &HttpResponse) -> bool {
+    header(response, "etag").is_some_and(|tag| !tag.starts_with("W/"))
+}
+
+fn header<'a>(response: &'a HttpResponse, name: &str) -> Option<&'a str> {
+    response.headers().get(name)?.to_str().ok()
+}
+
+/// The XML document in `body`, if its root element is `root`. Serde alone ignores the root's name.
+fn parse<T: DeserializeOwned>(root: &str, body: &[u8]) -> Option<T> {
+    let text = std::str::from_utf8(body).ok()?;
+    let mut reader = quick_xml::Reader::from_str(text);
+    loop {
+        match reader.read_event().ok()? {
+            Event::Start(element) if element.local_name().as_ref() == root => break,
+            Event::Decl(_) | Event::Comment(_) | Event::Text(_) => {}
+            _ => return None,
+        }
+    }
+    quick_xml::de::from_str(text).ok()
+}
