@@ -48,8 +48,9 @@ Silence counts against nobody while we are stalled or cut off ourselves. If a wi
 the suspect, nobody is evicted, since that would not mend the link; requests routed over that one
 link then fail until it heals. That is a known gap.
 
-An evicted process rejoins after 250 ms, doubling with each short stay up to 4 s, and six times
-that if no member answers its pings. The later joiner waits a second longer before evicting alone,
+An evicted process rejoins after 250 ms, doubling with each short stay up to 4 s. If no member
+answers its pings it waits 1.5 s, then 6 s, then 24 s each time. (When that wait only doubled, a split of five
+that the smaller side won took over 40 swaps in two minutes, in 39 of 300 seeds.) The later joiner waits a second longer before evicting alone,
 so a process that returns into a split loses to those already there.
 
 ## Combining changes

@@ -91,8 +91,13 @@ impl Stay {
     /// Whether we have been out for long enough, given whether any member answers us.
     pub(crate) fn may_return(&self, is_heard: bool, now: Instant) -> bool {
         let Phase::Out { since } = self.phase else { return false };
-        let factor = if is_heard { 1 } else { UNHEARD_FACTOR };
-        let back_off = FIRST_BACK_OFF * (factor << self.short_stays.min(MAX_DOUBLINGS));
+        // A return that nobody hears is most likely futile, and costs two changes of the roster,
+        // so that wait also reaches its limit in half as many steps.
+        let (factor, doublings) = match is_heard {
+            true => (1, self.short_stays),
+            false => (UNHEARD_FACTOR, self.short_stays.saturating_mul(2)),
+        };
+        let back_off = FIRST_BACK_OFF * (factor << doublings.min(MAX_DOUBLINGS));
         !self.is_leaving && now - since >= back_off
     }
 
