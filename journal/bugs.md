@@ -34,3 +34,9 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | Each new owner started the wait before a purge afresh. | Owners that changed every few minutes put the purge off for ever. | Reading the code, after 2 of 80 purges were late under constant faults | `owners_that_keep_dying_do_not_put_the_purge_off`, in `purging.rs` |
 | On a full node, a sweep's visit failed while the inherited tail was unindexed, and each namespace held the one spare place for ten seconds. | Purges missed the deadline. | Simulation, once it checked the deadline: seed 43 of the first 200 | `a_full_node_purges_what_it_inherits_by_the_deadline`, in `purging.rs` |
 | The fix for late PUTs made an evicted owner ask for a proof for two minutes while it held the head's lock, and a sweep waited for that lock. | All of that node's sweeps stopped for two minutes. | Simulation: 1 of 3,000 seeds | `a_deletion_that_an_eviction_interrupts_does_not_hold_up_the_sweep`, in `purging.rs` |
+| Nothing tied a roster to its location ([locations.md](locations.md)). | A node started on a copy of the bucket joined the original cluster, which lost acknowledged writes and obeyed deletions sent to the copy. | Independent testing | The five tests of copies in `crates/freshet/tests/cluster/location.rs` |
+| Any process that found no roster created a cluster. | A mistyped prefix gave an empty database that reported ready. | Independent testing | `a_mistyped_prefix_is_an_error_that_says_what_to_run`, in `crates/freshet` |
+| Any 404 passed for an absent key. | Behind a gateway with no route, a delete was acknowledged and the row survived. | Independent testing | `a_gateways_404_is_not_a_missing_namespace`, in `crates/freshet` |
+| Any 200 with an ETag passed for a saved PUT, any HTML page for an empty listing, and any 409 or 412 for a refusal. | Behind a maintenance page, an acknowledged write was lost. | Looking for the rest of the class above | `a_maintenance_page_is_not_a_saved_write` and `no_forged_reply_settles_any_request`, in `crates/freshet` |
+| A router hung up the moment it learned that its callee was evicted, though a live callee was about to reply. | A write that was refused with a 429 was reported as of unknown outcome. | Simulation: 3 of 200 seeds of the test | `writers_at_the_backlog_limit_are_refused_at_once_before_and_after_a_takeover`, though only on some seeds |
+| Evicted members that nobody could hear returned too often. | A split that the smaller side won changed the roster over 40 times in two minutes. | Simulation: 39 of 300 seeds of the test | `the_two_sides_of_a_split_do_not_churn_and_reunite`, though only on some seeds |

@@ -2,6 +2,10 @@
 
 # s3://bucket or s3://bucket/prefix. One release is one cluster, and needs a prefix of its own.
 bucket: ""
+# Whether `helm install` creates a cluster if the bucket holds none. `helm upgrade` never does.
+# Set it to false to install on existing data. Tools that use `helm template` always seem to
+# install, so with those set it to false once the cluster exists.
+createCluster: true
 
 image:
   # Where you pushed the image built from the Dockerfile. The tag defaults to the chart's appVersion.

@@ -55,6 +55,15 @@ def test_the_chart_renders_valid_objects(values, tmp_path):
     run("kubernetes-validate", "--strict", "-k", "1.34", tmp_path / "all.yaml")
 
 
+def test_only_an_install_may_create_a_cluster():
+    def may_create(values, *flags):
+        return "FRESHET_CREATE_CLUSTER" in run("helm", "template", CHART, *flags, "--values", "-", text=json.dumps(values))
+
+    assert may_create(LEAST)
+    assert not may_create(LEAST, "--is-upgrade")
+    assert not may_create(LEAST | {"createCluster": False})
+
+
 def test_each_alert_fires_for_its_trouble_and_has_advice():
     run("promtool", "check", "rules", ALERTS)
     stories = Path(__file__).with_name("alerts.test.yml")

@@ -16,7 +16,7 @@ mod stay;
 mod transport;
 mod view;
 
-pub use process::{Cluster, ClusterConfig, JoinError, NoProof};
+pub use process::{AdoptError, Cluster, ClusterConfig, JoinError, NoProof, adopt};
 pub use roster::{Incarnation, Member, ROSTER_KEY, Role, Roster, RosterVersion, Secret};
 pub use transport::*;
 pub use view::{Standing, View};

@@ -7,10 +7,15 @@ use std::time::Duration;
 
 use freshet_format::Damaged;
 use freshet_format::envelope::{self, Stored};
+use freshet_host::Host;
 use serde::{Deserialize, Serialize};
 
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
+
+/// A copy made while its cluster ran may hold heads that are newer than its roster. Adoption skips
+/// more versions than a cluster ever goes through, so that the owners they name count as evicted.
+const VERSIONS_SKIPPED_BY_ADOPTION: u64 = 1 << 32;
 
 /// Counts the roster's changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,6 +58,12 @@ pub struct Member {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Secret(pub [u8; 32]);
 
+impl Secret {
+    pub(crate) fn random(host: &Host) -> Self {
+        Self(std::array::from_fn(|_| host.random() as u8))
+    }
+}
+
 /// The cluster's membership.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Roster {
@@ -60,8 +71,10 @@ pub struct Roster {
     pub version: RosterVersion,
     /// Fixed when the cluster is created.
     pub lease: Duration,
-    /// Fixed when the cluster is created.
+    /// The cluster's identity. Chosen when it is created or adopted.
     pub secret: Secret,
+    /// The bucket and prefix that it was created or adopted at. Anywhere else, this is a copy.
+    pub location: String,
     /// Who is in, in the order of their incarnations.
     pub members: Vec<Member>,
     /// Whether any node has ever left or been evicted.
@@ -75,7 +88,7 @@ pub struct Roster {
 
 impl Stored for Roster {
     const MAGIC: [u8; 4] = *b"FROS";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
 }
 
 /// What a process wants of the roster.
@@ -92,9 +105,25 @@ pub(crate) enum Change {
 
 impl Roster {
     /// What precedes a new cluster's first version. It is never stored.
-    pub(crate) fn empty(lease: Duration, secret: Secret) -> Self {
+    pub(crate) fn empty(lease: Duration, secret: Secret, location: String) -> Self {
         let (version, members) = (RosterVersion(0), Vec::new());
-        Self { version, lease, secret, members, has_lost_nodes: false, scribe: 0, nonce: 0 }
+        Self {
+            version,
+            lease,
+            secret,
+            location,
+            members,
+            has_lost_nodes: false,
+            scribe: 0,
+            nonce: 0,
+        }
+    }
+
+    /// The first roster of a new cluster that takes over a copy of this one's objects.
+    pub(crate) fn adopted(&self, location: String, secret: Secret, nonce: u64) -> Self {
+        let version = RosterVersion(self.version.0.saturating_add(VERSIONS_SKIPPED_BY_ADOPTION));
+        // The old owners' unfinished chores were copied too, and lost nodes prompt a sweep.
+        Self { version, has_lost_nodes: true, nonce, ..Self::empty(self.lease, secret, location) }
     }
 
     /// Members are looked up by binary search, so one out of order would pass for evicted.
@@ -178,7 +207,7 @@ pub(crate) mod tests {
 
     /// Version 1, with a lease of a second and members `node-0`, ... whose tokens are 0, ...
     pub(crate) fn roster_of(count: u64) -> Roster {
-        let empty = Roster::empty(Duration::from_secs(1), Secret([0; 32]));
+        let empty = Roster::empty(Duration::from_secs(1), Secret([0; 32]), "s3://b".into());
         let changes: Vec<_> = (0..count).map(|n| admit(&format!("node-{n}"), n, &empty)).collect();
         empty.after(&changes, 0, 0).unwrap()
     }
@@ -194,7 +223,7 @@ pub(crate) mod tests {
     #[test]
     fn the_stored_form_has_not_changed() {
         let bytes = envelope::encode(&roster_of(2));
-        assert_eq!((bytes.len(), crc32fast::hash(&bytes[..bytes.len() - 4])), (73, 2_670_890_734));
+        assert_eq!((bytes.len(), crc32fast::hash(&bytes[..bytes.len() - 4])), (80, 877_322_764));
     }
 
     #[test]
@@ -209,6 +238,15 @@ pub(crate) mod tests {
             let view = View::new(None, next, None, Instant::default());
             assert!(view.preferred(&name).is_some());
             assert!(roster.members.iter().all(|it| view.member(it.incarnation) == Some(it)));
+        }
+    }
+
+    #[test]
+    fn after_adoption_even_owners_newer_than_the_copied_roster_count_as_evicted() {
+        let adopted = roster_of(2).adopted("s3://copy".into(), Secret([1; 32]), 0);
+        let view = View::new(None, adopted, None, Instant::default());
+        for owner in [founder(0), Incarnation { admitted: RosterVersion(1_000_000), token: 7 }] {
+            assert!(matches!(view.standing(owner), crate::Standing::Evicted { .. }));
         }
     }
 

@@ -2,6 +2,7 @@
 //! function, which builds whatever runtime it needs.
 #![allow(clippy::disallowed_methods, reason = "the binary never runs under simulation")]
 
+mod adopt;
 mod allocator;
 mod config_file;
 mod dev;
@@ -40,6 +41,8 @@ enum Command {
     Status(freshet_tools::status::Arguments),
     /// Check namespaces' objects in the bucket, without disturbing their owners.
     Verify(verify::Arguments),
+    /// Make a copy of a cluster's bucket, such as a restored backup, into a cluster of its own.
+    Adopt(adopt::Arguments),
     /// Serve a local stand-in for S3, with injectable faults.
     Emulator(emulator::Arguments),
     /// Measure a cluster under open-loop load, checking every answer.
@@ -61,6 +64,7 @@ fn main() -> anyhow::Result<()> {
         Command::Export(arguments) => freshet_tools::export::run(arguments),
         Command::Status(arguments) => freshet_tools::status::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
+        Command::Adopt(arguments) => adopt::run(arguments),
         Command::Key(arguments) => key::run(arguments),
     }
 }

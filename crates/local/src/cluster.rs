@@ -304,6 +304,8 @@ impl LocalCluster {
             ("AWS_REGION", "us-east-1"),
             ("AWS_ALLOW_HTTP", "true"),
             ("NO_PROXY", "127.0.0.1"),
+            // A variable, not a flag, so that benchmarks can start builds that predate it.
+            ("FRESHET_CREATE_CLUSTER", "true"),
         ];
         recipe.environment.extend(variables.map(|(name, value)| (name.into(), value.into())));
         Ok(recipe)

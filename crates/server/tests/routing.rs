@@ -75,8 +75,14 @@ impl Fixture {
             let cache = Cache::new(host.clone(), bucket.clone(), 64 << 20, None);
             let transport = Arc::new(Wire(index, network.clone()));
             let (name, lease) = (index.to_string(), Duration::from_secs(1));
-            let cluster =
-                ClusterConfig { address: name.clone(), name, role: Role::Node, weight: 1, lease };
+            let cluster = ClusterConfig {
+                address: name.clone(),
+                name,
+                role: Role::Node,
+                weight: 1,
+                lease,
+                may_create: true,
+            };
             let settings = NodeSettings {
                 cluster,
                 namespaces: Default::default(),

@@ -88,6 +88,7 @@ impl Fleet {
             role,
             weight: 1,
             lease: plan.lease,
+            may_create: true,
         };
         if role == Role::Indexer {
             let indexer =

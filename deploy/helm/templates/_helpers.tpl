@@ -55,6 +55,11 @@ spec:
       env:
         - name: FRESHET_BUCKET
           value: {{ required "bucket is required" $values.bucket | quote }}
+        {{- if and $values.createCluster $chart.Release.IsInstall }}
+        # Not on an upgrade, where an empty location can only be a mistake.
+        - name: FRESHET_CREATE_CLUSTER
+          value: "true"
+        {{- end }}
         - name: FRESHET_NAME
           valueFrom: {fieldRef: {fieldPath: metadata.name}}
         # Peers use the address, which works at once, where a new pod's DNS name would lag.

@@ -2,6 +2,8 @@
 //!
 //! Heads name incarnations by roster version. A new roster beside old heads would start those
 //! versions again, with nobody waiting out the old owners' leases, so it is refused.
+//! So are a roster that was made for another location, and an empty location unless the operator
+//! asked for a new cluster: a mistyped prefix must not look like a cluster that has lost its data.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +26,7 @@ pub(super) async fn find_or_found(
     transport: Arc<dyn Transport>,
     config: ClusterConfig,
 ) -> Result<Arc<Shared>, JoinError> {
-    let lease = config.lease;
+    let (lease, may_create, location) = (config.lease, config.may_create, bucket.location());
     let stay = Stay::new(config, host.random());
     // Known once listed. The roster is read again after that: another process may have founded the
     // cluster and written heads in between.
@@ -35,12 +37,22 @@ pub(super) async fn find_or_found(
             (Ok(Some(object)), _) => {
                 let roster = Roster::decode(&object.body)
                     .map_err(|error| JoinError(format!("the roster is unreadable: {error}")))?;
+                if roster.location != location {
+                    let evidence = format!("its roster was made for {}", roster.location);
+                    return Err(JoinError::copied(&location, &evidence));
+                }
                 break Reading { sent, roster, tag: object.tag };
             }
             (Ok(None), Some(true)) => {
                 let reason =
                     "the bucket holds namespaces but no roster: restore the `roster` object";
                 return Err(JoinError(reason.into()));
+            }
+            (Ok(None), Some(false)) if !may_create => {
+                return Err(JoinError(format!(
+                    "there is no cluster at {location}: check the bucket, the prefix and the \
+                     endpoint. To create one, run `freshet node --create-cluster --bucket {location}`"
+                )));
             }
             (Ok(None), Some(false)) => {
                 if let Some(first) = found(&host, &bucket, &stay, lease).await {
@@ -61,7 +73,7 @@ pub(super) async fn find_or_found(
 }
 
 async fn found(host: &Host, bucket: &Bucket, stay: &Stay, lease: Duration) -> Option<Reading> {
-    let empty = Roster::empty(lease, Secret(std::array::from_fn(|_| host.random() as u8)));
+    let empty = Roster::empty(lease, Secret::random(host), bucket.location());
     let roster = empty.after(stay.wish(&empty).as_slice(), stay.token(), host.random())?;
     let sent = host.now();
     match bucket.swap(ROSTER_KEY, None, envelope::encode(&roster)).await {

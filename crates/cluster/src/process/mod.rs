@@ -3,7 +3,11 @@
 //! `reader` renews the lease, `scribe` changes the roster, and `watcher` probes peers. They share
 //! one lock, which is never held across an await and which a query with a fresh proof never takes.
 
+mod adoption;
+mod challenge;
 mod founding;
+mod locality;
+mod messages;
 mod reader;
 mod scribe;
 mod state;
@@ -18,6 +22,7 @@ use freshet_host::{Host, Instant, Task};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+pub use self::adoption::{AdoptError, adopt};
 use self::state::Shared;
 use crate::{CallError, Incarnation, Role, Service, Standing, Transport, View};
 
@@ -30,6 +35,9 @@ const OUTAGE_AFTER: Duration = Duration::from_secs(3);
 const OUTAGE_CHECK: Duration = Duration::from_millis(500);
 /// How long a call waits for a roster that is new enough to show its callee.
 const UNSEEN_LIMIT: Duration = Duration::from_secs(1);
+/// A callee that was evicted may be alive and about to reply. Hanging up at once would turn its
+/// definite answer to a write into an unknown outcome. Its successor must wait longer in any case.
+const MAX_WAIT_AFTER_EVICTION: Duration = Duration::from_millis(100);
 
 /// Why freshness could not be proved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,12 +63,23 @@ pub struct ClusterConfig {
     pub weight: u32,
     /// The lease to create the cluster with, and the longest that this process will trust.
     pub lease: Duration,
+    /// Whether to create a cluster if the bucket holds none. Otherwise that is an error.
+    pub may_create: bool,
 }
 
 /// The process cannot join this bucket's cluster.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct JoinError(pub String);
+
+impl JoinError {
+    fn copied(location: &str, evidence: &str) -> Self {
+        Self(format!(
+            "{location} holds a copy of another cluster: {evidence}. To make the copy a cluster \
+             of its own, run `freshet adopt --bucket {location}`"
+        ))
+    }
+}
 
 /// This process's membership. Cheap to clone; its tasks end with the last clone.
 #[derive(Clone)]
@@ -78,13 +97,19 @@ impl Cluster {
         config: ClusterConfig,
     ) -> Result<Self, JoinError> {
         let joining = async {
+            let address = config.address.clone();
             let shared = founding::find_or_found(host.clone(), bucket, transport, config).await?;
-            let tasks = vec![
+            // These two start first, or the time that the check takes would pass for a stall.
+            let mut tasks = vec![
                 host.spawn(reader::run(shared.clone())),
-                host.spawn(scribe::run(shared.clone())),
                 host.spawn(watcher::run(shared.clone())),
-                host.spawn(watcher::rejoin(shared.clone())),
             ];
+            if !shared.lock().0.unconfirmed.is_empty() {
+                locality::check(&shared, &address).await?;
+                tasks.push(host.spawn(locality::clean_up(shared.clone())));
+            }
+            tasks.push(host.spawn(scribe::run(shared.clone())));
+            tasks.push(host.spawn(watcher::rejoin(shared.clone())));
             shared.view_where(|view| view.me.is_some()).await;
             Ok(Self { shared, tasks: Arc::new(Mutex::new(tasks)) })
         };
@@ -158,12 +183,14 @@ impl Cluster {
             let seen = shared.view_where(|view| view.standing(to) != Standing::Unseen);
             let _ = shared.host.timeout(UNSEEN_LIMIT, seen).await;
         }
+        let evicted = async {
+            shared.view_where(|view| view.member(to).is_none()).await;
+            shared.host.sleep(MAX_WAIT_AFTER_EVICTION).await;
+        };
         tokio::select! {
             biased;
             reply = shared.send(to, service, body) => reply,
-            () = shared.view_where(|view| view.member(to).is_none()) => {
-                Err(CallError::NoReply("it was evicted".into()))
-            }
+            () = evicted => Err(CallError::NoReply("it was evicted".into())),
         }
     }
 

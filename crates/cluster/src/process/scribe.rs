@@ -9,9 +9,10 @@ use std::time::Duration;
 use freshet_bucket::Swapped;
 use freshet_format::envelope;
 
+use super::messages::{Reply, Request};
 use super::reader;
 use super::state::Shared;
-use super::watcher::{self, Reply, Request};
+use super::watcher;
 use crate::roster::Change;
 use crate::{ROSTER_KEY, Roster, View};
 

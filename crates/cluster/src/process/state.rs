@@ -10,12 +10,15 @@ use freshet_host::{Host, Instant, planted};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
+use super::challenge::{self, Verdict};
 use crate::detector::{Detector, Health};
 use crate::lease::{Lease, Proof};
 use crate::pulse::Pulse;
 use crate::roster::Change;
 use crate::stay::Stay;
-use crate::{CallError, Incarnation, Role, Roster, RosterVersion, Service, Transport, View};
+use crate::{
+    CallError, Incarnation, Member, Role, Roster, RosterVersion, Service, Transport, View,
+};
 
 /// Timers fire a little late even on an idle machine.
 const MIN_STALL: Duration = Duration::from_millis(10);
@@ -24,6 +27,8 @@ pub(super) struct Shared {
     pub(super) host: Host,
     pub(super) bucket: Bucket,
     transport: Arc<dyn Transport>,
+    /// Names the object by which members can tell that we share their store.
+    pub(super) challenge: u64,
     state: Mutex<State>,
     /// These three change only under the lock, and are read without it.
     pub(super) view: ArcSwap<View>,
@@ -43,6 +48,8 @@ pub(super) struct State {
     heard_of: RosterVersion,
     /// Changes that peers have handed us for our next swap.
     pub(super) entrusted: Vec<Change>,
+    /// Members of the first roster that we read, until they are known to share our store.
+    pub(super) unconfirmed: Vec<Incarnation>,
     pub(super) lease: Lease,
     pub(super) stay: Stay,
     pub(super) pulse: Pulse,
@@ -76,10 +83,13 @@ impl Shared {
         let me = stay.on_roster(&roster, now);
         count_members(&roster);
         let view = Arc::new(View::new(None, roster, me, now));
+        let others =
+            view.roster.members.iter().map(|it| it.incarnation).filter(|&it| Some(it) != me);
         let mut state = State {
             tag,
             heard_of: view.roster.version,
             entrusted: Vec::new(),
+            unconfirmed: others.collect(),
             lease: Lease::new(lease, view.roster.lease, now),
             stay,
             pulse: Pulse::new(now),
@@ -90,6 +100,7 @@ impl Shared {
             host,
             bucket,
             transport,
+            challenge: state.stay.token(),
             proof: ArcSwapOption::from_pointee(me.map(|me| state.lease.proof(me, sent))),
             state: Mutex::new(state),
             views: watch::Sender::new(view.clone()),
@@ -187,13 +198,43 @@ impl Shared {
         let view = self.view.load_full();
         let absent = || CallError::NotDelivered("it is not in the roster".into());
         let member = view.member(to).ok_or_else(absent)?;
-        let reply = self.transport.call(member, &view.roster.secret, service, body).await;
+        let confirmed = self.confirm(member).await;
+        let is_sent = confirmed.is_ok();
+        let reply = match confirmed {
+            Ok(()) => self.transport.call(member, &view.roster.secret, service, body).await,
+            Err(error) => Err(error),
+        };
         if let Err(error) = &reply {
             let (mut state, now) = self.lock();
             state.detector.on_failure(to, matches!(error, CallError::NotDelivered(_)), now);
             self.watcher_wanted.notify_one();
         }
-        reply
+        match reply {
+            Err(CallError::NoReply(reason)) if !is_sent => Err(CallError::NotDelivered(reason)),
+            reply => reply,
+        }
+    }
+
+    /// Succeeds if `member` is known to share our store, asking it first if need be.
+    async fn confirm(&self, member: &Member) -> Result<(), CallError> {
+        let is_confirmed = || !self.state.lock().unconfirmed.contains(&member.incarnation);
+        // The challenge is deleted once all are confirmed, which may happen while we ask.
+        if is_confirmed() || self.is_on_our_store(member).await? || is_confirmed() {
+            return Ok(());
+        }
+        // The failure detector will now drop it from our copy of the roster, which does it no harm.
+        tracing::error!(member = member.name, "a member runs on another store: ours is a copy");
+        Err(CallError::NotDelivered("it runs on another store".into()))
+    }
+
+    /// Asks `member` to read our challenge, and takes note of those it vouches for.
+    pub(super) async fn is_on_our_store(&self, member: &Member) -> Result<bool, CallError> {
+        let secret = self.view.load().roster.secret.clone();
+        let verdict = challenge::ask(&*self.transport, member, &secret, self.challenge).await?;
+        let Verdict::SameStore { confirmed } = verdict else { return Ok(false) };
+        let is_in_doubt = |it: &Incarnation| *it != member.incarnation && !confirmed.contains(it);
+        self.state.lock().unconfirmed.retain(is_in_doubt);
+        Ok(true)
     }
 }
 

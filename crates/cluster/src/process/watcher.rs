@@ -4,18 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_format::envelope::{self, Stored};
+use freshet_format::envelope;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use serde::{Deserialize, Serialize};
 
-use super::scribe;
+use super::messages::{Reply, Request};
 use super::state::Shared;
+use super::{locality, scribe};
 use crate::detector::{Probe, WITNESS_WAIT};
 use crate::pulse::TICK;
-use crate::roster::Change;
-use crate::{Incarnation, RosterVersion, Service};
+use crate::{Incarnation, Service};
 
 /// Bounds the probes in flight. Even a late reply is of use: it earns the peer more patience.
 const PROBE_LIMIT: Duration = Duration::from_secs(2);
@@ -24,34 +23,6 @@ const MIN_TICK: Duration = Duration::from_millis(5);
 /// While evicted, we ping this many members, this often, to learn whether we can be heard.
 const KNOCKS: usize = 3;
 const KNOCK_INTERVAL: Duration = Duration::from_millis(250);
-
-#[derive(Serialize, Deserialize)]
-pub(super) enum Request {
-    /// Are you there? I have seen this version.
-    Ping(RosterVersion),
-    /// Can you reach this member?
-    Inquire(Incarnation),
-    /// Put these in your next swap.
-    Entrust(Vec<Change>),
-}
-
-#[derive(PartialEq, Serialize, Deserialize)]
-pub(super) enum Reply {
-    Pong { version: RosterVersion, cut_off_for: Option<Duration> },
-    Testimony { was_reached: bool },
-    Accepted,
-    Declined,
-}
-
-impl Stored for Request {
-    const MAGIC: [u8; 4] = *b"FMRQ";
-    const VERSION: u16 = 1;
-}
-
-impl Stored for Reply {
-    const MAGIC: [u8; 4] = *b"FMRP";
-    const VERSION: u16 = 1;
-}
 
 pub(super) async fn run(shared: Arc<Shared>) {
     let host = &shared.host;
@@ -125,6 +96,7 @@ pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
             true => Reply::Accepted,
             false => Reply::Declined,
         },
+        Ok(Request::ReadChallenge(challenge)) => locality::answer(shared, challenge).await,
         Err(_) => Reply::Declined,
     };
     envelope::encode(&reply)

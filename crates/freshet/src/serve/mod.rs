@@ -37,6 +37,12 @@ struct MemberArguments {
     /// s3://bucket or s3://bucket/prefix. The usual AWS_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
+    /// Create a cluster if the bucket holds none. Give it at the first start only, so that a
+    /// mistyped bucket or prefix is an error afterwards.
+    #[arg(long, env = "FRESHET_CREATE_CLUSTER", value_name = "BOOL", action = clap::ArgAction::Set)]
+    #[arg(num_args = 0..=1, require_equals = true)]
+    #[arg(default_value_t = false, default_missing_value = "true")]
+    create_cluster: bool,
     /// The address for clients and peers [default: 127.0.0.1:8080; for an indexer, any free port].
     #[arg(long, env = "FRESHET_LISTEN", value_name = "ADDR")]
     listen: Option<SocketAddr>,
@@ -66,7 +72,7 @@ struct MemberArguments {
     #[arg(long, env = "FRESHET_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
     /// How long one read of the roster vouches for a node; with 0, each query waits for a new
-    /// read. The first process to start fixes the cluster's; later ones can only trust less.
+    /// read. The process that creates the cluster fixes it; later ones can only trust less.
     #[arg(long, env = "FRESHET_LEASE", value_name = "MS", default_value_t = 1000)]
     lease: u64,
     /// Threads for each kind of computation [default: the number of cores].
@@ -148,7 +154,8 @@ impl MemberArguments {
         let _ = writeln!(std::io::stdout(), "listening on {}", server.url());
         probe(&host, &bucket).await.with_context(|| format!("cannot use {}", self.bucket))?;
         let lease = Duration::from_millis(self.lease);
-        let config = ClusterConfig { name, address, role, weight, lease };
+        let config =
+            ClusterConfig { name, address, role, weight, lease, may_create: self.create_cluster };
         Ok(Member { host, bucket, server, keys, config })
     }
 

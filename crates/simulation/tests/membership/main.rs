@@ -75,6 +75,7 @@ impl Members {
             role: Role::Node,
             weight: 1,
             lease,
+            may_create: true,
         };
         let (bucket, transport) = (world.bucket(address, &host), world.transport(address));
         let cluster = host.spawn(Cluster::join(host.clone(), bucket, transport, config)).await?;

@@ -1,0 +1,41 @@
+//! What members say to one another about membership.
+
+use std::time::Duration;
+
+use freshet_format::envelope::Stored;
+use serde::{Deserialize, Serialize};
+
+use crate::roster::Change;
+use crate::{Incarnation, RosterVersion};
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Request {
+    /// Are you there? I have seen this version.
+    Ping(RosterVersion),
+    /// Can you reach this member?
+    Inquire(Incarnation),
+    /// Put these in your next swap.
+    Entrust(Vec<Change>),
+    /// Does your store hold the challenge that I wrote to mine?
+    ReadChallenge(u64),
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(super) enum Reply {
+    Pong { version: RosterVersion, cut_off_for: Option<Duration> },
+    Testimony { was_reached: bool },
+    Accepted,
+    Declined,
+    ChallengeFound { confirmed: Vec<Incarnation> },
+    ChallengeAbsent,
+}
+
+impl Stored for Request {
+    const MAGIC: [u8; 4] = *b"FMRQ";
+    const VERSION: u16 = 1;
+}
+
+impl Stored for Reply {
+    const MAGIC: [u8; 4] = *b"FMRP";
+    const VERSION: u16 = 1;
+}

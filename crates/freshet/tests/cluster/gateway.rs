@@ -1,0 +1,110 @@
+//! What a proxy says in the store's place is never taken for the store's answer.
+
+use freshet_bucket::{Precondition, StoreError, Tag};
+use freshet_local::ExternalBucket;
+use serde_json::json;
+
+use crate::fixture::{Cluster, until_true};
+use crate::proxy::{Forgery, Proxy};
+use crate::server::{Server, store};
+use crate::table::Table;
+
+const NO_ROUTE: Forgery = Forgery { status: 404, headers: "", body: "404 page not found" };
+const MAINTENANCE_PAGE: Forgery = Forgery {
+    status: 200,
+    headers: "content-type: text/html\r\netag: \"5f3a-1c\"\r\n",
+    body: "<html><body>Back soon</body></html>",
+};
+
+async fn behind_proxy(server: &Server) -> (Proxy, ExternalBucket) {
+    let direct = server.at("s3://freshet/live");
+    let proxy = Proxy::start(&direct.endpoint).await;
+    let endpoint = proxy.url.clone();
+    (proxy, ExternalBucket { endpoint, ..direct })
+}
+
+#[tokio::test]
+async fn no_forged_reply_settles_any_request() {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    let store = store(&bucket);
+    let bare = |status, body| Forgery { status, headers: "", body };
+    let weakly_tagged = Forgery { status: 200, headers: "etag: W/\"0-2jmj\"\r\n", body: "" };
+    let json_headers = "content-type: application/json\r\netag: \"1\"\r\n";
+    let forgeries = [
+        NO_ROUTE,
+        MAINTENANCE_PAGE,
+        weakly_tagged,
+        Forgery { status: 200, headers: json_headers, body: r#"{"status":"ok"}"# },
+        bare(200, ""),
+        bare(200, "<html></html>"),
+        bare(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"),
+        bare(204, ""),
+        bare(304, ""),
+        bare(404, ""),
+        bare(404, "<Error><Code>NoSuchBucket</Code></Error>"),
+        bare(404, "<html><Code>NoSuchKey</Code></html>"),
+        bare(409, "conflict"),
+        bare(412, "<html>Precondition Failed</html>"),
+    ];
+    for forgery in forgeries {
+        proxy.forge("", forgery);
+        let put = async |when| store.put("key", "body".into(), when).await.map(drop);
+        let outcomes = [
+            ("get", store.get("key", None).await.map(drop)),
+            ("ranged get", store.get("key", Some(0..4)).await.map(drop)),
+            ("put", put(Precondition::None).await),
+            ("create", put(Precondition::Absent).await),
+            ("swap", put(Precondition::Matches(Tag("\"1\"".into()))).await),
+            ("upload", store.put_large("key", "body".into()).await),
+            ("delete", store.delete(&["key".into()]).await),
+            ("list", store.list("", None, 10).await.map(drop)),
+        ];
+        for (call, outcome) in outcomes {
+            let is_unknown = matches!(outcome, Err(StoreError::Failed(_)));
+            assert!(is_unknown, "{call} took {forgery:?} for {outcome:?}");
+        }
+    }
+    proxy.heal();
+    assert!(store.get("key", None).await.unwrap().is_none());
+}
+
+/// Sends a delete while the proxy answers requests that contain `text`, and checks that if it is
+/// acknowledged, it is kept.
+async fn delete_during(text: &'static str, forgery: Forgery, is_open: bool) {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    let cluster = Cluster::start_on(Some(bucket), 1, &[]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("orders", 4));
+    table.upsert(&client, 0..10, 1).await;
+    if !is_open {
+        cluster.restart_nodes(|_| ()).await;
+    }
+
+    proxy.forge(text, forgery);
+    let heal = async {
+        // A second forgery shows that the first was not believed.
+        until_true("the node has tried again", async || proxy.forged() >= 2).await;
+        proxy.heal();
+        std::future::pending().await
+    };
+    let deletion = json!({"deletes": [1]});
+    tokio::select! {
+        _ = table.write(&client, &deletion) => proxy.heal(),
+        () = heal => {}
+    }
+    assert!(proxy.forged() > 0);
+    table.rows.remove(&1);
+    cluster.restart_nodes(|_| ()).await;
+    table.check(&cluster.client(0)).await;
+}
+
+#[tokio::test]
+async fn a_gateways_404_is_not_a_missing_namespace() {
+    delete_during("/heads/", NO_ROUTE, false).await;
+}
+
+#[tokio::test]
+async fn a_maintenance_page_is_not_a_saved_write() {
+    delete_during("/log/", MAINTENANCE_PAGE, true).await;
+}

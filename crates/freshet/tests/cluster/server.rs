@@ -1,0 +1,42 @@
+//! An S3 server apart from any cluster, for tests that use several locations or endpoints.
+
+use std::sync::Arc;
+
+use freshet_bucket::{S3Store, Store};
+use freshet_emulator::{Config, Emulator};
+use freshet_local::ExternalBucket;
+
+use crate::fixture::Folder;
+
+pub struct Server {
+    emulator: Emulator,
+    _data: Folder,
+}
+
+impl Server {
+    pub async fn start() -> Self {
+        let data = Folder::new();
+        Self { emulator: Emulator::start(Config::new(data.0.path())).await.unwrap(), _data: data }
+    }
+
+    pub fn at(&self, location: &str) -> ExternalBucket {
+        ExternalBucket {
+            location: location.into(),
+            endpoint: self.emulator.url(),
+            access_key: "tests".into(),
+            secret_key: "unchecked".into(),
+        }
+    }
+}
+
+pub fn variables(bucket: &ExternalBucket) -> [(&'static str, &str); 3] {
+    [
+        ("AWS_ENDPOINT_URL", &bucket.endpoint),
+        ("AWS_ACCESS_KEY_ID", &bucket.access_key),
+        ("AWS_SECRET_ACCESS_KEY", &bucket.secret_key),
+    ]
+}
+
+pub fn store(bucket: &ExternalBucket) -> Arc<dyn Store> {
+    S3Store::with_settings(&bucket.location, variables(bucket)).unwrap()
+}
