@@ -71,13 +71,13 @@ impl Shaped {
                 add_scaled(row, &self.offsets[0], PASSAGE_MEAN_LENGTH);
             }
             Shape::UnequalClusters => {
-                let tightness = (mix(topic.into()) % 1024) as f32 / 1023.0;
-                let radius = RADIUS_RATIO.powf(-tightness);
+                // Topic 0, which has the most rows, mixes to 0 and so is also the tightest.
+                let looseness = (mix(topic.into()) % 1024) as f32 / 1023.0;
+                let radius = RADIUS_RATIO.powf(looseness - 1.0);
                 row.iter_mut().for_each(|value| *value *= radius);
                 add_scaled(row, &self.topics.centres()[usize::from(topic)], CLUSTER_DISTANCE);
             }
             Shape::Imports if key.version == IMPORTED_VERSION => {
-                row.iter_mut().for_each(|value| *value /= 2.0);
                 add_scaled(row, &self.offsets[0], IMPORT_DISTANCE);
             }
             Shape::Imports => {}

@@ -21,6 +21,7 @@ pub fn corpora(session: &Session) -> Result<Vec<Corpus>> {
     let (rows, dimensions) = (session.plan.largest as u32, session.plan.dimensions);
     let topics = |dimensions| Source::Generated { dimensions };
     let shaped = |shape| Source::Shaped { dimensions, shape };
+    let towns = Source::Shaped { dimensions: 2, shape: Shape::UnequalClusters };
     let mut corpora = with_copies("topics", &topics(dimensions), Cosine, rows);
     corpora.extend([
         corpus("questions", shaped(Shape::Questions), Cosine, rows),
@@ -28,7 +29,7 @@ pub fn corpora(session: &Session) -> Result<Vec<Corpus>> {
         corpus("large-mean-cosine", shaped(Shape::LargeMean), Cosine, rows),
         corpus("large-mean-euclidean", shaped(Shape::LargeMean), Euclidean, rows),
         corpus("unequal-clusters", shaped(Shape::UnequalClusters), Euclidean, rows),
-        corpus("dimensions-2", topics(2), Euclidean, rows),
+        corpus("dimensions-2", towns, Euclidean, rows),
         corpus("dimensions-8", topics(8), Cosine, rows),
         corpus("dimensions-1536", topics(1536), Cosine, rows.div_ceil(LONG_VECTOR_SHARE)),
     ]);

@@ -68,7 +68,8 @@ pub async fn hard_data(session: &mut Session) -> Result<()> {
     let forgetful = session.cluster()?.define_node(&NO_CACHE)?;
     try_join_all(subjects.iter().map(|subject| load_in_steps(session, &subject.target))).await?;
     measure_layout(session, &subjects, "many segments", &forgetful).await?;
-    try_join_all(subjects.iter().map(|subject| merge_into_one(session, &subject.target))).await?;
+    let targets = subjects.iter().map(|subject| &subject.target);
+    try_join_all(targets.map(|it| merge_into_one(session, it, it.data.sizes()[0]))).await?;
     measure_layout(session, &subjects, "one segment", &forgetful).await
 }
 
@@ -77,15 +78,20 @@ async fn load_in_steps(session: &Session, target: &Arc<Target>) -> Result<()> {
     let mut loaded = 0;
     for end in LOADING_STEPS.map(|share| (share * rows) as u32) {
         bulk.load_ids(0, loaded..end).await?;
+        if loaded == 0 {
+            // If this step were left in pieces, they and the next steps could outweigh the oldest.
+            merge_into_one(session, target, end).await?;
+        }
         bulk.await_indexing().await?;
         loaded = end;
     }
     await_merges(session, target, |_| true).await
 }
 
-async fn merge_into_one(session: &Session, target: &Arc<Target>) -> Result<()> {
-    let (bulk, rows) = (Bulk::new(target.clone()), f64::from(target.data.sizes()[0]));
-    bulk.load_ids(0, 0..(REWRITTEN_SHARE * rows) as u32).await?;
+async fn merge_into_one(session: &Session, target: &Arc<Target>, loaded_rows: u32) -> Result<()> {
+    let bulk = Bulk::new(target.clone());
+    bulk.await_indexing().await?;
+    bulk.load_ids(0, 0..(REWRITTEN_SHARE * f64::from(loaded_rows)) as u32).await?;
     bulk.await_indexing().await?;
     // A second segment is left if a merge began between two folds. The report shows the count.
     await_merges(session, target, |segments| segments <= 2).await
