@@ -42,7 +42,8 @@ Only the last was built. A wrong match costs it a retry and never a write. [The 
   A flag for each count would not do: two clients in step would clear each other's, or one stray refusal would excuse every later resend.
 
 The simulation's SDK-like clients have half of their first attempts held back for up to 8 s. Its checker lets such an attempt take effect
-before a later attempt at the same request does, but never after. The planted bugs `apply-overtaken-attempt` and `successor-forgets-resends` test that.
+before a later attempt at the same request does, but never after. The planted bugs `apply-overtaken-attempt` and `successor-forgets-resends` test that:
+when they were added, 99 and 27 of the first 200 seeds caught them (`scripts/plant-bugs NAME --seeds 200 --failures 200`).
 
 ## Where receipts are kept
 
@@ -62,7 +63,7 @@ or a resend pays nothing. They outlive the namespace's deletion, or a late dupli
 
 At first each owner kept a receipt for one window from when it learnt of it. That is safe, but a successor then holds its
 predecessor's 1.2 million receipts for five minutes while it adds 1.2 million of its own. The table holds about two million, so
-one orderly restart at the reference rate gave 78 s of 429s.
+one orderly restart at the reference rate gave 78 s of 429s: 311,021 of them in `keyed_writes_at_the_reference_rate_survive_a_handover`, which now sees none.
 
 | Option | Why not |
 |---|---|
