@@ -20,7 +20,8 @@ const TURNS: usize = 3;
 struct Trial {
     name: &'static str,
     queries: Vec<Query>,
-    truths: Vec<Vec<Id>>,
+    /// The distances of the nearest rows.
+    truths: Vec<Vec<f32>>,
     seconds: f64,
 }
 
@@ -33,11 +34,11 @@ struct Fetched {
     ranges: usize,
 }
 
-pub fn measure(table: &Table, options: &Options) -> Result<()> {
+pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
     let wanted = |class: &&Class| {
         options.classes.is_empty() || options.classes.iter().any(|name| name == class.name)
     };
-    let trials = CLASSES.iter().filter(wanted).map(|class| Trial::new(table, class, options));
+    let trials = CLASSES.iter().filter(wanted).map(|class| Trial::new(table, class, options, top_k));
     let mut trials: Vec<Trial> = trials.collect::<Result<_>>()?;
     for _ in 0..TURNS {
         for trial in &mut trials {
@@ -48,44 +49,55 @@ pub fn measure(table: &Table, options: &Options) -> Result<()> {
             trial.seconds = trial.seconds.min(seconds);
         }
     }
-    println!("class         recall  warm us | cold: recall  rounds (most)     MB  ranges");
+    println!("top {top_k:<9} recall  poor %  warm us | cold: recall  rounds (most)     MB  ranges");
     trials.iter().try_for_each(|trial| trial.report(table))?;
     let seconds: f64 = trials.iter().map(|trial| trial.seconds).sum();
-    println!("{:20} {:8.1}", "mean", 1e6 * seconds / (trials.len() * options.samples) as f64);
+    println!("{:28} {:8.1}", "mean", 1e6 * seconds / (trials.len() * options.samples) as f64);
     Ok(())
 }
 
 impl Trial {
-    fn new(table: &Table, class: &Class, options: &Options) -> Result<Self> {
+    fn new(table: &Table, class: &Class, options: &Options, top_k: usize) -> Result<Self> {
         let samples = (0..options.samples as u64).into_par_iter().map(|sample| {
             let mut random = SmallRng::seed_from_u64(options.seed << 32 | sample);
-            let (vector, topic) = table.data.query(0, &mut random);
+            let (mut vector, topic) = table.data.query(0, &mut random);
+            options.distortions.place(&mut vector, topic);
+            if options.own_vectors {
+                let hundreds = (options.segments.iter().sum::<u32>() + options.tail) / 100;
+                let id = 100 * (hundreds - 1 - sample as u32 % hundreds);
+                vector = options.distortions.row(&table.data, id).0;
+            }
             let filter = class.draw(&table.data, 0, topic, &mut random);
-            let query = |kind| table.query(kind, &vector, &filter, options.top_k);
-            Ok((query("ANN")?, warm(table, &query("kNN")?)?))
+            let query = |kind| table.query(kind, &vector, &filter, top_k);
+            Ok((query("ANN")?, distances(answer(table, &query("kNN")?)?)?))
         });
         let (queries, truths) = samples.collect::<Result<_>>()?;
         Ok(Self { name: class.name, queries, truths, seconds: f64::INFINITY })
     }
 
-    fn recall(&self, mut search: impl FnMut(&Query) -> Result<Vec<Id>>) -> Result<f64> {
-        let mut found = 0;
+    /// The mean recall, and the share of queries that get less than half. A row is right if it is
+    /// no further than the last of the exact answer.
+    fn recall(&self, mut search: impl FnMut(&Query) -> Result<Answer>) -> Result<(f64, f64)> {
+        let (mut total, mut poor) = (0.0, 0.0);
         for (query, truth) in self.queries.iter().zip(&self.truths) {
-            let answer = search(query)?;
+            let answer = distances(search(query)?)?;
             ensure!(answer.len() == truth.len(), "{} rows of {}", answer.len(), truth.len());
-            found += answer.iter().filter(|id| truth.contains(id)).count();
+            let right = answer.iter().filter(|&distance| Some(distance) <= truth.last()).count();
+            total += if truth.is_empty() { 1.0 } else { right as f64 / truth.len() as f64 };
+            poor += f64::from(2 * right < truth.len());
         }
-        Ok(found as f64 / self.truths.iter().map(Vec::len).sum::<usize>() as f64)
+        Ok((total / self.queries.len() as f64, poor / self.queries.len() as f64))
     }
 
     fn report(&self, table: &Table) -> Result<()> {
         let mut fetched = Fetched::default();
-        let warm_recall = self.recall(|query| warm(table, query))?;
-        let cold_recall = self.recall(|query| cold(table, query, &mut fetched))?;
+        let (warm_recall, poor) = self.recall(|query| answer(table, query))?;
+        let (cold_recall, _) = self.recall(|query| cold(table, query, &mut fetched))?;
         let each = |total: f64| total / self.queries.len() as f64;
         println!(
-            "{:13} {warm_recall:6.3} {:8.1} | {cold_recall:12.3} {:7.2} {:6} {:6.1} {:7.0}",
+            "{:13} {warm_recall:6.3} {:7.1} {:8.1} | {cold_recall:12.3} {:7.2} {:6} {:6.1} {:7.0}",
             self.name,
+            100.0 * poor,
             each(1e6 * self.seconds),
             each(fetched.rounds as f64),
             fetched.most_rounds,
@@ -101,19 +113,28 @@ pub fn ids(answer: Answer) -> Result<Vec<Id>> {
     Ok(rows.into_iter().map(|row| row.document.id).collect())
 }
 
-pub fn warm(table: &Table, query: &Query) -> Result<Vec<Id>> {
-    let reader = Reader::new(table.blocks.clone());
-    ids(Search::new(table.snapshot.clone(), query.clone()).run(&reader)?)
+fn distances(answer: Answer) -> Result<Vec<f32>> {
+    let Answer::Rows(rows) = answer else { bail!("not rows") };
+    Ok(rows.into_iter().filter_map(|row| row.distance).collect())
 }
 
-fn cold(table: &Table, query: &Query, fetched: &mut Fetched) -> Result<Vec<Id>> {
+pub fn warm(table: &Table, query: &Query) -> Result<Vec<Id>> {
+    ids(answer(table, query)?)
+}
+
+fn answer(table: &Table, query: &Query) -> Result<Answer> {
+    let reader = Reader::new(table.blocks.clone());
+    Ok(Search::new(table.snapshot.clone(), query.clone()).run(&reader)?)
+}
+
+fn cold(table: &Table, query: &Query, fetched: &mut Fetched) -> Result<Answer> {
     let reader = Reader::new(table.fronts.clone());
     let mut search = Search::new(table.snapshot.clone(), query.clone());
     let mut rounds = 0;
     loop {
         match search.run(&reader) {
             Err(ReadError::Missing) => rounds += 1,
-            answer => return ids(answer?),
+            answer => return Ok(answer?),
         }
         let missing = reader.take_missing();
         fetched.rounds += 1;

@@ -4,6 +4,7 @@
 //! `cargo run --release -p freshet-bench --example search -- --help`
 
 mod classes;
+mod rows;
 mod scan;
 mod table;
 
@@ -45,8 +46,14 @@ struct Options {
     /// A `.npy` file of held-out queries.
     #[arg(long, requires = "vectors")]
     queries: Option<PathBuf>,
-    #[arg(long, default_value_t = 10)]
-    top_k: usize,
+    #[command(flatten)]
+    distortions: rows::Distortions,
+    /// Search for stored rows by their own vectors: every hundredth, from the last one backwards.
+    #[arg(long)]
+    own_vectors: bool,
+    /// Each of these is measured in turn.
+    #[arg(long, value_delimiter = ',', default_value = "10")]
+    top_k: Vec<usize>,
     /// Queries in each class.
     #[arg(long, default_value_t = 200)]
     samples: usize,
@@ -72,7 +79,10 @@ fn main() -> Result<()> {
     };
     let rows = options.segments.iter().sum::<u32>() + options.tail;
     let table = Table::load(Dataset::new(&source, vec![rows], options.seed)?, &options)?;
-    if options.scan { scan::compare(&table, &options) } else { classes::measure(&table, &options) }
+    if options.scan {
+        return scan::compare(&table, &options);
+    }
+    options.top_k.iter().try_for_each(|&top_k| classes::measure(&table, &options, top_k))
 }
 
 /// What `work` returns, and the seconds that it takes by `clock`.

@@ -27,7 +27,7 @@ pub fn compare(table: &Table, options: &Options) -> Result<()> {
     for _ in 0..TURNS {
         let vectors = [(); SHARING].map(|()| table.data.query(0, &mut random).0);
         let queries =
-            vectors.iter().map(|vector| table.query("ANN", vector, &Filter::All, options.top_k));
+            vectors.iter().map(|vector| table.query("ANN", vector, &Filter::All, options.top_k[0]));
         let queries: Vec<_> = queries.collect::<Result<_>>()?;
         let (nearest, plain) =
             each(|| Ok(vectors.iter().map(|vector| matrix.nearest(vector)).collect()))?;

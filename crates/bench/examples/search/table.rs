@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use freshet_bench::data::filter::Filter;
-use freshet_bench::data::{Dataset, RowKey};
+use freshet_bench::data::Dataset;
 use freshet_format::{Block, BlockKey, ObjectId, Reader};
 use freshet_model::{Changes, Document, Id, Name, Query, Scalar, Schema};
 use freshet_search::{Chunk, Segment, Snapshot, fold};
@@ -102,11 +102,9 @@ fn write(
     ids: Range<u32>,
     schema: Option<&Arc<Schema>>,
 ) -> Result<(Arc<Schema>, Vec<Document>)> {
-    let mut vector = Vec::new();
     let rows = ids.map(|id| {
-        let key = RowKey { namespace: 0, id, version: 0 };
-        data.vector(key, &mut vector);
-        format!(r#"{{"id":{id},"vector":{vector:?},{}}}"#, data.attributes(key))
+        let (vector, attributes) = options.distortions.row(data, id);
+        format!(r#"{{"id":{id},"vector":{vector:?},{attributes}}}"#)
     });
     let (rows, metric) = (rows.collect::<Vec<_>>().join(","), options.metric.wire_name());
     let body = format!(r#"{{"distance_metric":"{metric}","upsert_rows":[{rows}]}}"#);
