@@ -38,7 +38,8 @@ pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
     let wanted = |class: &&Class| {
         options.classes.is_empty() || options.classes.iter().any(|name| name == class.name)
     };
-    let trials = CLASSES.iter().filter(wanted).map(|class| Trial::new(table, class, options, top_k));
+    let trials =
+        CLASSES.iter().filter(wanted).map(|class| Trial::new(table, class, options, top_k));
     let mut trials: Vec<Trial> = trials.collect::<Result<_>>()?;
     for _ in 0..TURNS {
         for trial in &mut trials {

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use freshet_bench::data::filter::Filter;
 use freshet_bench::data::Dataset;
+use freshet_bench::data::filter::Filter;
 use freshet_format::{Block, BlockKey, ObjectId, Reader};
 use freshet_model::{Changes, Document, Id, Name, Query, Scalar, Schema};
 use freshet_search::{Chunk, Segment, Snapshot, fold};

@@ -79,7 +79,7 @@ enum AttributeIndex {
 
 impl Stored for Directory {
     const MAGIC: [u8; 4] = *b"FSEG";
-    const VERSION: u16 = 1;
+    const VERSION: u16 = 2;
 }
 
 impl Directory {

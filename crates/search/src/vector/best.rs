@@ -21,6 +21,8 @@ pub struct Best {
     metric: Metric,
     /// The bits of the least `count` distances, which order as the distances do.
     distances: BinaryHeap<u64>,
+    /// The least of those.
+    nearest: f64,
     found: Vec<Neighbor>,
 }
 
@@ -29,7 +31,7 @@ impl Best {
     pub fn new(metric: Metric, query: Vector, count: usize) -> Self {
         let query_scale = normalizer(metric, &query.0);
         let (distances, found) = Default::default();
-        Self { query, query_scale, count, metric, distances, found }
+        Self { query, query_scale, count, metric, distances, nearest: f64::INFINITY, found }
     }
 
     /// Measures a row's true distance, and keeps the row if that is near enough.
@@ -44,6 +46,7 @@ impl Best {
         if self.distances.len() == self.count {
             self.distances.pop();
         }
+        self.nearest = self.nearest.min(distance);
         self.distances.push(distance.to_bits());
         if self.found.len() == self.found.capacity() {
             self.prune();
@@ -81,9 +84,18 @@ impl Best {
 
     /// No row whose point is further than this from the query's can be in the answer.
     pub fn radius(&self) -> f32 {
+        self.radius_of(self.limit())
+    }
+
+    /// As [`Self::radius`], for an answer of one row.
+    pub fn nearest_radius(&self) -> f32 {
+        self.radius_of(self.nearest)
+    }
+
+    fn radius_of(&self, distance: f64) -> f32 {
         let radius = match self.metric {
-            Metric::EuclideanSquared => self.limit().sqrt(),
-            Metric::Cosine => (2.0 * self.limit()).sqrt() + ROUNDING,
+            Metric::EuclideanSquared => distance.sqrt(),
+            Metric::Cosine => (2.0 * distance).sqrt() + ROUNDING,
         };
         (radius * (1.0 + ROUNDING)) as f32
     }

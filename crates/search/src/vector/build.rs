@@ -8,7 +8,6 @@ use half::f16;
 use half::slice::HalfFloatSliceExt;
 use zerocopy::IntoBytes;
 
-use super::budget::Budget;
 use super::codes::{Codes, NEGLIGIBLE_LENGTH};
 use super::frame::{COORDINATE_LIMIT, Frame};
 use super::index::Directory;
@@ -61,7 +60,8 @@ impl<'a> IndexBuilder<'a> {
             beyond_codes: beyond_codes(&frame, vectors),
             frame,
             code_error: 0.0,
-            budget: Budget::measure(&points, &clusters, seed),
+            inner_radii: Vec::new(),
+            outer_radii: Vec::new(),
             starts: vec![0],
             centroids_offset: 0,
             codes_offset: 0,
@@ -129,15 +129,25 @@ impl<'a> IndexBuilder<'a> {
         self.directory.codes_offset = writer.offset();
         let numbers = self.order.len() * self.directory.code_shape().dimensions();
         let ranges: Vec<_> = self.directory.codes().ranges().collect();
+        let mut radii = Vec::with_capacity(self.order.len());
         for ranges in ranges.chunks(BLOCKS_AT_ONCE) {
-            for codes in map_tasks(numbers, ranges.to_vec(), |rows| self.encode(rows)) {
+            for (codes, lengths) in map_tasks(numbers, ranges.to_vec(), |rows| self.encode(rows)) {
                 self.directory.code_error += codes.total_error / self.order.len() as f32;
                 writer.push(codes.rows().bytes);
+                radii.extend(lengths);
             }
+        }
+        for ends in self.directory.starts.windows(2) {
+            let radii = &mut radii[ends[0] as usize..ends[1] as usize];
+            let (_, inner, further) = radii.select_nth_unstable_by(radii.len() / 4, f32::total_cmp);
+            self.directory.inner_radii.push(*inner);
+            self.directory.outer_radii.push(further.iter().copied().fold(*inner, f32::max));
         }
     }
 
-    fn encode(&self, rows: Range<u32>) -> Codes {
+    /// The codes of `rows`, and how far each row is from its centroid.
+    fn encode(&self, rows: Range<u32>) -> (Codes, Vec<f32>) {
+        let mut radii = Vec::with_capacity(rows.len());
         let Directory { frame, starts, .. } = &self.directory;
         let mut point = vec![0.0; self.directory.code_shape().dimensions()];
         let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
@@ -152,10 +162,11 @@ impl<'a> IndexBuilder<'a> {
             rotate(&mut point);
             floats::add_scaled(&mut point, centroid, -1.0);
             codes.push(&point, |squared_length, scale, odd| {
+                radii.push(squared_length.sqrt());
                 squared_length + surcharge + 2.0 * scale * floats::dot(centroid, odd)
             });
         }
-        codes
+        (codes, radii)
     }
 
     fn write_vectors(&mut self, writer: &mut BlockWriter) {

@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 use super::MAX_DIMENSIONS;
-use super::budget::Budget;
 use super::frame::Frame;
 use super::kernels::{Shape, Width};
 use super::strip::Strip;
@@ -39,7 +38,10 @@ pub struct Directory {
     pub(super) beyond_codes: bool,
     /// The typical length of a code's error, in units of its scale.
     pub(super) code_error: f32,
-    pub(super) budget: Budget,
+    /// For each cluster, the distances from its centroid within which a quarter of its rows lie,
+    /// and all of them. The very nearest row would say more about chance than about the cluster.
+    pub(super) inner_radii: Vec<f32>,
+    pub(super) outer_radii: Vec<f32>,
     /// The first row of each cluster, and then the number of rows.
     pub(super) starts: Vec<u32>,
     pub(super) centroids_offset: u64,
@@ -108,13 +110,16 @@ pub struct Index {
 impl Index {
     /// Checks the directory of a segment with `rows` rows. Reads no block.
     pub fn open(object: ObjectId, rows: u32, directory: Directory) -> Result<Self, Damaged> {
-        let Directory { frame, starts, code_error, .. } = &directory;
+        let Directory { frame, starts, code_error, inner_radii, outer_radii, .. } = &directory;
         let sound = (1..=MAX_DIMENSIONS).contains(&frame.center.len())
             && frame.center.iter().all(|value| value.is_finite())
             && (0.0..f32::INFINITY).contains(code_error)
             && starts.first() == Some(&0)
             && starts.last() == Some(&rows)
-            && starts.is_sorted_by(|left, right| left < right);
+            && starts.is_sorted_by(|left, right| left < right)
+            && [inner_radii, outer_radii].iter().all(|radii| {
+                radii.len() == starts.len() - 1 && radii.iter().all(|radius| *radius >= 0.0)
+            });
         if !sound {
             return Err(Damaged::new("inconsistent vector directory"));
         }

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use super::codes::Codes;
 use super::kernels::Panel;
 use super::points::{Points, TASK_ROWS, distances};
-use super::ranking::Ranking;
+use super::ranking::least;
 
 /// The most parts into which one k-means run splits its rows.
 const MAX_BRANCHES: usize = 64;
@@ -125,12 +125,10 @@ fn choose(points: &Points, rows: &[u32], centroids: &Codes, options: &[u32]) -> 
 fn refine(points: &Points, clusters: &[Cluster]) -> Vec<Vec<u32>> {
     let centroids = points.encode(clusters.iter().map(|cluster| &cluster.centroid));
     let choices = points.map(clusters.iter().zip(0..).collect(), |(cluster, own)| {
-        let mut ranking = Ranking::new(distances(&cluster.centroid, &centroids));
         let mut options = Vec::new();
-        ranking.take(NEIGHBORS, &mut options);
+        least(&distances(&cluster.centroid, &centroids), NEIGHBORS, &mut options);
         // Its own centroid comes first, so that duplicates stay spread over their clusters.
         options.retain(|&option| option != own);
-        options.truncate(2 * NEIGHBORS);
         options.insert(0, own);
         choose(points, &cluster.rows, &centroids, &options)
     });

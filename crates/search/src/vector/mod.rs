@@ -1,28 +1,28 @@
 //! Nearest-neighbour search over segments and the tail. It knows rows only by number.
 //!
 //! A segment's rows lie in clusters. A search ranks the centroids, scores the matching rows of the
-//! nearest clusters by their compressed codes, and reads the full vectors of a shortlist. The tail
-//! is then scanned exactly. Whatever the path, a search returns as many rows as were asked for or
-//! as match, each with its true distance.
+//! nearest clusters by their compressed codes until the others are unlikely to hold better ones,
+//! and reads the full vectors of a shortlist. The tail is then scanned exactly. Whatever the path,
+//! a search returns as many rows as were asked for or as match, each with its true distance.
 
 mod all_vectors;
 mod best;
-mod budget;
 mod build;
 mod candidates;
 mod codes;
-mod effort;
 mod exact;
 mod frame;
+mod frontier;
 mod index;
 mod kernels;
 mod kmeans;
 mod nearest;
-
 mod points;
 mod probe;
 mod ranking;
+mod rerank;
 mod rotation;
+mod scorer;
 mod shortlist;
 mod strip;
 mod tail;

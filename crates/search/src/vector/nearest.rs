@@ -11,7 +11,7 @@ use super::frame::COORDINATE_LIMIT;
 use super::index::Index;
 use super::kernels::floats;
 use super::probe::probe;
-use super::shortlist::{Entry, rerank};
+use super::rerank::Rerank;
 use super::tail::TailScan;
 use super::target::Target;
 use super::{Candidates, Chunks, Neighbor, Part, Parts, TailVectors};
@@ -20,7 +20,7 @@ enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for, from this one on.
     Exact(usize, ExactScan),
     Probe,
-    Rerank(Vec<Entry>),
+    Rerank(Rerank),
     /// Last, so that the segments' answer lets it skip nearly every row.
     Tail,
     Done(Result<(), Damaged>),
@@ -66,7 +66,7 @@ impl Nearest {
     /// The nearest `count` candidates, and any that tie with the last, by ascending distance.
     ///
     /// Call it again after [`ReadError::Missing`], but not after it has succeeded.
-    /// An exact search calls [`Reader::unpin_all`] as it goes.
+    /// A search that reads many full vectors calls [`Reader::unpin_all`] as it goes.
     pub fn run(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<Vec<Neighbor>, ReadError> {
         self.search_segments(parts, reader)?;
         if matches!(self.stage, Stage::Tail) {
@@ -133,10 +133,10 @@ impl Nearest {
                             Target::new(segment, index, candidates, best, reader)
                         })
                         .collect();
-                    Stage::Rerank(probe(&targets, best.count)?)
+                    Stage::Rerank(Rerank::new(probe(&targets, best.count)?))
                 }
-                Stage::Rerank(entries) => {
-                    rerank(entries, |segment| parts.segments[segment as usize].0, best, reader)?;
+                Stage::Rerank(rerank) => {
+                    rerank.run(|segment| parts.segments[segment as usize].0, best, reader)?;
                     Stage::Tail
                 }
                 Stage::Tail => return Ok(()),
@@ -146,10 +146,10 @@ impl Nearest {
     }
 
     /// After [`ReadError::Missing`]: the `(segment, row)`s that wait only for their full vectors,
-    /// among which are the answer's segment rows. Empty at earlier stages.
+    /// and those that are in the answer so far. Empty at earlier stages.
     pub fn shortlist(&self) -> impl Iterator<Item = (u32, u32)> {
         let waiting = match &self.stage {
-            Stage::Rerank(entries) => Some(entries),
+            Stage::Rerank(rerank) => Some(rerank.waiting()),
             _ => None,
         };
         waiting.into_iter().flat_map(|entries| {

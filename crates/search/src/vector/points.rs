@@ -20,7 +20,6 @@ struct Page {
 struct Summary {
     step: f32,
     sum: i32,
-    squared_length: f32,
 }
 
 pub struct Points {
@@ -40,8 +39,8 @@ impl Points {
             let rows = vectors.iter().zip(values.chunks_mut(dimensions)).map(|(vector, values)| {
                 frame.place(vector, &mut point);
                 let step = byte_step(&point);
-                let (sum, squares, _) = floats::round_to_bytes(&point, step, values);
-                Summary { step, sum, squared_length: step * step * squares as f32 }
+                let (sum, ..) = floats::round_to_bytes(&point, step, values);
+                Summary { step, sum }
             });
             Page { rows: rows.collect(), values }
         });
@@ -56,13 +55,9 @@ impl Points {
     /// Weights under which a code scores its distance from `row`, less the row's squared length.
     pub fn weights(&self, row: u32) -> Weights<'_> {
         let (page, index) = (&self.pages[row as usize / TASK_ROWS], row as usize % TASK_ROWS);
-        let Summary { step, sum, .. } = page.rows[index];
+        let Summary { step, sum } = page.rows[index];
         let values = &page.values[index * self.dimensions..][..self.dimensions];
         Weights { values, sum, gain: 2.0 * step, margin: 0.0 }
-    }
-
-    pub fn squared_length(&self, row: u32) -> f32 {
-        self.pages[row as usize / TASK_ROWS].rows[row as usize % TASK_ROWS].squared_length
     }
 
     /// The mean of `rows`.
@@ -117,7 +112,7 @@ pub fn distances(point: &[f32], codes: &Codes) -> Vec<f32> {
 }
 
 /// All of `codes`.
-pub fn whole_batch(codes: &Codes) -> Batch<'_> {
+fn whole_batch(codes: &Codes) -> Batch<'_> {
     let mut batch = Batch::new(codes.rows().shape);
     batch.push(codes.rows(), &Vec::from_iter(0..codes.count() as u32));
     batch

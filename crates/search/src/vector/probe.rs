@@ -1,57 +1,68 @@
-//! Approximate search of the segments: scores the candidates of the nearest clusters by their codes.
+//! Approximate search of the segments: which clusters to visit, and when to stop.
 //!
-//! It counts matching rows, so a selective filter probes more clusters, and a search with few
-//! matches scores them all. A dense filter is evaluated only on the clusters that are probed.
-
-use std::ops::Range;
+//! Each segment's nearest clusters are visited first, so a row is found by its own vector whatever
+//! the other segments hold. Then the search visits *bands* of clusters in whichever segments have
+//! the most [risk](super::frontier) for their cost, until the risk that is left is tolerable.
+//!
+//! Where it stops does not depend on what is in memory: a cold search gives a warm one's answer.
+//! A segment with few matches has them all scored, and a dense filter is evaluated only on the
+//! clusters that are visited.
 
 use freshet_format::ReadError;
 
-use super::candidates::list_range;
-use super::codes::NEGLIGIBLE_LENGTH;
-use super::effort::Effort;
-use super::kernels::{Batch, floats, select};
-use super::ranking::Ranking;
-use super::shortlist::{Entry, ROUNDING, Shortlist};
+use super::frontier::Frontier;
+use super::scorer::{FEW_CANDIDATES, Scorer};
+use super::shortlist::Entry;
 use super::target::Target;
 use crate::Round;
 
-/// Rows are scored when about this many are gathered: enough for their loads to overlap, and few
-/// enough for the work arrays to stay in the fastest cache.
-const BATCH_ROWS: usize = 1024;
-const FIRST_BATCH_ROWS: usize = 48;
-
-/// Up to this many candidates in a segment are all scored.
-const FEW_CANDIDATES: usize = 1024;
 const SMALL_SEGMENT_ROWS: u32 = 4096;
-/// The most entries in a shortlist, beyond a few for each row of the answer.
-const SHORTLIST_ROWS: usize = 1024;
+/// A segment's first band has at least this many clusters, and about this many matches.
+const MIN_FIRST_CLUSTERS: usize = 16;
+const MIN_FIRST_MATCHES: usize = 64;
+const MIN_BAND_CLUSTERS: usize = 4;
+/// A band adds between these shares to the clusters visited: more while the risk is far too high.
+const MIN_GROWTH: f32 = 0.2;
+const MAX_GROWTH: f32 = 1.0;
+/// The share for each factor of `e` by which it is too high.
+const GROWTH_RATE: f32 = 0.25;
+/// Choosing a band costs about as much as scoring this many rows.
+const BAND_OVERHEAD_ROWS: f32 = 200.0;
+/// A segment gets a band if its risk for its cost is at least this share of the greatest.
+const MIN_URGENCY: f32 = 0.3;
+
+/// The tolerable risk for an answer of one row. It grows as the square of an answer's sources.
+const SINGLE_ROW_RISK: f32 = 0.02;
+/// The most that is tolerable for each cluster that an answer comes from.
+const MAX_RISK_PER_SOURCE: f32 = 0.12;
+/// An answer from fewer clusters than this, and than it has rows, may be copies of a few passages.
+const VARIED_SOURCES: f32 = 7.0;
+/// What a source counts for outside the segment that has the most: it may hold the same passage.
+const OTHER_SEGMENT_WEIGHT: f32 = 0.2;
+
+/// A search that lacks codes asks for those of this many times the square root of a segment's
+/// clusters, or of this many times the clusters that it has visited. Bytes cost less than a round.
+const FORESEEN_ROOTS: usize = 24;
+const FORESEEN_GROWTH: usize = 4;
 
 /// The rows of `targets` that are likely to be nearest: at least `count`, or all there are.
 ///
-/// If blocks are missing it asks for all that it could wait for, and must be started afresh.
-pub fn probe(targets: &[Target<'_>], count: usize) -> Result<Vec<Entry>, ReadError> {
+/// If blocks are missing it asks for all that it is likely to need, and must be started afresh.
+pub fn probe<'a>(targets: &'a [Target<'a>], count: usize) -> Result<Vec<Entry>, ReadError> {
     let Some(first) = targets.first() else { return Ok(Vec::new()) };
-
-    let mut probe = Probe {
-        effort: Effort::new(count),
-        shortlist: Shortlist::new(count, SHORTLIST_ROWS + 4 * count),
-        deviations: deviations(targets),
-        rows: Vec::with_capacity(2 * BATCH_ROWS),
-        scores: Vec::with_capacity(2 * BATCH_ROWS),
-        batch: Batch::new(first.index.directory.code_shape()),
-        places: Vec::new(),
-        scored: 0,
-        round: Round::default(),
-    };
-    let mut dense = Vec::new();
+    let mut scorer = Scorer::new(first, count, deviations(targets));
+    let (mut walks, mut centroids) = (Vec::new(), Round::default());
     for target in targets {
-        if !probe.score_if_sparse(target)? {
-            dense.push(target);
+        if !scorer.score_if_sparse(target)? {
+            walks.extend(centroids.attempt(Walk::new(target))?);
         }
     }
-    probe.score_nearest(&dense)?;
-    probe.round.finish().map(|()| probe.shortlist.finish())
+    centroids.finish()?;
+    search(&mut walks, &mut scorer, count)?;
+    if !scorer.round.is_complete() {
+        walks.iter_mut().try_for_each(|walk| walk.foresee(&mut scorer))?;
+    }
+    scorer.round.finish().map(|()| scorer.shortlist.finish())
 }
 
 /// The deviations by which an estimate may exceed the answer's and still be checked. A search of few
@@ -66,142 +77,120 @@ fn deviations(targets: &[Target<'_>]) -> f32 {
     }
 }
 
-struct Probe<'a> {
-    effort: Effort,
-    shortlist: Shortlist,
-    deviations: f32,
-    /// Candidates of one segment that wait to be scored.
-    rows: Vec<u32>,
-    /// For each of those, its centroid's distance and then its score.
-    scores: Vec<f32>,
-    batch: Batch<'a>,
-    places: Vec<u32>,
-    /// How many rows have been scored.
-    scored: usize,
-    round: Round,
+/// Visits clusters until the risk is tolerable, or a block is missing.
+fn search<'a>(
+    walks: &mut [Walk<'a>],
+    scorer: &mut Scorer<'a>,
+    count: usize,
+) -> Result<(), ReadError> {
+    for walk in walks.iter_mut() {
+        let clusters = (MIN_FIRST_MATCHES as f32 / walk.matches_per_cluster) as usize;
+        walk.advance(clusters.max(MIN_FIRST_CLUSTERS), scorer)?;
+    }
+    while scorer.round.is_complete() && !walks.is_empty() {
+        let (radius, last) = (scorer.shortlist.cutoff().radius, scorer.shortlist.last_estimate());
+        let (mut risk, mut all_sources, mut most_sources) = (0.0, 0.0, 0.0f32);
+        for walk in walks.iter_mut() {
+            walk.risk = walk.frontier.risk(radius * radius);
+            let sources = walk.frontier.sources(last);
+            risk += walk.risk;
+            (all_sources, most_sources) = (all_sources + sources, most_sources.max(sources));
+        }
+        let sources = most_sources + OTHER_SEGMENT_WEIGHT * (all_sources - most_sources);
+        let unvisited = unvisited_share(walks).powi(2);
+        let tolerance =
+            if radius.is_finite() { unvisited * tolerance(sources, count) } else { 0.0 };
+        if risk <= tolerance {
+            break;
+        }
+        let growth = (GROWTH_RATE * (risk / tolerance).ln()).clamp(MIN_GROWTH, MAX_GROWTH);
+        let threshold = MIN_URGENCY * walks.iter().map(Walk::urgency).fold(0.0, f32::max);
+        for walk in walks.iter_mut().filter(|walk| walk.urgency() >= threshold) {
+            let clusters = (growth * walk.frontier.taken() as f32) as usize;
+            walk.advance(clusters.max(MIN_BAND_CLUSTERS), scorer)?;
+        }
+    }
+    Ok(())
 }
 
-impl<'a> Probe<'a> {
-    /// Scores all of a segment's candidates, if that costs less than ranking its clusters would.
-    fn score_if_sparse(&mut self, target: &'a Target<'_>) -> Result<bool, ReadError> {
-        let most = FEW_CANDIDATES.max(target.index.directory.clusters() as usize);
-        if target.candidates.estimate() as usize > most {
-            return Ok(false);
-        }
-        let listed = self.round.attempt(target.list_all(&mut self.rows))?;
-        // The estimate may have been far too low.
-        if listed.is_none() || self.rows.len() / 4 > most {
-            self.rows.clear();
-            return Ok(false);
-        }
-        target.clusters_of(&self.rows, &mut self.places);
-        self.round.attempt(target.measure(&self.places, &mut self.scores))?;
-        self.flush(target).map(|()| true)
+/// How many clusters with a better row a search may expect to leave out, when its answer of `count`
+/// rows comes from so many clusters, its `sources`.
+///
+/// The more sources, the less of the answer one missed cluster can be. With very few, the answer
+/// may be copies of one passage, and to miss a better passage is then to get every row wrong.
+fn tolerance(sources: f32, count: usize) -> f32 {
+    let sources = sources.clamp(1.0, count as f32);
+    let variety = (sources / VARIED_SOURCES.min(count as f32)).min(1.0);
+    sources * (SINGLE_ROW_RISK * sources).min(MAX_RISK_PER_SOURCE) * variety.powi(3)
+}
+
+/// The share of the clusters that have not been visited. The tolerance falls with it: a search that
+/// has had to go far is one that centroids guide badly, and going on adds less to its cost.
+fn unvisited_share(walks: &[Walk<'_>]) -> f32 {
+    let rows = |clusters: fn(&Frontier<'_>) -> usize| -> f32 {
+        walks.iter().map(|walk| clusters(&walk.frontier) as f32 * walk.matches_per_cluster).sum()
+    };
+    let remaining = rows(|frontier| frontier.remaining());
+    remaining / (remaining + rows(|frontier| frontier.taken()))
+}
+
+/// The search of one segment's clusters.
+struct Walk<'a> {
+    target: &'a Target<'a>,
+    frontier: Frontier<'a>,
+    /// An estimate.
+    matches_per_cluster: f32,
+    /// How many of the clusters visited had a candidate.
+    occupied: usize,
+    /// How many candidates they had.
+    matches: usize,
+    /// The frontier's risk when it was last worked out.
+    risk: f32,
+    band: Vec<u32>,
+}
+
+impl<'a> Walk<'a> {
+    fn new(target: &'a Target<'a>) -> Result<Self, ReadError> {
+        let directory = &target.index.directory;
+        let band = Vec::from_iter(0..directory.clusters());
+        let mut distances = Vec::with_capacity(band.len());
+        target.measure(&band, &mut distances)?;
+        Ok(Self {
+            target,
+            frontier: Frontier::new(directory, distances),
+            matches_per_cluster: target.candidates.estimate() as f32 / band.len() as f32,
+            occupied: 0,
+            matches: 0,
+            risk: 0.0,
+            band,
+        })
     }
 
-    fn score_nearest(&mut self, targets: &[&'a Target<'_>]) -> Result<(), ReadError> {
-        let (mut distances, mut clusters) = (Vec::new(), Vec::new());
-        let mut centroids = Round::default();
-        for target in targets {
-            let directory = &target.index.directory;
-            self.effort.include(directory, target.candidates.estimate());
-            clusters.clear();
-            clusters.extend(0..directory.clusters());
-            centroids.attempt(target.measure(&clusters, &mut distances))?;
-        }
-        if self.round.attempt(centroids.finish())?.is_none() || targets.is_empty() {
-            return Ok(());
-        }
-        let mut ranking = Ranking::new(distances);
-        self.effort.survey(&ranking);
-        while !ranking.is_empty()
-            && let Some(count) = self.effort.next_band(ranking.taken(), self.round.is_complete())
-        {
-            let optional = self.round.is_complete() && self.effort.suffices();
-            ranking.take(count, &mut clusters);
-            self.visit(targets, &clusters, &ranking)?;
-            if optional && !self.round.is_complete() {
-                // A search that has done enough does not wait for more blocks.
-                self.round = Round::default();
-                break;
-            }
-        }
+    /// Its risk, for each row that its next band is likely to cost.
+    fn urgency(&self) -> f32 {
+        self.risk / (self.frontier.taken() as f32 * self.matches_per_cluster + BAND_OVERHEAD_ROWS)
+    }
+
+    /// Visits its next `clusters`.
+    fn advance(&mut self, clusters: usize, scorer: &mut Scorer<'a>) -> Result<(), ReadError> {
+        self.frontier.take(clusters, &mut self.band);
+        let before = scorer.scored;
+        self.occupied += scorer.visit(self.target, &mut self.frontier, &self.band)?;
+        self.matches += scorer.scored - before;
         Ok(())
     }
 
-    /// Scores the candidates of a band, whose clusters are numbered on through `targets`.
-    fn visit(
-        &mut self,
-        targets: &[&'a Target<'_>],
-        mut band: &[u32],
-        ranking: &Ranking,
-    ) -> Result<(), ReadError> {
-        let mut first = 0;
-        for target in targets {
-            let end = first + target.index.directory.clusters();
-            let own;
-            (own, band) = band.split_at(band.partition_point(|&cluster| cluster < end));
-            for &cluster in own {
-                let (range, before) = (target.index.rows_of(cluster - first), self.rows.len());
-                let listed = list_range(target.candidates, range.clone(), &mut self.rows);
-                self.round.attempt(listed)?;
-                self.scores.resize(self.rows.len(), ranking.distance(cluster));
-                self.effort.count(range.len(), self.rows.len() - before);
-                if self.rows.len() >= BATCH_ROWS {
-                    self.flush(target)?;
-                }
-            }
-            self.flush(target)?;
-            first = end;
+    /// Notes the missing codes of as many clusters as a search is at all likely to visit.
+    fn foresee(&mut self, scorer: &mut Scorer<'a>) -> Result<(), ReadError> {
+        let directory = &self.target.index.directory;
+        let cluster_rows = (directory.rows() / directory.clusters()) as usize;
+        // The fewer of a cluster's rows match, the more clusters a search visits.
+        let thinning = (self.occupied * cluster_rows / self.matches.max(1)).max(1);
+        let usual = FORESEEN_ROOTS * (directory.clusters() as usize * thinning).isqrt();
+        let wanted = usual.max(FORESEEN_GROWTH * self.occupied);
+        while self.occupied < wanted && self.frontier.remaining() > 0 {
+            self.advance((wanted - self.occupied).max(self.frontier.taken() / 4), scorer)?;
         }
         Ok(())
-    }
-
-    fn flush(&mut self, target: &'a Target<'_>) -> Result<(), ReadError> {
-        let mut start = 0;
-        while start < self.rows.len() {
-            // Every row of the first batch is a contender, so batches start small.
-            let rest = self.rows.len() - start;
-            let size = (2 * self.scored).max(FIRST_BATCH_ROWS);
-            let part = start..start + if rest < 2 * size { rest } else { size };
-            (start, self.scored) = (part.end, self.scored + part.len());
-            let gathered = target.gather(&self.rows[part.clone()], &mut self.batch);
-            self.round.attempt(gathered)?;
-            if self.round.is_complete() {
-                self.score(target, part);
-            }
-        }
-        self.rows.clear();
-        self.scores.clear();
-        Ok(())
-    }
-
-    fn score(&mut self, Target { segment, index, query, .. }: &Target<'_>, part: Range<usize>) {
-        let (rows, scores) = (&self.rows[part.clone()], &mut self.scores[part]);
-
-        // An error of unit length moves an estimate by this much for each unit of distance.
-        let reach = 2.0 * self.deviations / (index.directory.error_dimensions() as f32).sqrt();
-        let (code_doubt, query_doubt) = (reach * index.directory.code_error, reach * query.error);
-        let radius = self.shortlist.radius();
-        let reserve = if radius.is_finite() { radius + query.error } else { 0.0 };
-        let margin = reserve * code_doubt;
-        let largest_terms = query.squared_length + floats::largest(scores) + reserve * reserve;
-        let slack = (query.error + NEGLIGIBLE_LENGTH).powi(2) + ROUNDING * largest_terms;
-        self.batch.score(query.weights(margin), scores);
-        let limit = (radius * (radius + query_doubt) + slack).max(self.effort.limit());
-        select(scores, (f32::NEG_INFINITY, limit), &mut self.places);
-        self.shortlist.extend(self.places.iter().map(|&place| {
-            let place = place as usize;
-            let scale = self.batch.factors(place).scale;
-            let estimate = scores[place] + margin * scale;
-            self.effort.note(estimate);
-            Entry {
-                segment: *segment,
-                row: rows[place],
-                estimate,
-                doubt: code_doubt * scale + query_doubt,
-                slack: slack + code_doubt * scale * query.error,
-            }
-        }));
     }
 }

@@ -1,20 +1,22 @@
 //! The rows whose estimates are good enough for their full vectors to be read.
 //!
 //! A code's error points in a random direction, so an estimate is off by a normally distributed
-//! amount whose deviation is known. A row stays while it is within a few deviations of the answer.
-
-use freshet_format::{ReadError, Reader};
+//! amount whose deviation is known. A row stays while it is within a few deviations of the answer's
+//! last row, or within more of its first: when the answer is one row, or copies of one, a single
+//! unlucky estimate would lose all of it.
 
 use super::best::Best;
-use super::index::Index;
-use super::{Part, kernels};
-use crate::Round;
-
-/// How many full vectors are loaded from memory together.
-const BATCH_ROWS: usize = 8;
 
 /// The share of its doubt by which an estimate is raised before it may push other rows out.
 const CAUTION: f32 = 0.5;
+
+/// How many times its doubt a row is allowed against the answer's first row, when that row's
+/// distance is measured, and when it is the least of many estimates and so probably too low.
+const MEASURED_FIRST_DOUBTS: f32 = 1.7;
+const ESTIMATED_FIRST_DOUBTS: f32 = 2.0;
+
+/// Fewer entries than this are not worth pruning before the end.
+const MIN_PRUNED_ENTRIES: usize = 2048;
 
 /// The relative error of an estimate's `f32` arithmetic, with room to spare.
 pub const ROUNDING: f32 = 4e-6;
@@ -32,104 +34,118 @@ pub struct Entry {
 }
 
 impl Entry {
-    fn within(&self, radius: f32) -> bool {
-        radius.is_infinite() | (self.estimate - self.slack <= radius * (radius + self.doubt))
+    /// A key that orders entries by their estimates.
+    fn order(&self) -> u32 {
+        self.estimate.max(f32::MIN_POSITIVE).to_bits()
     }
 }
 
-/// Collects entries as clusters are probed.
+/// How near a row must be to stay in the shortlist.
+#[derive(Clone, Copy)]
+pub struct Cutoff {
+    /// The distance of the answer's last row, and that of its first.
+    pub radius: f32,
+    nearest_radius: f32,
+    first_doubts: f32,
+}
+
+impl Cutoff {
+    /// The cutoff that the rows measured so far allow.
+    pub fn of_measured(best: &Best) -> Self {
+        let (radius, nearest_radius) = (best.radius(), best.nearest_radius());
+        Self { radius, nearest_radius, first_doubts: MEASURED_FIRST_DOUBTS }
+    }
+
+    fn of_estimates(radius: f32, nearest_radius: f32) -> Self {
+        Self { radius, nearest_radius, first_doubts: ESTIMATED_FIRST_DOUBTS }
+    }
+
+    pub fn admits(self, entry: &Entry) -> bool {
+        let Self { radius, nearest_radius, first_doubts } = self;
+        let last = radius * (radius + entry.doubt);
+        let first = nearest_radius * (nearest_radius + first_doubts * entry.doubt);
+        let estimate = entry.estimate - entry.slack;
+        radius.is_infinite() | (estimate <= last) | (estimate <= first)
+    }
+
+    /// Every entry that it admits is within this many times its doubt of `radius`.
+    pub fn widening(self) -> f32 {
+        (self.first_doubts * self.nearest_radius / self.radius).max(1.0)
+    }
+}
+
+/// Collects entries as clusters are probed. However many cannot be told apart, it keeps them all.
 pub struct Shortlist {
     count: usize,
-    /// The most entries that are kept, however many cannot be told apart.
-    capacity: usize,
     /// The bits of the least `count` cautious estimates, which order as the estimates do.
     least: Vec<u32>,
-    radius: f32,
+    cutoff: Cutoff,
     entries: Vec<Entry>,
+    /// When there are this many entries, those that the cutoff has since passed are dropped.
+    prune_at: usize,
 }
 
 impl Shortlist {
-    pub fn new(count: usize, capacity: usize) -> Self {
+    pub fn new(count: usize) -> Self {
         let (least, entries) = (Vec::with_capacity(128), Vec::with_capacity(256));
-        Self { count, capacity, least, radius: f32::INFINITY, entries }
+        let cutoff = Cutoff::of_estimates(f32::INFINITY, f32::INFINITY);
+        Self { count, least, cutoff, entries, prune_at: MIN_PRUNED_ENTRIES }
     }
 
-    /// The square root of the `count`th least cautious estimate.
-    pub fn radius(&self) -> f32 {
-        self.radius
+    pub fn cutoff(&self) -> Cutoff {
+        self.cutoff
+    }
+
+    /// The estimate of the answer's last row, or infinity if there are too few rows.
+    pub fn last_estimate(&mut self) -> f32 {
+        keep_admitted(&mut self.entries, 0, self.cutoff);
+        if self.entries.len() < self.count {
+            return f32::INFINITY;
+        }
+        let (_, last, _) = self.entries.select_nth_unstable_by_key(self.count - 1, Entry::order);
+        f32::from_bits(last.order())
     }
 
     /// Takes a batch of entries. Whether each stays is unpredictable, so no branch depends on it.
     pub fn extend(&mut self, entries: impl Iterator<Item = Entry>) {
         let start = self.entries.len();
         self.entries.extend(entries);
-        keep_within(&mut self.entries, start, self.radius);
+        keep_admitted(&mut self.entries, start, self.cutoff);
         self.least.extend(self.entries[start..].iter().map(|entry| {
             let estimate = entry.estimate.max(f32::MIN_POSITIVE);
             (estimate + entry.slack + CAUTION * entry.doubt * estimate.sqrt()).to_bits()
         }));
         if self.entries.len() > start && self.least.len() >= self.count {
-            let last = *self.least.select_nth_unstable(self.count - 1).1;
+            let (nearer, &mut last, _) = self.least.select_nth_unstable(self.count - 1);
+            let first = nearer.iter().copied().fold(last, u32::min);
             self.least.truncate(self.count);
-            self.radius = f32::from_bits(last).sqrt() * (1.0 + ROUNDING);
+            self.cutoff = Cutoff::of_estimates(radius_of(last), radius_of(first));
         }
-        if self.entries.len() >= 2 * self.capacity {
-            self.prune();
+        if self.entries.len() >= self.prune_at {
+            keep_admitted(&mut self.entries, 0, self.cutoff);
+            self.prune_at = MIN_PRUNED_ENTRIES.max(2 * self.entries.len());
         }
-    }
-
-    fn prune(&mut self) {
-        keep_within(&mut self.entries, 0, self.radius);
-        self.entries.sort_unstable_by_key(|entry| entry.estimate.max(f32::MIN_POSITIVE).to_bits());
-        self.entries.truncate(self.capacity);
     }
 
     /// The entries, best first.
     pub fn finish(mut self) -> Vec<Entry> {
-        self.prune();
+        keep_admitted(&mut self.entries, 0, self.cutoff);
+        self.entries.sort_unstable_by_key(Entry::order);
         self.entries
     }
 }
 
-/// Drops those of `entries` from `start` on that are not within `radius`.
-fn keep_within(entries: &mut Vec<Entry>, start: usize, radius: f32) {
+fn radius_of(estimate_bits: u32) -> f32 {
+    f32::from_bits(estimate_bits).sqrt() * (1.0 + ROUNDING)
+}
+
+/// Drops those of `entries` from `start` on that `cutoff` does not admit.
+fn keep_admitted(entries: &mut Vec<Entry>, start: usize, cutoff: Cutoff) {
     let mut kept = start;
     for place in start..entries.len() {
         let entry = entries[place];
         entries[kept] = entry;
-        kept += usize::from(entry.within(radius));
+        kept += usize::from(cutoff.admits(&entry));
     }
     entries.truncate(kept);
-}
-
-/// Offers `best` the entries that may still be in the answer. Those whose blocks are missing stay.
-pub fn rerank<'a>(
-    entries: &mut Vec<Entry>,
-    index_of: impl Fn(u32) -> &'a Index,
-    best: &mut Best,
-    reader: &Reader,
-) -> Result<(), ReadError> {
-    let mut waiting = Vec::new();
-    let mut loaded = Vec::with_capacity(BATCH_ROWS);
-    let mut widened = Vec::new();
-    let mut round = Round::default();
-    for batch in entries.chunks(BATCH_ROWS) {
-        let radius = best.radius();
-        for entry in batch.iter().filter(|entry| entry.within(radius)) {
-            let index = index_of(entry.segment);
-            match round.attempt(index.block(&index.vectors, entry.row, reader))? {
-                Some(block) => {
-                    kernels::prefetch(&block[index.vectors.bytes_of(entry.row)]);
-                    loaded.push((entry, index, block));
-                }
-                None => waiting.push(*entry),
-            }
-        }
-        for (entry, index, block) in loaded.drain(..) {
-            let vector = index.floats(&block[index.vectors.bytes_of(entry.row)], &mut widened);
-            best.offer(Part::Segment(entry.segment), entry.row, vector)?;
-        }
-    }
-    *entries = waiting;
-    round.finish()
 }

@@ -10,7 +10,7 @@ use crate::generate::{Generator, TYPES, attribute, scalar};
 use crate::oracle;
 use crate::table::Table;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/segment-1.bin");
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/segment-2.bin");
 const ROWS: u32 = 150;
 
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -60,7 +60,7 @@ fn build(schema: &Schema) -> Built {
 }
 
 #[test]
-fn a_segment_of_format_1_answers_queries() {
+fn a_segment_of_format_2_answers_queries() {
     let mut generator = generator();
     if std::env::var_os("FRESHET_WRITE_FIXTURE").is_some() {
         let Built { info, bytes } = build(&generator.schema);

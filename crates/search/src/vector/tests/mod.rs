@@ -5,3 +5,4 @@ mod fixture;
 mod recall;
 mod storage;
 mod tail;
+mod uneven;

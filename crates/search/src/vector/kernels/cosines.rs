@@ -1,0 +1,81 @@
+//! The loops over every cluster of a segment with which a search judges whether to go on.
+#![allow(clippy::manual_clamp, reason = "`max` and `min` also get rid of NaN")]
+
+use super::floats::sum;
+use super::{Simd, vectorised};
+
+/// Lengths are raised to this before they divide.
+const MIN_LENGTH: f32 = 1e-18;
+/// A cosine is kept within this, so that only a penalty makes it infinite.
+const MAX_COSINE: f32 = 1e6;
+
+/// For each cluster, where its rows can lie: between two radii around its centroid.
+#[derive(Clone, Copy)]
+pub struct Shells<'a> {
+    /// The squared distance from the query to the centroid.
+    pub distances: &'a [f32],
+    pub inner_radii: &'a [f32],
+    pub outer_radii: &'a [f32],
+}
+
+/// The chance of reaching a cosine: a half at the mean, and halved `linear * x + quadratic * x^2`
+/// more times at `x` above it.
+#[derive(Clone, Copy)]
+pub struct Tail {
+    pub mean: f32,
+    pub linear: f32,
+    pub quadratic: f32,
+}
+
+/// How directly a row of a shell must point from its centroid at the query, as a cosine, for its
+/// squared distance to be `limit`. Above 1, no row can be that near.
+#[inline(always)]
+pub fn needed(distance: f32, inner: f32, outer: f32, limit: f32) -> f32 {
+    // By the law of cosines. The radius that needs the least is that of the tangent.
+    let gap = distance - limit;
+    let radius = gap.max(0.0).sqrt().max(inner).min(outer).max(MIN_LENGTH);
+    let cosine = (gap + radius * radius) / (2.0 * radius * distance.sqrt().max(MIN_LENGTH));
+    cosine.max(-MAX_COSINE).min(MAX_COSINE)
+}
+
+/// Two to the power of `exponent`, to within 7%, by writing it straight into a float's bits.
+#[inline(always)]
+fn rough_exp2(exponent: f32) -> f32 {
+    // Adding 256 + 127 leaves the biased exponent in the top eight bits of the fraction.
+    f32::from_bits((exponent.max(-127.0).min(30.0) + 383.0).to_bits() << 9 >> 1)
+}
+
+vectorised! {
+    /// Sets `cosines` to what each shell [needs](needed), plus its penalty.
+    pub fn all_needed(shells: Shells<'_>, penalties: &[f32], limit: f32, cosines: &mut [f32]) {
+        let radii = shells.inner_radii.iter().zip(shells.outer_radii);
+        let inputs = shells.distances.iter().zip(radii).zip(penalties);
+        for (cosine, ((&distance, (&inner, &outer)), penalty)) in cosines.iter_mut().zip(inputs) {
+            *cosine = needed(distance, inner, outer, limit) + penalty;
+        }
+    }
+
+    /// How many of the needed `cosines` are possible at all.
+    pub fn count_possible(cosines: &[f32]) -> f32 {
+        sum(cosines, cosines, |cosine, _| if cosine <= 1.0 { 1.0 } else { 0.0 })
+    }
+
+    /// How many of them are expected to be reached. One that is far below the mean counts many
+    /// times over, since its cluster probably has many rows that near.
+    pub fn count_expected(cosines: &[f32], tail: Tail) -> f32 {
+        sum(cosines, cosines, |cosine, _| {
+            let excess = cosine - tail.mean;
+            let halvings = excess * (tail.linear + tail.quadratic * excess.max(0.0));
+            let chance = rough_exp2(-1.0 - halvings);
+            if cosine <= 1.0 { chance } else { 0.0 }
+        })
+    }
+
+    /// The least of `scores`, or infinity.
+    pub fn least(scores: &[f32]) -> f32 {
+        // Integers, because the compiler will not reorder comparisons of floats.
+        let flip = |bits: i32| bits ^ ((bits >> 31) & i32::MAX);
+        let keys = scores.iter().map(|score| flip(score.to_bits() as i32));
+        f32::from_bits(flip(keys.fold(f32::INFINITY.to_bits() as i32, i32::min)) as u32)
+    }
+}
