@@ -7,7 +7,7 @@ from 50% to 0.1% of the rows, on fields with two values or a million. The vector
 cluster match, and roughly how many match in all. The same index must order by a field, page an export, and be
 fetched by a cold query in one round.
 
-All figures are from `cargo run --release -p freshet-search --example tables`: one core, medians in microseconds, four segments
+All figures are from `cargo run --release -p freshet-search --example tables` at db8f05e: one core, medians in microseconds, four segments
 with 998,000 rows and a tail of 40 entries of 500 changes, 128 dimensions, blocks in a hash map. The machine was shared (load 50
 on 32 cores), and the same binary varied by up to 1.6 times between runs. Columns of one table ran at the same time.
 

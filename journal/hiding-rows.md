@@ -20,7 +20,7 @@ Not built:
 
 ## Figures
 
-`cargo run --release -p freshet-search --example tables`: one core of a shared machine, medians; a million rows in four segments; entries of
+`cargo run --release -p freshet-search --example tables` at db8f05e: one core of a shared machine, medians; a million rows in four segments; entries of
 500 changes, of which 40% overwrite and 10% delete rows chosen at random.
 
 | | First version (5f9104f) | Ids looked up a page at a time (4311cb6) |
