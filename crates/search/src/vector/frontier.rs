@@ -21,7 +21,7 @@ const MIN_EVIDENCE: f32 = 30.0;
 /// one. From the query it looks like a single point, which says little about other clusters.
 const TIGHT_SHARE: f32 = 0.1;
 /// The deviation of `n` cosines is widened by this over `n`, since few may agree by chance.
-const SMALL_SAMPLE_WIDENING: f32 = 3.0;
+const SMALL_SAMPLE_WIDENING: f32 = 7.0;
 /// At `z` deviations above the mean, the chance has halved `2z + 0.3z^2` times. That is between a
 /// normal tail and an exponential one, and was fitted to embeddings (journal/search-effort.md).
 const HALVINGS: [f32; 2] = [2.0, 0.3];

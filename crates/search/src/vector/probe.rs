@@ -4,7 +4,7 @@
 //! the other segments hold. Then the search visits *bands* of clusters in whichever segments have
 //! the most [risk](super::frontier) for their cost, until the risk that is left is tolerable.
 //!
-//! Where it stops does not depend on what is in memory: a cold search gives a warm one's answer.
+//! Where it stops does not depend on what is in memory, so a cold search goes as far as a warm one.
 //! A segment with few matches has them all scored, and a dense filter is evaluated only on the
 //! clusters that are visited.
 
@@ -32,7 +32,7 @@ const BAND_OVERHEAD_ROWS: f32 = 200.0;
 const MIN_URGENCY: f32 = 0.3;
 
 /// The tolerable risk for an answer of one row. It grows as the square of an answer's sources.
-const SINGLE_ROW_RISK: f32 = 0.02;
+const SINGLE_ROW_RISK: f32 = 0.018;
 /// The most that is tolerable for each cluster that an answer comes from.
 const MAX_RISK_PER_SOURCE: f32 = 0.12;
 /// An answer from fewer clusters than this, and than it has rows, may be copies of a few passages.
