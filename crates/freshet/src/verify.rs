@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use freshet_bucket::{Bucket, Listed, S3Store};
 use freshet_host::Host;
 use freshet_model::Name;
-use freshet_namespace::{Verification, Verifier};
+use freshet_storage::verify::{Verification, Verifier};
 use futures::{StreamExt, stream};
 use indicatif::HumanBytes;
 

@@ -27,7 +27,7 @@ const SETTLE_PAUSE: Duration = Duration::from_millis(100);
 /// Longer than all but the slowest queries, which would only have to fetch the blocks again.
 const FORGET_DELAY: Duration = Duration::from_secs(1);
 
-pub(crate) struct Context {
+pub struct Context {
     pub host: Host,
     pub bucket: Bucket,
     pub cache: Cache,

@@ -1,41 +1,25 @@
-//! Heads, logs, ownership, publishing and collection.
-//!
-//! [`Namespaces`] serves the namespaces that a node owns, each of them linearizably,
-//! [`Indexer`] builds their segments, and [`Verifier`] checks what the bucket holds of them.
-//! Routing a request to the owner is the caller's part.
+//! One open namespace: its state, queries, writes, publishing and collection.
 
-mod age;
-mod collect;
-mod context;
-mod copy;
-mod failure;
-mod head;
-mod index;
-mod keys;
-mod list;
-mod loader;
-mod log;
-mod namespace;
-mod namespaces;
-mod ownership;
-mod passes;
-mod peer;
-mod pins;
-mod planted;
-mod position;
-mod query;
+#![allow(missing_docs)]
+
+mod call;
+pub mod collect;
+pub mod context;
+pub mod failure;
+pub mod index;
+pub mod loader;
+pub mod namespace;
+pub mod pins;
+pub mod planted;
+pub mod query;
 mod recall;
 mod settings;
-mod state;
-#[cfg(test)]
-mod stored_tests;
-mod verify;
-mod write;
+pub mod shared_scan;
+pub mod state;
+pub mod usage;
+pub mod write;
 
+pub use call::Call;
 pub use failure::Failure;
-pub use head::HeadSummary;
-pub use index::Indexer;
-pub use namespaces::{Call, Namespaces, Status};
 pub use settings::Settings;
-pub use verify::{Verification, Verifier};
-pub use write::{Identity, NumberedAttempt, RequestHash};
+pub use write::{Identity, NumberedAttempt};

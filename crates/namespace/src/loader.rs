@@ -8,11 +8,12 @@ use freshet_format::{BlockRef, ObjectId, ReadError, Reader};
 use freshet_host::Lane;
 use freshet_model::{Error, Name};
 use freshet_search::{Segment, SegmentInfo};
+use freshet_storage::errors::damaged;
+use freshet_storage::paths::{self, Part};
 use futures::future::try_join_all;
 
 use crate::context::Context;
-use crate::failure::{damaged, fetch_failed};
-use crate::keys::{self, Part};
+use crate::failure::fetch_failed;
 use crate::pins::Charge;
 
 /// Segments up to this much in all are read whole when opened: it takes the same one round trip,
@@ -26,7 +27,7 @@ const WHOLE_OLDEST_BYTES: u64 = 40 << 20;
 const MAX_ROUNDS: usize = 1 << 20;
 
 /// Reads one namespace's blocks for one task.
-pub(crate) struct Loader<'a> {
+pub struct Loader<'a> {
     context: &'a Context,
     name: &'a Name,
     is_query: bool,
@@ -129,7 +130,7 @@ impl<'a> Loader<'a> {
             match result {
                 Ok(output) => return Ok(output),
                 Err(ReadError::Damaged(error)) => {
-                    return Err(damaged(&keys::prefix(self.name), error));
+                    return Err(damaged(&paths::prefix(self.name), error));
                 }
                 // Boxed, so that the warm path's future stays small.
                 Err(ReadError::Missing) => {
@@ -137,7 +138,7 @@ impl<'a> Loader<'a> {
                 }
             }
         }
-        Err(damaged(&keys::prefix(self.name), "a read made no progress"))
+        Err(damaged(&paths::prefix(self.name), "a read made no progress"))
     }
 
     async fn fetch_missing(

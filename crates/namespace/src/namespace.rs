@@ -13,28 +13,30 @@ use freshet_bucket::Swapped;
 use freshet_cluster::Incarnation;
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
+use freshet_storage::age::{Age, AgeClock};
+use freshet_storage::errors::unreachable;
+use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::paths;
+use freshet_storage::position::Epoch;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Mutex as AsyncMutex, Notify, mpsc, watch};
 
-use crate::age::{Age, AgeClock};
 use crate::collect::{self, Chores};
 use crate::context::Context;
-use crate::failure::{Failure, no_longer_owner, unreachable, unsettled};
-use crate::head::{Head, SavedHead};
+use crate::failure::{Failure, no_longer_owner, unsettled};
+use crate::index;
 use crate::loader::Loader;
-use crate::ownership::Usage;
-use crate::passes::Passes;
-use crate::position::Epoch;
+use crate::shared_scan::Passes;
 use crate::state::{Documents, State};
+use crate::usage::Usage;
 use crate::write::{self, Backlog, LastResend, Sequencer, Submission};
-use crate::{index, keys};
 
 /// A namespace that does not fit the caches must not be warmed over and over.
 const WARMING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// How ownership ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Ending {
+pub enum Ending {
     /// Given up in good order, with nothing left to index or purge.
     Tidy,
     /// Given up, lost or abandoned.
@@ -42,7 +44,7 @@ pub(crate) enum Ending {
     HandedTo(Incarnation),
 }
 
-pub(crate) struct Namespace {
+pub struct Namespace {
     pub context: Arc<Context>,
     pub name: Name,
     /// The incarnation that claimed it, which every answer's proof must show.
@@ -193,7 +195,7 @@ impl Namespace {
     /// Swaps the head. If that fails or cannot be settled, we no longer know the head, so
     /// ownership ends and nothing is cleaned up.
     pub async fn swap_head(&self, saved: &mut SavedHead, head: Head) -> Result<(), Error> {
-        let (key, body) = (keys::head(&self.name), head.encode());
+        let (key, body) = (paths::head(&self.name), head.encode());
         let swap = || async {
             match self.context.bucket.swap(&key, Some(&saved.tag), body.clone()).await {
                 Swapped::Saved(tag) => Ok(tag),

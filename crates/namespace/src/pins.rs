@@ -22,7 +22,7 @@ const LARGEST_CHARGE_FRACTION: u64 = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-pub(crate) struct Pins {
+pub struct Pins {
     limit_bytes: u64,
     charged_bytes: watch::Sender<u64>,
     /// Held by the query at the front of the queue.
@@ -30,7 +30,7 @@ pub(crate) struct Pins {
 }
 
 /// One query's share, returned when dropped.
-pub(crate) struct Charge<'a> {
+pub struct Charge<'a> {
     pins: &'a Pins,
     bytes: u64,
 }

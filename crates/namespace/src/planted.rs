@@ -7,19 +7,19 @@ use std::time::Duration;
 use freshet_bucket::Tag;
 use freshet_host::{Instant, Task};
 use freshet_model::{Error, Name};
+use freshet_storage::head::Head;
+use freshet_storage::paths;
+use freshet_storage::position::Position;
 use tokio::sync::oneshot;
 
 use crate::context::Context;
 use crate::failure::no_longer_owner;
-use crate::head::Head;
-use crate::keys;
 use crate::namespace::Namespace;
-use crate::position::Position;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Releases a claimed `head` during its quarantine, if placement comes to prefer another node.
-pub(crate) async fn release_if_unwanted(
+pub async fn release_if_unwanted(
     context: &Context,
     name: &Name,
     head: &Head,
@@ -30,7 +30,7 @@ pub(crate) async fn release_if_unwanted(
         let preferred = context.cluster.view().preferred(name).map(|node| node.incarnation);
         if preferred.is_some() && preferred != head.owner {
             let released = Head { owner: None, ..head.revised(context.host.random()) };
-            context.bucket.swap(&keys::head(name), Some(tag), released.encode()).await;
+            context.bucket.swap(&paths::head(name), Some(tag), released.encode()).await;
             return Err(no_longer_owner());
         }
         context.host.sleep(POLL_INTERVAL).await;
@@ -40,7 +40,7 @@ pub(crate) async fn release_if_unwanted(
 
 /// Takes `replies`, and sends them once the entry is applied, or half a second after it has landed
 /// if earlier entries still have not.
-pub(crate) fn acknowledge_unordered<T: Send + 'static, R: Send + 'static>(
+pub fn acknowledge_unordered<T: Send + 'static, R: Send + 'static>(
     namespace: &Arc<Namespace>,
     position: Position,
     append: impl Future<Output = Result<T, Error>> + Send + 'static,

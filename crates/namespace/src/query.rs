@@ -10,13 +10,14 @@ use freshet_host::Lane;
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Name, Query, QueryOutcome};
 use freshet_search::{Search, Snapshot};
+use freshet_storage::errors::unavailable;
 
 use crate::Call;
 use crate::context::Context;
-use crate::failure::{Failure, unavailable};
+use crate::failure::Failure;
 use crate::loader::Loader;
 use crate::namespace::Namespace;
-use crate::passes::is_worth_sharing;
+use crate::shared_scan::is_worth_sharing;
 
 /// A search shorter than this may run where it is, on an async thread.
 const BRIEF_SEARCH: Duration = Duration::from_micros(500);
@@ -74,7 +75,7 @@ impl Namespace {
         output
     }
 
-    pub(crate) async fn search(
+    pub async fn search(
         self: &Arc<Self>,
         call: &Call,
         loader: &mut Loader<'_>,
@@ -103,7 +104,7 @@ impl Namespace {
 }
 
 /// Searches `snapshot` only to bring into the cache what `request` is about to need.
-pub(crate) async fn rehearse(
+pub async fn rehearse(
     context: &Context,
     name: &Name,
     snapshot: Snapshot,

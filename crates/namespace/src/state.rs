@@ -9,20 +9,21 @@ use freshet_format::Damaged;
 use freshet_host::{Instant, Lane};
 use freshet_model::{Error, Name, Schema};
 use freshet_search::{Chunk, Segment, Snapshot};
+use freshet_storage::errors::{damaged, not_found};
+use freshet_storage::head::{Contents, Head};
+use freshet_storage::log::{Entry, Logged};
+use freshet_storage::paths::Part;
+use freshet_storage::position::Position;
+use freshet_storage::receipts::Receipt;
 use futures::future::try_join_all;
 
 use crate::context::Context;
-use crate::failure::{damaged, not_found};
-use crate::head::{Contents, Head};
-use crate::keys::Part;
 use crate::loader::Loader;
-use crate::log::{Entry, Logged};
-use crate::position::Position;
-use crate::write::{Receipt, backlog_bytes};
+use crate::write::backlog_bytes;
 
 /// What a request finds. Cheap to clone.
 #[derive(Clone)]
-pub(crate) enum Documents {
+pub enum Documents {
     /// The namespace does not exist.
     Absent,
     Live(Live),
@@ -31,7 +32,7 @@ pub(crate) enum Documents {
 }
 
 #[derive(Clone)]
-pub(crate) struct Live {
+pub struct Live {
     pub snapshot: Snapshot,
     pub created_at: i64,
     pub updated_at: i64,
@@ -39,7 +40,7 @@ pub(crate) struct Live {
 
 /// A committed entry that no segment covers yet.
 #[derive(Clone)]
-pub(crate) struct TailEntry {
+pub struct TailEntry {
     pub position: Position,
     pub backlog_bytes: u64,
     pub upserts: usize,
@@ -48,7 +49,7 @@ pub(crate) struct TailEntry {
 }
 
 #[derive(Clone)]
-pub(crate) struct State {
+pub struct State {
     pub documents: Documents,
     /// One for each of the snapshot's chunks.
     pub tail: VecDeque<TailEntry>,
@@ -134,6 +135,11 @@ impl Live {
 }
 
 impl TailEntry {
+    /// What a fold needs to know of it.
+    pub fn position_and_bytes(&self) -> (Position, u64) {
+        (self.position, self.backlog_bytes)
+    }
+
     pub fn of(entry: &Entry, committed_at: Instant) -> Self {
         let Entry { position, changes, receipts, .. } = entry;
         let upserts =

@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_cluster::Incarnation;
 use freshet_model::{Error, Name};
-use freshet_namespace::{Failure, RequestHash};
+use freshet_namespace::Failure;
+use freshet_storage::receipts::RequestHash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,8 @@
 //! The headers by which the attempts at one change are recognised, and the hashes made of them.
 
 use freshet_host::Host;
-use freshet_namespace::{Identity, NumberedAttempt, RequestHash};
+use freshet_namespace::{Identity, NumberedAttempt};
+use freshet_storage::receipts::RequestHash;
 use http::{HeaderMap, HeaderName};
 use sha2::{Digest, Sha256};
 

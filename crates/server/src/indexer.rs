@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_cluster::{Callee, Cluster, ClusterConfig, Incarnation, JoinError, Service, Transport};
 use freshet_host::Host;
-use freshet_namespace::Indexer;
+use freshet_storage::indexer::Indexer;
 
 /// A running indexer. Cheap to clone.
 #[derive(Clone)]

@@ -2,7 +2,7 @@
 
 use freshet_api::ListRequest;
 use freshet_model::{Error, NamePage};
-use freshet_namespace::Namespaces;
+use freshet_ownership::Namespaces;
 
 use crate::keys::Grant;
 

@@ -10,7 +10,8 @@ use freshet_bucket::{Bucket, Cache};
 use freshet_cluster::{Callee, Cluster, ClusterConfig, Incarnation, JoinError, Service, Transport};
 use freshet_host::{Host, Instant};
 use freshet_model::{Error, Name};
-use freshet_namespace::{Namespaces, Settings};
+use freshet_namespace::Settings;
+use freshet_ownership::Namespaces;
 use http::request::Parts as Head;
 use http::{HeaderName, Response};
 

@@ -6,7 +6,8 @@ use freshet_api as api;
 use freshet_cluster::Cluster;
 use freshet_host::{Host, Instant};
 use freshet_model::{Answer, Error, QueryOutcome};
-use freshet_namespace::{Call, Failure, Identity, Namespaces};
+use freshet_namespace::{Call, Failure, Identity};
+use freshet_ownership::Namespaces;
 use futures::FutureExt;
 
 use crate::admission::{Admission, Admitted};

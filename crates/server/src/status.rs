@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_cluster::{Cluster, Member, Role, Service};
 use freshet_host::Host;
-use freshet_namespace::Status;
+use freshet_ownership::Status;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};

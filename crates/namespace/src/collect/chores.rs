@@ -12,13 +12,14 @@ use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
 use freshet_model::Error;
 use freshet_search::Segment;
+use freshet_storage::errors::unavailable;
+use freshet_storage::head::Head;
+use freshet_storage::marker::{last_time_to_put, put_marker, put_while_watched, watch_period};
+use freshet_storage::paths::{self, Part};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify};
 
-use super::{last_time_to_put, put_marker, put_while_watched, watch_period};
-use crate::failure::{no_longer_owner, unavailable};
-use crate::head::Head;
-use crate::keys::{self, Part};
+use crate::failure::no_longer_owner;
 use crate::namespace::{Ending, Namespace};
 use crate::state::{State, TailEntry};
 
@@ -35,7 +36,7 @@ const LEAST_PAUSE: Duration = Duration::from_millis(100);
 const PROOF_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(crate) struct Chores {
+pub struct Chores {
     /// Raised when the bucket may hold, or may yet get, an object that the ledger does not know of.
     doubt: Doubt,
     ledger: Mutex<Ledger>,
@@ -75,13 +76,13 @@ impl Chores {
     }
 
     /// Our marker. If there is reason to list the namespace, it becomes the sweep's instead.
-    pub(super) fn marker_unless_in_doubt(&self) -> Option<ObjectId> {
+    pub fn marker_unless_in_doubt(&self) -> Option<ObjectId> {
         let mut ledger = self.ledger.lock();
         ledger.marker.take_if(|_| self.doubt.take());
         ledger.marker
     }
 
-    pub(super) fn is_open(&self, output: ObjectId) -> bool {
+    pub fn is_open(&self, output: ObjectId) -> bool {
         self.ledger.lock().open_outputs.contains(&output)
     }
 
@@ -106,7 +107,7 @@ impl Chores {
 }
 
 /// A fresh name for an object of this epoch. Dropping it abandons the object for good.
-pub(crate) struct Output {
+pub struct Output {
     namespace: Arc<Namespace>,
     id: ObjectId,
     /// `None` once kept.
@@ -154,16 +155,16 @@ impl Namespace {
     /// Stores one of the namespace's objects by `put`, in such a way that a sweep will find it even if
     /// it lands late. If we are replaced, our successor leaves a marker, whose watch period cannot
     /// have begun while we were still a member.
-    pub async fn put_watched<Put: Future<Output = Result<(), Error>>>(
+    pub async fn put_watched<T, Put: Future<Output = Result<T, Error>>>(
         &self,
         put: impl FnOnce(Bucket) -> Put,
-    ) -> Result<(), Error> {
+    ) -> Result<T, Error> {
         let Self { context, chores, .. } = self;
         let confirm = || async {
             let asked = context.host.now();
             let proof = context.cluster.prove(self.incarnation, asked + PROOF_LIMIT).await;
             proof.map_err(unavailable)?;
-            let until = last_time_to_put(asked, watch_period(&context.settings));
+            let until = last_time_to_put(asked, watch_period(context.settings.purge_within));
             chores.ledger.lock().may_put_until = until;
             Ok(until)
         };
@@ -246,7 +247,7 @@ impl Namespace {
 }
 
 /// Deletes garbage as it falls due, until ownership has ended and none is left.
-pub(crate) async fn run(namespace: Arc<Namespace>) {
+pub async fn run(namespace: Arc<Namespace>) {
     let Namespace { context, chores, name, .. } = &*namespace;
     let (host, grace) = (&context.host, context.settings.grace);
     loop {
@@ -254,7 +255,7 @@ pub(crate) async fn run(namespace: Arc<Namespace>) {
         let due = chores.take_due(host.now());
         let key = |garbage: &Garbage| match *garbage {
             Garbage::Part(part) => part.key(name),
-            Garbage::Marker(marker) => keys::chore(name, marker),
+            Garbage::Marker(marker) => paths::chore(name, marker),
         };
         let keys: Vec<String> = due.iter().map(key).collect();
         if !keys.is_empty() && Box::pin(context.bucket.delete(&keys)).await.is_err() {
@@ -274,7 +275,7 @@ pub(crate) async fn run(namespace: Arc<Namespace>) {
         }
         if let Some(marker) = namespace.take_needless_marker().await {
             // A marker that stays behind only costs a sweep one listing.
-            let _ = Box::pin(context.bucket.delete(&[keys::chore(name, marker)])).await;
+            let _ = Box::pin(context.bucket.delete(&[paths::chore(name, marker)])).await;
         }
         if ending.is_some() {
             return;

@@ -2,15 +2,12 @@
 //!
 //! An owner knows what it replaced, and deletes that after a grace period without listing anything.
 //! While it has such chores, or a tail to index, or deleted rows to purge, it keeps a *marker* in the
-//! bucket. If it dies, the marker leads a [`sweep`] to the namespace. So the cost of collection
+//! bucket. If it dies, the marker leads a sweep to the namespace. So the cost of collection
 //! follows the namespaces that were written lately, not all that exist.
 //!
-//! Whatever else can leave an object behind also leaves a [`marker`] for the sweep: an indexer before
+//! Whatever else can leave an object behind also leaves a marker for the sweep: an indexer before
 //! it uploads, a successor for the owner that it replaces, and an owner whose PUT got no answer.
 
 mod chores;
-mod marker;
-pub(crate) mod sweep;
 
-pub(crate) use chores::{Chores, Output, run};
-pub(crate) use marker::{last_time_to_put, put_marker, put_while_watched, watch_period};
+pub use chores::{Chores, Output, run};

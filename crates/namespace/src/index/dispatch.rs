@@ -7,17 +7,18 @@ use freshet_format::{ObjectId, envelope};
 use freshet_host::Lane;
 use freshet_model::{Error, Name};
 use freshet_search::{Segment, SegmentInfo};
+use freshet_storage::errors::unavailable;
+use freshet_storage::indexer::Indexer;
+use freshet_storage::job::{Done, Job, JobReply, Work};
+use freshet_storage::marker::watch_period;
+use freshet_storage::paths::Part;
 
-use super::Indexer;
-use super::job::{Done, Job, JobReply, Work};
-use crate::collect::{Output, watch_period};
-use crate::failure::unavailable;
-use crate::keys::Part;
+use crate::collect::Output;
 use crate::loader::Loader;
 use crate::namespace::Namespace;
 
 /// A job's segment, loaded and ready to publish. Dropping it abandons the segment.
-pub(crate) struct Product {
+pub struct Product {
     pub segment: Option<Arc<Segment>>,
     pub output: Output,
 }
@@ -39,7 +40,7 @@ impl Namespace {
             target: self.name.clone(),
             output: output.id(),
             work,
-            watch_period: watch_period(&context.settings),
+            watch_period: watch_period(context.settings.purge_within),
         };
         let result = context.host.timeout(time_limit, self.send(job, fallback)).await;
         let result = result.unwrap_or_else(|_| Err(unavailable("the indexer took too long")));

@@ -4,13 +4,9 @@
 //! hang or repeat itself at any point.
 
 mod dispatch;
-mod indexer;
-mod job;
 mod policy;
 mod publish;
 mod schedule;
 
-pub use indexer::Indexer;
-pub(crate) use job::Work;
-pub(crate) use policy::is_merged;
-pub(crate) use schedule::run;
+pub use policy::is_merged;
+pub use schedule::run;

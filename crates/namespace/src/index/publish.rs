@@ -10,13 +10,13 @@ use freshet_format::{ObjectId, ReadError, Reader};
 use freshet_host::{Lane, planted};
 use freshet_model::Error;
 use freshet_search::{Segment, SegmentInfo, Snapshot};
+use freshet_storage::head::{Contents, Head, ReceiptsInfo};
+use freshet_storage::position::Position;
 
 use super::dispatch::Product;
 use crate::collect::Output;
-use crate::head::{Contents, Head, ReceiptsInfo};
 use crate::loader::Loader;
 use crate::namespace::Namespace;
-use crate::position::Position;
 use crate::state::{Documents, State};
 
 /// What a job's segment takes the place of.

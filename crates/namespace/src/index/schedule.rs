@@ -15,17 +15,18 @@ use freshet_format::ObjectId;
 use freshet_host::{Instant, Task, planted};
 use freshet_model::Error;
 use freshet_search::Snapshot;
+use freshet_storage::head::ReceiptsInfo;
+use freshet_storage::job::Work;
+use freshet_storage::paths::Part;
+use freshet_storage::position::Epoch;
+use freshet_storage::receipts::Receipt;
 use futures::future::{MaybeDone, maybe_done};
 
-use super::job::Work;
 use super::policy::{self, QUIET_AFTER, Shape, Unfolded};
 use super::publish::{Finished, Replaces};
-use crate::head::ReceiptsInfo;
-use crate::keys::Part;
 use crate::namespace::Namespace;
-use crate::position::Epoch;
-use crate::state::State;
-use crate::write::{Receipt, store_receipts};
+use crate::state::{State, TailEntry};
+use crate::write::store_receipts;
 
 /// Enough folds to have most of a full backlog in work at once.
 const MAX_FOLDS: usize = 6;
@@ -67,7 +68,7 @@ struct Publisher {
 }
 
 /// Runs until the head cannot be swapped.
-pub(crate) async fn run(namespace: Arc<Namespace>) -> Error {
+pub async fn run(namespace: Arc<Namespace>) -> Error {
     let mut publisher = Publisher {
         last_write: namespace.context.host.now(),
         namespace,
@@ -220,7 +221,11 @@ impl Publisher {
             // The segments of folds still in work are older too, and not among the shapes.
             let follows_fold = !self.folds.is_empty() && !planted("fold-drops-tombstones");
             let keep_tombstones = policy::needs_tombstones(shapes) || follows_fold;
-            let work = Work::fold(snapshot.schema().clone(), entries, keep_tombstones);
+            let work = Work::fold(
+                snapshot.schema().clone(),
+                entries.map(TailEntry::position_and_bytes),
+                keep_tombstones,
+            );
             let job =
                 self.start(Replaces::Entries { first: first.position, count }, work, receipts);
             self.folds.push(job);

@@ -31,14 +31,14 @@ const SHORTEST_RETRY: Duration = Duration::from_millis(500);
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
 
 /// What an upsert of `document`, or with `None` a delete, adds to the backlog.
-pub(crate) fn backlog_bytes(id: &Id, document: Option<&Document>) -> u64 {
+pub fn backlog_bytes(id: &Id, document: Option<&Document>) -> u64 {
     match document {
         Some(document) => document.logical_bytes().max(LEAST_UPSERT_BYTES),
         None => id.0.logical_bytes().max(LEAST_DELETE_BYTES),
     }
 }
 
-pub(crate) struct Backlog {
+pub struct Backlog {
     limit_bytes: u64,
     node_limit_bytes: u64,
     node_bytes: Arc<AtomicU64>,

@@ -13,17 +13,18 @@ use freshet_bucket::{Bucket, Created};
 use freshet_host::{Lane, Task, planted};
 use freshet_model::{Changes, Error, Schema, WriteOutcome};
 use freshet_search::Chunk;
+use freshet_storage::errors::{damaged, unavailable};
+use freshet_storage::log::{Entry, Record};
+use freshet_storage::paths::Part;
+use freshet_storage::position::{Position, Slot};
+use freshet_storage::receipts::Receipt;
 use tokio::sync::{OwnedRwLockReadGuard, mpsc};
 
-use super::Receipt;
 use super::resolve::Writes;
 use super::submit::Reply;
 use crate::context::Context;
-use crate::failure::{damaged, no_longer_owner, unavailable, unsettled};
-use crate::keys::Part;
-use crate::log::{Entry, Record};
+use crate::failure::{no_longer_owner, unsettled};
 use crate::namespace::Namespace;
-use crate::position::{Position, Slot};
 use crate::state::{Documents, Live, TailEntry};
 
 /// How long replies that wrote nothing wait for their proof.

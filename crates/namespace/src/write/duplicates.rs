@@ -11,10 +11,8 @@ use std::time::Duration;
 
 use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
-
-use super::identity::RequestHash;
-use super::receipts::{Applied, Receipt};
-use crate::age::Age;
+use freshet_storage::age::Age;
+use freshet_storage::receipts::{Applied, Receipt, RequestHash};
 
 /// The memory of one namespace's receipts: over a million, if they list no ids.
 const MAX_RECEIPT_BYTES: usize = 256 << 20;

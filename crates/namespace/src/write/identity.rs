@@ -5,13 +5,9 @@
 //! An idempotency key prevents this. The official SDKs send none, but they number their attempts,
 //! and a request's contents can stand in for a key as long as a wrong match only causes a retry.
 
+use freshet_storage::receipts::RequestHash;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use serde::{Deserialize, Serialize};
-
-/// A SHA-256, cut to 128 bits, of an idempotency key or of a whole request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RequestHash(pub u128);
 
 /// What a request that changes state says of its other attempts.
 #[derive(Clone)]

@@ -18,28 +18,23 @@ use std::sync::Arc;
 use freshet_model::Error;
 use tokio::sync::mpsc;
 
-pub(crate) use backlog::{Backlog, backlog_bytes};
-pub use identity::{Identity, NumberedAttempt, RequestHash};
-#[cfg(test)]
-pub(crate) use receipts::Applied;
-pub(crate) use receipts::{InheritedReceipts, LastResend, Receipt, read_receipts, store_receipts};
-pub(crate) use replace::Replacement;
-pub(crate) use sequence::Sequencer;
-pub(crate) use submit::Submission;
+pub use backlog::{Backlog, backlog_bytes};
+pub use identity::{Identity, NumberedAttempt};
+pub use receipts::{InheritedReceipts, LastResend, store_receipts};
+pub use replace::Replacement;
+pub use sequence::Sequencer;
+pub use submit::Submission;
 
 use crate::namespace::Namespace;
 
 /// Batches that may wait for their turn: two seconds' worth at the reference load.
-pub(crate) const MAX_WAITING_BATCHES: usize = 8192;
+pub const MAX_WAITING_BATCHES: usize = 8192;
 
 /// Log PUTs in flight. At the default commit interval this rides out a PUT that takes a second.
 const MAX_ENTRIES_IN_FLIGHT: usize = 24;
 
 /// Sequences and commits until either fails. Clients hanging up cannot cancel it.
-pub(crate) async fn run(
-    namespace: Arc<Namespace>,
-    submissions: mpsc::Receiver<Submission>,
-) -> Error {
+pub async fn run(namespace: Arc<Namespace>, submissions: mpsc::Receiver<Submission>) -> Error {
     let (sender, receiver) = mpsc::channel(MAX_ENTRIES_IN_FLIGHT);
     tokio::select! {
         biased;

@@ -7,19 +7,21 @@ use std::sync::Arc;
 
 use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
+use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::head::SavedHead;
+use freshet_storage::paths::Part;
+use freshet_storage::receipts::Receipt;
 
 use super::duplicates::Verdict;
-use super::{Identity, Receipt, Sequencer, store_receipts};
+use super::{Identity, Sequencer, store_receipts};
 use crate::Call;
 use crate::collect::Output;
-use crate::failure::{Failure, not_found, unavailable, unsettled};
-use crate::head::SavedHead;
-use crate::keys::Part;
+use crate::failure::{Failure, unsettled};
 use crate::namespace::Namespace;
 use crate::state::{Documents, Live};
 
 /// What takes the place of a namespace's documents.
-pub(crate) struct Replacement {
+pub struct Replacement {
     /// They have no tail.
     pub documents: Documents,
     /// Their segments.

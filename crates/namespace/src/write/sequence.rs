@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use freshet_host::{Instant, Lane};
 use freshet_model::{Batch, Error, Schema, WriteOutcome};
+use freshet_storage::errors::unavailable;
+use freshet_storage::position::Position;
+use freshet_storage::receipts::{Receipt, read_receipts};
 use futures::future::try_join_all;
 use tokio::sync::{OwnedMutexGuard, RwLock, mpsc};
 
@@ -15,11 +18,10 @@ use super::commit::{Commit, Draft};
 use super::duplicates::{Attempt, Receipts, Verdict};
 use super::resolve::{Resolved, Sequenced, Unresolved, Writes, reads_documents, resolve};
 use super::submit::Reply;
-use super::{Identity, MAX_WAITING_BATCHES, Receipt, Submission, backlog_bytes, read_receipts};
-use crate::failure::{no_longer_owner, unavailable};
+use super::{Identity, MAX_WAITING_BATCHES, Submission, backlog_bytes};
+use crate::failure::no_longer_owner;
 use crate::loader::Loader;
 use crate::namespace::Namespace;
-use crate::position::Position;
 use crate::state::State;
 
 /// An entry takes no more batches past this size, so that one PUT stays near one round trip.
@@ -29,7 +31,7 @@ const FULL_ENTRY_BYTES: u64 = 4 << 20;
 const INLINE_RESOLVE_ROWS: usize = 256;
 
 /// What has been sequenced, committed or not.
-pub(crate) struct Sequencer {
+pub struct Sequencer {
     next: Position,
     schema: Option<Arc<Schema>>,
     /// The entries that may not be in the snapshot yet.

@@ -10,6 +10,7 @@ use std::time::Duration;
 use freshet_host::{Instant, Lane, planted};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, Schema, WriteOutcome};
+use freshet_storage::errors::unavailable;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::oneshot;
 
@@ -17,7 +18,7 @@ use super::duplicates::Attempt;
 use super::resolve::{Sequenced, reads_documents};
 use super::{Identity, backlog_bytes};
 use crate::Call;
-use crate::failure::{Failure, no_longer_owner, unavailable, unsettled};
+use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::namespace::Namespace;
 
 /// Binding less than this takes less time than handing it to another thread.
@@ -26,7 +27,7 @@ const INLINE_BIND_BYTES: u64 = 256 << 10;
 pub(super) type Reply = oneshot::Sender<Result<WriteOutcome, Error>>;
 
 /// A write waiting to be sequenced.
-pub(crate) struct Submission {
+pub struct Submission {
     pub(super) request: Arc<WriteRequest>,
     /// The request bound to `bound_to`, which spares the sequencer if that is still the schema.
     pub(super) batch: Arc<Batch>,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_cluster::ROSTER_KEY;
-use freshet_namespace::HeadSummary;
+use freshet_storage::head::HeadSummary;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 

@@ -1,0 +1,17 @@
+//! One attempt at a request.
+
+use freshet_host::Instant;
+use freshet_model::Name;
+
+/// One attempt at a request.
+#[derive(Clone, Debug)]
+pub struct Call {
+    /// The namespace.
+    pub name: Name,
+    /// When this process received the request.
+    pub arrived: Instant,
+    /// When to stop waiting.
+    pub deadline: Instant,
+    /// Placement chose this node, so it may claim a namespace that has no owner.
+    pub may_claim: bool,
+}

@@ -1,0 +1,138 @@
+//! Queries waiting on a namespace with a large tail share passes over it.
+//!
+//! Such a scan is bound by memory bandwidth, so eight queries cost little more than one. A query never
+//! waits for company: it shares only with those already waiting. Each keeps its own snapshot and proof.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use freshet_format::{ReadError, Reader};
+use freshet_host::Lane;
+use freshet_model::Answer;
+use freshet_search::{Search, Snapshot};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::namespace::Namespace;
+
+/// Below this many numbers, a tail's codes stay in the processor's cache and sharing saves nothing.
+const SHARED_TAIL_NUMBERS: u64 = 16 << 20;
+
+/// Beyond this many queries a pass is bound by arithmetic, and more would only wait longer.
+const FULL_PASS: usize = 8;
+
+/// Passes that may run without being full. Full ones are limited only by the query lane.
+const PARTIAL_PASSES: usize = 2;
+
+/// A search and its reader, back from a pass.
+type Passed = (Result<Answer, ReadError>, Search, Reader);
+
+pub struct Passes {
+    /// Every eighth to wait here waits in the query lane too, whose admission so bounds both.
+    waiting: Mutex<VecDeque<(Search, Reader, oneshot::Sender<Passed>)>>,
+    partial: Arc<Semaphore>,
+}
+
+impl Default for Passes {
+    fn default() -> Self {
+        Self { waiting: Mutex::default(), partial: Arc::new(Semaphore::new(PARTIAL_PASSES)) }
+    }
+}
+
+impl Passes {
+    /// Drops the searches whose queries have gone. Each holds a snapshot with a large tail, and
+    /// once that tail is indexed no further pass comes to drop it.
+    pub fn drop_abandoned(&self) {
+        self.waiting.lock().retain(|(.., sender)| !sender.is_closed());
+    }
+}
+
+pub fn is_worth_sharing(snapshot: &Snapshot) -> bool {
+    let dimensions = snapshot.schema().vector.as_ref().map_or(0, |vector| vector.dimensions);
+    snapshot.size().unindexed_rows * u64::from(dimensions) >= SHARED_TAIL_NUMBERS
+}
+
+impl Namespace {
+    /// Runs `search` once, in whichever pass takes it first.
+    pub async fn run_shared(self: &Arc<Self>, search: Search, reader: Reader) -> Passed {
+        let (sender, mut passed) = oneshot::channel();
+        let mut fills_a_pass = {
+            let mut waiting = self.passes.waiting.lock();
+            waiting.push_back((search, reader, sender));
+            waiting.len().is_multiple_of(FULL_PASS)
+        };
+        loop {
+            let lead = async {
+                let permit = match std::mem::take(&mut fills_a_pass) {
+                    true => None,
+                    false => self.passes.partial.clone().acquire_owned().await.ok(),
+                };
+                let namespace = self.clone();
+                let pass = move || {
+                    let took_any = namespace.pass();
+                    drop(permit);
+                    took_any
+                };
+                if !self.context.host.compute(Lane::Query, pass).await {
+                    // Nothing was waiting, so a running pass has ours.
+                    std::future::pending::<()>().await;
+                }
+            };
+            tokio::select! {
+                biased;
+                passed = &mut passed => return passed.expect("a pass answers all that it takes"),
+                () = lead => {}
+            }
+        }
+    }
+
+    /// Runs the searches that have waited longest. False if there were none.
+    fn pass(&self) -> bool {
+        let mut taken: Vec<_> = {
+            let mut waiting = self.passes.waiting.lock();
+            let oldest = std::iter::from_fn(|| waiting.pop_front());
+            oldest.filter(|(.., sender)| !sender.is_closed()).take(FULL_PASS).collect()
+        };
+        if taken.is_empty() {
+            return false;
+        }
+        metrics::counter!("freshet_shared_passes_total").increment(1);
+        metrics::counter!("freshet_shared_searches_total").increment(taken.len() as u64);
+        let mut searches: Vec<_> =
+            taken.iter_mut().map(|(search, reader, _)| (search, &*reader)).collect();
+        let results = self.timed(|| Search::run_together(&mut searches));
+        for (result, (search, reader, sender)) in results.into_iter().zip(taken) {
+            let _ = sender.send((result, search, reader));
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_format::{Block, BlockKey};
+    use freshet_model::{Output, Query, ScalarType, Schema};
+
+    use super::*;
+
+    #[test]
+    fn an_abandoned_search_lets_go_of_its_snapshot_without_a_pass() {
+        let passes = Passes::default();
+        let wait = || {
+            let schema =
+                Arc::new(Schema { id: ScalarType::Uint, vector: None, attributes: vec![] });
+            let held = Arc::downgrade(&schema);
+            let reader = Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()));
+            let snapshot = Snapshot::open(schema, vec![], &reader).unwrap();
+            let query = Query { filter: None, output: Output::Aggregates(vec![]) };
+            let (sender, passed) = oneshot::channel();
+            passes.waiting.lock().push_back((Search::new(snapshot, query), reader, sender));
+            (held, passed)
+        };
+        let ((abandoned, passed), (awaited, _passed)) = (wait(), wait());
+        drop(passed);
+        assert!(abandoned.upgrade().is_some());
+        passes.drop_abandoned();
+        assert!(abandoned.upgrade().is_none() && awaited.upgrade().is_some());
+    }
+}

@@ -1,0 +1,32 @@
+//! How the failures of lower layers become the API's errors.
+
+use std::fmt::Display;
+
+use freshet_bucket::Unreachable;
+use freshet_model::{Error, Name};
+
+/// Nothing was done, and trying again may help.
+pub fn unavailable(reason: impl Display) -> Error {
+    Error::Unavailable(reason.to_string())
+}
+
+/// The namespace does not exist.
+pub fn not_found(name: &Name) -> Error {
+    Error::NotFound(name.to_string())
+}
+
+/// The cause names the bucket's address, so it goes to the log and not to the client.
+pub fn unreachable(error: Unreachable) -> Error {
+    tracing::debug!(%error, "bucket request failed");
+    unavailable("the bucket is unreachable")
+}
+
+/// The object at `key` is not what was written.
+pub fn damaged(key: &str, reason: impl Display) -> Error {
+    Error::Damaged(format!("{key}: {reason}"))
+}
+
+/// The object at `key` is needed, and is not there.
+pub fn missing(key: &str) -> Error {
+    damaged(key, "the object is missing")
+}

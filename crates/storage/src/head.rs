@@ -1,0 +1,210 @@
+//! The head: the one mutable object of a namespace, changed only by compare-and-swap.
+//!
+//! A namespace's state is the head's contents followed by the log from the head's position.
+//! Heads are never deleted, so epochs never restart.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_bucket::{Bucket, Tag};
+use freshet_cluster::Incarnation;
+use freshet_format::envelope::{self, Stored};
+use freshet_format::{Damaged, ObjectId};
+use freshet_host::planted;
+use freshet_model::{Error, Name, Schema};
+use freshet_search::SegmentInfo;
+use serde::{Deserialize, Serialize};
+
+use crate::age::Age;
+use crate::errors::{damaged, unreachable};
+use crate::paths::{self, Part};
+use crate::position::{Epoch, Position};
+
+/// Each open epoch costs a takeover one seal. A head with more than this is not one of ours.
+const MAX_OPEN_EPOCHS: u32 = 1 << 20;
+
+/// Who owns a namespace, and what has been indexed of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Head {
+    /// Goes up by one with every swap.
+    pub revision: u64,
+    /// Tells this body from another writer's attempt at the same revision.
+    pub token: u64,
+    /// `None` after a release.
+    pub owner: Option<Incarnation>,
+    /// The epoch of the latest claim.
+    pub epoch: Epoch,
+    /// The log before this is in `contents`.
+    pub position: Position,
+    /// `None` before the namespace is created and after it is deleted.
+    pub contents: Option<Contents>,
+    /// The objects holding the receipts of the log before `position`, oldest first.
+    pub receipts: Vec<ReceiptsInfo>,
+    /// The namespace's age when an owner last revised the head.
+    pub age: Age,
+}
+
+/// What a head says of an object that holds receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReceiptsInfo {
+    /// The object.
+    pub object: ObjectId,
+    /// When the last of them was issued. The object is needed for one window from then.
+    pub last_issued: Age,
+    /// Whether any is for a resend. If none is, a first attempt need not read the object.
+    pub has_resends: bool,
+}
+
+/// The indexed part of a namespace.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Contents {
+    /// As of the head's position, or later.
+    pub schema: Arc<Schema>,
+    /// Oldest first.
+    pub segments: Vec<SegmentInfo>,
+    /// When the namespace was created, in milliseconds since 1970.
+    pub created_at: i64,
+    /// When it was last written, likewise.
+    pub updated_at: i64,
+}
+
+/// A head as the bucket held it at some moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedHead {
+    /// What it said.
+    pub head: Head,
+    /// What a swap that replaces it must name.
+    pub tag: Tag,
+}
+
+/// What an observer of the bucket, such as the simulation, can tell from a stored head.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HeadSummary {
+    /// Who owns the namespace.
+    pub owner: Option<Incarnation>,
+    /// How often it has been claimed.
+    pub epoch: u32,
+    /// Whether it has been created, and not deleted since.
+    pub exists: bool,
+}
+
+impl HeadSummary {
+    /// `None` if the bytes are not a head.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let head = Head::decode(bytes).ok()?;
+        Some(Self { owner: head.owner, epoch: head.epoch.0, exists: head.contents.is_some() })
+    }
+}
+
+impl Stored for Head {
+    const MAGIC: [u8; 4] = *b"FRHD";
+    const VERSION: u16 = 3;
+}
+
+impl Head {
+    /// Stands for a head that was never written.
+    pub fn unwritten() -> Self {
+        let (epoch, position) = (Epoch(0), Epoch(1).start());
+        Self {
+            revision: 0,
+            token: 0,
+            owner: None,
+            epoch,
+            position,
+            contents: None,
+            receipts: vec![],
+            age: Age::default(),
+        }
+    }
+
+    /// The next revision, so far unchanged.
+    pub fn revised(&self, token: u64) -> Self {
+        Self { revision: self.revision.wrapping_add(1), token, ..self.clone() }
+    }
+
+    /// Names `owner`, with the next epoch.
+    pub fn claimed_by(self, owner: Incarnation) -> Self {
+        Self { owner: Some(owner), epoch: self.epoch.next(), ..self }
+    }
+
+    /// Names nobody. If the log, which ends at `end`, is all indexed, the epoch closes unsealed.
+    pub fn released(self, end: Position) -> Self {
+        let position = if self.position == end { self.epoch.next().start() } else { self.position };
+        Self { owner: None, position, ..self }
+    }
+
+    /// Whether some epoch's log may hold, or may yet get, entries beyond the position.
+    pub fn has_open_log(&self) -> bool {
+        self.position.epoch <= self.epoch
+    }
+
+    /// Whether an owner would find nothing: no documents, and no receipt for a resent change.
+    pub fn is_blank(&self) -> bool {
+        self.contents.is_none() && !self.has_open_log() && self.receipts.is_empty()
+    }
+
+    /// Oldest first.
+    pub fn segments(&self) -> &[SegmentInfo] {
+        self.contents.as_ref().map_or(&[], |contents| &contents.segments)
+    }
+
+    /// Whether `object` is among the head's objects of receipts.
+    pub fn names_receipts(&self, object: ObjectId) -> bool {
+        self.receipts.iter().any(|info| info.object == object)
+    }
+
+    /// Whether `part` is one of the head's objects, or lies in the log that follows it.
+    pub fn needs(&self, part: Part) -> bool {
+        match part {
+            Part::Log(position) => position >= self.position,
+            Part::Segment(id) => self.segments().iter().any(|segment| segment.object == id),
+            Part::Receipts(id) => self.names_receipts(id),
+        }
+    }
+
+    /// Whether neither this head nor any later one can need `part`. Seals are not asked about.
+    pub fn is_done_with(&self, part: Part) -> bool {
+        // An owner publishes only what was made for its own epoch.
+        let orphaned = |id| match Epoch::of(id).cmp(&self.epoch) {
+            Ordering::Less => true,
+            Ordering::Equal => self.owner.is_none() || planted("collect-work-in-progress"),
+            Ordering::Greater => planted("collect-successors-segments"),
+        };
+        match part {
+            Part::Log(position) => position < self.position,
+            Part::Segment(id) => orphaned(id) && self.segments().iter().all(|s| s.object != id),
+            Part::Receipts(id) => orphaned(id) && !self.names_receipts(id),
+        }
+    }
+
+    /// The stored size is even exactly when the namespace exists, so listing reads no heads.
+    pub fn encode(&self) -> Bytes {
+        let parity = usize::from(self.contents.is_none());
+        envelope::encode_padded(self, |bytes| (bytes + parity) % 2)
+    }
+
+    /// Whether a stored head of this size is of a namespace that exists.
+    pub fn exists_by_size(stored_bytes: u64) -> bool {
+        stored_bytes.is_multiple_of(2)
+    }
+
+    /// Checks the bytes, and that their numbers are in range.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Damaged> {
+        let head: Self = envelope::decode(bytes)?;
+        let sound = head.epoch.0 < u32::MAX - 2
+            && head.position <= head.epoch.next().start()
+            && head.epoch.next().0 - head.position.epoch.0 <= MAX_OPEN_EPOCHS;
+        if sound { Ok(head) } else { Err(Damaged::new("the head's position is out of range")) }
+    }
+}
+
+impl SavedHead {
+    /// `None` if the name has never been claimed.
+    pub async fn read(bucket: &Bucket, name: &Name) -> Result<Option<Self>, Error> {
+        let key = paths::head(name);
+        let Some(object) = bucket.get(&key).await.map_err(unreachable)? else { return Ok(None) };
+        let head = Head::decode(&object.body).map_err(|error| damaged(&key, error))?;
+        Ok(Some(Self { head, tag: object.tag }))
+    }
+}

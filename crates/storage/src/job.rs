@@ -1,0 +1,155 @@
+//! What an owner asks of an indexer. A job names immutable inputs, so it needs no other state.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_format::ObjectId;
+use freshet_format::envelope::Stored;
+use freshet_model::{Name, Schema};
+use freshet_search::{Hidden, SegmentInfo, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use crate::position::Position;
+
+/// A job is given up after this, plus a second for each of [`SLOWEST_BYTES_PER_SECOND`].
+/// Dead and paused indexers are evicted much sooner: this is for one that answers pings but hangs.
+const LEAST_TIME_LIMIT: Duration = Duration::from_secs(30);
+const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
+
+/// A job holds its inputs, its output and some working copies; and a merge, lists of its rows.
+const MEMORY_PER_INPUT_BYTE: u64 = 3;
+const MEMORY_PER_MERGED_ROW: u64 = 290;
+
+/// A request to build one segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    /// Holds the inputs.
+    pub source: Name,
+    /// Gets the segment. It differs from `source` only in a copy.
+    pub target: Name,
+    /// The segment's name, which is new for every attempt.
+    pub output: ObjectId,
+    /// What to build it from.
+    pub work: Work,
+    /// For how long a sweep will watch a marker that the indexer saves.
+    pub watch_period: Duration,
+}
+
+/// What a job came to.
+#[derive(Serialize, Deserialize)]
+pub struct Done {
+    /// `None` if nothing was left to store.
+    pub segment: Option<SegmentInfo>,
+    /// The indexer's markers, for the owner to delete. They are left to a sweep if a PUT may yet land.
+    pub markers: Vec<ObjectId>,
+}
+
+/// What a segment is to be built from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Work {
+    /// Describes all the inputs.
+    pub schema: Arc<Schema>,
+    /// The objects to read.
+    pub inputs: Inputs,
+    /// Whether an older segment may hold a row that the inputs delete.
+    pub keep_tombstones: bool,
+    /// Multiplies the time limit.
+    pub patience: u32,
+}
+
+/// The objects that a job reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Inputs {
+    /// Consecutive entries to fold, and about how large they are.
+    Log {
+        /// In log order.
+        positions: Vec<Position>,
+        /// Their size, as the backlog counts it.
+        bytes: u64,
+    },
+    /// Adjacent segments to merge. Rows hidden by committed writes are hidden for good, so the
+    /// merge can leave them out.
+    Segments(Vec<(SegmentInfo, Hidden)>),
+}
+
+/// What was done, or why the job failed.
+#[derive(Serialize, Deserialize)]
+pub struct JobReply(pub Result<Done, String>);
+
+impl Stored for Job {
+    const MAGIC: [u8; 4] = *b"FRJB";
+    const VERSION: u16 = 2;
+}
+
+impl Stored for JobReply {
+    const MAGIC: [u8; 4] = *b"FRJR";
+    const VERSION: u16 = 2;
+}
+
+impl Work {
+    /// Folding `entries`, which are consecutive, and are given by position and size.
+    pub fn fold(
+        schema: Arc<Schema>,
+        entries: impl Iterator<Item = (Position, u64)> + Clone,
+        keep_tombstones: bool,
+    ) -> Self {
+        let bytes = entries.clone().map(|(_, bytes)| bytes).sum();
+        let positions = entries.map(|(position, _)| position).collect();
+        Self { schema, inputs: Inputs::Log { positions, bytes }, keep_tombstones, patience: 1 }
+    }
+
+    /// Merging the snapshot's segments at `run`.
+    pub fn merge(snapshot: &Snapshot, run: Range<usize>, keep_tombstones: bool) -> Self {
+        let segments = snapshot.segments().enumerate().filter(|(index, _)| run.contains(index));
+        let inputs =
+            segments.map(|(index, (segment, _))| (segment.info().clone(), snapshot.hidden(index)));
+        Self {
+            schema: snapshot.schema().clone(),
+            inputs: Inputs::Segments(inputs.collect()),
+            keep_tombstones,
+            patience: 1,
+        }
+    }
+
+    /// About how much the job reads.
+    pub fn input_bytes(&self) -> u64 {
+        match &self.inputs {
+            Inputs::Log { bytes, .. } => *bytes,
+            Inputs::Segments(segments) => segments.iter().map(|(info, _)| info.bytes).sum(),
+        }
+    }
+
+    /// About the most memory that an indexer needs for it.
+    pub fn memory_bytes(&self) -> u64 {
+        let entries = |info: &SegmentInfo| u64::from(info.rows) + u64::from(info.tombstones);
+        let rows = match &self.inputs {
+            Inputs::Log { .. } => 0,
+            Inputs::Segments(segments) => segments.iter().map(|(info, _)| entries(info)).sum(),
+        };
+        let for_bytes = self.input_bytes().saturating_mul(MEMORY_PER_INPUT_BYTE);
+        for_bytes.saturating_add(MEMORY_PER_MERGED_ROW.saturating_mul(rows))
+    }
+
+    /// The segments that a merge replaces. A fold has none.
+    pub fn merged_objects(&self) -> Vec<ObjectId> {
+        match &self.inputs {
+            Inputs::Log { .. } => Vec::new(),
+            Inputs::Segments(segments) => segments.iter().map(|(info, _)| info.object).collect(),
+        }
+    }
+
+    /// How long the owner waits for the job.
+    pub fn time_limit(&self) -> Duration {
+        let for_bytes = Duration::from_secs(self.input_bytes() / SLOWEST_BYTES_PER_SECOND);
+        (LEAST_TIME_LIMIT + for_bytes).saturating_mul(self.patience)
+    }
+
+    /// Its label in metrics.
+    pub fn kind(&self) -> &'static str {
+        match self.inputs {
+            Inputs::Log { .. } => "fold",
+            Inputs::Segments(_) => "merge",
+        }
+    }
+}

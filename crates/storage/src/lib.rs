@@ -1,0 +1,20 @@
+//! What the bucket holds of a namespace, and how to read, build and check it.
+//!
+//! A namespace is one mutable [`head`], and immutable objects under its own [prefix](paths): the
+//! entries of its [`log`], the segments that an [`indexer`] builds, and [`receipts`]. Nothing here
+//! keeps state between calls or knows who owns a namespace, so any process may use it.
+
+pub mod age;
+pub mod errors;
+pub mod head;
+pub mod indexer;
+pub mod job;
+pub mod list;
+pub mod log;
+pub mod marker;
+pub mod paths;
+pub mod position;
+pub mod receipts;
+#[cfg(test)]
+mod stored_tests;
+pub mod verify;

@@ -1,0 +1,9 @@
+//! The log: numbered entries, each put-if-absent, each holding whole batches.
+//!
+//! An epoch's log is its slots from zero up to the first seal. Entries beyond a seal do not count.
+
+mod entry;
+mod replay;
+
+pub use entry::{Entry, Record, SEAL_BYTES, read_entries, read_record};
+pub use replay::{Logged, Replay, seal};

@@ -1,0 +1,127 @@
+//! Reading earlier epochs' logs to their ends, and sealing them. Nothing here lists the bucket.
+//!
+//! After [`Replay::seal_all`] no earlier owner can commit anything, and the replay holds every entry
+//! that any of them did commit.
+
+use freshet_bucket::{Bucket, Created};
+use freshet_host::{Host, planted};
+use freshet_model::{Error, Name};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Entry, Record, read_record};
+use crate::errors::{missing, unreachable};
+use crate::paths::Part;
+use crate::position::{Epoch, Position};
+
+/// Slots read at once. Most logs are empty, so the first window is small; a full backlog then
+/// takes a handful of round trips.
+const WINDOWS: [u64; 4] = [4, 64, 256, 1024];
+
+/// Epochs replayed at once. There is more than one only after takeovers that did not finish.
+const CONCURRENT_EPOCHS: usize = 16;
+
+/// A committed entry, or why it cannot be had. Damage does not stop a replay, so that a damaged
+/// namespace can still be fenced and deleted.
+pub type Logged = Result<Entry, Error>;
+
+/// The logs of a run of epochs.
+pub struct Replay(Vec<EpochLog>);
+
+struct EpochLog {
+    entries: Vec<Logged>,
+    /// The first slot not in `entries`.
+    next: Position,
+    sealed: bool,
+}
+
+impl Replay {
+    /// Reads from `from` up to the first empty slot or seal of each epoch before `until`.
+    /// It writes nothing, so it can run beside the claim.
+    pub async fn read(
+        host: &Host,
+        bucket: &Bucket,
+        name: &Name,
+        from: Position,
+        until: Epoch,
+    ) -> Result<Self, Error> {
+        let starts = (from.epoch.0..until.0).map(|epoch| from.max(Epoch(epoch).start()));
+        let read = |next| async move {
+            let mut log = EpochLog { entries: Vec::new(), next, sealed: false };
+            log.read_on(host, bucket, name).await.map(|()| log)
+        };
+        stream::iter(starts).map(read).buffered(CONCURRENT_EPOCHS).try_collect().await.map(Self)
+    }
+
+    /// Seals each epoch at its first empty slot, and gives the whole log in order.
+    pub async fn seal_all(
+        self,
+        host: &Host,
+        bucket: &Bucket,
+        name: &Name,
+    ) -> Result<Vec<Logged>, Error> {
+        let sealed = stream::iter(self.0).map(|log| log.finish(host, bucket, name));
+        sealed.buffered(CONCURRENT_EPOCHS).try_concat().await
+    }
+}
+
+impl EpochLog {
+    async fn finish(
+        mut self,
+        host: &Host,
+        bucket: &Bucket,
+        name: &Name,
+    ) -> Result<Vec<Logged>, Error> {
+        // The old owner stops appending when it meets its backlog limit or learns of its eviction.
+        while !self.sealed {
+            self.sealed = planted("no-seal") || seal(bucket, name, self.next).await?;
+            if !self.sealed {
+                self.read_on(host, bucket, name).await?;
+            }
+        }
+        Ok(self.entries)
+    }
+
+    async fn read_on(&mut self, host: &Host, bucket: &Bucket, name: &Name) -> Result<(), Error> {
+        let read = |position| read_record(host, bucket, name, position);
+        let mut round = 0;
+        loop {
+            let start = self.next;
+            let window = 0..WINDOWS[round.min(WINDOWS.len() - 1)];
+            round += 1;
+            let records = join_all(window.map(|index| read(start.advance(index)))).await;
+            let committed = records.iter().filter_map(|record| match record {
+                Ok(Some(Record::Entry(entry))) => Some(entry.committed.min(entry.position.slot)),
+                _ => None,
+            });
+            let committed = committed.max().unwrap_or(start.slot);
+            for mut record in records {
+                if matches!(record, Ok(None)) && self.next.slot < committed {
+                    // It may have landed between the two reads. If it is still absent, it is lost.
+                    let lost = || missing(&Part::Log(self.next).key(name));
+                    record =
+                        read(self.next).await.and_then(|again| again.map(Some).ok_or_else(lost));
+                }
+                match record {
+                    Ok(Some(Record::Entry(entry))) => self.entries.push(Ok(entry)),
+                    Err(error @ Error::Damaged(_)) => self.entries.push(Err(error)),
+                    Err(error) => return Err(error),
+                    Ok(end) => {
+                        self.sealed = end.is_some();
+                        return Ok(());
+                    }
+                }
+                self.next = self.next.next();
+            }
+        }
+    }
+}
+
+/// Puts a seal at `position`. False if an entry got there first.
+pub async fn seal(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
+    match bucket.create(&Part::Log(position).key(name), Record::Seal(position).encode()).await {
+        Created::Ours(_) => Ok(true),
+        Created::Theirs(_) => Ok(false),
+        Created::Unknown(error) => Err(unreachable(error)),
+    }
+}

@@ -1,0 +1,94 @@
+//! Where things are in the bucket. No namespace's prefix is a prefix of another's.
+
+use freshet_format::ObjectId;
+use freshet_model::Name;
+
+use crate::position::{Epoch, Position, Slot};
+
+/// Holds every head.
+pub const HEADS: &str = "heads/";
+/// Holds every marker.
+pub const CHORES: &str = "chores/";
+
+/// The namespace's head.
+pub fn head(name: &Name) -> String {
+    format!("{HEADS}{name}")
+}
+
+/// One of the namespace's markers.
+pub fn chore(name: &Name, id: ObjectId) -> String {
+    format!("{CHORES}{name}/{}", file_name(id))
+}
+
+/// The inverse of [`chore`].
+pub fn parse_chore(key: &str) -> Option<(Name, ObjectId)> {
+    let (name, file) = key.strip_prefix(CHORES)?.split_once('/')?;
+    Some((Name::new(name).ok()?, parse_file_name(file)?))
+}
+
+/// Holds every [`Part`] of the namespace.
+pub fn prefix(name: &Name) -> String {
+    format!("namespaces/{name}/")
+}
+
+/// An immutable object of a namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    /// An entry or a seal.
+    Log(Position),
+    /// A segment.
+    Segment(ObjectId),
+    /// The receipts of entries that have been indexed.
+    Receipts(ObjectId),
+}
+
+impl Part {
+    /// Where it is in the bucket.
+    pub fn key(self, name: &Name) -> String {
+        let prefix = prefix(name);
+        match self {
+            Self::Log(at) => format!("{prefix}log/{:010}/{:012}", at.epoch.0, at.slot.0),
+            Self::Segment(id) => format!("{prefix}segments/{}", file_name(id)),
+            Self::Receipts(id) => format!("{prefix}receipts/{}", file_name(id)),
+        }
+    }
+
+    /// The inverse of [`Self::key`].
+    pub fn parse(name: &Name, key: &str) -> Option<Self> {
+        match key.strip_prefix(&prefix(name))?.split_once('/')? {
+            ("log", place) => {
+                let (epoch, slot) = place.split_once('/')?;
+                let (epoch, slot) = (Epoch(epoch.parse().ok()?), Slot(slot.parse().ok()?));
+                Some(Self::Log(Position { epoch, slot }))
+            }
+            ("segments", file) => parse_file_name(file).map(Self::Segment),
+            ("receipts", file) => parse_file_name(file).map(Self::Receipts),
+            _ => None,
+        }
+    }
+}
+
+fn file_name(id: ObjectId) -> String {
+    format!("{}-{:024x}", Epoch::of(id).0, id.0 << 32 >> 32)
+}
+
+fn parse_file_name(file: &str) -> Option<ObjectId> {
+    let (epoch, token) = file.split_once('-')?;
+    Some(Epoch(epoch.parse().ok()?).object_id(u128::from_str_radix(token, 16).ok()? << 32))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_parse_back_only_under_their_own_namespace() {
+        let (name, longer) = (Name::new("a").unwrap(), Name::new("a.b").unwrap());
+        let id = Epoch(7).object_id(u128::MAX - 5);
+        for part in [Part::Log(Epoch(3).start().next()), Part::Segment(id), Part::Receipts(id)] {
+            assert_eq!(Part::parse(&name, &part.key(&name)), Some(part));
+            assert_eq!(Part::parse(&name, &part.key(&longer)), None);
+        }
+        assert_eq!(parse_chore(&chore(&name, id)), Some((name, id)));
+    }
+}

@@ -1,0 +1,132 @@
+//! The stored forms of heads and log records: what they promise to listings, and that they are stable.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_cluster::{Incarnation, RosterVersion};
+use freshet_model::{Changes, Document, Id, Scalar, ScalarType, Schema, Vector, WriteOutcome};
+use proptest::prelude::*;
+
+use crate::age::Age;
+use crate::head::{Contents, Head, ReceiptsInfo};
+use crate::log::{Entry, Record, SEAL_BYTES};
+use crate::paths::Part;
+use crate::position::{Epoch, Position, Slot};
+use crate::receipts::{Applied, Receipt, RequestHash};
+
+const OWNER: Incarnation = Incarnation { admitted: RosterVersion(3), token: 99 };
+const POSITION: Position = Position { epoch: Epoch(2), slot: Slot(5) };
+const AGE: Age = Age(Duration::from_secs(8));
+
+fn schema() -> Arc<Schema> {
+    Arc::new(Schema { id: ScalarType::Uint, vector: None, attributes: Vec::new() })
+}
+
+fn head() -> Head {
+    let contents = Contents { schema: schema(), segments: vec![], created_at: 1, updated_at: 2 };
+    let head = Head::unwritten().claimed_by(OWNER).claimed_by(OWNER).revised(7);
+    let receipts =
+        vec![ReceiptsInfo { object: Epoch(1).object_id(3), last_issued: AGE, has_resends: true }];
+    Head { position: POSITION, contents: Some(contents), receipts, age: AGE, ..head }
+}
+
+fn entry() -> Entry {
+    let vector = Some(Vector([0.5, -1.0].into()));
+    let upserts = vec![Document { id: Id(Scalar::Uint(1)), vector, attributes: vec![] }];
+    Entry {
+        position: POSITION,
+        committed: Slot(4),
+        written_at: 9,
+        schema: Some(schema()),
+        changes: Changes { upserts, deletes: vec![Id(Scalar::Uint(2))] },
+        receipts: [Applied::Keyed(WriteOutcome::default()), Applied::Resend(2)]
+            .map(|applied| Receipt { hash: RequestHash(6), issued: AGE, applied })
+            .into(),
+    }
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// If this fails, objects already in users' buckets can no longer be read: raise the version.
+#[test]
+fn the_stored_forms_have_not_changed() {
+    let stored =
+        [head().encode(), Record::Entry(entry()).encode(), Record::Seal(POSITION).encode()];
+    assert_eq!(
+        stored.map(|bytes| hex(&bytes)),
+        [
+            "465248440300010701036302020501020000000204018080808080808080808080808020080001080000c3de9a0d",
+            "46524c47030000020504120102000001020101080000003f000080bf00010202020608000000000000000608000102dfddae16",
+            "46524c47030001020500000000000000000000000000000000000000bfaf1e87",
+        ]
+    );
+}
+
+#[test]
+fn a_record_copied_to_another_slot_is_refused() {
+    let bytes = Record::Entry(entry()).encode();
+    assert_eq!(Record::decode(&bytes, POSITION), Ok(Record::Entry(entry())));
+    assert!(Record::decode(&bytes, POSITION.next()).is_err());
+}
+
+#[test]
+fn a_release_closes_the_epoch_only_if_the_log_is_all_indexed() {
+    assert!(!head().released(POSITION).has_open_log());
+    assert!(head().released(POSITION.next()).has_open_log());
+}
+
+#[test]
+fn an_owners_work_in_progress_and_a_successors_files_are_never_garbage() {
+    let segment = |epoch| Part::Segment(Epoch(epoch).object_id(1 << 100));
+    assert!(head().is_done_with(segment(1)));
+    assert!(!head().is_done_with(segment(2)));
+    assert!(!head().is_done_with(segment(3)));
+    assert!(head().released(POSITION).is_done_with(segment(2)));
+    assert!(!head().released(POSITION).is_done_with(segment(3)));
+    assert!(!head().is_done_with(Part::Log(POSITION)));
+}
+
+proptest! {
+    #[test]
+    fn a_heads_size_tells_whether_the_namespace_exists(token: u64, revision: u64, exists: bool) {
+        let head = Head { token, revision, contents: head().contents.filter(|_| exists), ..head() };
+        let bytes = head.encode();
+        prop_assert_eq!(Head::exists_by_size(bytes.len() as u64), exists);
+        prop_assert_eq!(Head::decode(&bytes), Ok(head));
+    }
+
+    #[test]
+    fn only_seals_have_a_seals_size(epoch: u32, slot: u64, shift in 0..32u32) {
+        let position = Position { epoch: Epoch(epoch >> shift), slot: Slot(slot >> (2 * shift)) };
+        let empty = Entry { position, schema: None, changes: Changes::default(), receipts: vec![], ..entry() };
+        prop_assert_eq!(Record::Seal(position).encode().len() as u64, SEAL_BYTES);
+        prop_assert!(Record::Entry(empty).encode().len() as u64 > SEAL_BYTES);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    /// The checksum is made right again, so that the damage reaches the decoder.
+    #[test]
+    fn mutated_objects_decode_or_fail_without_panicking(
+        edits in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>(), 0..12usize), 1..4),
+    ) {
+        let mutate = |bytes: &[u8]| {
+            let mut body = bytes[..bytes.len() - 4].to_vec();
+            for (index, byte, repeats) in &edits {
+                let at = index.index(body.len());
+                body.splice(at..=at, std::iter::repeat_n(*byte, *repeats));
+            }
+            let checksum = crc32fast::hash(&body);
+            [&body[..], &checksum.to_le_bytes()].concat()
+        };
+        if let Ok(head) = Head::decode(&mutate(&head().encode())) {
+            let end = head.position;
+            prop_assert!(head.revised(1).released(end).claimed_by(OWNER).epoch > Epoch(0));
+        }
+        let _ = Record::decode(&mutate(&Record::Entry(entry()).encode()), POSITION);
+    }
+}

@@ -1,0 +1,119 @@
+//! Checking the log, without sealing it.
+//!
+//! Entries are PUT side by side, so an empty slot with entries beyond it is normally just the end.
+//! It is a loss if something later says that it was committed.
+
+use std::sync::Arc;
+
+use freshet_format::Damaged;
+use freshet_host::Lane;
+use freshet_model::{Error, Schema};
+use freshet_search::Chunk;
+use futures::{StreamExt, stream};
+
+use super::Round;
+use crate::errors::{damaged, missing};
+use crate::log::{Entry, Record, read_record};
+use crate::paths::Part;
+use crate::position::{Epoch, Position, Slot};
+
+/// Entries held at once.
+const CONCURRENT_READS: usize = 64;
+
+/// What a slot was found to hold, with the documents checked and let go.
+enum Found {
+    Entry { committed: Slot, checked: Result<(), Error> },
+    Seal,
+}
+
+impl Round<'_> {
+    /// Gives the first empty slot of the first epoch that has no seal.
+    pub(super) async fn check_log(&mut self) -> Result<Option<Position>, Error> {
+        let head = self.head;
+        let mut schema = head.contents.as_ref().map(|contents| contents.schema.clone());
+        let mut open_end = None;
+        for epoch in (head.position.epoch.0..=head.epoch.0).map(Epoch) {
+            let end = self.check_epoch(head.position.max(epoch.start()), &mut schema).await?;
+            open_end = open_end.or(end);
+        }
+        Ok(open_end)
+    }
+
+    async fn check_epoch(
+        &mut self,
+        start: Position,
+        schema: &mut Option<Arc<Schema>>,
+    ) -> Result<Option<Position>, Error> {
+        let listed = self.sizes.range(Part::Log(start)..Part::Log(start.epoch.next().start()));
+        let listed =
+            listed.filter_map(|(part, _)| if let Part::Log(at) = part { Some(*at) } else { None });
+        let (verifier, name) = (self.verifier, self.name);
+        let read = async |at| (at, read_record(verifier.host, verifier.bucket, name, at).await);
+        let mut records =
+            stream::iter(listed.collect::<Vec<_>>()).map(read).buffered(CONCURRENT_READS);
+        let (mut next, mut beyond_gap) = (start, Vec::new());
+        while let Some((at, record)) = records.next().await {
+            let Some(found) = self.examine(record, at == next, schema).await? else { continue };
+            let committed = match found {
+                Found::Entry { committed, .. } => committed.min(at.slot),
+                // A seal goes into the first empty slot.
+                Found::Seal => at.slot,
+            };
+            beyond_gap.push(at);
+            let mut in_hand = Some(found).filter(|_| at == next);
+            while in_hand.is_some() || next.slot < committed || beyond_gap.contains(&next) {
+                // A slot that the listing missed may have been filled since.
+                let found = match in_hand.take() {
+                    Some(found) => Some(found),
+                    None => self.examine(read(next).await.1, true, schema).await?,
+                };
+                let part = Part::Log(next);
+                match found {
+                    Some(Found::Seal) => return Ok(None),
+                    Some(Found::Entry { checked, .. }) => self.note(part, checked)?,
+                    None if next < verifier.read_head(name).await?.position => {
+                        return Ok(Some(next));
+                    }
+                    None => self.note(part, Err(missing(&part.key(name))))?,
+                }
+                next = next.next();
+                beyond_gap.retain(|at| *at >= next);
+            }
+        }
+        Ok(Some(next))
+    }
+
+    /// Only an entry that is read `in_turn` can be held against the schema, or change it.
+    async fn examine(
+        &self,
+        record: Result<Option<Record>, Error>,
+        in_turn: bool,
+        schema: &mut Option<Arc<Schema>>,
+    ) -> Result<Option<Found>, Error> {
+        Ok(Some(match record {
+            Ok(None) => return Ok(None),
+            Ok(Some(Record::Seal(_))) => Found::Seal,
+            Ok(Some(Record::Entry(entry))) => {
+                let committed = entry.committed;
+                // An entry that could not be read may have changed the schema.
+                let comparable = in_turn && self.faults.is_empty();
+                let checked = if comparable { self.check_fit(entry, schema).await } else { Ok(()) };
+                Found::Entry { committed, checked }
+            }
+            Err(error @ Error::Damaged(_)) => {
+                Found::Entry { committed: Slot(0), checked: Err(error) }
+            }
+            Err(error) => return Err(error),
+        }))
+    }
+
+    async fn check_fit(&self, entry: Entry, schema: &mut Option<Arc<Schema>>) -> Result<(), Error> {
+        *schema = entry.schema.or(schema.take());
+        let (schema, changes) = (schema.clone(), entry.changes);
+        let fit = move || {
+            Chunk::new(&*schema.ok_or_else(|| Damaged::new("no schema"))?, changes).map(drop)
+        };
+        let fits = self.verifier.host.compute(Lane::Write, fit).await;
+        fits.map_err(|error| damaged(&Part::Log(entry.position).key(self.name), error))
+    }
+}

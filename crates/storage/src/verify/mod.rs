@@ -1,0 +1,176 @@
+//! Checking what the bucket holds of a namespace. It only reads, so it claims and disturbs nothing.
+//!
+//! An owner may publish and collect meanwhile. So an object that cannot be read counts as damage
+//! only if a head read *afterwards* still needs it; otherwise the check goes on with that head.
+//! Objects are immutable, and none that was found sound is read twice.
+
+mod log;
+mod segment;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_bucket::{Bucket, Listed, parse_upload_note};
+use freshet_host::Host;
+use freshet_model::{Error, Name};
+
+use crate::errors::{missing, not_found, unavailable};
+use crate::head::{Head, SavedHead};
+use crate::list::list_all;
+use crate::log::SEAL_BYTES;
+use crate::paths::{self, HEADS, Part};
+use crate::receipts::read_receipts;
+
+/// Each round reads only what is new, so a second or third is nearly always the last.
+const MAX_ROUNDS: usize = 32;
+
+/// What was found of one namespace.
+#[derive(Clone, Debug, Default)]
+pub struct Verification {
+    /// False if the namespace was deleted, and not written since.
+    pub exists: bool,
+    /// How many segments the head names.
+    pub segments: usize,
+    /// How many committed entries follow them in the log.
+    pub entries: usize,
+    /// How many objects of receipts the head names.
+    pub receipt_objects: usize,
+    /// The size of all those.
+    pub bytes: u64,
+    /// Each needed object that is missing or corrupt, with the reason.
+    pub damage: Vec<String>,
+    /// What no head can need again, and so awaits collection.
+    pub orphans: Vec<Listed>,
+    /// What an owner may yet commit or publish.
+    pub unfinished: Vec<Listed>,
+    /// What lies under the namespace's prefix but is not ours.
+    pub foreign: Vec<Listed>,
+}
+
+/// Checks namespaces in a bucket.
+pub struct Verifier<'a> {
+    /// Time and threads.
+    pub host: &'a Host,
+    /// Only read from.
+    pub bucket: &'a Bucket,
+    /// Told of the bytes of segments checked so far, and of all that are to be.
+    pub progress: &'a dyn Fn(u64, u64),
+}
+
+/// One pass over what one head needs.
+struct Round<'a> {
+    verifier: &'a Verifier<'a>,
+    name: &'a Name,
+    head: &'a Head,
+    /// Listed after the head was read.
+    sizes: BTreeMap<Part, u64>,
+    /// What the head needs, and was read without fault.
+    sound: BTreeSet<Part>,
+    faults: BTreeMap<Part, String>,
+}
+
+impl Verifier<'_> {
+    /// Every name that has a head, those of deleted namespaces included.
+    pub async fn names(&self) -> Result<Vec<Name>, Error> {
+        let heads = list_all(self.bucket, HEADS).await?;
+        Ok(heads.iter().filter_map(|head| Name::new(head.key.strip_prefix(HEADS)?).ok()).collect())
+    }
+
+    /// Reads all that the namespace needs. An error means that nothing can be said of it.
+    pub async fn verify(&self, name: &Name) -> Result<Verification, Error> {
+        match self.follow_head(name).await {
+            Err(Error::Damaged(reason)) => {
+                Ok(Verification { damage: vec![reason], ..Verification::default() })
+            }
+            other => other,
+        }
+    }
+
+    async fn follow_head(&self, name: &Name) -> Result<Verification, Error> {
+        let (mut head, mut known_sound) = (self.read_head(name).await?, BTreeSet::new());
+        for _ in 0..MAX_ROUNDS {
+            let listed = list_all(self.bucket, &paths::prefix(name)).await?;
+            let sizes =
+                listed.iter().filter_map(|it| Some((Part::parse(name, &it.key)?, it.bytes)));
+            let (sound, faults) = Default::default();
+            let mut round =
+                Round { verifier: self, name, head: &head, sizes: sizes.collect(), sound, faults };
+            // The log goes first, since it is collected soonest.
+            let open_end = round.check_log().await?;
+            let after_log = self.read_head(name).await?;
+            round.check_objects(&known_sound).await?;
+            let latest = self.read_head(name).await?;
+            // What looked like the log's end may have been an entry that was collected.
+            let outrun = open_end.is_some_and(|end| end < after_log.position);
+            if !outrun && round.faults.keys().all(|part| latest.needs(*part)) {
+                return Ok(round.conclude(listed));
+            }
+            known_sound.append(&mut round.sound);
+            head = latest;
+        }
+        Err(unavailable("the namespace changes faster than it can be read"))
+    }
+
+    async fn read_head(&self, name: &Name) -> Result<Head, Error> {
+        let mut saved = SavedHead::read(self.bucket, name).await?;
+        if saved.is_none() {
+            if list_all(self.bucket, &paths::prefix(name)).await?.is_empty() {
+                return Err(not_found(name));
+            }
+            // A head is written before anything else, and never deleted.
+            saved = SavedHead::read(self.bucket, name).await?;
+        }
+        saved.map(|saved| saved.head).ok_or_else(|| missing(&paths::head(name)))
+    }
+}
+
+impl Round<'_> {
+    async fn check_objects(&mut self, known_sound: &BTreeSet<Part>) -> Result<(), Error> {
+        let head = self.head;
+        self.sound.extend(
+            known_sound.iter().filter(|part| !matches!(part, Part::Log(_)) && head.needs(**part)),
+        );
+        for id in head.receipts.iter().map(|info| info.object) {
+            if !self.sound.contains(&Part::Receipts(id)) {
+                let read = read_receipts(self.verifier.bucket, self.name, id).await;
+                self.note(Part::Receipts(id), read.map(drop))?;
+            }
+        }
+        self.check_segments().await
+    }
+
+    /// Records how the check of `part` went. Any error but damage ends the round.
+    fn note(&mut self, part: Part, checked: Result<(), Error>) -> Result<(), Error> {
+        match checked {
+            Ok(()) => drop(self.sound.insert(part)),
+            Err(Error::Damaged(reason)) => drop(self.faults.insert(part, reason)),
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn conclude(self, listed: Vec<Listed>) -> Verification {
+        let mut found = Verification {
+            exists: self.head.contents.is_some(),
+            segments: self.head.segments().len(),
+            receipt_objects: self.head.receipts.len(),
+            ..Verification::default()
+        };
+        for object in listed {
+            match Part::parse(self.name, &object.key) {
+                None if parse_upload_note(&object.key).is_some() => found.unfinished.push(object),
+                None => found.foreign.push(object),
+                Some(part) if self.faults.contains_key(&part) => {}
+                // Seals stay for ever.
+                Some(Part::Log(_)) if object.bytes == SEAL_BYTES => {}
+                Some(part) if self.sound.contains(&part) => {
+                    found.bytes += object.bytes;
+                    found.entries += usize::from(matches!(part, Part::Log(_)));
+                }
+                Some(part) if self.head.is_done_with(part) => found.orphans.push(object),
+                Some(_) => found.unfinished.push(object),
+            }
+        }
+        found.exists |= found.entries > 0;
+        Verification { damage: self.faults.into_values().collect(), ..found }
+    }
+}

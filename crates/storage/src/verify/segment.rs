@@ -1,0 +1,93 @@
+//! Checking segments. One is held in memory at a time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use freshet_format::{Block, BlockKey, Reader};
+use freshet_host::Lane;
+use freshet_model::{Error, Schema};
+use freshet_search::{Segment, SegmentInfo};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Round;
+use crate::errors::{damaged, missing, unreachable};
+use crate::paths::Part;
+
+/// A segment is read in pieces of about this size, so that it is never held twice.
+const PIECE_BYTES: u64 = 16 << 20;
+const CONCURRENT_PIECES: usize = 8;
+
+impl Round<'_> {
+    pub(super) async fn check_segments(&mut self) -> Result<(), Error> {
+        let Some(contents) = &self.head.contents else { return Ok(()) };
+        let total_bytes =
+            contents.segments.iter().map(|info| info.bytes).fold(0, u64::saturating_add);
+        let (progress, mut done_bytes) = (self.verifier.progress, 0u64);
+        // Newest first, since those are merged away soonest.
+        for info in contents.segments.iter().rev() {
+            let part = Part::Segment(info.object);
+            if !self.sound.contains(&part) {
+                let reached = |bytes| progress(done_bytes.saturating_add(bytes), total_bytes);
+                let checked = self.check_segment(&contents.schema, info, reached).await;
+                self.note(part, checked)?;
+            }
+            done_bytes = done_bytes.saturating_add(info.bytes);
+        }
+        Ok(())
+    }
+
+    async fn check_segment(
+        &self,
+        schema: &Arc<Schema>,
+        info: &SegmentInfo,
+        reached: impl Fn(u64),
+    ) -> Result<(), Error> {
+        let part = Part::Segment(info.object);
+        let key = part.key(self.name);
+        let bytes = *self.sizes.get(&part).ok_or_else(|| missing(&key))?;
+        if bytes != info.bytes {
+            return Err(damaged(&key, format!("it has {bytes} bytes, not {}", info.bytes)));
+        }
+        let reader = Reader::new(Arc::new(HashMap::<BlockKey, Block>::default()));
+        reader.pin(self.read_blocks(info, info.directory.range()).await?);
+        let segment = Segment::open(info, &reader).map_err(|error| damaged(&key, error))?;
+        let read = async |piece: Range<u64>| {
+            Ok::<_, Error>((piece.end, self.read_blocks(info, piece).await?))
+        };
+        let mut pieces = stream::iter(pieces(&segment)).map(read).buffered(CONCURRENT_PIECES);
+        while let Some((end, blocks)) = pieces.try_next().await? {
+            reader.pin(blocks);
+            reached(end);
+        }
+        let (schema, info) = (schema.clone(), info.clone());
+        let check = move || freshet_search::check(&schema, &info, &reader);
+        self.verifier.host.compute(Lane::Write, check).await.map_err(|error| damaged(&key, error))
+    }
+
+    async fn read_blocks(
+        &self,
+        info: &SegmentInfo,
+        range: Range<u64>,
+    ) -> Result<Vec<(BlockKey, Block)>, Error> {
+        let key = Part::Segment(info.object).key(self.name);
+        let start = BlockKey { object: info.object, offset: range.start };
+        let bytes = self.verifier.bucket.get_range(&key, range).await.map_err(unreachable)?;
+        let bytes = bytes.ok_or_else(|| missing(&key))?;
+        let split = self.verifier.host.compute(Lane::Write, move || Block::split(start, &bytes));
+        split.await.map_err(|error| damaged(&key, error))
+    }
+}
+
+/// Ranges of whole blocks that cover all of the segment before its directory.
+fn pieces(segment: &Segment) -> Vec<Range<u64>> {
+    let mut starts: Vec<u64> = segment.blocks().iter().map(|block| block.offset).collect();
+    starts.sort_unstable();
+    let (mut pieces, mut start) = (Vec::new(), 0);
+    for end in starts {
+        if end - start >= PIECE_BYTES || end == segment.info().directory.offset {
+            pieces.push(std::mem::replace(&mut start, end)..end);
+        }
+    }
+    pieces
+}
