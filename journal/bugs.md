@@ -2,7 +2,7 @@
 
 Each with how it was found and the test that fails without its fix. A seed replays only on the code
 that it ran on, so the regression tests are staged stories. Unless a row says otherwise, they are in
-`crates/simulation/tests/scenarios/regressions.rs`.
+`testing/simulation/tests/scenarios/regressions.rs`.
 
 | Bug | Harm | Found by | Regression test |
 |---|---|---|---|

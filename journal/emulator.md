@@ -4,7 +4,7 @@
 Tests and benchmarks need a bucket that is atomic, durable, as slow as S3, wrong on request, and never the
 bottleneck. Of the servers tried before this one, none was all of these: s3s-fs let several racers win one
 conditional PUT, SeaweedFS stalls for seconds on a contended key, and moto serves 150 requests a second.
-So s3s parses the protocol, and the store behind it is ours (`crates/emulator`).
+So s3s parses the protocol, and the store behind it is ours (`testing/emulator`).
 
 ## The store
 | Option | Verdict |
@@ -48,7 +48,7 @@ races in which a read sent after a write overtakes it, or in which a reply is ol
 its own task, so it lands even if its client hangs up. A cut holds a request at three points: on arrival, before its effect
 and before its reply; when it heals, changes already received are applied, however late.
 
-## Processes (`crates/local`)
+## Processes (`testing/local`)
 - **Addresses.** A restarted child must get its port back, and with thousands of outgoing connections the kernel may have
   lent it out. The launcher keeps each port bound with `SO_REUSEADDR` but not listening, which reserves it and still lets the child listen.
 - **No orphans.** A child that watched a pipe could not notice anything while paused. So each child asks Linux for SIGKILL

@@ -3,7 +3,7 @@
 ## The problem
 
 The simulation shares its authors' picture of the system, and replaces the sockets, the S3 client and the disk. So the
-promises also need a check on real processes, written from the promises and the API alone. `crates/faults` was written
+promises also need a check on real processes, written from the promises and the API alone. `testing/faults` was written
 without reading the implementation. [docs/guarantees.md](../docs/guarantees.md) says what it checks and how to run it.
 
 ## Keeping the search small without splitting by key
@@ -61,7 +61,7 @@ The runs found no bug in the system. On 69c560f they did show two slow spots:
 ## Can it fail?
 
 `cargo test -p freshet-faults` plants violations of each promise in small records. Bugs from
-`crates/simulation/planted.toml` were also put into the real program, under `run --seconds 180 --freshet FILE`:
+`testing/simulation/planted.toml` were also put into the real program, under `run --seconds 180 --freshet FILE`:
 
 | Bug | Result |
 |---|---|

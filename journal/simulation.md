@@ -9,7 +9,7 @@ need three things to go wrong within one round trip fall between the two.
 
 ## What was built
 
-`crates/simulation` runs the real node, router and indexer code on one thread and Tokio's paused
+`testing/simulation` runs the real node, router and indexer code on one thread and Tokio's paused
 clock. Only sockets, the S3 client and the disk cache's files are replaced. A seed draws a plan
 (`plan.rs`), faults (`faults.rs`) and a workload of JSON requests (`workload.rs`).
 
@@ -53,7 +53,7 @@ When a quarter of the nodes then lose power, all 256 namespaces answer again wit
 
 ## Can it fail?
 
-`scripts/plant-bugs` puts each bug of `crates/simulation/planted.toml` into a scratch copy and runs
+`scripts/plant-bugs` puts each bug of `testing/simulation/planted.toml` into a scratch copy and runs
 seeds from 0 until one fails. The first nine are the model's.
 
 | Bug | Failing seed | Seconds | Shown as |

@@ -2,7 +2,7 @@
 //!
 //! `planted("name")` is the constant `false` unless the feature `planted-bugs` is on, so the wrong
 //! branch is compiled out. Only the simulation turns the feature on, and the `freshet` program
-//! refuses to compile with it. `crates/simulation/planted.toml` lists the bugs.
+//! refuses to compile with it. `testing/simulation/planted.toml` lists the bugs.
 
 use std::cell::Cell;
 
