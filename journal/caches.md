@@ -24,7 +24,7 @@ Blocks of 24 KB, data four times the memory limit, a disk limit of twice the dat
 with a load average between 40 and 170, so times are pessimistic, those at 1 GiB most of all. Four samples of each read.
 
     freshet emulator --data D --latency 100-200
-    cargo run --release -p freshet-bucket --example cache_speed -- s3://bench/a CACHE_DIR 256    # twice
+    cargo run --release -p freshet-cache --example cache_speed -- s3://bench/a CACHE_DIR 256    # twice
 
 | Memory limit | 256 MiB | 1 GiB |
 |---|---|---|

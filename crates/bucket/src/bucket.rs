@@ -17,7 +17,7 @@ use crate::attempts::{Attempts, Kind, NO_REPLY};
 use crate::{Doubt, Listed, Object, Precondition, Store, StoreError};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
-pub(crate) const PART_BYTES: u64 = 2 << 20;
+pub const PART_BYTES: u64 = 2 << 20;
 /// Parts of one range in flight: enough to fill a network card, and to leave turns for others.
 const PARTS_IN_FLIGHT: usize = 64;
 /// An upload in parts takes two more round trips, in which one connection carries about this much.

@@ -1,11 +1,10 @@
-//! The bucket: conditional writes with settled outcomes, hedged reads and caches.
+//! The bucket: conditional writes with settled outcomes, and hedged reads.
 //!
 //! A [`Store`] makes single requests. A [`Bucket`] turns them into calls that end in bounded time
-//! and say truthfully what happened. A [`Cache`] keeps verified blocks of immutable objects.
+//! and say truthfully what happened.
 
 mod attempts;
 mod bucket;
-mod cache;
 mod doubt;
 mod genuine;
 mod memory_store;
@@ -16,8 +15,7 @@ mod settle;
 mod store;
 mod upload_note;
 
-pub use bucket::{Bucket, Unreachable};
-pub use cache::{Cache, Disk, FetchError, Fetched};
+pub use bucket::{Bucket, PART_BYTES, Unreachable};
 pub use doubt::Doubt;
 pub use memory_store::MemoryStore;
 pub use probe::ProbeError;

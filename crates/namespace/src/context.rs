@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use freshet_bucket::{Bucket, Cache};
+use freshet_bucket::Bucket;
+use freshet_cache::Cache;
 use freshet_cluster::Cluster;
 use freshet_host::{Host, Lane};
 use freshet_model::Error;

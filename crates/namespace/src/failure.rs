@@ -1,6 +1,6 @@
 //! Why a call to a namespace failed.
 
-use freshet_bucket::FetchError;
+use freshet_cache::FetchError;
 use freshet_cluster::{Incarnation, NoProof};
 use freshet_model::Error;
 use freshet_storage::errors::{damaged, missing, unavailable, unreachable};

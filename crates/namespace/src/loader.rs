@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_bucket::Fetched;
+use freshet_cache::Fetched;
 use freshet_format::{BlockRef, ObjectId, ReadError, Reader};
 use freshet_host::Lane;
 use freshet_model::{Error, Name};

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_bucket::{Bucket, Cache};
+use freshet_bucket::Bucket;
+use freshet_cache::Cache;
 use freshet_cluster::Cluster;
 use freshet_host::Host;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};

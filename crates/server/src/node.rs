@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_bucket::{Bucket, Cache};
+use freshet_bucket::Bucket;
+use freshet_cache::Cache;
 use freshet_cluster::{Callee, Cluster, ClusterConfig, Incarnation, JoinError, Service, Transport};
 use freshet_host::{Host, Instant};
 use freshet_model::{Error, Name};

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_bucket::{Bucket, Cache, MemoryStore};
+use freshet_bucket::{Bucket, MemoryStore};
+use freshet_cache::Cache;
 use freshet_cluster::{CallError, Callee, ClusterConfig, Member, Role, Secret, Service, Transport};
 use freshet_host::Host;
 use freshet_model::Name;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_bucket::{Cache, Disk};
+use freshet_cache::{Cache, Disk};
 use freshet_cluster::{Callee, Cluster, ClusterConfig, JoinError, Role};
 use freshet_host::Host;
 use freshet_server::{IndexerNode, Keys, Limits, Node, NodeSettings, Parts};

@@ -9,7 +9,7 @@ use freshet_host::Host;
 use futures::FutureExt;
 use futures::future::{join_all, select};
 
-use crate::scripted::{Fate, ROUND_TRIP, Scripted, ms, take};
+use freshet_scripted::{Fate, ROUND_TRIP, Scripted, ms, take};
 
 /// 100-200 ms, but one request in a hundred takes 0.4-1 s, on the way there or back.
 fn with_stragglers(host: &Host) -> Fate {

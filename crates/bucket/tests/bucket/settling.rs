@@ -8,7 +8,7 @@ use freshet_bucket::{Created, ProbeError, Swapped};
 use freshet_host::Host;
 use futures::future::join_all;
 
-use crate::scripted::{Fate, ROUND_TRIP, Scripted, ms, take};
+use freshet_scripted::{Fate, ROUND_TRIP, Scripted, ms, take};
 
 const OURS: Bytes = Bytes::from_static(b"ours");
 

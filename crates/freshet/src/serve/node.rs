@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use freshet_bucket::Cache;
+use freshet_cache::Cache;
 use freshet_cluster::Role;
 use freshet_namespace::Settings;
 use freshet_server::net::{Peers, Server};

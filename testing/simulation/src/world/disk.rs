@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_bucket::Disk;
+use freshet_cache::Disk;
 use freshet_format::BlockKey;
 use parking_lot::Mutex;
 use tokio::time::sleep;

@@ -12,20 +12,20 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{FetchError, Fetched};
+use crate::{FetchError, Fetched};
 
 type Loading = BoxFuture<'static, Result<Fetched, FetchError>>;
 
 /// A waiter's handle on a load.
-pub(super) type Load = Shared<Loading>;
+pub(crate) type Load = Shared<Loading>;
 
 /// Tells loads apart. They are numbered in the order they start.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct LoadId(u64);
+pub(crate) struct LoadId(u64);
 
 /// Something that a load will bring.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub(super) enum Wanted {
+pub(crate) enum Wanted {
     Block(BlockKey),
     Range(ObjectId, Range<u64>),
 }
@@ -37,33 +37,33 @@ struct Table {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct Loads(Arc<Mutex<Table>>);
+pub(crate) struct Loads(Arc<Mutex<Table>>);
 
 impl Loads {
     /// Holds off other callers, so that finding no load and starting one are a single step.
     /// No [`Load`] may be dropped meanwhile: the last handle takes this lock.
-    pub(super) fn lock(&self) -> LockedLoads<'_> {
+    pub(crate) fn lock(&self) -> LockedLoads<'_> {
         LockedLoads { loads: self, table: self.0.lock() }
     }
 }
 
-pub(super) struct LockedLoads<'a> {
+pub(crate) struct LockedLoads<'a> {
     loads: &'a Loads,
     table: MutexGuard<'a, Table>,
 }
 
 impl LockedLoads<'_> {
-    pub(super) fn is_loading(&self, wanted: &Wanted) -> bool {
+    pub(crate) fn is_loading(&self, wanted: &Wanted) -> bool {
         self.table.loads.contains_key(wanted)
     }
 
-    pub(super) fn join(&self, wanted: &Wanted) -> Option<(LoadId, Load)> {
+    pub(crate) fn join(&self, wanted: &Wanted) -> Option<(LoadId, Load)> {
         let (id, load) = self.table.loads.get(wanted)?;
         Some((*id, load.upgrade()?))
     }
 
     /// Offers a load to later callers, for as long as it keeps the [`Offer`] that it is given.
-    pub(super) fn start(
+    pub(crate) fn start(
         &mut self,
         brings: Vec<Wanted>,
         load: impl FnOnce(Offer) -> Loading,
@@ -78,7 +78,7 @@ impl LockedLoads<'_> {
 }
 
 /// A load's entries in the table, withdrawn when this is dropped.
-pub(super) struct Offer {
+pub(crate) struct Offer {
     loads: Loads,
     id: LoadId,
     brings: Vec<Wanted>,

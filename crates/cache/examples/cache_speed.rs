@@ -7,7 +7,8 @@
 use std::path::Path;
 use std::time::Duration;
 
-use freshet_bucket::{Bucket, Cache, S3Store};
+use freshet_bucket::{Bucket, S3Store};
+use freshet_cache::Cache;
 use freshet_format::{BlockRef, BlockWriter, ObjectId};
 use freshet_host::Host;
 use futures::future::try_join_all;

@@ -7,7 +7,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const MIB: u64 = 1 << 20;
 
 /// The parts of a memory limit, in bytes.
-pub(super) struct Shares {
+pub(crate) struct Shares {
     limit: u64,
     pub bucket_reads: u64,
     pub disk_reads: u64,
@@ -20,7 +20,7 @@ pub(super) struct Shares {
 }
 
 impl Shares {
-    pub(super) fn of(limit: u64) -> Self {
+    pub(crate) fn of(limit: u64) -> Self {
         Self {
             limit,
             // The floor lets one cold query take one round trip; the ceiling fills a network card.
@@ -36,7 +36,7 @@ impl Shares {
 
     /// What is left for blocks. Under a small limit the floors above would leave nothing, so no
     /// more than three eighths are set aside: they are seldom all in use at once.
-    pub(super) fn blocks(&self, with_disk: bool) -> u64 {
+    pub(crate) fn blocks(&self, with_disk: bool) -> u64 {
         let for_disk = self.disk_reads + self.disk_writes + self.young + 3 * self.disk_buffer;
         let transit = self.bucket_reads + self.warming + if with_disk { for_disk } else { 0 };
         self.limit - transit.min(self.limit / 8 * 3)
@@ -44,27 +44,27 @@ impl Shares {
 }
 
 /// A number of bytes, lent out in order of asking. Who asks for more than all of it gets all of it.
-pub(super) struct Budget {
+pub(crate) struct Budget {
     free: Arc<Semaphore>,
     bytes: u32,
 }
 
 /// Bytes on loan until this is dropped.
-pub(super) type Loan = OwnedSemaphorePermit;
+pub(crate) type Loan = OwnedSemaphorePermit;
 
 impl Budget {
-    pub(super) fn new(bytes: u64) -> Self {
+    pub(crate) fn new(bytes: u64) -> Self {
         let bytes = u32::try_from(bytes).expect("shares have ceilings below 4 GiB");
         Self { free: Arc::new(Semaphore::new(bytes as usize)), bytes }
     }
 
-    pub(super) async fn take(&self, bytes: u64) -> Loan {
+    pub(crate) async fn take(&self, bytes: u64) -> Loan {
         self.free.clone().acquire_many_owned(self.capped(bytes)).await.expect("never closed")
     }
 
     /// Lends at once or not at all. A large request is charged only three quarters of the budget,
     /// or any small loan would shut it out.
-    pub(super) fn try_take(&self, bytes: u64) -> Option<Loan> {
+    pub(crate) fn try_take(&self, bytes: u64) -> Option<Loan> {
         self.free.clone().try_acquire_many_owned(self.capped(bytes).min(self.bytes / 4 * 3)).ok()
     }
 

@@ -22,9 +22,9 @@ use std::sync::Arc;
 use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId, Reader};
 use freshet_host::Host;
 
-use crate::{Bucket, Unreachable};
 use budget::{Budget, Shares};
 pub use disk::Disk;
+use freshet_bucket::{Bucket, Unreachable};
 use local_disk::LocalDisk;
 use memory::Memory;
 use sharing::Loads;

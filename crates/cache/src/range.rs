@@ -11,8 +11,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use freshet_format::{Block, BlockKey, BlockRef, ObjectId};
 
-use super::tiers::Blocks;
-use super::{FetchError, Tiers};
+use crate::tiers::Blocks;
+use crate::{FetchError, Tiers};
 
 /// Past about one round trip of reading block by block, the bucket is quicker for the rest.
 const LONGEST_DISK_WALK: Duration = Duration::from_millis(200);
@@ -21,7 +21,7 @@ const LEAST_OUTLINED_BLOCKS: usize = 8;
 
 impl Tiers {
     /// The blocks that the caches hold at the front of `range`, and the rest from the bucket.
-    pub(super) async fn read_range(
+    pub(crate) async fn read_range(
         self: &Arc<Self>,
         key: &str,
         object: ObjectId,
@@ -81,6 +81,6 @@ impl Tiers {
 }
 
 /// Where the block after this one starts.
-pub(super) fn end_of(key: BlockKey, block: &Block) -> u64 {
+pub(crate) fn end_of(key: BlockKey, block: &Block) -> u64 {
     BlockRef { offset: key.offset, payload_bytes: block.len() as u32 }.range().end
 }

@@ -10,11 +10,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 use tokio::sync::oneshot;
 
-use super::budget::Budget;
-use super::range::end_of;
-use super::runs::{batches, runs, span_bytes, stored_bytes};
-use super::sharing::{Load, LoadId, Offer, Wanted};
-use super::{Cache, FetchError, Fetched, Tiers};
+use crate::budget::Budget;
+use crate::range::end_of;
+use crate::runs::{batches, runs, span_bytes, stored_bytes};
+use crate::sharing::{Load, LoadId, Offer, Wanted};
+use crate::{Cache, FetchError, Fetched, Tiers};
 
 /// Small enough that one query's reads from disk are verified on several threads.
 const DISK_BATCH_BYTES: u64 = 1 << 20;
@@ -129,7 +129,8 @@ impl Tiers {
                 drop((offer, loan));
                 let _ = sender.send(fetched);
             });
-            let ended = || Err(crate::Unreachable("the process is stopping".into()).into());
+            let ended =
+                || Err(freshet_bucket::Unreachable("the process is stopping".into()).into());
             receiver.await.unwrap_or_else(|_| ended())
         }
         .boxed()

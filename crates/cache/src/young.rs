@@ -10,14 +10,14 @@ use std::time::Duration;
 use freshet_format::{Block, BlockKey, BlockSource, ObjectId};
 use parking_lot::Mutex;
 
-use super::budget::{Budget, Loan};
-use super::tiers::Blocks;
-use super::{Cache, Tiers};
+use crate::budget::{Budget, Loan};
+use crate::tiers::Blocks;
+use crate::{Cache, Tiers};
 
 /// What a crash can cost the disk cache. It outlasts three levels of merges at a fold a second.
 const YOUTH: Duration = Duration::from_secs(30);
 
-pub(super) struct Young {
+pub(crate) struct Young {
     objects: Mutex<BTreeMap<ObjectId, Held>>,
     budget: Budget,
     /// Half of the budget, so that a merge's output fits beside its inputs.
@@ -31,16 +31,16 @@ struct Held {
 }
 
 impl Young {
-    pub(super) fn new(bytes: u64) -> Self {
+    pub(crate) fn new(bytes: u64) -> Self {
         Self { objects: Mutex::default(), budget: Budget::new(bytes), largest_bytes: bytes / 2 }
     }
 
-    pub(super) fn get(&self, key: BlockKey) -> Option<Block> {
+    pub(crate) fn get(&self, key: BlockKey) -> Option<Block> {
         self.objects.lock().get(&key.object)?.blocks.get(&key).cloned()
     }
 
     /// Takes blocks of one object in place of the disk, if that object is being held back.
-    pub(super) fn takes(&self, blocks: &[(BlockKey, Block)]) -> bool {
+    pub(crate) fn takes(&self, blocks: &[(BlockKey, Block)]) -> bool {
         let mut objects = self.objects.lock();
         let held = blocks.first().and_then(|(key, _)| objects.get_mut(&key.object));
         let Some(held) = held.filter(|held| !held.is_being_saved) else { return false };
@@ -48,12 +48,12 @@ impl Young {
         true
     }
 
-    pub(super) fn remove(&self, object: ObjectId) {
+    pub(crate) fn remove(&self, object: ObjectId) {
         // Its blocks are freed outside the lock.
         let _held = self.objects.lock().remove(&object);
     }
 
-    pub(super) fn objects(&self) -> Vec<ObjectId> {
+    pub(crate) fn objects(&self) -> Vec<ObjectId> {
         self.objects.lock().keys().copied().collect()
     }
 
@@ -88,7 +88,7 @@ impl Cache {
 }
 
 impl Tiers {
-    pub(super) async fn save_young(&self, object: ObjectId) {
+    pub(crate) async fn save_young(&self, object: ObjectId) {
         let mut blocks = self.young.start_saving(object);
         blocks.retain(|(key, _)| !self.disk_may_hold(*key));
         self.write_disk(blocks).await;
@@ -96,7 +96,7 @@ impl Tiers {
     }
 
     /// The block if it can be had without I/O, which counts as a use of it.
-    pub(super) fn at_hand(&self, key: BlockKey) -> Option<Block> {
+    pub(crate) fn at_hand(&self, key: BlockKey) -> Option<Block> {
         self.memory.get(key).or_else(|| {
             let block = self.young.get(key)?;
             self.memory.insert(&[(key, block.clone())]);
@@ -105,7 +105,7 @@ impl Tiers {
     }
 
     /// The same, without counting as a use.
-    pub(super) fn peek(&self, key: BlockKey) -> Option<Block> {
+    pub(crate) fn peek(&self, key: BlockKey) -> Option<Block> {
         self.memory.peek(key).or_else(|| self.young.get(key))
     }
 }

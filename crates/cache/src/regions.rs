@@ -19,7 +19,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
-use super::budget::Budget;
+use crate::budget::Budget;
 
 /// With foyer's header, a full piece ends just short of a page boundary.
 const PIECE_BYTES: usize = (512 << 10) - ENTRY_OVERHEAD_BYTES;
@@ -53,7 +53,7 @@ impl Drop for Threads {
     }
 }
 
-pub(super) struct Regions {
+pub(crate) struct Regions {
     engine: Engine,
     layout: Layout,
     buffer: Arc<Budget>,
@@ -62,7 +62,7 @@ pub(super) struct Regions {
 
 impl Regions {
     /// Opens the regions with their old contents or, failing that, without them.
-    pub(super) async fn open(layout: Layout) -> io::Result<Self> {
+    pub(crate) async fn open(layout: Layout) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .thread_name("disk-cache")
             .worker_threads(WORKER_THREADS)
@@ -82,15 +82,15 @@ impl Regions {
     }
 
     /// The capacity, less the regions that are empty or being filled.
-    pub(super) fn useful_bytes(&self) -> u64 {
+    pub(crate) fn useful_bytes(&self) -> u64 {
         self.layout.capacity_bytes - 3 * self.layout.region_bytes
     }
 
-    pub(super) fn may_hold(&self, key: BlockKey) -> bool {
+    pub(crate) fn may_hold(&self, key: BlockKey) -> bool {
         self.engine.storage().may_contains(&piece_key(key, 0))
     }
 
-    pub(super) fn discard(&self, key: BlockKey) {
+    pub(crate) fn discard(&self, key: BlockKey) {
         let storage = self.engine.storage();
         let pieces = (0..).map(|number| piece_key(key, number));
         pieces
@@ -99,7 +99,7 @@ impl Regions {
     }
 
     /// `None` if foyer broke down.
-    pub(super) async fn read(&self, keys: Vec<BlockKey>) -> Option<Vec<Option<Bytes>>> {
+    pub(crate) async fn read(&self, keys: Vec<BlockKey>) -> Option<Vec<Option<Bytes>>> {
         let (engine, buffer) = (self.engine.clone(), self.buffer.clone());
         let read = async move {
             join_all(keys.into_iter().map(|key| read_block(&engine, &buffer, key))).await
@@ -108,7 +108,7 @@ impl Regions {
     }
 
     /// Whether the blocks reached the disk. After a failure foyer's writer cannot be relied on.
-    pub(super) async fn write(&self, blocks: Vec<(BlockKey, Bytes)>) -> bool {
+    pub(crate) async fn write(&self, blocks: Vec<(BlockKey, Bytes)>) -> bool {
         let mut pieces = blocks.into_iter().flat_map(pieces).peekable();
         while pieces.peek().is_some() {
             let (mut group, mut bytes) = (Vec::new(), 0);
@@ -141,7 +141,7 @@ impl Regions {
 
 /// Where the regions are, and the sizes of things.
 #[derive(Clone)]
-pub(super) struct Layout {
+pub(crate) struct Layout {
     directory: PathBuf,
     region_bytes: u64,
     capacity_bytes: u64,
@@ -151,7 +151,7 @@ pub(super) struct Layout {
 impl Layout {
     /// Fits the cache to its limit and to the free space, of which it leaves a twentieth, and
     /// deletes the regions of a larger one.
-    pub(super) fn prepare(
+    pub(crate) fn prepare(
         directory: PathBuf,
         limit_bytes: u64,
         buffer_bytes: u64,

@@ -7,10 +7,10 @@ use freshet_format::{BlockRef, ObjectId};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 
-use super::runs::{batches, runs, span_bytes, stored_bytes};
-use super::sharing::Wanted;
-use super::tiers::payload_bytes;
-use super::{Cache, FetchError, Tiers};
+use crate::runs::{batches, runs, span_bytes, stored_bytes};
+use crate::sharing::Wanted;
+use crate::tiers::payload_bytes;
+use crate::{Cache, FetchError, Tiers};
 
 /// The caller's order is kept between batches of this size; within one, neighbours are joined.
 const BATCH_BYTES: u64 = 8 << 20;

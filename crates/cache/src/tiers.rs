@@ -9,19 +9,19 @@ use freshet_host::Lane;
 use futures::future::try_join_all;
 use metrics::counter;
 
-use super::runs::{runs, span};
-use super::{FetchError, Tiers};
+use crate::runs::{runs, span};
+use crate::{FetchError, Tiers};
 
 /// Checking and copying this much takes about as long as handing it to another thread.
 const INLINE_BYTES: usize = 64 << 10;
 /// Blocks are copied into their stored form this much at a time.
 const SAVE_BATCH_BYTES: usize = 2 << 20;
 
-pub(super) type Blocks = Vec<(BlockKey, Block)>;
+pub(crate) type Blocks = Vec<(BlockKey, Block)>;
 
 impl Tiers {
     /// Any blocks from the bucket, in one parallel round.
-    pub(super) async fn read_runs(
+    pub(crate) async fn read_runs(
         &self,
         key: &str,
         object: ObjectId,
@@ -33,7 +33,7 @@ impl Tiers {
     }
 
     /// The blocks of one run, in one round trip.
-    pub(super) async fn read_run(
+    pub(crate) async fn read_run(
         &self,
         key: &str,
         object: ObjectId,
@@ -55,7 +55,7 @@ impl Tiers {
     }
 
     /// The blocks that `split` finds in a range of the bucket's copy.
-    pub(super) async fn read_bucket(
+    pub(crate) async fn read_bucket(
         &self,
         key: &str,
         range: Range<u64>,
@@ -71,16 +71,16 @@ impl Tiers {
         Ok(blocks)
     }
 
-    pub(super) fn disk_may_hold(&self, key: BlockKey) -> bool {
+    pub(crate) fn disk_may_hold(&self, key: BlockKey) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.may_hold(key))
     }
 
-    pub(super) fn disk_writable_bytes(&self) -> u64 {
+    pub(crate) fn disk_writable_bytes(&self) -> u64 {
         self.disk.as_ref().map_or(0, |disk| disk.writable_bytes())
     }
 
     /// Those of the blocks that the disk holds intact, in order.
-    pub(super) async fn read_disk(&self, keys: Vec<BlockKey>) -> Blocks {
+    pub(crate) async fn read_disk(&self, keys: Vec<BlockKey>) -> Blocks {
         let Some(disk) = self.disk.as_ref().filter(|_| !keys.is_empty()) else { return Vec::new() };
         let (asked, found) = (keys.len(), disk.read(keys.clone()).await);
         let bytes = found.iter().flatten().map(Bytes::len).sum();
@@ -94,7 +94,7 @@ impl Tiers {
     }
 
     /// As `read_disk`, adding the other blocks to `lost`.
-    pub(super) async fn read_disk_noting_losses(
+    pub(crate) async fn read_disk_noting_losses(
         &self,
         object: ObjectId,
         wanted: Vec<BlockRef>,
@@ -107,7 +107,7 @@ impl Tiers {
     }
 
     /// Writes blocks to the disk, if there is one that takes them.
-    pub(super) async fn write_disk(&self, blocks: Blocks) {
+    pub(crate) async fn write_disk(&self, blocks: Blocks) {
         let Some(disk) = self.disk.as_ref().filter(|_| !self.young.takes(&blocks)) else { return };
         let mut blocks = blocks.into_iter().peekable();
         while blocks.peek().is_some() && disk.writable_bytes() > 0 {
@@ -126,7 +126,7 @@ impl Tiers {
 
     /// As `write_disk`, in the background, and not at all if the disk is falling behind: no query
     /// waits for a write.
-    pub(super) fn write_disk_behind(self: &Arc<Self>, blocks: &[(BlockKey, Block)]) {
+    pub(crate) fn write_disk_behind(self: &Arc<Self>, blocks: &[(BlockKey, Block)]) {
         if blocks.is_empty() || self.young.takes(blocks) || self.disk_writable_bytes() == 0 {
             return;
         }
@@ -151,7 +151,7 @@ impl Tiers {
     }
 }
 
-pub(super) fn payload_bytes(blocks: &[(BlockKey, Block)]) -> u64 {
+pub(crate) fn payload_bytes(blocks: &[(BlockKey, Block)]) -> u64 {
     blocks.iter().map(|(_, block)| block.len() as u64).sum()
 }
 

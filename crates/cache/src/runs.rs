@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use freshet_format::BlockRef;
 
-use crate::bucket::PART_BYTES;
+use freshet_bucket::PART_BYTES;
 
 /// Unwanted bytes worth reading to save a request: a third of a millisecond on one connection.
 const LARGEST_GAP_BYTES: u64 = 32 << 10;
 
 /// Sorted blocks cut into runs of near neighbours, each for one request to the bucket.
-pub(super) fn runs(blocks: &[BlockRef]) -> impl Iterator<Item = &[BlockRef]> {
+pub(crate) fn runs(blocks: &[BlockRef]) -> impl Iterator<Item = &[BlockRef]> {
     let near = |left: &BlockRef, right: &BlockRef| {
         right.offset.saturating_sub(left.range().end) <= LARGEST_GAP_BYTES
     };
@@ -20,22 +20,22 @@ pub(super) fn runs(blocks: &[BlockRef]) -> impl Iterator<Item = &[BlockRef]> {
 }
 
 /// Blocks, in their order, cut into batches of at most `most_bytes` (or of one larger block).
-pub(super) fn batches(blocks: &[BlockRef], most_bytes: u64) -> impl Iterator<Item = &[BlockRef]> {
+pub(crate) fn batches(blocks: &[BlockRef], most_bytes: u64) -> impl Iterator<Item = &[BlockRef]> {
     cut(blocks, move |_, bytes| bytes <= most_bytes)
 }
 
 /// From the start of a run's first block to the end of its last.
-pub(super) fn span(run: &[BlockRef]) -> Range<u64> {
+pub(crate) fn span(run: &[BlockRef]) -> Range<u64> {
     run.first().zip(run.last()).map_or(0..0, |(first, last)| first.offset..last.range().end)
 }
 
-pub(super) fn span_bytes(run: &[BlockRef]) -> u64 {
+pub(crate) fn span_bytes(run: &[BlockRef]) -> u64 {
     let span = span(run);
     span.end.saturating_sub(span.start)
 }
 
 /// The size of the blocks in their stored form.
-pub(super) fn stored_bytes(blocks: &[BlockRef]) -> u64 {
+pub(crate) fn stored_bytes(blocks: &[BlockRef]) -> u64 {
     blocks.iter().map(|block| block.range().end - block.offset).sum()
 }
 

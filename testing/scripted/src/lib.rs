@@ -1,4 +1,5 @@
 //! A store in memory whose requests each meet the fate that a test gives them.
+#![allow(missing_docs, clippy::unwrap_used, reason = "only tests use it")]
 
 use std::collections::VecDeque;
 use std::future::pending;

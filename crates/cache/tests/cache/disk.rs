@@ -7,14 +7,15 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use freshet_bucket::{Bucket, Cache};
+use freshet_bucket::Bucket;
+use freshet_cache::Cache;
 use freshet_host::Host;
 use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::scripted::{Fate, Scripted, ms};
 use crate::segment::{MIB, Segment};
+use freshet_scripted::{Fate, Scripted, ms};
 
 struct Machine {
     store: Arc<Scripted>,

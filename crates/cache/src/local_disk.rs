@@ -16,8 +16,8 @@ use freshet_host::{Host, Instant, Lane};
 use metrics::counter;
 use parking_lot::RwLock;
 
-use super::Disk;
-use super::regions::{Layout, Regions};
+use crate::Disk;
+use crate::regions::{Layout, Regions};
 
 /// A process starts after this long even if its old cache is still being indexed.
 const LONGEST_START: Duration = Duration::from_secs(2);
@@ -36,7 +36,7 @@ struct State {
     rest: Duration,
 }
 
-pub(super) struct LocalDisk {
+pub(crate) struct LocalDisk {
     host: Host,
     this: Weak<Self>,
     directory: PathBuf,
@@ -47,7 +47,7 @@ pub(super) struct LocalDisk {
 }
 
 impl LocalDisk {
-    pub(super) async fn open(
+    pub(crate) async fn open(
         host: Host,
         directory: &Path,
         limit_bytes: u64,

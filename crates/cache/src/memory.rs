@@ -61,13 +61,13 @@ impl Lifecycle<BlockKey, Block> for Shelves {
     }
 }
 
-pub(super) struct Memory {
+pub(crate) struct Memory {
     blocks: Cache<BlockKey, Block, Footprint, FixedState, Shelves>,
     shelves: Shelves,
 }
 
 impl Memory {
-    pub(super) fn new(limit_bytes: u64) -> Self {
+    pub(crate) fn new(limit_bytes: u64) -> Self {
         let shards = 1 << (limit_bytes / LEAST_SHARD_BYTES).clamp(1, MOST_SHARDS).ilog2();
         let options = OptionsBuilder::new()
             .weight_capacity(limit_bytes)
@@ -82,7 +82,7 @@ impl Memory {
     }
 
     /// Gives the object a shelf, if all of `blocks` are here.
-    pub(super) fn shelve(&self, object: ObjectId, blocks: &[BlockRef]) {
+    pub(crate) fn shelve(&self, object: ObjectId, blocks: &[BlockRef]) {
         let found = blocks.iter().map(|block| Some((block.offset, self.peek(block.key(object))?)));
         let Some(shelf) = found.collect::<Option<Shelf>>() else { return };
         let replaced =
@@ -95,12 +95,12 @@ impl Memory {
     }
 
     /// The block, without counting this as a use of it.
-    pub(super) fn peek(&self, key: BlockKey) -> Option<Block> {
+    pub(crate) fn peek(&self, key: BlockKey) -> Option<Block> {
         self.blocks.peek(&key)
     }
 
     /// Keeps the blocks, evicting others if need be.
-    pub(super) fn insert(&self, blocks: &[(BlockKey, Block)]) {
+    pub(crate) fn insert(&self, blocks: &[(BlockKey, Block)]) {
         for (key, block) in blocks {
             self.blocks.insert(*key, block.clone());
         }
@@ -108,7 +108,7 @@ impl Memory {
     }
 
     /// Keeps the blocks as if they had been read again, so that they outlast idle ones.
-    pub(super) fn insert_as_used(&self, blocks: &[(BlockKey, Block)]) {
+    pub(crate) fn insert_as_used(&self, blocks: &[(BlockKey, Block)]) {
         for (key, block) in blocks {
             if self.blocks.get(key).is_none() {
                 self.blocks.insert(*key, block.clone());
@@ -119,11 +119,11 @@ impl Memory {
     }
 
     /// Whether `bytes` more would fit with nothing evicted, leaving slack for uneven shards.
-    pub(super) fn has_room_for(&self, bytes: u64) -> bool {
+    pub(crate) fn has_room_for(&self, bytes: u64) -> bool {
         (self.blocks.weight() + bytes) as f64 <= self.blocks.capacity() as f64 * HOT_SHARE
     }
 
-    pub(super) fn remove(&self, keys: impl Iterator<Item = BlockKey>) {
+    pub(crate) fn remove(&self, keys: impl Iterator<Item = BlockKey>) {
         for key in keys {
             self.shelves.remove(key.object);
             self.blocks.remove(&key);
@@ -131,7 +131,7 @@ impl Memory {
         self.report();
     }
 
-    pub(super) fn resident_bytes(&self) -> u64 {
+    pub(crate) fn resident_bytes(&self) -> u64 {
         self.blocks.weight()
     }
 

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_bucket::{Cache, Disk, FetchError};
+use freshet_cache::{Cache, Disk, FetchError};
 use freshet_format::{BlockKey, BlockRef};
 use freshet_host::Host;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
-use crate::scripted::{Fate, ROUND_TRIP, Scripted, ms, take};
 use crate::segment::{MIB, Segment};
+use freshet_scripted::{Fate, ROUND_TRIP, Scripted, ms, take};
 
 const DISK_READ: Duration = ms(1);
 

@@ -1,9 +1,9 @@
 //! An object made of blocks, to fetch and check.
 
-use freshet_bucket::{Cache, Fetched};
+use freshet_cache::{Cache, Fetched};
 use freshet_format::{BlockRef, BlockWriter, ObjectId};
 
-use crate::scripted::Scripted;
+use freshet_scripted::Scripted;
 
 pub const MIB: u64 = 1 << 20;
 
