@@ -6,9 +6,11 @@
 mod block;
 pub mod envelope;
 mod reader;
+mod round;
 
 pub use block::{Block, BlockKey, BlockRef, BlockWriter, ObjectId};
 pub use reader::{BlockSource, ReadError, Reader, Shelf};
+pub use round::Round;
 
 /// Stored bytes are not what was written, or come from a format this build does not know.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

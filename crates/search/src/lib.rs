@@ -13,18 +13,16 @@ mod hidden;
 mod key;
 mod postings;
 mod query;
-mod round;
 mod scan;
 mod segment;
 mod snapshot;
 mod tail;
-pub mod vector;
 
 use std::ops::Range;
 
+use freshet_format::Round;
 pub use hidden::Hidden;
 pub use query::Search;
-use round::Round;
 pub use segment::{Built, Segment, SegmentInfo, check, fold, merge};
 pub use snapshot::Snapshot;
 pub use tail::Chunk;

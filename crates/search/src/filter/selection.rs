@@ -13,7 +13,7 @@ use crate::bitmap;
 use crate::scan::{RowScan, Window};
 use crate::segment::{Access, Segment};
 use crate::snapshot::LiveSegment;
-use crate::vector::Candidates;
+use freshet_vector::Candidates;
 
 /// A cluster on its own costs a cache miss in every bitmap, where a pass over all rows streams.
 /// So a search that has asked for one cluster for every this many words gets that pass instead.

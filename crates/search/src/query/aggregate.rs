@@ -10,8 +10,8 @@ use super::{Scope, SegmentScope, key_in_row, type_of_field};
 use crate::key::{Key, float_of, signed_of};
 use crate::scan::{RowScan, Walk};
 use crate::segment::Access;
-use crate::vector::Candidates;
 use crate::{Round, bitmap};
+use freshet_vector::Candidates;
 
 /// Floats from here up are summed apart and scaled down, so that no partial sum overflows. It is
 /// 2^900: dividing by it is exact, and no namespace has enough smaller values to overflow.

@@ -10,8 +10,8 @@ use super::rows::{Place, Ranked, rank};
 use crate::filter::Matches;
 use crate::snapshot::LiveSegment;
 use crate::tail::TailMatches;
-use crate::vector::{Candidates, Index, Nearest, Neighbor, Parts, TailVectors};
 use crate::{Round, Snapshot, bitmap};
+use freshet_vector::{Candidates, Index, Nearest, Neighbor, Parts, TailVectors};
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
 const FEW_ROWS: u64 = 64;

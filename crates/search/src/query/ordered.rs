@@ -18,8 +18,8 @@ use crate::scan::{RowScan, Walk};
 use crate::segment::Access;
 use crate::segment::column::Column;
 use crate::segment::dictionary::Finder;
-use crate::vector::{Candidates, Part};
 use crate::{Round, bitmap};
+use freshet_vector::{Candidates, Part};
 
 /// Reading a row from the row store costs about as much as walking this many postings.
 pub(super) const POSTINGS_PER_ROW_READ: u64 = 32;

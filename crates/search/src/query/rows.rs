@@ -7,8 +7,8 @@ use freshet_model::{Document, Projection, Row};
 
 use super::Scope;
 use crate::scan::Window;
-use crate::vector::{Part, VECTOR_BLOCK_BYTES};
 use crate::{Round, Snapshot};
+use freshet_vector::{Part, VECTOR_BLOCK_BYTES};
 
 /// Where a row is in a snapshot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -13,7 +13,7 @@ use super::store::RowStore;
 use super::{AttributeIndex, Built, Directory, SegmentInfo, ensure, front};
 use crate::key::Key;
 use crate::postings::Postings;
-use crate::vector::IndexBuilder;
+use freshet_vector::IndexBuilder;
 
 /// What one entry or one segment says of an id.
 pub(super) struct Version<'a> {

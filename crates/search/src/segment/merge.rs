@@ -8,8 +8,8 @@ use freshet_model::Schema;
 
 use super::build::{Version, build, survey};
 use super::{Built, Segment, SegmentInfo, ensure};
-use crate::vector::AllVectors;
 use crate::{Hidden, Round, fit};
+use freshet_vector::AllVectors;
 
 /// Merges adjacent segments, leaving out their hidden rows; `None` if nothing is left.
 /// `reader` holds every block of the inputs. Tombstones may be dropped only if the namespace's

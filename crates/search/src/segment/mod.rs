@@ -29,7 +29,8 @@ use self::dictionary::Dictionary;
 pub use self::fold::fold;
 pub use self::merge::{check, merge};
 use self::store::RowStore;
-use crate::{Round, vector};
+use crate::Round;
+use freshet_vector as vector;
 
 /// What the head records of a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,8 +8,8 @@ use freshet_model::{AttributeId, Changes, Document, Field, Id, Schema};
 use super::column::Columns;
 use crate::filter::Prepared;
 use crate::segment::ensure;
-use crate::vector::TailVectors;
 use crate::{bitmap, fit};
+use freshet_vector::TailVectors;
 
 /// One entry's changes, prepared for scanning. Built once, while the entry's PUT is in flight.
 #[derive(Clone)]

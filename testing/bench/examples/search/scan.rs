@@ -7,7 +7,7 @@ use freshet_bench::data::metric::{Metric, dot};
 use freshet_format::Reader;
 use freshet_model::{Id, Scalar};
 use freshet_search::Search;
-use freshet_search::vector::dot as simd_dot;
+use freshet_vector::dot as simd_dot;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustix::time::ClockId;

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 
 use freshet_format::{ReadError, Reader};
 
-use super::best::Best;
-use super::index::Index;
-use super::shortlist::{Cutoff, Entry};
-use super::{Part, kernels};
-use crate::Round;
+use crate::best::Best;
+use crate::index::Index;
+use crate::shortlist::{Cutoff, Entry};
+use crate::{Part, kernels};
+use freshet_format::Round;
 
 /// How many full vectors are loaded from memory together.
 const BATCH_ROWS: usize = 8;

@@ -8,7 +8,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 
-use crate::vector::*;
+use crate::*;
 
 pub const METRICS: [Metric; 2] = [Metric::EuclideanSquared, Metric::Cosine];
 type Blocks = HashMap<BlockKey, Block>;

@@ -2,9 +2,9 @@
 
 use rayon::prelude::*;
 
-use super::codes::{Codes, RoundedQuery, byte_step};
-use super::frame::Frame;
-use super::kernels::{Batch, Shape, Weights, Width, floats};
+use crate::codes::{Codes, RoundedQuery, byte_step};
+use crate::frame::Frame;
+use crate::kernels::{Batch, Shape, Weights, Width, floats};
 
 /// A build of more numbers than this uses every core. The result is the same either way.
 const PARALLEL_NUMBERS: usize = 16 << 20;

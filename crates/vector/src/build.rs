@@ -8,13 +8,13 @@ use half::f16;
 use half::slice::HalfFloatSliceExt;
 use zerocopy::IntoBytes;
 
-use super::codes::{Codes, NEGLIGIBLE_LENGTH};
-use super::frame::{COORDINATE_LIMIT, Frame};
-use super::index::Directory;
-use super::kernels::{Width, floats};
-use super::kmeans;
-use super::points::{Points, map_tasks};
-use super::rotation::rotate;
+use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
+use crate::frame::{COORDINATE_LIMIT, Frame};
+use crate::index::Directory;
+use crate::kernels::{Width, floats};
+use crate::kmeans;
+use crate::points::{Points, map_tasks};
+use crate::rotation::rotate;
 
 /// Codes up to this size go in the front, which saves a cold query a round trip.
 const FRONT_CODE_BYTES: u64 = 4 << 20;

@@ -2,11 +2,11 @@
 
 use freshet_format::{ReadError, Reader};
 
-use super::Part;
-use super::best::Best;
-use super::candidates::{Candidates, list_range};
-use super::index::Index;
-use crate::Round;
+use crate::Part;
+use crate::best::Best;
+use crate::candidates::{Candidates, list_range};
+use crate::index::Index;
+use freshet_format::Round;
 
 /// One round asks for at most about this many bytes.
 const WINDOW_BYTES: usize = 64 << 20;

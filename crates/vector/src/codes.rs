@@ -11,7 +11,7 @@
 
 use zerocopy::IntoBytes;
 
-use super::kernels::{CodeRows, Factors, Shape, Weights, Width, floats};
+use crate::kernels::{CodeRows, Factors, Shape, Weights, Width, floats};
 
 /// A vector shorter than this is coded as zero, since its squares would underflow.
 pub const NEGLIGIBLE_LENGTH: f32 = 1e-15;

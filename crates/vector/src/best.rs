@@ -5,9 +5,9 @@ use std::collections::BinaryHeap;
 use freshet_format::Damaged;
 use freshet_model::{Metric, Vector};
 
-use super::frame::normalizer;
-use super::kernels::floats;
-use super::{Neighbor, Part};
+use crate::frame::normalizer;
+use crate::kernels::floats;
+use crate::{Neighbor, Part};
 
 /// Covers the rounding of a distance to `f32`, and of a cosine vector to unit length.
 const ROUNDING: f64 = 1e-6;

@@ -7,10 +7,10 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 
-use super::codes::Codes;
-use super::kernels::Panel;
-use super::points::{Points, TASK_ROWS, distances};
-use super::ranking::least;
+use crate::codes::Codes;
+use crate::kernels::Panel;
+use crate::points::{Points, TASK_ROWS, distances};
+use crate::ranking::least;
 
 /// The most parts into which one k-means run splits its rows.
 const MAX_BRANCHES: usize = 64;

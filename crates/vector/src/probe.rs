@@ -10,11 +10,11 @@
 
 use freshet_format::ReadError;
 
-use super::frontier::Frontier;
-use super::scorer::{FEW_CANDIDATES, Scorer};
-use super::shortlist::Entry;
-use super::target::Target;
-use crate::Round;
+use crate::frontier::Frontier;
+use crate::scorer::{FEW_CANDIDATES, Scorer};
+use crate::shortlist::Entry;
+use crate::target::Target;
+use freshet_format::Round;
 
 const SMALL_SEGMENT_ROWS: u32 = 4096;
 /// A segment's first band has at least this many clusters, and about this many matches.

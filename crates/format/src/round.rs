@@ -1,11 +1,11 @@
 //! Lets independent steps all note their missing blocks before a computation stops, so that one
 //! round fetches everything that can be foreseen.
 
-use freshet_format::ReadError;
+use crate::ReadError;
 
 /// Remembers whether any step so far has lacked blocks.
 #[derive(Default)]
-pub(crate) struct Round {
+pub struct Round {
     missing: bool,
 }
 

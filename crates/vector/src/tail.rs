@@ -13,13 +13,13 @@ use freshet_format::Damaged;
 use freshet_model::{Vector, VectorAttribute};
 use zerocopy::IntoBytes;
 
-use super::best::Best;
-use super::candidates::{Candidates, list_range};
-use super::codes::{Codes, NEGLIGIBLE_LENGTH, RoundedQuery};
-use super::frame::{COORDINATE_LIMIT, Frame};
-use super::kernels::{Batch, Shape, Width, floats, prefetch, select};
-use super::rotation::rotate;
-use super::{MAX_DIMENSIONS, Part};
+use crate::best::Best;
+use crate::candidates::{Candidates, list_range};
+use crate::codes::{Codes, NEGLIGIBLE_LENGTH, RoundedQuery};
+use crate::frame::{COORDINATE_LIMIT, Frame};
+use crate::kernels::{Batch, Shape, Width, floats, prefetch, select};
+use crate::rotation::rotate;
+use crate::{MAX_DIMENSIONS, Part};
 
 /// A window's fine codes are at most this large, so that they stay in the processor's cache for
 /// the other searches that share a pass.
@@ -74,7 +74,7 @@ impl TailVectors {
     }
 
     /// The ranges of rows in which it is scanned.
-    pub(super) fn windows(&self) -> impl Iterator<Item = Range<u32>> {
+    pub(crate) fn windows(&self) -> impl Iterator<Item = Range<u32>> {
         let rows = self.vectors.len() as u32;
         let step = (WINDOW_BYTES / self.dimensions).clamp(64, 1024) as u32;
         (0..rows).step_by(step as usize).map(move |start| start..rows.min(start + step))

@@ -5,16 +5,16 @@ use std::time::Duration;
 use freshet_format::{Damaged, ReadError, Reader};
 use freshet_model::{Metric, Vector, VectorAttribute};
 
-use super::best::Best;
-use super::exact::ExactScan;
-use super::frame::COORDINATE_LIMIT;
-use super::index::Index;
-use super::kernels::floats;
-use super::probe::probe;
-use super::rerank::Rerank;
-use super::tail::TailScan;
-use super::target::Target;
-use super::{Candidates, Chunks, Neighbor, Part, Parts, TailVectors};
+use crate::best::Best;
+use crate::exact::ExactScan;
+use crate::frame::COORDINATE_LIMIT;
+use crate::index::Index;
+use crate::kernels::floats;
+use crate::probe::probe;
+use crate::rerank::Rerank;
+use crate::tail::TailScan;
+use crate::target::Target;
+use crate::{Candidates, Chunks, Neighbor, Part, Parts, TailVectors};
 
 enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for, from this one on.

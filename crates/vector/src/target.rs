@@ -5,14 +5,14 @@ use std::cell::OnceCell;
 
 use freshet_format::{Block, Damaged, ReadError, Reader};
 
-use super::best::Best;
-use super::candidates::{Candidates, list_range};
-use super::codes::RoundedQuery;
-use super::index::Index;
-use super::kernels::{Batch, CodeRows, Shape};
-use super::rotation::rotate;
-use super::strip::Strip;
-use crate::Round;
+use crate::best::Best;
+use crate::candidates::{Candidates, list_range};
+use crate::codes::RoundedQuery;
+use crate::index::Index;
+use crate::kernels::{Batch, CodeRows, Shape};
+use crate::rotation::rotate;
+use crate::strip::Strip;
+use freshet_format::Round;
 
 pub struct Target<'a> {
     pub segment: u32,

@@ -3,7 +3,7 @@
 use freshet_format::{Block, ReadError, Reader};
 use freshet_model::Precision;
 
-use super::index::Index;
+use crate::index::Index;
 
 /// Holds every row's vector.
 pub struct AllVectors {

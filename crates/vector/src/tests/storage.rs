@@ -6,7 +6,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::fixture::*;
-use crate::vector::Index;
+use crate::Index;
 
 fn topics_in_one_segment(rows: usize, dimensions: usize) -> Fixture {
     Fixture::new(attribute(dimensions, Metric::Cosine), topics(rows, dimensions, 1), &[rows])
@@ -93,7 +93,7 @@ fn blocks_of_garbage_never_cause_a_panic() {
 #[test]
 fn an_inconsistent_directory_is_refused() {
     let fixture = topics_in_one_segment(3000, 20);
-    let open = |rows, change: &dyn Fn(&mut crate::vector::Directory)| {
+    let open = |rows, change: &dyn Fn(&mut crate::Directory)| {
         let mut directory = fixture.segments[0].0.directory.clone();
         change(&mut directory);
         Index::open(ObjectId(0), rows, directory).is_ok()

@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use freshet_format::ReadError;
 
-use super::candidates::list_range;
-use super::codes::NEGLIGIBLE_LENGTH;
-use super::frontier::Frontier;
-use super::kernels::{Batch, cosines, floats, select};
-use super::shortlist::{Entry, ROUNDING, Shortlist};
-use super::target::Target;
-use crate::Round;
+use crate::candidates::list_range;
+use crate::codes::NEGLIGIBLE_LENGTH;
+use crate::frontier::Frontier;
+use crate::kernels::{Batch, cosines, floats, select};
+use crate::shortlist::{Entry, ROUNDING, Shortlist};
+use crate::target::Target;
+use freshet_format::Round;
 
 /// Rows are scored when about this many are gathered: enough for their loads to overlap, and few
 /// enough for the work arrays to stay in the fastest cache.

@@ -3,7 +3,7 @@
 //! Sorting thousands of centroids would cost more than scoring them. A sample gives a limit
 //! instead, and one SIMD pass picks out the keys below it.
 
-use super::kernels::select;
+use crate::kernels::select;
 
 /// The sample has about this many keys among the least that are wanted.
 const SAMPLED_WINNERS: usize = 4;

@@ -11,12 +11,12 @@ use freshet_model::{Metric, Vector, VectorAttribute};
 use half::f16;
 
 use super::fixture::{METRICS, attribute, noise};
-use crate::vector::best::Best;
-use crate::vector::codes::Codes;
-use crate::vector::frame::Frame;
-use crate::vector::kernels::{Shape, Width, for_each_instruction_set};
-use crate::vector::rotation::rotate;
-use crate::vector::{Candidates, Nearest, Neighbor, Part, Parts, TailVectors, dot};
+use crate::best::Best;
+use crate::codes::Codes;
+use crate::frame::Frame;
+use crate::kernels::{Shape, Width, for_each_instruction_set};
+use crate::rotation::rotate;
+use crate::{Candidates, Nearest, Neighbor, Part, Parts, TailVectors, dot};
 
 /// Sizes on both sides of each at which the scan changes its method, and one of several windows.
 const CHUNK_ROWS: [usize; 9] = [1, 47, 2, 1100, 3, 49, 4, 200, 48];

@@ -10,9 +10,9 @@
 //! reached. The chance that another cluster reaches what it needs is read off the tail of those.
 //! A cluster counts once, however many near rows it has, so copies are not mistaken for evidence.
 
-use super::index::Directory;
-use super::kernels::cosines::{self, Shells, Tail};
-use super::ranking::least;
+use crate::index::Directory;
+use crate::kernels::cosines::{self, Shells, Tail};
+use crate::ranking::least;
 
 /// Until it has seen this many clusters, a search rules out only those that are out of reach. The
 /// first dozen or two are often all on one subject, and agree more than the rest will.

@@ -33,7 +33,7 @@ mod tests;
 pub use all_vectors::AllVectors;
 pub use build::IndexBuilder;
 pub use candidates::Candidates;
-pub(crate) use index::VECTOR_BLOCK_BYTES;
+pub use index::VECTOR_BLOCK_BYTES;
 pub use index::{Directory, Index};
 pub use kernels::floats::dot;
 pub use nearest::Nearest;

@@ -5,8 +5,8 @@
 
 use std::sync::LazyLock;
 
-use super::MAX_DIMENSIONS;
-use super::kernels::floats;
+use crate::MAX_DIMENSIONS;
+use crate::kernels::floats;
 
 static SIGNS: LazyLock<Vec<f32>> = LazyLock::new(|| {
     let mut state = 0x9E37_79B9_7F4A_7C15_u64;

@@ -7,7 +7,7 @@
 use freshet_model::Metric;
 use serde::{Deserialize, Serialize};
 
-use super::kernels::floats;
+use crate::kernels::floats;
 
 /// No coordinate of a point exceeds this, so that sums of squares stay finite in `f32`.
 pub const COORDINATE_LIMIT: f32 = 1e15;

@@ -13,15 +13,15 @@ use half::slice::HalfFloatSliceExt;
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
-use super::MAX_DIMENSIONS;
-use super::frame::Frame;
-use super::kernels::{Shape, Width};
-use super::strip::Strip;
+use crate::MAX_DIMENSIONS;
+use crate::frame::Frame;
+use crate::kernels::{Shape, Width};
+use crate::strip::Strip;
 
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
 /// Small, because a query needs a row or two from each.
-pub(crate) const VECTOR_BLOCK_BYTES: usize = 48 << 10;
+pub const VECTOR_BLOCK_BYTES: usize = 48 << 10;
 
 /// Vectors this short are no larger than their codes, and their codes' errors are far from normally
 /// distributed. This few of them are scanned, which keeps a small search exact.
@@ -31,64 +31,64 @@ const FEW_SHORT_ROWS: u32 = 1024;
 /// Where a segment's vector blocks lie, and how to read them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Directory {
-    pub(super) frame: Frame,
-    pub(super) precision: Precision,
-    pub(super) width: Width,
+    pub(crate) frame: Frame,
+    pub(crate) precision: Precision,
+    pub(crate) width: Width,
     /// Whether the vectors are too large or too small for codes to tell them apart.
-    pub(super) beyond_codes: bool,
+    pub(crate) beyond_codes: bool,
     /// The typical length of a code's error, in units of its scale.
-    pub(super) code_error: f32,
+    pub(crate) code_error: f32,
     /// For each cluster, the distances from its centroid within which a quarter of its rows lie,
     /// and all of them. The very nearest row would say more about chance than about the cluster.
-    pub(super) inner_radii: Vec<f32>,
-    pub(super) outer_radii: Vec<f32>,
+    pub(crate) inner_radii: Vec<f32>,
+    pub(crate) outer_radii: Vec<f32>,
     /// The first row of each cluster, and then the number of rows.
-    pub(super) starts: Vec<u32>,
-    pub(super) centroids_offset: u64,
-    pub(super) codes_offset: u64,
-    pub(super) vectors_offset: u64,
+    pub(crate) starts: Vec<u32>,
+    pub(crate) centroids_offset: u64,
+    pub(crate) codes_offset: u64,
+    pub(crate) vectors_offset: u64,
 }
 
 impl Directory {
-    pub(super) fn code_shape(&self) -> Shape {
+    pub(crate) fn code_shape(&self) -> Shape {
         Shape::new(self.width, self.frame.center.len())
     }
 
     /// The dimensions that a code's error is spread over. Padding adds none: rotating a short
     /// vector repeats its values, and so their rounding errors.
-    pub(super) fn error_dimensions(&self) -> usize {
+    pub(crate) fn error_dimensions(&self) -> usize {
         self.code_shape().dimensions().min(self.frame.center.len().next_power_of_two())
     }
 
     /// Whether even an approximate search should read the full vectors and leave the codes.
-    pub(super) fn is_better_scanned(&self) -> bool {
+    pub(crate) fn is_better_scanned(&self) -> bool {
         self.beyond_codes
             || self.frame.center.len() <= SHORT_DIMENSIONS && self.rows() <= FEW_SHORT_ROWS
     }
 
-    pub(super) fn centroid_shape(&self) -> Shape {
+    pub(crate) fn centroid_shape(&self) -> Shape {
         Shape::new(Width::Eight, self.code_shape().dimensions())
     }
 
-    pub(super) fn rows(&self) -> u32 {
+    pub(crate) fn rows(&self) -> u32 {
         self.starts.last().copied().unwrap_or(0)
     }
 
-    pub(super) fn clusters(&self) -> u32 {
+    pub(crate) fn clusters(&self) -> u32 {
         self.starts.len() as u32 - 1
     }
 
-    pub(super) fn centroids(&self) -> Strip {
+    pub(crate) fn centroids(&self) -> Strip {
         let row_bytes = self.centroid_shape().row_bytes();
         Strip::new(self.centroids_offset, self.clusters(), row_bytes, CODE_BLOCK_BYTES)
     }
 
-    pub(super) fn codes(&self) -> Strip {
+    pub(crate) fn codes(&self) -> Strip {
         let row_bytes = self.code_shape().row_bytes();
         Strip::new(self.codes_offset, self.rows(), row_bytes, CODE_BLOCK_BYTES)
     }
 
-    pub(super) fn vectors(&self) -> Strip {
+    pub(crate) fn vectors(&self) -> Strip {
         let element_bytes = match self.precision {
             Precision::F32 => size_of::<f32>(),
             Precision::F16 => size_of::<f16>(),
@@ -100,11 +100,11 @@ impl Directory {
 
 /// A segment's vector index.
 pub struct Index {
-    pub(super) object: ObjectId,
-    pub(super) directory: Directory,
-    pub(super) centroids: Strip,
-    pub(super) codes: Strip,
-    pub(super) vectors: Strip,
+    pub(crate) object: ObjectId,
+    pub(crate) directory: Directory,
+    pub(crate) centroids: Strip,
+    pub(crate) codes: Strip,
+    pub(crate) vectors: Strip,
 }
 
 impl Index {
@@ -143,16 +143,16 @@ impl Index {
         Ok(Vector(self.floats(&block[self.vectors.bytes_of(row)], &mut Vec::new()).into()))
     }
 
-    pub(super) fn dimensions(&self) -> usize {
+    pub(crate) fn dimensions(&self) -> usize {
         self.directory.frame.center.len()
     }
 
-    pub(super) fn rows_of(&self, cluster: u32) -> Range<u32> {
+    pub(crate) fn rows_of(&self, cluster: u32) -> Range<u32> {
         self.directory.starts[cluster as usize]..self.directory.starts[cluster as usize + 1]
     }
 
     /// The block of `strip` that holds `row`.
-    pub(super) fn block<'r>(
+    pub(crate) fn block<'r>(
         &self,
         strip: &Strip,
         row: u32,
@@ -162,7 +162,7 @@ impl Index {
     }
 
     /// Views whole rows from a block of full vectors, through `widened` if they are stored narrow.
-    pub(super) fn floats<'a>(&self, bytes: &'a [u8], widened: &'a mut Vec<f32>) -> &'a [f32] {
+    pub(crate) fn floats<'a>(&self, bytes: &'a [u8], widened: &'a mut Vec<f32>) -> &'a [f32] {
         const ALIGNED: &str = "blocks are aligned, and hold whole elements";
         match self.directory.precision {
             Precision::F32 => <[f32]>::ref_from_bytes(bytes).expect(ALIGNED),

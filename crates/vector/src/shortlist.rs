@@ -5,7 +5,7 @@
 //! last row, or within more of its first: when the answer is one row, or copies of one, a single
 //! unlucky estimate would lose all of it.
 
-use super::best::Best;
+use crate::best::Best;
 
 /// The share of its doubt by which an estimate is raised before it may push other rows out.
 const CAUTION: f32 = 0.5;
