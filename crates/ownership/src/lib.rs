@@ -19,3 +19,4 @@ mod standby;
 mod sweep;
 
 pub use namespaces::{Namespaces, Status};
+pub use peer::is_preparation;

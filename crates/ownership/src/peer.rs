@@ -57,6 +57,11 @@ impl Stored for Reply {
     const VERSION: u16 = 1;
 }
 
+/// Whether a call's `body` asks a successor to prepare for a handover. The simulation aims faults at it.
+pub fn is_preparation(body: &[u8]) -> bool {
+    matches!(envelope::decode(body), Ok(Message::Prepare(..)))
+}
+
 pub(crate) async fn ask(
     context: &Context,
     node: Incarnation,

@@ -24,5 +24,5 @@ pub mod world;
 pub use aftermath::purge_deadline;
 pub use plan::Plan;
 pub use seeds::{Failure, Summary, run_seed, run_seeds};
-pub use tally::Tally;
+pub use tally::{Tally, unreached_marks};
 pub use wire::BALLAST_ID;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use clap::Parser;
-use freshet_simulation::{Failure, Summary, Tally, planted, run_seeds};
+use freshet_simulation::{Failure, Summary, Tally, planted, run_seeds, unreached_marks};
 use tracing_subscriber::fmt::format::Writer;
 
 /// Runs whole clusters under seeded faults, and checks what their clients saw.
@@ -27,6 +27,9 @@ struct Arguments {
     /// Print the log of one seed, with a filter such as `info` or `debug`.
     #[arg(long, conflicts_with = "seeds")]
     log: Option<String>,
+    /// Fail unless the seeds, between them, reach every rare step and outcome.
+    #[arg(long)]
+    require_marks: bool,
     /// Switch on a bug of planted.toml. It needs the feature `planted-bugs`.
     #[arg(long, value_parser = planted::find)]
     plant: Option<&'static str>,
@@ -36,7 +39,8 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, seeds, threads, failures, log, plant, hunt } = Arguments::parse();
+    let Arguments { first, seeds, threads, failures, log, require_marks, plant, hunt } =
+        Arguments::parse();
     if let Some(filter) = log {
         let timer: fn(&mut Writer) -> _ = |writer| {
             static START: std::sync::OnceLock<tokio::time::Instant> = std::sync::OnceLock::new();
@@ -76,8 +80,10 @@ fn main() -> ExitCode {
         }
     }
     total.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
+    let unreached = if require_marks { unreached_marks(&total) } else { Vec::new() };
+    unreached.iter().for_each(|mark| println!("never reached: {mark}"));
     println!("{passed} passed, {failed} failed in {:.1}s", began.elapsed().as_secs_f64());
-    if passed == seeds { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if passed == seeds && unreached.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 /// Prints a Markdown table, and fails unless each bug makes `wanted` seeds fail.

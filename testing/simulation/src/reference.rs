@@ -68,6 +68,14 @@ pub enum Query {
     Nearest { to: Vector, limit: usize, below: Option<u64>, is_exact: bool },
     /// The number of rows with a score below this.
     Count(u64),
+    /// The number of rows, by the namespace's metadata.
+    Size,
+    /// Every row, by two queries in one request: the ids below this one, and the rest.
+    Halves(u64),
+    /// The rows with these ids.
+    Among(Vec<u64>),
+    /// This many rows, by descending stamp.
+    Latest(usize),
 }
 
 /// Something that a client asks of a namespace.
@@ -180,7 +188,17 @@ impl Query {
             rows.iter().filter(move |(_, row)| is_below(row, below)).map(|(&id, &row)| (id, row))
         };
         match *self {
-            Self::All => Answer::Rows(matching(None).collect()),
+            Self::All | Self::Halves(_) => Answer::Rows(matching(None).collect()),
+            Self::Size => Answer::Count(rows.len() as u64),
+            Self::Among(ref ids) => {
+                Answer::Rows(matching(None).filter(|(id, _)| ids.contains(id)).collect())
+            }
+            Self::Latest(limit) => {
+                let mut latest: Vec<_> = matching(None).collect();
+                latest.sort_by_key(|&(id, row)| (std::cmp::Reverse(row.stamp), id));
+                latest.truncate(limit);
+                Answer::Rows(latest)
+            }
             Self::Count(below) => Answer::Count(matching(Some(below)).count() as u64),
             Self::Nearest { to, limit, below, .. } => {
                 let mut nearest: Vec<_> = matching(below).collect();

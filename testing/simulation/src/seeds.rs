@@ -54,6 +54,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         };
         tokio::join!(biased; faults, workload.run(end));
         workload.finish_follow_ups().await;
+        workload.run_epilogue().await;
         aftermath::check(&workload).await;
         metrics::counter!("simulated seconds").increment(world.now().as_secs());
         Summary { digest: world.digest(), tally: counters.tally() }

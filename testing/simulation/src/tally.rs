@@ -7,8 +7,37 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
 use parking_lot::Mutex;
 
+use crate::world::{Phase, Step};
+
+/// Rare things that a few hundred seeds must reach, besides an ambush on each side of every step.
+const MARKS: [&str; 14] = [
+    "backups",
+    "duplicates answered",
+    "follow-ups true",
+    "late duplicates answered",
+    "waits for bandwidth",
+    "freshet_bucket_unknown_outcomes_total",
+    "freshet_cache_disk_lost_blocks_total",
+    "freshet_claims_total handover",
+    "freshet_claims_total takeover",
+    "freshet_jobs_total fold failed",
+    "freshet_jobs_total merge failed",
+    "freshet_releases_total free",
+    "freshet_requests_total write 429",
+    "freshet_shed_namespaces_total",
+];
+
 /// How often each thing happened.
 pub type Tally = BTreeMap<String, u64>;
+
+/// The marks that `tally` lacks. A change to the product, such as to its keys, can put a step out of
+/// the faults' reach, and runs would then pass for the wrong reason.
+pub fn unreached_marks(tally: &Tally) -> Vec<String> {
+    let ambushes = |phase: Phase| Step::ALL.map(|step| format!("ambushes {phase:?} {step:?}"));
+    let marks =
+        [Phase::Before, Phase::After].into_iter().flat_map(ambushes).chain(MARKS.map(String::from));
+    marks.filter(|mark| !tally.contains_key(mark)).collect()
+}
 
 #[derive(Default)]
 pub(crate) struct Counters(Mutex<BTreeMap<Key, Arc<AtomicU64>>>);

@@ -45,7 +45,10 @@ impl Call {
             Operation::Write(batch) => Self::post(path, write_body(batch)),
             Operation::Delete => Self { method: Method::DELETE, path, body: None },
             Operation::Copy(source, _) => Self::post(path, json!({"copy_from_namespace": source})),
-            Operation::Read(query) => Self::post(path + "/query", query_body(query)),
+            Operation::Read(query) => match query_body(query) {
+                Some(body) => Self::post(path + "/query", body),
+                None => Self::metadata(namespace),
+            },
             Operation::Exists => Self::metadata(namespace),
             Operation::Listed => Self::get(format!("/v1/namespaces?prefix={namespace}")),
         }
@@ -107,8 +110,18 @@ fn write_body(batch: &Batch) -> Value {
     body
 }
 
-fn query_body(query: &Query) -> Value {
-    match *query {
+/// `None` if it is asked of the metadata.
+fn query_body(query: &Query) -> Option<Value> {
+    let rows_where = |filter: Value| json!({"top_k": ROW_LIMIT, "exclude_attributes": ["ballast"], "filters": filter});
+    Some(match *query {
+        Query::Size => return None,
+        Query::Halves(id) => {
+            json!({"queries": (["Lt", "Gte"].map(|test| rows_where(json!(["id", test, id]))))})
+        }
+        Query::Among(ref ids) => rows_where(json!(["id", "In", ids])),
+        Query::Latest(limit) => {
+            json!({"rank_by": ["stamp", "desc"], "top_k": limit, "exclude_attributes": ["ballast"]})
+        }
         Query::All => json!({"top_k": ROW_LIMIT, "exclude_attributes": ["ballast"]}),
         Query::Count(limit) => {
             json!({"aggregate_by": {"n": ["Count"]}, "filters": score_below(limit)})
@@ -122,7 +135,7 @@ fn query_body(query: &Query) -> Value {
             }
             body
         }
-    }
+    })
 }
 
 fn score_below(limit: u64) -> Value {
@@ -146,6 +159,12 @@ pub fn answer(
         }
         (Operation::Read(Query::Count(_)), 200) => {
             Answer::Count(reply["aggregations"]["n"].as_u64()?)
+        }
+        (Operation::Read(Query::Size), 200) => Answer::Count(reply["approx_row_count"].as_u64()?),
+        (Operation::Read(query @ Query::Halves(_)), 200) => {
+            let half = |index: usize| reply["results"][index]["rows"].as_array();
+            let rows = half(0)?.iter().chain(half(1)?).map(|row| parse_row(query, row));
+            Answer::Rows(rows.collect::<Option<_>>()?)
         }
         (Operation::Read(query), 200) => {
             let rows = reply["rows"].as_array()?.iter().map(|row| parse_row(query, row));

@@ -12,6 +12,7 @@ use freshet_cluster::Role;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use self::ambush::Blow;
 use crate::fleet::Fleet;
 use crate::workload::Workload;
 use crate::world::{Obstruction, Phase, Place, Step, World, ms};
@@ -89,13 +90,17 @@ async fn strike_repeatedly(workload: &Arc<Workload>, end: Duration) {
     let (world, plan, mut strikes) = (&fleet.world, &fleet.plan, JoinSet::new());
     world.network.set_trouble(plan.network_trouble);
     loop {
+        while strikes.try_join_next().is_some() {}
+        if strikes.len() >= plan.max_faults_at_once {
+            strikes.join_next().await;
+        }
         sleep(world.dice.millis(0..=plan.fault_gap.as_millis() as u64 * 2)).await;
         if world.now() >= end || plan.faults.is_empty() {
             break;
         }
         let namespace = workload.choose_namespace();
         // Owners matter most.
-        let mut victims = fleet.holders(&namespace);
+        let mut victims = fleet.holders(&namespace).repeat(2);
         victims.push(world.dice.pick(&fleet.addresses().collect::<Vec<_>>()));
         let victim = world.dice.pick(&victims);
         let strike = Strike { workload: workload.clone(), fleet: fleet.clone(), namespace, victim };
@@ -118,11 +123,17 @@ struct Strike {
 impl Strike {
     async fn of(&self, fault: Fault) {
         tracing::info!(?fault, self.victim, "fault begins");
+        let dice = &self.world().dice;
         match fault {
-            Fault::Ambush => self.ambush(self.world().dice.pick(&self.fleet.plan.targets)).await,
+            Fault::Ambush => {
+                self.ambush(dice.pick(&self.fleet.plan.targets), Blow::draw(dice)).await
+            }
+            Fault::Outcast => self.outcast().await,
             Fault::DeposeIntoAmbush => {
-                let step = self.world().dice.pick(&[Step::Claim, Step::Seal, Step::LogRead]);
-                tokio::join!(biased; self.probed(self.depose()), self.ambush(step));
+                let step = dice.pick(&[Step::Claim, Step::Seal, Step::LogRead]);
+                let (owner, blow) =
+                    (self.at_owner(), dice.pick(&[Blow::Exhaust, Blow::draw(dice)]));
+                tokio::join!(biased; owner.probed(owner.depose()), owner.ambush(step, blow));
             }
             _ => self.probed(self.inflict(fault)).await,
         }
@@ -169,9 +180,10 @@ impl Strike {
             }
             Fault::DiskDamage => fleet.disk(victim).damage(),
             Fault::Zombie => self.zombie().await,
-            Fault::Outcast => self.outcast().await,
             Fault::Obstruct => self.obstruct().await,
-            Fault::Ambush | Fault::DeposeIntoAmbush => unreachable!("these are aimed"),
+            Fault::Ambush | Fault::DeposeIntoAmbush | Fault::Outcast => {
+                unreachable!("these are aimed")
+            }
         }
     }
 
@@ -215,7 +227,7 @@ impl Strike {
         let replies = world.cut(Place::Bucket, place);
         sleep(world.dice.span(ms(400))).await;
         let _requests = world.cut(place, Place::Bucket);
-        world.evict(self.victim);
+        self.evict_victim();
         let lease_ms = self.fleet.plan.lease.as_millis() as u64;
         sleep(world.dice.millis(0..=lease_ms * 2 + 500)).await;
         drop(replies);
@@ -226,7 +238,7 @@ impl Strike {
         let (world, place) = (self.world(), Place::Process(self.victim));
         let _peers = world.dice.chance(0.5).then(|| world.sever(place, Place::Processes));
         let _deaf = world.cut(Place::Roster, place);
-        world.evict(self.victim);
+        self.evict_victim();
         sleep(self.fleet.plan.lease * 2).await;
         self.linger().await;
         self.linger().await;
@@ -235,9 +247,9 @@ impl Strike {
     async fn outcast(&self) {
         let (world, outcast) = (self.world(), self.workload.client.any_node());
         // Peers would add it to the roster on its behalf.
-        let _peers = world.cut(Place::Process(outcast), Place::Processes);
+        let peers = world.cut(Place::Process(outcast), Place::Processes);
         let steps = vec![Step::RosterSwap];
-        let _swaps = world.obstruct(Obstruction {
+        let swaps = world.obstruct(Obstruction {
             sender: outcast,
             steps,
             key: None,
@@ -246,9 +258,20 @@ impl Strike {
         });
         world.evict(outcast);
         sleep(self.fleet.plan.lease * 2).await;
-        let victim =
-            self.fleet.holders(&self.namespace).first().map_or(self.victim, |owner| *owner);
-        Self { victim, ..self.clone() }.depose().await;
+        let owner = self.at_owner();
+        let fault = async {
+            owner.depose().await;
+            // Not after the probe, which may be waiting for the outcast to return.
+            drop((peers, swaps));
+        };
+        owner.probed(fault).await;
+    }
+
+    /// The same strike, at the owner of a namespace that is in use now.
+    fn at_owner(&self) -> Self {
+        let namespace = self.workload.choose_namespace();
+        let victim = self.fleet.holders(&namespace).first().map_or(self.victim, |owner| *owner);
+        Self { namespace, victim, ..self.clone() }
     }
 
     async fn obstruct(&self) {
@@ -264,8 +287,7 @@ impl Strike {
             phase: dice.pick(&[Phase::Before, Phase::After]),
             fails: dice.chance(0.5),
         });
-        // Half of them outlast the time for which a call to the bucket is retried.
-        sleep(dice.pick(&[dice.span(LONGEST_FAULT), dice.millis(5_000..=8_000)])).await;
+        if dice.chance(0.5) { self.outlast_retries().await } else { self.linger().await }
     }
 
     async fn stale_roster(&self) {
@@ -296,6 +318,20 @@ impl Strike {
     async fn linger(&self) {
         let dice = &self.world().dice;
         sleep(dice.pick(&[dice.span(LONGEST_FAULT), dice.millis(1_000..=5_000)])).await;
+    }
+
+    /// Just long enough for a call to the bucket to give up, so that its caller must start again.
+    async fn outlast_retries(&self) {
+        sleep(self.world().dice.millis(5_000..=7_000)).await;
+    }
+
+    /// Evicts the victim. Sometimes its peers hear at once, as the one that evicted it would.
+    fn evict_victim(&self) {
+        self.world().evict(self.victim);
+        if self.world().dice.chance(0.7) {
+            let peers = self.fleet.addresses().filter(|address| *address != self.victim);
+            peers.filter_map(|peer| self.fleet.cluster(peer)).for_each(|peer| peer.refresh());
+        }
     }
 
     fn world(&self) -> &Arc<World> {

@@ -14,6 +14,9 @@ use crate::faults::Fault;
 use crate::workload::Action;
 use crate::world::{Dice, Step, Temper, Weather, ms};
 
+/// More than an ordinary row counts for in the backlog.
+const MAX_ROW_BYTES: u64 = 200;
+
 /// What a run consists of.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -39,6 +42,7 @@ pub struct Plan {
     pub(crate) length: Duration,
     pub(crate) faults: Vec<Fault>,
     pub(crate) fault_gap: Duration,
+    pub(crate) max_faults_at_once: usize,
     /// The steps that ambushes wait for.
     pub(crate) targets: Vec<Step>,
     /// About how often an owner is made to give its namespaces up, if ever.
@@ -49,6 +53,8 @@ pub struct Plan {
     pub(crate) namespaces: usize,
     /// Further namespaces, which take their places one by one.
     pub(crate) later_namespaces: usize,
+    /// The chance that a read goes to any namespace, even one that is idle or does not exist yet.
+    pub(crate) stray_read_chance: f64,
     /// Writes choose among this many ids.
     pub(crate) ids: u64,
     /// Whether namespaces start as copies of a template with one very large row.
@@ -78,11 +84,13 @@ impl Default for Plan {
             length: ms(10_000),
             faults: Vec::new(),
             fault_gap: ms(1_000),
+            max_faults_at_once: usize::MAX,
             targets: Step::ALL.to_vec(),
             move_gap: None,
             probe_chance: 0.0,
             namespaces: 1,
             later_namespaces: 0,
+            stray_read_chance: 0.05,
             ids: 12,
             has_ballast: false,
             actions: vec![Action::Upsert],
@@ -97,6 +105,12 @@ impl Default for Plan {
 impl Plan {
     pub(crate) fn draw(dice: &Dice) -> Self {
         themes::apply_any(Self::draw_without_theme(dice), dice)
+    }
+
+    /// Whether a batch that touches every row fits the backlog. One that does not gets a 413, as
+    /// documented, and the reference knows nothing of sizes.
+    pub(crate) fn has_room_for_filters(&self) -> bool {
+        self.ids * MAX_ROW_BYTES <= self.settings.backlog_limit_bytes
     }
 
     pub(crate) fn deletes_namespaces(&self) -> bool {

@@ -30,14 +30,22 @@ fn moves(plan: Plan, dice: &Dice) -> Plan {
         Step::Handover,
         Step::Release,
         Step::Seal,
+        Step::Prepare,
         Step::PeerCall,
         Step::Claim,
         Step::HeadRead,
         Step::Forward,
     ];
     let mut plan = aimed_at(&steps, plan, dice);
-    plan.targets.push(dice.pick(&[Step::Handover, Step::Release]));
-    Plan { move_gap: Some(ms(dice.pick(&[500, 2_000]))), ..plan }
+    plan.targets.push(dice.pick(&[Step::Handover, Step::Prepare]));
+    if dice.chance(0.5) {
+        // Namespaces that are not in use yet, or any more, are released between their rare reads.
+        plan.settings.idle_release = ms(100);
+        plan.targets.push(Step::Release);
+        (plan.has_ballast, plan.later_namespaces) = (false, 4);
+    }
+    let lease = ms(dice.pick(&[0, 1_000, 3_000, 3_000]));
+    Plan { lease, move_gap: Some(ms(dice.pick(&[500, 2_000]))), ..plan }
 }
 
 /// Owners that are replaced without knowing it, with clocks as far apart as is allowed.
@@ -54,27 +62,41 @@ fn takeovers(plan: Plan, dice: &Dice) -> Plan {
         Fault::StaleRoster,
     ];
     plan.faults.extend(some_of(&faults, dice));
+    plan.faults.extend(dice.chance(0.3).then_some(Fault::Outcast));
+    // With every node deposed at once, nobody would be left to acknowledge a write.
+    (plan.nodes, plan.max_faults_at_once) = (dice.pick(&[3, 4]), dice.pick(&[1, 2, 4]));
     // Only a long quarantine has room for a whole open to fail and be tried again.
-    let lease = ms(dice.pick(&[0, 1_000, 3_000, 3_000, 10_000]));
+    let lease = ms(dice.pick(&[0, 1_000, 1_000, 3_000, 3_000, 3_000, 10_000, 10_000]));
     if lease > ms(3_000) {
-        plan.faults.push(Fault::DeposeIntoAmbush);
-        (plan.length, plan.fault_gap, plan.read_gap) = (plan.length * 3, lease, ms(200));
+        plan.faults =
+            vec![Fault::DeposeIntoAmbush, Fault::DeposeIntoAmbush, dice.pick(&plan.faults)];
+        (plan.length, plan.max_faults_at_once) = (ms(80_000), 1);
+        (plan.has_ballast, plan.later_namespaces) = (false, 5);
     }
     Plan { lease, clock_rates: vec![0.9, 1.1], ..plan }
 }
 
 /// Namespaces that are created, deleted and copied all the time, and requests that are resent.
 fn lifecycles(plan: Plan, dice: &Dice) -> Plan {
-    let steps =
-        [Step::HeadMiss, Step::Creation, Step::Deletion, Step::Claim, Step::Upload, Step::Publish];
+    let steps = [
+        Step::HeadMiss,
+        Step::Creation,
+        Step::Deletion,
+        Step::Claim,
+        Step::Upload,
+        Step::ReceiptsRead,
+    ];
     let mut plan = aimed_at(&steps, plan, dice);
-    plan.faults.extend(some_of(&[Fault::Zombie, Fault::Depose, Fault::Ambush], dice));
+    plan.targets.push(dice.pick(&[Step::HeadMiss, Step::Creation, Step::Deletion]));
+    plan.faults.push(dice.pick(&[Fault::Zombie, Fault::Depose]));
     plan.actions = vec![Action::Upsert, Action::DeleteNamespace, Action::Duplicate];
     plan.actions
         .extend(some_of(&[Action::Restore, Action::BackUp, Action::Mixed, Action::ByFilter], dice));
     Plan {
         replacement_chance: dice.pick(&[0.3, 1.0]),
-        later_namespaces: dice.pick(&[3, 10]),
+        later_namespaces: dice.pick(&[5, 12]),
+        stray_read_chance: dice.pick(&[0.05, 0.4]),
+        move_gap: dice.chance(0.3).then_some(ms(2_000)),
         has_ballast: false,
         ..plan
     }
@@ -94,11 +116,15 @@ fn indexing(plan: Plan, dice: &Dice) -> Plan {
     let mut plan = aimed_at(&steps, plan, dice);
     plan.settings.backlog_limit_bytes = dice.pick(&[4 << 10, 8 << 10]);
     plan.actions.extend([Action::Remove, Action::Remove]);
-    let has_ballast = dice.chance(0.4);
+    plan.targets.push(Step::Job);
+    plan.temper.longest_computation = ms(dice.pick(&[10, 100, 100]));
+    let has_ballast = dice.chance(0.35);
     Plan {
         has_ballast,
-        later_namespaces: if has_ballast { 0 } else { 5 },
-        ids: 40,
+        later_namespaces: if has_ballast { 0 } else { 8 },
+        // A large segment is left out of merges only while few of its rows are hidden.
+        ids: if has_ballast { 240 } else { dice.pick(&[12, 40]) },
+        read_gap: ms(300),
         write_gap: ms(dice.pick(&[20, 200])),
         fault_gap: ms(dice.pick(&[2_000, 5_000])),
         move_gap: Some(ms(dice.pick(&[1_000, 3_000]))),
@@ -115,15 +141,20 @@ fn aimed_at(steps: &[Step], mut plan: Plan, dice: &Dice) -> Plan {
     }
     plan.faults.truncate(dice.pick(&[0, 0, 1]));
     plan.faults.extend([Fault::Ambush; 2]);
+    if dice.chance(0.3) {
+        // Tasks that are woken together run in any order.
+        (plan.temper.delay_chance, plan.temper.longest_delay) = (0.3, ms(5));
+    }
     Plan {
         nodes: dice.pick(&[2, 3, 3, 4]),
         targets: some_of(steps, dice),
         probe_chance: 1.0,
-        fault_gap: ms(dice.pick(&[1_000, 2_000, 4_000])),
+        length: dice.millis(30_000..=50_000),
+        fault_gap: ms(dice.pick(&[1_000, 2_000, 3_000])),
         namespaces: dice.pick(&[1, 1, 2]),
-        later_namespaces: if plan.has_ballast { 0 } else { dice.pick(&[0, 3]) },
+        later_namespaces: if plan.has_ballast { 0 } else { dice.pick(&[0, 3, 6]) },
         writers: dice.pick(&[1, 2]),
-        read_gap: ms(dice.pick(&[50, 100])),
+        read_gap: ms(dice.pick(&[100, 200])),
         ..plan
     }
 }

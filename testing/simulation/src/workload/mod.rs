@@ -1,13 +1,14 @@
 //! What the clients do while the faults strike.
 
+mod epilogue;
 mod probes;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -24,6 +25,8 @@ const SCORES: u64 = 4;
 /// writers resend under a key.
 const MAX_IN_DOUBT: usize = 4;
 const MAX_BACKUPS: usize = 3;
+/// With more rows than this, an approximate search may differ from the reference.
+const MAX_ROWS_FOR_EXACT_ANN: u64 = 40;
 
 /// Something that a writer does.
 #[derive(Clone, Copy, Debug)]
@@ -72,10 +75,8 @@ pub(crate) struct Workload {
     acknowledged: Mutex<Vec<Acknowledged>>,
     /// When the clients began.
     began: Duration,
-    /// Places for writes beyond the plan's writers.
-    extra_writers: Semaphore,
-    /// Places for the clients that write around a fault's victim.
-    probers: Semaphore,
+    /// For each namespace.
+    probe_places: BTreeMap<String, probes::Places>,
     /// Requests that follow an acknowledgment, which their writer does not wait for.
     follow_ups: Mutex<JoinSet<()>>,
 }
@@ -114,12 +115,15 @@ impl Workload {
         }
         Self {
             client,
+            probe_places: namespaces
+                .iter()
+                .map(|name| (name.clone(), Default::default()))
+                .collect(),
             namespaces,
             frozen: Mutex::new(vec![(TEMPLATE.into(), template)]),
             acknowledged: Mutex::default(),
             began: world.now(),
-            extra_writers: Semaphore::new(probes::MAX_EXTRA_WRITERS),
-            probers: Semaphore::new(probes::MAX_PROBERS),
+
             follow_ups: Mutex::default(),
         }
     }
@@ -154,17 +158,17 @@ impl Workload {
     }
 
     async fn read_anywhere(self: Arc<Self>) {
-        // Some reads go to namespaces that are idle by now, or do not exist yet.
         let dice = self.dice();
+        let is_stray = dice.chance(self.plan().stray_read_chance);
         let namespace =
-            if dice.chance(0.05) { dice.pick(&self.namespaces) } else { self.choose_namespace() };
+            if is_stray { dice.pick(&self.namespaces) } else { self.choose_namespace() };
         self.read(self.choose_node(&namespace), &namespace).await;
     }
 
     async fn read(&self, node: usize, namespace: &str) {
         let (client, dice) = (&self.client, self.dice());
         let patience = dice.millis(500..=12_000);
-        let operation = match dice.within(0..=19) {
+        let operation = match dice.within(0..=24) {
             0 => Operation::Listed,
             1 => return self.hint(node, namespace, patience).await,
             2 => Operation::Exists,
@@ -173,8 +177,13 @@ impl Workload {
                 to: vector(dice.within(0..=999), 0),
                 limit: dice.within(1..=6) as usize,
                 below: dice.chance(0.6).then(|| dice.within(1..=SCORES)),
-                is_exact: dice.chance(0.5),
+                is_exact: self.plan().ids > MAX_ROWS_FOR_EXACT_ANN || dice.chance(0.5),
             }),
+            12 => Operation::Read(Query::Size),
+            13 => Operation::Read(Query::Halves(dice.within(0..=self.plan().ids))),
+            14 => Operation::Read(Query::Among(self.ids())),
+            15 => Operation::Read(Query::Latest(dice.within(1..=6) as usize)),
+            16 => return self.check_backlog(node, namespace, patience).await,
             _ => Operation::Read(Query::All),
         };
         client.try_once(node, namespace, operation, patience).await;
@@ -196,15 +205,24 @@ impl Workload {
         }
     }
 
+    async fn check_backlog(&self, node: usize, namespace: &str, patience: Duration) {
+        let reply = self.client.send(node, Call::metadata(namespace), None, patience).await;
+        let Attempt::Answered((200, metadata)) = reply else { return };
+        let backlog_bytes = metadata["index"]["unindexed_bytes"].as_u64().unwrap_or(0);
+        let limit_bytes = self.plan().settings.backlog_limit_bytes;
+        assert!(backlog_bytes <= 2 * limit_bytes, "`{namespace}` has a backlog of {backlog_bytes}");
+    }
+
     /// Does one of the plan's actions, through the node `via` if that is given and can be done.
     async fn write(self: &Arc<Self>, namespace: &str, via: Option<usize>) {
         let dice = self.dice();
-        let plain = Batch { stamp: self.client.unique(), score: self.score(), ..Batch::default() };
+        let plain = self.empty_batch();
         let batch = match dice.pick(&self.plan().actions) {
             Action::Upsert => Batch { upserts: self.ids(), ..plain },
             Action::Remove => Batch { deletes: self.ids(), ..plain },
             Action::Mixed => self.mixed(plain),
             Action::Conditional => Batch { only_below: Some(self.score()), ..self.mixed(plain) },
+            Action::ByFilter if !self.plan().has_room_for_filters() => self.mixed(plain),
             Action::ByFilter => {
                 let maybe = || dice.chance(0.6).then(|| self.score());
                 Batch { delete_where: maybe(), patch_where: maybe(), ..self.mixed(plain) }
@@ -274,16 +292,20 @@ impl Workload {
 
     /// It is not recorded, so any effect that it has is a violation.
     async fn duplicate(&self) {
-        let Acknowledged { key, sent, namespace, operation, answer } = {
+        let write = {
             let mut acknowledged = self.acknowledged.lock();
             let Some(last) = acknowledged.len().checked_sub(1) else { return };
             acknowledged.swap_remove(self.dice().within(0..=last as u64) as usize)
         };
-        if self.client.fleet.world.now() - sent < RESEND_LIMIT / 2 {
-            let (again, _) = self.client.insist(key, &namespace, &operation).await;
-            assert_eq!(again, answer, "`{namespace}` answered a duplicate of {operation:?} anew");
-            metrics::counter!("duplicates answered").increment(1);
+        if self.client.fleet.world.now() - write.sent < RESEND_LIMIT / 2 {
+            self.resend(write).await;
         }
+    }
+
+    async fn resend(&self, Acknowledged { key, namespace, operation, answer, .. }: Acknowledged) {
+        let (again, _) = self.client.insist(key, &namespace, &operation).await;
+        assert_eq!(again, answer, "`{namespace}` answered a duplicate of {operation:?} anew");
+        metrics::counter!("duplicates answered").increment(1);
     }
 
     /// What the backup holds counts as a read of its source, made while it was being copied.
@@ -304,6 +326,10 @@ impl Workload {
         self.frozen.lock().push((backup, Arc::new(rows.iter().copied().collect())));
         client.record(source, read, began, Some(contents));
         metrics::counter!("backups").increment(1);
+    }
+
+    fn empty_batch(&self) -> Batch {
+        Batch { stamp: self.client.unique(), score: self.score(), ..Batch::default() }
     }
 
     fn mixed(&self, mut batch: Batch) -> Batch {

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Semaphore;
 use tokio::sync::oneshot::{self, error::TryRecvError};
 use tokio::time::sleep;
 
@@ -14,10 +15,22 @@ use super::Workload;
 use crate::reference::{Batch, Operation};
 use crate::world::ms;
 
-/// Each write that overlaps with others multiplies the checker's work.
-pub(super) const MAX_PROBERS: usize = 2;
-pub(super) const MAX_EXTRA_WRITERS: usize = 2;
+/// Of each kind, in one namespace. Each write that overlaps with others multiplies the checker's work.
+const MAX_PROBING_WRITES: usize = 2;
 const MAX_PROBE_GAP: Duration = ms(1_000);
+
+/// Bounds one namespace's writes beyond those of the plan's writers.
+pub(super) struct Places {
+    around_victim: Semaphore,
+    following_up: Semaphore,
+}
+
+impl Default for Places {
+    fn default() -> Self {
+        let places = || Semaphore::new(MAX_PROBING_WRITES);
+        Self { around_victim: places(), following_up: places() }
+    }
+}
 
 impl Workload {
     /// Writes to `namespace` through nodes other than `victim`, until the fault `is_over`.
@@ -32,11 +45,19 @@ impl Workload {
         if others.is_empty() || !self.dice().chance(self.plan().probe_chance) {
             return;
         }
+        // The first write creates the namespace if need be, and is sure to change it.
+        let mut is_first = true;
         while is_over.try_recv() == Err(TryRecvError::Empty) {
             // Until the others have heard of an eviction, they would send the write to the victim.
             sleep(self.dice().span(MAX_PROBE_GAP)).await;
-            if let Ok(_place) = self.probers.try_acquire() {
-                self.write(namespace, Some(self.dice().pick(&others))).await;
+            if let Ok(_place) = self.probe_places[namespace].around_victim.try_acquire() {
+                let via = Some(self.dice().pick(&others));
+                if std::mem::take(&mut is_first) {
+                    let batch = Batch { upserts: self.ids(), ..self.empty_batch() };
+                    self.submit(namespace, Operation::Write(batch), via).await;
+                } else {
+                    self.write(namespace, via).await;
+                }
             }
             sleep(self.dice().span(MAX_PROBE_GAP)).await;
         }
@@ -53,7 +74,7 @@ impl Workload {
             let (this, namespace) = (self.clone(), namespace.to_owned());
             self.follow_ups.lock().spawn(async move {
                 let write = async {
-                    if is_contested && this.dice().chance(this.plan().probe_chance / 2.0) {
+                    if is_contested && this.dice().chance(this.plan().probe_chance * 0.7) {
                         this.ask_by_writing(node, &namespace).await;
                     }
                 };
@@ -66,15 +87,17 @@ impl Workload {
     /// Sends a change that often does nothing. Its answer then comes from the node's state alone,
     /// as a query's does, with no write to the bucket to show that the node has been replaced.
     async fn ask_by_writing(&self, node: usize, namespace: &str) {
-        let Ok(_place) = self.extra_writers.try_acquire() else { return };
-        let plain = Batch { stamp: self.client.unique(), score: self.score(), ..Batch::default() };
+        let Ok(_place) = self.probe_places[namespace].following_up.try_acquire() else { return };
+        let plain = self.empty_batch();
         let one_id = self.ids()[..1].to_vec();
-        let operation = match self.dice().within(0..=3) {
-            0 if self.plan().deletes_namespaces() => Operation::Delete,
-            1 => {
+        let operation = match self.dice().within(0..=2) {
+            _ if self.plan().deletes_namespaces() && self.dice().chance(0.4) => Operation::Delete,
+            0 => {
                 Operation::Write(Batch { upserts: one_id, only_below: Some(self.score()), ..plain })
             }
-            2 => Operation::Write(Batch { delete_where: Some(self.score()), ..plain }),
+            1 if self.plan().has_room_for_filters() => {
+                Operation::Write(Batch { delete_where: Some(self.score()), ..plain })
+            }
             _ => Operation::Write(Batch { patches: self.ids(), ..plain }),
         };
         if self.may_be_left_in_doubt(namespace) {

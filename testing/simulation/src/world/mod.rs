@@ -24,7 +24,7 @@ pub use dice::Dice;
 pub use disk::CacheDisk;
 pub use machine::{Computer, Pause, Temper};
 pub use network::{Cut, Network, Place};
-pub(crate) use steps::{Obstruction, Phase, Step};
+pub(crate) use steps::{Caught, Obstructed, Obstruction, Passage, Phase, Step};
 pub use store::{Request, Storage, Verb, Weather};
 
 thread_local! {

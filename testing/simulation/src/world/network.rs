@@ -177,10 +177,11 @@ struct Dialer {
 
 impl Dialer {
     /// Takes a call past any trap or obstruction. The failure detector's calls meet none.
-    async fn pass(&self, service: Service, phase: Phase) -> Result<(), CallError> {
+    async fn pass(&self, service: Service, body: &[u8], phase: Phase) -> Result<(), CallError> {
         let step = match service {
             Service::Cluster => return Ok(()),
             Service::Forward => Step::Forward,
+            Service::Namespace if freshet_ownership::is_preparation(body) => Step::Prepare,
             Service::Namespace => Step::PeerCall,
             Service::Job => Step::Job,
         };
@@ -201,18 +202,18 @@ impl Transport for Dialer {
     ) -> Result<Bytes, CallError> {
         let address =
             to.address.parse().map_err(|_| CallError::NotDelivered("no such address".into()))?;
-        let (world, incarnation) = (self.world.clone(), to.incarnation);
+        let (world, incarnation, sent) = (self.world.clone(), to.incarnation, body.clone());
         let accept = move || {
             let (host, callee) = world.network.listeners.lock().get(&address).cloned()?;
             let work = async move { callee.answer(incarnation, service, body).await };
             Some((host, Box::pin(work) as BoxFuture<Option<Bytes>>))
         };
-        self.pass(service, Phase::Before).await?;
+        self.pass(service, &sent, Phase::Before).await?;
         let reply = self
             .world
             .exchange(Place::Process(self.address), Place::Process(address), accept)
             .await?;
-        self.pass(service, Phase::After).await?;
+        self.pass(service, &sent, Phase::After).await?;
         reply.ok_or_else(|| CallError::NotDelivered("another incarnation listens there".into()))
     }
 }

@@ -37,12 +37,16 @@ pub(crate) enum Step {
     LogRead,
     /// A PUT of a segment or of receipts.
     Upload,
+    /// A read of a segment.
     Download,
+    ReceiptsRead,
     /// Any request for an object that belongs to no namespace's state, such as a marker.
     Marker,
     List,
     Delete,
-    /// A call between nodes about a namespace, as in a handover or a copy.
+    /// The call that has a successor load the final state of a handover.
+    Prepare,
+    /// Any other call between nodes about a namespace.
     PeerCall,
     Forward,
     Job,
@@ -50,11 +54,11 @@ pub(crate) enum Step {
 
 impl Step {
     #[rustfmt::skip]
-    pub(crate) const ALL: [Self; 21] = [
+    pub(crate) const ALL: [Self; 23] = [
         Self::RosterRead, Self::RosterSwap, Self::HeadRead, Self::HeadMiss, Self::Claim,
         Self::Handover, Self::Release, Self::Creation, Self::Deletion, Self::Publish, Self::Append,
         Self::Seal, Self::LogRead, Self::Upload, Self::Download, Self::Marker, Self::List,
-        Self::Delete, Self::PeerCall, Self::Forward, Self::Job,
+        Self::Delete, Self::PeerCall, Self::Forward, Self::Job, Self::ReceiptsRead, Self::Prepare,
     ];
 }
 
@@ -121,19 +125,26 @@ impl Drop for Obstructed {
     }
 }
 
+/// Says which requests a trap is for.
+type Trigger = Box<dyn Fn(&Passage) -> bool + Send>;
+
 /// The traps and obstructions that are in place.
 #[derive(Default)]
 pub(super) struct Hazards {
-    traps: Mutex<Vec<(Step, Phase, oneshot::Sender<Caught>)>>,
+    traps: Mutex<Vec<(Trigger, Phase, oneshot::Sender<Caught>)>>,
     obstructions: Mutex<Vec<Obstruction>>,
     cleared: Notify,
 }
 
 impl World {
-    /// Catches the next request of this kind from any process. Dropping the future removes the trap.
-    pub(crate) async fn trap(&self, step: Step, phase: Phase) -> Option<Caught> {
+    /// Catches the next request that `is_wanted`. Dropping the future removes the trap.
+    pub(crate) async fn trap(
+        &self,
+        phase: Phase,
+        is_wanted: impl Fn(&Passage) -> bool + Send + 'static,
+    ) -> Option<Caught> {
         let (sender, caught) = oneshot::channel();
-        self.hazards.traps.lock().push((step, phase, sender));
+        self.hazards.traps.lock().push((Box::new(is_wanted), phase, sender));
         caught.await.ok()
     }
 
@@ -144,7 +155,7 @@ impl World {
 
     /// Takes a request past any trap or obstruction. False if it is to fail.
     pub(super) async fn pass(&self, passage: &Passage, phase: Phase) -> bool {
-        if let Some(trap) = self.spring_trap(passage.step, phase) {
+        if let Some(trap) = self.spring_trap(passage, phase) {
             let (fails, failed) = oneshot::channel();
             let _ = trap.send(Caught { passage: passage.clone(), fails });
             if failed.await.is_ok() {
@@ -167,10 +178,11 @@ impl World {
         }
     }
 
-    fn spring_trap(&self, step: Step, phase: Phase) -> Option<oneshot::Sender<Caught>> {
+    fn spring_trap(&self, passage: &Passage, phase: Phase) -> Option<oneshot::Sender<Caught>> {
         let mut traps = self.hazards.traps.lock();
         traps.retain(|(.., trap)| !trap.is_closed());
-        let index = traps.iter().position(|trap| (trap.0, trap.1) == (step, phase))?;
+        let index =
+            traps.iter().position(|(is_wanted, at, _)| *at == phase && is_wanted(passage))?;
         Some(traps.remove(index).2)
     }
 
@@ -189,6 +201,7 @@ impl World {
             (Verb::Get, Some("namespaces"), Some("log")) => Step::LogRead,
             (Verb::Put, Some("namespaces"), Some("log")) if body.len() == SEAL_BYTES => Step::Seal,
             (Verb::Put, Some("namespaces"), Some("log")) => Step::Append,
+            (Verb::Get, Some("namespaces"), Some("receipts")) => Step::ReceiptsRead,
             (Verb::Get, Some("namespaces"), _) => Step::Download,
             (Verb::Put, Some("namespaces"), _) => Step::Upload,
             _ => Step::Marker,
