@@ -16,10 +16,8 @@ const PASSAGE_SENTENCES: usize = 3;
 /// passages, as retrieval models do.
 const PASSAGE_MEAN_LENGTH: f32 = 1.2;
 const QUESTION_OFFSET_LENGTH: f32 = 0.5;
-/// How far the centres of unequal clusters are from the origin, and the widest cluster's radius as
-/// a multiple of the tightest one's.
+/// How far the centres of unequal clusters are from the origin.
 const CLUSTER_DISTANCE: f32 = 2.0;
-const RADIUS_RATIO: f32 = 30.0;
 /// How far the subject of an import is from the everyday rows.
 const IMPORT_DISTANCE: f32 = 1.5;
 /// In [`Shape::Imports`], the version of the rows that are on the other subject.
@@ -33,8 +31,8 @@ pub enum Shape {
     LargeMean,
     /// Rows are long passages that blend several topics, and queries are short questions on one.
     Questions,
-    /// Separate clusters, whose sizes follow Zipf's law and whose radii differ thirtyfold.
-    UnequalClusters,
+    /// Separate clusters, whose sizes follow Zipf's law and whose radii differ by up to this ratio.
+    UnequalClusters { radius_ratio: f32 },
     /// Ordinary rows, except that those of [`IMPORTED_VERSION`] are on a subject of their own.
     Imports,
 }
@@ -70,10 +68,10 @@ impl Shaped {
                 row.iter_mut().for_each(|value| *value /= PASSAGE_SENTENCES as f32);
                 add_scaled(row, &self.offsets[0], PASSAGE_MEAN_LENGTH);
             }
-            Shape::UnequalClusters => {
+            Shape::UnequalClusters { radius_ratio } => {
                 // Topic 0, which has the most rows, mixes to 0 and so is also the tightest.
                 let looseness = (mix(topic.into()) % 1024) as f32 / 1023.0;
-                let radius = RADIUS_RATIO.powf(looseness - 1.0);
+                let radius = radius_ratio.powf(looseness - 1.0);
                 row.iter_mut().for_each(|value| *value *= radius);
                 add_scaled(row, &self.topics.centres()[usize::from(topic)], CLUSTER_DISTANCE);
             }
@@ -84,15 +82,17 @@ impl Shaped {
         }
     }
 
-    /// A query on `topic`, if this shape's queries are unlike its rows.
-    pub fn question(&self, topic: u8, noise: &Noise, draws: &mut Draws) -> Option<Vec<f32>> {
-        (self.shape == Shape::Questions).then(|| {
-            let mut question = Vec::new();
-            self.topics.vector(topic, noise, draws, &mut question);
-            add_scaled(&mut question, &self.offsets[0], PASSAGE_MEAN_LENGTH);
-            add_scaled(&mut question, &self.offsets[1], QUESTION_OFFSET_LENGTH);
-            question
-        })
+    /// A query on `topic`, which is drawn like a row unless it is a question.
+    pub fn query(&self, key: RowKey, topic: u8, noise: &Noise, draws: &mut Draws) -> Vec<f32> {
+        let mut query = Vec::new();
+        if self.shape == Shape::Questions {
+            self.topics.vector(topic, noise, draws, &mut query);
+            add_scaled(&mut query, &self.offsets[0], PASSAGE_MEAN_LENGTH);
+            add_scaled(&mut query, &self.offsets[1], QUESTION_OFFSET_LENGTH);
+        } else {
+            self.row(key, topic, noise, draws, &mut query);
+        }
+        query
     }
 }
 

@@ -225,10 +225,8 @@ impl Dataset {
         let version = rng.random_range(1 << 30..u32::MAX);
         let key = RowKey { namespace, id: self.any_id(namespace, rng), version };
         let topic = self.attributes(key).topic;
-        if let Vectors::Shaped(shaped) = &self.vectors
-            && let Some(question) = shaped.question(topic, &self.noise, &mut Draws(rng.random()))
-        {
-            return (question, topic);
+        if let Vectors::Shaped(shaped) = &self.vectors {
+            return (shaped.query(key, topic, &self.noise, &mut Draws(rng.random())), topic);
         }
         (self.query_near(key, rng), topic)
     }
@@ -252,7 +250,7 @@ impl Dataset {
 
     fn topic(&self, key: RowKey, draws: &mut Draws) -> u8 {
         match &self.vectors {
-            Vectors::Shaped(Shaped { shape: Shape::UnequalClusters, .. }) => {
+            Vectors::Shaped(Shaped { shape: Shape::UnequalClusters { .. }, .. }) => {
                 hard::zipf_topic(draws)
             }
             Vectors::Generated(_) | Vectors::Shaped(_) => {

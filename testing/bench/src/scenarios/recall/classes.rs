@@ -21,14 +21,16 @@ pub fn corpora(session: &Session) -> Result<Vec<Corpus>> {
     let (rows, dimensions) = (session.plan.largest as u32, session.plan.dimensions);
     let topics = |dimensions| Source::Generated { dimensions };
     let shaped = |shape| Source::Shaped { dimensions, shape };
-    let towns = Source::Shaped { dimensions: 2, shape: Shape::UnequalClusters };
+    let unequal = shaped(Shape::UnequalClusters { radius_ratio: 30.0 });
+    let towns =
+        Source::Shaped { dimensions: 2, shape: Shape::UnequalClusters { radius_ratio: 1e3 } };
     let mut corpora = with_copies("topics", &topics(dimensions), Cosine, rows);
     corpora.extend([
         corpus("questions", shaped(Shape::Questions), Cosine, rows),
         corpus("questions-near-12", shaped(Shape::Questions).copied(NEAR_DOZENS), Cosine, rows),
         corpus("large-mean-cosine", shaped(Shape::LargeMean), Cosine, rows),
         corpus("large-mean-euclidean", shaped(Shape::LargeMean), Euclidean, rows),
-        corpus("unequal-clusters", shaped(Shape::UnequalClusters), Euclidean, rows),
+        corpus("unequal-clusters", unequal, Euclidean, rows),
         corpus("dimensions-2", towns, Euclidean, rows),
         corpus("dimensions-8", topics(8), Cosine, rows),
         corpus("dimensions-1536", topics(1536), Cosine, rows.div_ceil(LONG_VECTOR_SHARE)),

@@ -65,12 +65,15 @@ pub async fn hard_data(session: &mut Session) -> Result<()> {
     if subjects.is_empty() {
         return Ok(());
     }
-    let forgetful = session.cluster()?.define_node(&NO_CACHE)?;
+    let forgetful = match session.arguments.load.warm_only {
+        true => None,
+        false => Some(session.cluster()?.define_node(&NO_CACHE)?),
+    };
     try_join_all(subjects.iter().map(|subject| load_in_steps(session, &subject.target))).await?;
-    measure_layout(session, &subjects, "many segments", &forgetful).await?;
+    measure_layout(session, &subjects, "many segments", forgetful.as_ref()).await?;
     let targets = subjects.iter().map(|subject| &subject.target);
     try_join_all(targets.map(|it| merge_into_one(session, it, it.data.sizes()[0]))).await?;
-    measure_layout(session, &subjects, "one segment", &forgetful).await
+    measure_layout(session, &subjects, "one segment", forgetful.as_ref()).await
 }
 
 async fn load_in_steps(session: &Session, target: &Arc<Target>) -> Result<()> {
@@ -126,7 +129,7 @@ async fn measure_layout(
     session: &mut Session,
     subjects: &[Subject],
     layout: &str,
-    forgetful: &Arc<Process>,
+    forgetful: Option<&Arc<Process>>,
 ) -> Result<()> {
     for Subject { label, target, truth } in subjects {
         // This also has the namespace opened, if it was released while others were measured.
@@ -140,9 +143,7 @@ async fn measure_layout(
         eprint!("{row}");
         session.report.recall.push(row);
     }
-    if session.arguments.load.warm_only {
-        return Ok(());
-    }
+    let Some(forgetful) = forgetful else { return Ok(()) };
     let mut ordinary = session.cluster()?.nodes();
     ordinary.retain(|node| !Arc::ptr_eq(node, forgetful));
     let forgetful = std::slice::from_ref(forgetful);
