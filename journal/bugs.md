@@ -33,7 +33,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A sweep left a namespace to the live node that its head named, though that node had given it up and was not preferred for it. | Its deleted rows stayed until a client asked for it. | Independent testing | `rows_are_purged_though_the_head_names_a_live_node_that_gave_the_namespace_up`, in `purging.rs` |
 | Each new owner started the wait before a purge afresh. | Owners that changed every few minutes put the purge off for ever. | Reading the code, after 2 of 80 purges were late under constant faults | `owners_that_keep_dying_do_not_put_the_purge_off`, in `purging.rs` |
 | On a full node, a sweep's visit failed while the inherited tail was unindexed, and each namespace held the one spare place for ten seconds. | Purges missed the deadline. | Simulation, once it checked the deadline: seed 43 of the first 200 | `a_full_node_purges_what_it_inherits_by_the_deadline`, in `purging.rs` |
-| The fix for late PUTs made an evicted owner ask for a proof for two minutes while it held the head's lock, and a sweep waited for that lock. | All of that node's sweeps stopped for two minutes. | Simulation: 1 of 3,000 seeds | `a_deletion_that_an_eviction_interrupts_does_not_hold_up_the_sweep`, in `purging.rs` |
+| The fix for late PUTs made an evicted owner ask for a proof for two minutes while it held the head's lock, and a sweep waited for that lock. | All of that node's sweeps stopped for two minutes. | Simulation: 2 of 6,000 seeds | `a_deletion_that_an_eviction_interrupts_does_not_hold_up_the_sweep`, in `purging.rs` |
 | Nothing tied a roster to its location ([locations.md](locations.md)). | A node started on a copy of the bucket joined the original cluster, which lost acknowledged writes and obeyed deletions sent to the copy. | Independent testing | The five tests of copies in `crates/freshet/tests/cluster/location.rs` |
 | Any process that found no roster created a cluster. | A mistyped prefix gave an empty database that reported ready. | Independent testing | `a_mistyped_prefix_is_an_error_that_says_what_to_run`, in `crates/freshet` |
 | Any 404 passed for an absent key. | Behind a gateway with no route, a delete was acknowledged and the row survived. | Independent testing | `a_gateways_404_is_not_a_missing_namespace`, in `crates/freshet` |

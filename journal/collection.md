@@ -71,7 +71,13 @@ minutes over. Holding it to the deadline with no request showed that sweeps were
 inherited tail was not indexed yet, the namespace was often released before the next attempt, and each one held its place for ten
 seconds. A visit now tells entries beyond a seal from the tail by what it replayed, and a finished namespace gives its place up at once.
 
+It also caught a bug in the new code, in 2 of 6,000 seeds: an evicted owner kept asking for a proof while it held the head's lock, and
+its node's sweep waited two minutes for that lock. With that fixed (`56d5519`), `freshet-simulation --first 100000 --seeds 10000` passes.
+
 ## Left open
+
+The simulation's faults last under a minute, so only a staged story checks the deadline *while* owners keep dying. A sweep begins a grace
+period after its node starts, so nodes that all restart more often than that never sweep.
 
 A tombstone, which is only an id, is dropped once no older segment has a hidden row. In a namespace larger than one
 segment (2 GiB) that is overwritten without pause, that may not happen until the writes stop.
