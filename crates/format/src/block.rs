@@ -12,7 +12,8 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::Damaged;
 
-const HEADER_BYTES: usize = 8;
+/// What comes before the payload of a block or a record: its length and its checksum.
+pub const HEADER_BYTES: usize = 8;
 
 /// Names an immutable object for ever: random, and never reused for other contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

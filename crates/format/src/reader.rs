@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use crate::{Block, BlockKey, BlockRef, Damaged, ObjectId};
+use crate::{Block, BlockKey, BlockRef, Damaged, ObjectId, Record, RecordRef};
 
 /// A computation borrows from the shelves of this many objects, which is more than a namespace
 /// usually has segments. It finds the blocks of any others one by one.
@@ -20,6 +20,17 @@ const SHELVES: usize = 12;
 /// lock and touches no reference count, and the processor can overlap one look-up with the next.
 pub type Shelf = HashMap<u64, Block>;
 
+/// Where an object's bytes are to be had. It steers how they are asked for, and never an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tier {
+    /// Nothing is likely to be missing.
+    Memory,
+    /// A round is quick, so it pays to ask for little at a time.
+    Disk,
+    /// A round is slow, so it pays to ask at once for all that may be needed.
+    Bucket,
+}
+
 /// Blocks that can be had without waiting.
 pub trait BlockSource: Send + Sync {
     /// The block, if it is in memory.
@@ -28,6 +39,11 @@ pub trait BlockSource: Send + Sync {
     /// Some or all of the object's blocks, for a computation that will want many.
     fn shelf(&self, _object: ObjectId) -> Option<Arc<Shelf>> {
         None
+    }
+
+    /// Where the object's bytes at `offset` are.
+    fn tier(&self, _object: ObjectId, _offset: u64) -> Tier {
+        Tier::Bucket
     }
 }
 
@@ -54,13 +70,14 @@ pub struct Reader {
     shelves: [OnceCell<(ObjectId, Option<Arc<Shelf>>)>; SHELVES],
     pinned: RefCell<HashMap<BlockKey, Block>>,
     missing: RefCell<Vec<(ObjectId, BlockRef)>>,
+    missing_records: RefCell<Vec<(ObjectId, RecordRef)>>,
 }
 
 impl Reader {
     /// A reader with nothing pinned.
     pub fn new(source: Arc<dyn BlockSource>) -> Self {
-        let (shelves, pinned, missing) = Default::default();
-        Self { source, shelves, pinned, missing }
+        let (shelves, pinned, missing, missing_records) = Default::default();
+        Self { source, shelves, pinned, missing, missing_records }
     }
 
     /// The block, or else a note that it is missing.
@@ -70,18 +87,54 @@ impl Reader {
 
     /// As [`Self::get`], but cheaper for a block that is not kept beyond this round.
     pub fn borrow(&self, object: ObjectId, block: BlockRef) -> Result<Cow<'_, Block>, ReadError> {
-        let key = block.key(object);
+        self.find(object, block)?.ok_or_else(|| {
+            self.missing.borrow_mut().push((object, block));
+            ReadError::Missing
+        })
+    }
+
+    /// The block if it is at hand. It is not noted as missing if it is not.
+    #[inline]
+    pub fn find(
+        &self,
+        object: ObjectId,
+        block: BlockRef,
+    ) -> Result<Option<Cow<'_, Block>>, Damaged> {
         let shelved = self.shelf(object).and_then(|shelf| shelf.get(&block.offset));
-        let pinned = || HashMap::get(&self.pinned.borrow(), &key).cloned();
-        let elsewhere = || pinned().or_else(|| self.source.get(key)).map(Cow::Owned);
-        match shelved.map(Cow::Borrowed).or_else(elsewhere) {
-            Some(found) if found.len() == block.payload_bytes as usize => Ok(found),
-            Some(_) => Err(Damaged::new("block differs in size from its reference").into()),
-            None => {
-                self.missing.borrow_mut().push((object, block));
-                Err(ReadError::Missing)
-            }
+        let key = block.key(object);
+        let elsewhere = || self.find_pinned(key).or_else(|| self.source.get(key)).map(Cow::Owned);
+        shelved.map(Cow::Borrowed).or_else(elsewhere).map(|it| of_size(it, block)).transpose()
+    }
+
+    /// The record, from its block if that is at hand. Otherwise only the record is noted as missing.
+    pub fn record(&self, object: ObjectId, place: RecordRef) -> Result<Record<'_>, ReadError> {
+        match self.find(object, place.block)? {
+            Some(block) => Ok(Record::new(block, place.bytes())?),
+            None => self.record_alone(object, place),
         }
+    }
+
+    /// As [`Self::record`], for a caller that has just failed to [find](Self::find) the block.
+    pub fn record_alone(
+        &self,
+        object: ObjectId,
+        place: RecordRef,
+    ) -> Result<Record<'_>, ReadError> {
+        let Some(record) = self.find_pinned(place.record.key(object)) else {
+            self.missing_records.borrow_mut().push((object, place));
+            return Err(ReadError::Missing);
+        };
+        let bytes = 0..record.len();
+        Ok(Record::new(of_size(Cow::Owned(record), place.record)?, bytes)?)
+    }
+
+    /// Where the object's bytes at `offset` are.
+    pub fn tier(&self, object: ObjectId, offset: u64) -> Tier {
+        self.source.tier(object, offset)
+    }
+
+    fn find_pinned(&self, key: BlockKey) -> Option<Block> {
+        HashMap::get(&self.pinned.borrow(), &key).cloned()
     }
 
     fn shelf(&self, object: ObjectId) -> Option<&Shelf> {
@@ -95,9 +148,21 @@ impl Reader {
         let _ = self.borrow(object, block);
     }
 
-    /// The blocks to fetch before the next round, sorted, each once.
+    /// The records to fetch before the next round, sorted, each once. For each, either the record
+    /// or its whole block must be [pinned](Self::pin).
+    pub fn take_missing_records(&self) -> Vec<(ObjectId, RecordRef)> {
+        let mut missing = self.missing_records.take();
+        missing.sort_unstable();
+        missing.dedup();
+        missing
+    }
+
+    /// The blocks to fetch before the next round, sorted, each once. They include the block of
+    /// each missing record that has not been [taken](Self::take_missing_records).
     pub fn take_missing(&self) -> Vec<(ObjectId, BlockRef)> {
         let mut missing = self.missing.take();
+        let records = self.missing_records.take();
+        missing.extend(records.into_iter().map(|(object, place)| (object, place.block)));
         missing.sort_unstable();
         missing.dedup();
         missing
@@ -108,7 +173,7 @@ impl Reader {
         self.shelves = Default::default();
     }
 
-    /// Keeps fetched blocks at hand.
+    /// Keeps fetched blocks and records at hand.
     pub fn pin(&self, blocks: impl IntoIterator<Item = (BlockKey, Block)>) {
         self.pinned.borrow_mut().extend(blocks);
     }
@@ -121,5 +186,14 @@ impl Reader {
     /// Lets go of pinned blocks. A long scan calls this once it has saved its progress.
     pub fn unpin_all(&self) {
         self.pinned.take();
+    }
+}
+
+#[inline]
+fn of_size(found: Cow<'_, Block>, block: BlockRef) -> Result<Cow<'_, Block>, Damaged> {
+    if found.len() == block.payload_bytes as usize {
+        Ok(found)
+    } else {
+        Err(Damaged::new("block differs in size from its reference"))
     }
 }

@@ -225,6 +225,7 @@ mod tests {
             bytes: size << 20,
             rows: 1,
             tombstones: 0,
+            index_offset: 0,
             directory: BlockRef { offset: 0, payload_bytes: 0 },
             front: Vec::from_iter(std::iter::once(0..1 << 20)),
         };

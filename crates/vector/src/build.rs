@@ -96,7 +96,6 @@ impl<'a> IndexBuilder<'a> {
         if !self.codes_in_front() {
             self.write_codes(writer);
         }
-        self.write_vectors(writer);
         self.directory
     }
 
@@ -169,7 +168,8 @@ impl<'a> IndexBuilder<'a> {
         (codes, radii)
     }
 
-    fn write_vectors(&mut self, writer: &mut BlockWriter) {
+    /// Writes the full vectors.
+    pub fn write_vectors(&mut self, writer: &mut BlockWriter) {
         self.directory.vectors_offset = writer.offset();
         let (mut floats, mut halves) = (Vec::new(), Vec::new());
         for rows in self.directory.vectors().ranges() {

@@ -59,16 +59,16 @@ pub(super) fn build(
     let mut row_numbers = vec![0; order.len()];
     order.iter().zip(0..).for_each(|(by_id, row)| row_numbers[*by_id as usize] = row);
 
-    if let Some(index) = &mut index {
-        index.write_front(&mut writer);
-    }
-    let vector_front = 0..writer.offset();
+    let store = RowStore::write(order.iter().map(|by_id| stored[*by_id as usize]), &mut writer);
+    index.iter_mut().for_each(|index| index.write_vectors(&mut writer));
+    let index_offset = writer.offset();
+    index.iter_mut().for_each(|index| index.write_front(&mut writer));
+    let vector_front = index_offset..writer.offset();
     let tombstones = Dictionary::write(&Postings::new(tombstones), &mut writer)?;
     let ids = Postings::new(ids.into_iter().zip(row_numbers.iter().copied()).collect());
     let ids = Column::write(rows, &ids, None, &mut writer)?;
     let (populated, logical_bytes) = survey(schema, &stored)?;
     let attributes = write_columns(schema, &populated, &stored, &row_numbers, &mut writer)?;
-    let store = RowStore::write(order.iter().map(|by_id| stored[*by_id as usize]), &mut writer);
     let vectors = index.map(|index| index.write_back(&mut writer));
 
     let directory = Directory { rows, logical_bytes, store, ids, tombstones, attributes, vectors };
@@ -78,6 +78,7 @@ pub(super) fn build(
         bytes: writer.offset(),
         rows,
         tombstones: directory.tombstones.end().code,
+        index_offset,
         directory: directory_block,
         front: front::choose(&directory, vector_front, directory_block),
     };

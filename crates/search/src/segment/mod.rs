@@ -43,11 +43,25 @@ pub struct SegmentInfo {
     pub rows: u32,
     /// Deleted ids that it hides in older segments.
     pub tombstones: u32,
+    /// Where the row part ends and the index part starts.
+    pub index_offset: u64,
     /// The object's last block, which says where the others are.
     pub directory: BlockRef,
     /// Whole-block ranges that a cold open fetches at once: the directory, and what opening and
     /// the first step of a typical query need (ids, centroids, filter indexes, small codes).
     pub front: Vec<Range<u64>>,
+}
+
+impl SegmentInfo {
+    /// The blocks that hold full vectors and attributes, of which a query reads a few records.
+    pub fn row_part(&self) -> Range<u64> {
+        0..self.index_offset
+    }
+
+    /// The blocks that queries search: centroids, codes, ids, filter indexes and the directory.
+    pub fn index_part(&self) -> Range<u64> {
+        self.index_offset..self.bytes
+    }
 }
 
 /// A finished segment, ready to be stored.

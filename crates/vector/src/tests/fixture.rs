@@ -97,6 +97,7 @@ impl Fixture {
             let mut writer = BlockWriter::new(object);
             builder.write_front(&mut writer);
             let front = writer.offset();
+            builder.write_vectors(&mut writer);
             let index = Index::open(object, *rows as u32, builder.write_back(&mut writer)).unwrap();
             let written = Block::split(BlockKey { object, offset: 0 }, &writer.finish()).unwrap();
             fronts.extend(written.iter().filter(|(key, _)| key.offset < front).cloned());
