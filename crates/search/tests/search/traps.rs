@@ -204,16 +204,17 @@ fn planning_is_forecast_to_be_slow_for_a_list_that_is_long_or_deeply_nested() {
 fn paging_through_identical_vectors_neither_repeats_nor_skips() {
     let mut table = table();
     let position = |number: u64| if number.is_multiple_of(2) { 0.0 } else { number as f32 };
-    for numbers in [3000..9000, 0..3000] {
+    for remainder in 0..3 {
+        let numbers = (remainder..18_000).step_by(3);
         table.write(numbers.map(|number| document(number, position(number), 0)).collect(), vec![]);
         table.fold(1);
     }
     let page = |start: usize| {
-        let mut query = near_zero(None, 300);
+        let mut query = near_zero(None, 50);
         let Output::Rows { offset, .. } = &mut query.output else { panic!("not rows") };
         *offset = start;
         ids_of(table.query(&query))
     };
-    let paged: Vec<Id> = (0..4500).step_by(300).flat_map(page).collect();
-    assert!(paged.into_iter().eq((0..9000).step_by(2).map(id)));
+    let paged: Vec<Id> = (0..500).step_by(50).flat_map(page).collect();
+    assert!(paged.into_iter().eq((0..1000).step_by(2).map(id)));
 }

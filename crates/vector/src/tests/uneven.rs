@@ -130,7 +130,7 @@ fn a_cold_search_among_copies_gives_the_warm_answer() {
     let vectors = topics(15_000, 128, 3).into_iter().cycle().take(150_000).collect();
     let mut fixture = Fixture::new(attribute(128, Metric::Cosine), vectors, &[150_000]);
     let fronts = Arc::new(fixture.fronts.clone());
-    for query in questions(60, 128) {
+    for query in questions(40, 128).into_iter().chain(noise(40, 128, 9)) {
         let [cold, warm] = [fronts.clone(), fixture.blocks.clone()].map(|cached| {
             fixture.cached = cached;
             fixture.search(&query, 10, false, &|_| true).unwrap().rows
