@@ -97,7 +97,7 @@ impl<'a> Frontier<'a> {
         let cosine = cosines::needed(self.distances[at], inner, outer, nearest);
         // Exact copies lie off their centroid only through its rounding, and all in one direction.
         let spread = if inner < outer { outer * outer } else { 0.0 };
-        let weight = (spread / self.distances[at] / TIGHT_SHARE).min(1.0);
+        let weight = (spread / (TIGHT_SHARE * self.distances[at])).min(1.0);
         // Where a filter leaves some clusters full and others nearly empty, the full ones matter.
         let rows = self.directory.starts[at + 1] - self.directory.starts[at];
         self.reached.add(cosine.clamp(-1.0, 1.0), weight * candidates as f32 / rows as f32);

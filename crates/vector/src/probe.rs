@@ -22,10 +22,10 @@ const MIN_FIRST_CLUSTERS: usize = 16;
 const MIN_FIRST_MATCHES: usize = 64;
 const MIN_BAND_CLUSTERS: usize = 4;
 /// A band adds between these shares to the clusters visited: more while the risk is far too high.
-const MIN_GROWTH: f32 = 0.2;
+const MIN_GROWTH: f32 = 0.15;
 const MAX_GROWTH: f32 = 1.0;
 /// The share for each factor of `e` by which it is too high.
-const GROWTH_RATE: f32 = 0.25;
+const GROWTH_RATE: f32 = 0.2;
 /// Choosing a band costs about as much as scoring this many rows.
 const BAND_OVERHEAD_ROWS: f32 = 200.0;
 /// A segment gets a band if its risk for its cost is at least this share of the greatest.
@@ -36,7 +36,7 @@ const SINGLE_ROW_RISK: f32 = 0.018;
 /// The most that is tolerable for each cluster that an answer comes from.
 const MAX_RISK_PER_SOURCE: f32 = 0.12;
 /// An answer from fewer clusters than this, and than it has rows, may be copies of a few passages.
-const VARIED_SOURCES: f32 = 7.0;
+const VARIED_SOURCES: f32 = 6.0;
 /// What a source counts for outside the segment that has the most: it may hold the same passage.
 const OTHER_SEGMENT_WEIGHT: f32 = 0.2;
 
@@ -121,7 +121,7 @@ fn search<'a>(
 fn tolerance(sources: f32, count: usize) -> f32 {
     let sources = sources.clamp(1.0, count as f32);
     let variety = (sources / VARIED_SOURCES.min(count as f32)).min(1.0);
-    sources * (SINGLE_ROW_RISK * sources).min(MAX_RISK_PER_SOURCE) * variety.powi(3)
+    sources * (SINGLE_ROW_RISK * sources).min(MAX_RISK_PER_SOURCE) * variety.powi(4)
 }
 
 /// The share of the clusters that have not been visited. The tolerance falls with it: a search that

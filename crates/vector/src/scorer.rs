@@ -7,7 +7,8 @@ use freshet_format::ReadError;
 use crate::candidates::list_range;
 use crate::codes::NEGLIGIBLE_LENGTH;
 use crate::frontier::Frontier;
-use crate::kernels::{Batch, cosines, floats, select};
+use crate::kernels::cosines::place_of_least;
+use crate::kernels::{Batch, floats, select};
 use crate::shortlist::{Entry, ROUNDING, Shortlist};
 use crate::target::Target;
 use freshet_format::Round;
@@ -21,8 +22,6 @@ pub const FEW_CANDIDATES: usize = 1024;
 /// Rounding a query moves it off a row that equals it, and that row's estimate is then in doubt.
 /// It is allowed this many times its doubt, so that such a row is never lost.
 const ROUNDING_DOUBTS: f32 = 3.0;
-/// Fewer scores than this are searched faster without SIMD.
-const MIN_SIMD_SCORES: usize = 16;
 
 /// Scores the rows of one search. Once a block is missing it only notes the blocks that it needs.
 pub struct Scorer<'a> {
@@ -167,17 +166,12 @@ impl<'a> Scorer<'a> {
     fn note_nearest(&mut self, part: Range<usize>, margin: f32) {
         for visit in &mut self.visits {
             let places = visit.places.start.max(part.start)..visit.places.end.min(part.end);
-            let Some(scores) = self.scores.get(places.clone()) else { continue };
-            let estimate = |at: usize| {
-                scores[at] + margin * self.batch.factors(places.start - part.start + at).scale
-            };
-            if scores.len() < MIN_SIMD_SCORES {
-                visit.nearest = (0..scores.len()).map(estimate).fold(visit.nearest, f32::min);
-            } else {
-                select(scores, (f32::NEG_INFINITY, cosines::least(scores)), &mut self.places);
-                let best = self.places.first().map(|&at| estimate(at as usize));
-                visit.nearest = visit.nearest.min(best.unwrap_or(f32::INFINITY));
+            if places.is_empty() {
+                continue;
             }
+            let best = places.start + place_of_least(&self.scores[places]);
+            let scale = self.batch.factors(best - part.start).scale;
+            visit.nearest = visit.nearest.min(self.scores[best] + margin * scale);
         }
     }
 }

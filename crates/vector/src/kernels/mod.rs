@@ -184,6 +184,7 @@ impl<'a> CodeRows<'a> {
     }
 }
 
+#[inline]
 fn split_row(row: &[u8]) -> (&[u8], Factors) {
     Factors::read_from_suffix(row).expect("a row ends with its factors")
 }
