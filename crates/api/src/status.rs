@@ -16,7 +16,9 @@ pub fn status(error: &Error) -> u16 {
         Error::WrongShape(_) => 422,
         Error::Overloaded { .. } => 429,
         Error::Damaged(_) => 500,
-        Error::Unavailable(_) | Error::Unsettled(_) | Error::Overtaken => 503,
+        Error::Unavailable(_) | Error::Unsettled(_) | Error::Overtaken | Error::Unsupported(_) => {
+            503
+        }
     }
 }
 

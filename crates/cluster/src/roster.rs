@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use freshet_format::Damaged;
 use freshet_format::envelope::{self, Stored};
+use freshet_format::{Damaged, DecodeError, Unknown};
 use freshet_host::Host;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,9 @@ pub struct Member {
     pub role: Role,
     /// Its share of namespaces. Zero for a pure router, and for a node that is draining.
     pub weight: u32,
+    /// What a newer version added, to be written back as it was.
+    #[serde(flatten)]
+    pub unknown: Unknown,
 }
 
 /// Authenticates peers. It lives in the roster: whoever can read the bucket is trusted already.
@@ -84,11 +87,14 @@ pub struct Roster {
     pub scribe: u64,
     /// Makes every attempt's body unique.
     pub nonce: u64,
+    /// What a newer version added, to be written back as it was.
+    #[serde(flatten)]
+    pub unknown: Unknown,
 }
 
 impl Stored for Roster {
     const MAGIC: [u8; 4] = *b"FROS";
-    const VERSION: u16 = 2;
+    const IS_REWRITTEN: bool = true;
 }
 
 /// What a process wants of the roster.
@@ -116,6 +122,7 @@ impl Roster {
             has_lost_nodes: false,
             scribe: 0,
             nonce: 0,
+            unknown: Unknown::NONE,
         }
     }
 
@@ -123,15 +130,25 @@ impl Roster {
     pub(crate) fn adopted(&self, location: String, secret: Secret, nonce: u64) -> Self {
         let version = RosterVersion(self.version.0.saturating_add(VERSIONS_SKIPPED_BY_ADOPTION));
         // The old owners' unfinished chores were copied too, and lost nodes prompt a sweep.
-        Self { version, has_lost_nodes: true, nonce, ..Self::empty(self.lease, secret, location) }
+        let (members, has_lost_nodes) = (Vec::new(), true);
+        Self {
+            version,
+            secret,
+            location,
+            members,
+            has_lost_nodes,
+            scribe: 0,
+            nonce,
+            ..self.clone()
+        }
     }
 
     /// Members are looked up by binary search, so one out of order would pass for evicted.
-    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Damaged> {
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let roster: Self = envelope::decode(bytes)?;
         let is_sound = roster.members.is_sorted_by(|a, b| a.incarnation < b.incarnation)
             && roster.members.last().is_none_or(|it| it.incarnation.admitted <= roster.version);
-        if is_sound { Ok(roster) } else { Err(Damaged::new("the members are out of order")) }
+        if is_sound { Ok(roster) } else { Err(Damaged::new("the members are out of order").into()) }
     }
 
     pub(crate) fn member(&self, incarnation: Incarnation) -> Option<&Member> {
@@ -202,6 +219,7 @@ pub(crate) mod tests {
             address: String::new(),
             role: Role::Node,
             weight: 1,
+            unknown: Unknown::NONE,
         })
     }
 
@@ -220,10 +238,16 @@ pub(crate) mod tests {
         Change::Evict { member: founder(member), by: founder(by) }
     }
 
+    /// `FRESHET_WRITE_FIXTURES=1` writes the file anew, which is allowed only until version 0.2.0.
     #[test]
-    fn the_stored_form_has_not_changed() {
-        let bytes = envelope::encode(&roster_of(2));
-        assert_eq!((bytes.len(), crc32fast::hash(&bytes[..bytes.len() - 4])), (80, 877_322_764));
+    fn what_an_earlier_build_stored_is_read_the_same() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/roster.bin");
+        let current = envelope::encode(&roster_of(2));
+        if std::env::var_os("FRESHET_WRITE_FIXTURES").is_some() {
+            std::fs::write(path, &current).unwrap();
+        }
+        let stored = Roster::decode(&std::fs::read(path).unwrap()).unwrap();
+        assert_eq!(envelope::encode(&stored), current);
     }
 
     #[test]

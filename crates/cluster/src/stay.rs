@@ -79,6 +79,7 @@ impl Stay {
                 address: address.clone(),
                 role,
                 weight,
+                unknown: Default::default(),
             })),
             Phase::In { me, .. } if self.is_leaving => Some(Change::Evict { member: me, by: me }),
             Phase::In { me, .. } if roster.member(me)?.weight != weight => {

@@ -28,13 +28,26 @@ pub struct BlockKey {
     pub offset: u64,
 }
 
-/// Where a block lies in its object.
+/// Where a block lies in its object. Directories hold thousands, so it is stored without names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "(u64, u32)", into = "(u64, u32)")]
 pub struct BlockRef {
     /// Where its header starts.
     pub offset: u64,
     /// The size of its payload.
     pub payload_bytes: u32,
+}
+
+impl From<(u64, u32)> for BlockRef {
+    fn from((offset, payload_bytes): (u64, u32)) -> Self {
+        Self { offset, payload_bytes }
+    }
+}
+
+impl From<BlockRef> for (u64, u32) {
+    fn from(block: BlockRef) -> Self {
+        (block.offset, block.payload_bytes)
+    }
 }
 
 impl BlockRef {

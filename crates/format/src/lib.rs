@@ -1,27 +1,22 @@
 //! The framing of everything stored: no byte is used before its checksum has been verified.
 //!
 //! Small objects that are read whole are [`envelope`]s. Segments, which are read by byte range,
-//! are runs of [`Block`]s, some of which hold [`Record`]s that can be read alone.
+//! are runs of [`Block`]s, some of which hold [`Record`]s that can be read alone. Envelopes and
+//! peers' messages share an [`encoding`] that lets their types change.
 
 mod block;
+pub mod encoding;
 pub mod envelope;
+mod error;
+mod feature;
 mod reader;
 mod record;
 mod round;
 
 pub use block::{Block, BlockKey, BlockRef, BlockWriter, HEADER_BYTES, ObjectId};
+pub use encoding::{Kinds, Unknown, lossless, packed};
+pub use error::{Damaged, DecodeError, Unsupported};
+pub use feature::Feature;
 pub use reader::{BlockSource, ReadError, Reader, Shelf, Tier};
 pub use record::{Record, RecordRef};
 pub use round::Round;
-
-/// Stored bytes are not what was written, or come from a format this build does not know.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("damaged data: {0}")]
-pub struct Damaged(pub String);
-
-impl Damaged {
-    /// Says what was wrong.
-    pub fn new(reason: impl ToString) -> Self {
-        Self(reason.to_string())
-    }
-}

@@ -10,7 +10,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use crate::{Block, BlockKey, BlockRef, Damaged, ObjectId, Record, RecordRef};
+use crate::{
+    Block, BlockKey, BlockRef, Damaged, DecodeError, ObjectId, Record, RecordRef, Unsupported,
+};
 
 /// A computation borrows from the shelves of this many objects, which is more than a namespace
 /// usually has segments. It finds the blocks of any others one by one.
@@ -62,6 +64,18 @@ pub enum ReadError {
     /// Running it again will not help.
     #[error(transparent)]
     Damaged(#[from] Damaged),
+    /// The segment is sound, but only another version can open it.
+    #[error(transparent)]
+    Unsupported(#[from] Unsupported),
+}
+
+impl From<DecodeError> for ReadError {
+    fn from(error: DecodeError) -> Self {
+        match error {
+            DecodeError::Damaged(damaged) => damaged.into(),
+            DecodeError::Unsupported(unsupported) => unsupported.into(),
+        }
+    }
 }
 
 /// One computation's access to blocks.

@@ -38,4 +38,8 @@ pub enum Error {
     /// An object that the namespace needs is missing or corrupt.
     #[error("{0}")]
     Damaged(String),
+    /// An object that the namespace needs is sound, but was written by another version of Freshet.
+    /// Nothing may be deleted or rewritten on its account.
+    #[error("{0}")]
+    Unsupported(String),
 }

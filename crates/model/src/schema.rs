@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use freshet_format::{Unknown, lossless};
 use serde::{Deserialize, Serialize};
 
 /// An attribute's place in [`Schema::attributes`].
@@ -84,9 +85,18 @@ pub struct Attribute {
     pub filterable: bool,
     /// The `full_text_search` setting as JSON text, kept for the client.
     pub full_text_search: Option<String>,
+    /// What a newer version added, to be written back as it was.
+    #[serde(flatten)]
+    pub unknown: Unknown,
 }
 
 impl Attribute {
+    /// A filterable attribute with no other settings.
+    pub fn new(name: impl Into<String>, ValueType { element, array }: ValueType) -> Self {
+        let (name, unknown) = (name.into(), Unknown::NONE);
+        Self { name, element, array, filterable: true, full_text_search: None, unknown }
+    }
+
     /// The type of its values.
     pub fn value_type(&self) -> ValueType {
         ValueType { element: self.element, array: self.array }
@@ -131,6 +141,21 @@ pub struct VectorAttribute {
     pub precision: Precision,
     /// How distance is measured.
     pub metric: Metric,
+    /// What a newer version added, to be written back as it was.
+    #[serde(flatten)]
+    pub unknown: Unknown,
+}
+
+impl VectorAttribute {
+    /// An attribute that no newer version has added to.
+    pub fn new(
+        name: impl Into<String>,
+        dimensions: u32,
+        precision: Precision,
+        metric: Metric,
+    ) -> Self {
+        Self { name: name.into(), dimensions, precision, metric, unknown: Unknown::NONE }
+    }
 }
 
 /// The shape of a namespace's documents.
@@ -139,12 +164,26 @@ pub struct Schema {
     /// `Uint`, `String` or `Uuid`.
     pub id: ScalarType,
     /// Fixed by the first write.
+    #[serde(deserialize_with = "lossless")]
     pub vector: Option<VectorAttribute>,
     /// Indexed by [`AttributeId`].
+    #[serde(deserialize_with = "lossless")]
     pub attributes: Vec<Attribute>,
+    /// What a newer version added, to be written back as it was.
+    #[serde(flatten)]
+    pub unknown: Unknown,
 }
 
 impl Schema {
+    /// A schema that no newer version has added to.
+    pub fn new(
+        id: ScalarType,
+        vector: Option<VectorAttribute>,
+        attributes: Vec<Attribute>,
+    ) -> Self {
+        Self { id, vector, attributes, unknown: Unknown::NONE }
+    }
+
     /// The attribute of that name, other than the id and the vector.
     pub fn attribute(&self, name: &str) -> Option<(AttributeId, &Attribute)> {
         let index = self.attributes.iter().position(|attribute| attribute.name == name)?;

@@ -8,7 +8,7 @@ use freshet_format::{BlockRef, ObjectId, ReadError, Reader};
 use freshet_host::Lane;
 use freshet_model::{Error, Name};
 use freshet_search::{Segment, SegmentInfo};
-use freshet_storage::errors::damaged;
+use freshet_storage::errors::{damaged, unreadable};
 use freshet_storage::paths::{self, Part};
 use futures::future::try_join_all;
 
@@ -129,13 +129,11 @@ impl<'a> Loader<'a> {
             (result, work, reader) = round(work, reader).await;
             match result {
                 Ok(output) => return Ok(output),
-                Err(ReadError::Damaged(error)) => {
-                    return Err(damaged(&paths::prefix(self.name), error));
-                }
                 // Boxed, so that the warm path's future stays small.
                 Err(ReadError::Missing) => {
                     reader = Box::pin(self.fetch_missing(reader, &mut charge)).await?
                 }
+                Err(error) => return Err(unreadable(&paths::prefix(self.name), error)),
             }
         }
         Err(damaged(&paths::prefix(self.name), "a read made no progress"))
@@ -228,6 +226,7 @@ mod tests {
             index_offset: 0,
             directory: BlockRef { offset: 0, payload_bytes: 0 },
             front: Vec::from_iter(std::iter::once(0..1 << 20)),
+            unknown: Default::default(),
         };
         let ranges = ranges_to_open(&Vec::from_iter(sizes.iter().map(segment)), WHOLE_READ_BYTES);
         ranges.iter().rev().map(|(_, range)| range.end >> 20).collect()

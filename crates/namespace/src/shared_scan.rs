@@ -119,8 +119,7 @@ mod tests {
     fn an_abandoned_search_lets_go_of_its_snapshot_without_a_pass() {
         let passes = Passes::default();
         let wait = || {
-            let schema =
-                Arc::new(Schema { id: ScalarType::Uint, vector: None, attributes: vec![] });
+            let schema = Arc::new(Schema::new(ScalarType::Uint, None, vec![]));
             let held = Arc::downgrade(&schema);
             let reader = Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()));
             let snapshot = Snapshot::open(schema, vec![], &reader).unwrap();

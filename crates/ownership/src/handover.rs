@@ -44,6 +44,7 @@ const MAX_REMEMBERED: usize = 4096;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Prepare {
     /// The head that the owner is about to swap in.
+    #[serde(deserialize_with = "freshet_format::lossless")]
     head: Head,
     tail: Vec<Position>,
     /// Placement prefers another node, which is overloaded.

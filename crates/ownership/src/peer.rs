@@ -49,12 +49,10 @@ pub(crate) enum Reply {
 
 impl Stored for Message {
     const MAGIC: [u8; 4] = *b"FRNM";
-    const VERSION: u16 = 2;
 }
 
 impl Stored for Reply {
     const MAGIC: [u8; 4] = *b"FRNR";
-    const VERSION: u16 = 1;
 }
 
 /// Whether a call's `body` asks a successor to prepare for a handover. The simulation aims faults at it.

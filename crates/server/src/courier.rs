@@ -62,7 +62,9 @@ impl Courier {
         }
         let error = match self.cluster.call(to, Service::Forward, message).await {
             Ok(bytes) => {
-                let unreadable = || Outcome::Unsettled("the owner's reply was unreadable".into());
+                let unreadable = |error| {
+                    Outcome::Unsettled(format!("the owner's reply was unreadable: {error}"))
+                };
                 return Outcome::decode(&bytes).unwrap_or_else(unreadable);
             }
             Err(error) => error,

@@ -1,12 +1,14 @@
 //! What routers and owners say to each other: a few encoded fields, then a body left as it is.
 //!
-//! The peer transport's version covers this layout.
+//! A message is `length of the fields (4) | fields | body`. The fields are in the same
+//! [`encoding`] as stored objects, so they can change in the same ways.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::Incarnation;
+use freshet_format::{Damaged, DecodeError, encoding};
 use freshet_model::{Error, Name};
 use freshet_namespace::Failure;
 use freshet_storage::receipts::RequestHash;
@@ -18,7 +20,8 @@ use crate::keys::{Grant, Tenant};
 use crate::reply::Reply;
 
 /// Room for the encoded fields of a usual message.
-const FIELDS_BYTES: usize = 128;
+const FIELDS_BYTES: usize = 320;
+const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// A client's request to one namespace, already authorised.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,18 +102,25 @@ pub(crate) trait Wire: Serialize + DeserializeOwned {
 
     fn encode(mut self) -> Bytes {
         let body = self.body().map(std::mem::take).unwrap_or_default();
-        let bytes = Vec::with_capacity(FIELDS_BYTES + body.len());
-        let mut bytes = postcard::to_extend(&self, bytes).expect("messages serialise");
+        let mut bytes = Vec::with_capacity(LENGTH_BYTES + FIELDS_BYTES + body.len());
+        bytes.resize(LENGTH_BYTES, 0);
+        encoding::write(&self, &[], &mut bytes);
+        let length = u32::try_from(bytes.len() - LENGTH_BYTES).expect("fields are far below 4 GiB");
+        bytes[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
         bytes.extend_from_slice(&body);
         bytes.into()
     }
 
-    fn decode(bytes: &Bytes) -> Option<Self> {
-        let (mut value, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+    fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
+        let (fields, rest) = bytes
+            .split_first_chunk()
+            .and_then(|(length, rest)| rest.split_at_checked(u32::from_le_bytes(*length) as usize))
+            .ok_or_else(|| Damaged::new("truncated message"))?;
+        let mut value: Self = encoding::read(fields, &[])?;
         if let Some(body) = value.body() {
             *body = bytes.slice_ref(rest);
         }
-        Some(value)
+        Ok(value)
     }
 }
 

@@ -18,7 +18,7 @@ use http::{HeaderName, Response};
 
 use crate::admission::Admission;
 use crate::endpoint::{Endpoint, Operation};
-use crate::forward::{Message, Request, Wire};
+use crate::forward::{Message, Outcome, Request, Wire};
 use crate::keys::{Grant, Keys};
 use crate::limits::{BodyMemory, Limits, Reservation, SMALL_BODY_BYTES};
 use crate::meters::{self, Meter};
@@ -256,7 +256,14 @@ impl Node {
 
     async fn answer_router(&self, body: Bytes) -> Option<Bytes> {
         let now = self.owner().host.now();
-        let (request, attempt, onward) = match Message::decode(&body)? {
+        let message = match Message::decode(&body) {
+            Ok(message) => message,
+            Err(error) => {
+                let reason = format!("the owner could not read the request: {error}");
+                return Some(Outcome::Unavailable(reason).encode());
+            }
+        };
+        let (request, attempt, onward) = match message {
             Message::Request { request, attempt, onward } => (request, attempt, onward),
             Message::Probe => return Some(Bytes::new()),
             Message::Report => return Some(self.report(now).encode()),

@@ -71,7 +71,7 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
             return None;
         }
         let call = cluster.call(member.incarnation, Service::Forward, Message::Report.encode());
-        Report::decode(&host.timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?)
+        Report::decode(&host.timeout(REPORT_TIMEOUT, call).await.ok()?.ok()?).ok()
     };
     let reports = join_all(view.roster.members.iter().map(ask)).await;
     let (mut nodes, mut indexers, mut namespaces) = (Vec::new(), Vec::new(), Vec::new());

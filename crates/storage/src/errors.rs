@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use freshet_bucket::Unreachable;
+use freshet_format::ReadError;
 use freshet_model::{Error, Name};
 
 /// Nothing was done, and trying again may help.
@@ -24,6 +25,14 @@ pub fn unreachable(error: Unreachable) -> Error {
 /// The object at `key` is not what was written.
 pub fn damaged(key: &str, reason: impl Display) -> Error {
     Error::Damaged(format!("{key}: {reason}"))
+}
+
+/// The object at `key` could not be decoded: it is damaged, or else another version wrote it.
+pub fn unreadable(key: &str, error: impl Into<ReadError>) -> Error {
+    match error.into() {
+        ReadError::Unsupported(reason) => Error::Unsupported(format!("{key}: {reason}")),
+        error @ (ReadError::Damaged(_) | ReadError::Missing) => damaged(key, error),
+    }
 }
 
 /// The object at `key` is needed, and is not there.

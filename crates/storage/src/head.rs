@@ -10,14 +10,14 @@ use bytes::Bytes;
 use freshet_bucket::{Bucket, Tag};
 use freshet_cluster::Incarnation;
 use freshet_format::envelope::{self, Stored};
-use freshet_format::{Damaged, ObjectId};
+use freshet_format::{Damaged, DecodeError, ObjectId, Unknown, lossless};
 use freshet_host::planted;
 use freshet_model::{Error, Name, Schema};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
-use crate::errors::{damaged, unreachable};
+use crate::errors::{unreachable, unreadable};
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position};
 
@@ -43,6 +43,9 @@ pub struct Head {
     pub receipts: Vec<ReceiptsInfo>,
     /// The namespace's age when an owner last revised the head.
     pub age: Age,
+    /// What a newer version added, to be written back as it was.
+    #[serde(flatten)]
+    pub unknown: Unknown,
 }
 
 /// What a head says of an object that holds receipts.
@@ -73,6 +76,7 @@ pub struct Contents {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SavedHead {
     /// What it said.
+    #[serde(deserialize_with = "lossless")]
     pub head: Head,
     /// What a swap that replaces it must name.
     pub tag: Tag,
@@ -99,7 +103,7 @@ impl HeadSummary {
 
 impl Stored for Head {
     const MAGIC: [u8; 4] = *b"FRHD";
-    const VERSION: u16 = 3;
+    const IS_REWRITTEN: bool = true;
 }
 
 impl Head {
@@ -115,6 +119,7 @@ impl Head {
             contents: None,
             receipts: vec![],
             age: Age::default(),
+            unknown: Unknown::NONE,
         }
     }
 
@@ -190,12 +195,16 @@ impl Head {
     }
 
     /// Checks the bytes, and that their numbers are in range.
-    pub fn decode(bytes: &[u8]) -> Result<Self, Damaged> {
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let head: Self = envelope::decode(bytes)?;
         let sound = head.epoch.0 < u32::MAX - 2
             && head.position <= head.epoch.next().start()
             && head.epoch.next().0 - head.position.epoch.0 <= MAX_OPEN_EPOCHS;
-        if sound { Ok(head) } else { Err(Damaged::new("the head's position is out of range")) }
+        if sound {
+            Ok(head)
+        } else {
+            Err(Damaged::new("the head's position is out of range").into())
+        }
     }
 }
 
@@ -204,7 +213,7 @@ impl SavedHead {
     pub async fn read(bucket: &Bucket, name: &Name) -> Result<Option<Self>, Error> {
         let key = paths::head(name);
         let Some(object) = bucket.get(&key).await.map_err(unreachable)? else { return Ok(None) };
-        let head = Head::decode(&object.body).map_err(|error| damaged(&key, error))?;
+        let head = Head::decode(&object.body).map_err(|error| unreadable(&key, error))?;
         Ok(Some(Self { head, tag: object.tag }))
     }
 }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::errors::{damaged, missing, unreachable};
+use crate::errors::{damaged, missing, unreachable, unreadable};
 use crate::job::{Done, Inputs, Job, JobReply, Work};
 use crate::log::read_entries;
 use crate::marker::{last_time_to_put, put_marker, put_while_watched};
@@ -141,7 +141,7 @@ impl Indexer {
                 self.host.compute(class.lane, merge).await
             }
         };
-        let built = built.map_err(|error: ReadError| damaged(&paths::prefix(source), error))?;
+        let built = built.map_err(|error: ReadError| unreadable(&paths::prefix(source), error))?;
         let built_bytes = built.as_ref().map_or(0, |built| built.bytes.len() as u64);
         metrics::counter!("freshet_segment_bytes_total", "work" => kind).increment(built_bytes);
         Ok((built, memory))

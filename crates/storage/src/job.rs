@@ -79,12 +79,10 @@ pub struct JobReply(pub Result<Done, String>);
 
 impl Stored for Job {
     const MAGIC: [u8; 4] = *b"FRJB";
-    const VERSION: u16 = 2;
 }
 
 impl Stored for JobReply {
     const MAGIC: [u8; 4] = *b"FRJR";
-    const VERSION: u16 = 2;
 }
 
 impl Work {

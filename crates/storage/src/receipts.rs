@@ -11,7 +11,7 @@ use freshet_model::{Error, Name, WriteOutcome};
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
-use crate::errors::{damaged, missing, unreachable};
+use crate::errors::{missing, unreachable, unreadable};
 use crate::head::ReceiptsInfo;
 use crate::paths::Part;
 
@@ -57,11 +57,13 @@ impl Receipt {
 }
 
 #[derive(Serialize, Deserialize)]
-struct ReceiptFile(Vec<Receipt>);
+struct ReceiptFile {
+    #[serde(with = "freshet_format::packed")]
+    receipts: Vec<Receipt>,
+}
 
 impl Stored for ReceiptFile {
     const MAGIC: [u8; 4] = *b"FRRC";
-    const VERSION: u16 = 3;
 }
 
 /// Stores `receipts` as the object `id`, and gives what a head should say of it.
@@ -73,7 +75,7 @@ pub async fn put_receipts(
 ) -> Result<ReceiptsInfo, Error> {
     let last_issued = receipts.iter().map(|receipt| receipt.issued).max().unwrap_or_default();
     let has_resends = receipts.iter().any(|receipt| receipt.retry_count().is_some());
-    let body = envelope::encode(&ReceiptFile(receipts));
+    let body = envelope::encode(&ReceiptFile { receipts });
     bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)?;
     Ok(ReceiptsInfo { object: id, last_issued, has_resends })
 }
@@ -86,7 +88,7 @@ pub async fn read_receipts(
 ) -> Result<Vec<Receipt>, Error> {
     let key = Part::Receipts(id).key(name);
     let object = bucket.get(&key).await.map_err(unreachable)?.ok_or_else(|| missing(&key))?;
-    let ReceiptFile(receipts) =
-        envelope::decode(&object.body).map_err(|error| damaged(&key, error))?;
+    let ReceiptFile { receipts } =
+        envelope::decode(&object.body).map_err(|error| unreadable(&key, error))?;
     Ok(receipts)
 }

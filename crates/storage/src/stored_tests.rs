@@ -19,7 +19,7 @@ const POSITION: Position = Position { epoch: Epoch(2), slot: Slot(5) };
 const AGE: Age = Age(Duration::from_secs(8));
 
 fn schema() -> Arc<Schema> {
-    Arc::new(Schema { id: ScalarType::Uint, vector: None, attributes: Vec::new() })
+    Arc::new(Schema::new(ScalarType::Uint, None, Vec::new()))
 }
 
 fn head() -> Head {
@@ -45,23 +45,23 @@ fn entry() -> Entry {
     }
 }
 
-fn hex(bytes: &[u8]) -> String {
-    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+/// What an earlier build stored. `FRESHET_WRITE_FIXTURES=1` replaces it with `current`, which is
+/// allowed only until version 0.2.0.
+pub(crate) fn fixture(name: &str, current: &[u8]) -> Vec<u8> {
+    let path = format!("{}/fixtures/{name}.bin", env!("CARGO_MANIFEST_DIR"));
+    if std::env::var_os("FRESHET_WRITE_FIXTURES").is_some() {
+        std::fs::write(&path, current).unwrap();
+    }
+    std::fs::read(path).unwrap()
 }
 
-/// If this fails, objects already in users' buckets can no longer be read: raise the version.
+/// If this fails, objects already in users' buckets can no longer be read.
 #[test]
-fn the_stored_forms_have_not_changed() {
-    let stored =
-        [head().encode(), Record::Entry(entry()).encode(), Record::Seal(POSITION).encode()];
-    assert_eq!(
-        stored.map(|bytes| hex(&bytes)),
-        [
-            "465248440300010701036302020501020000000204018080808080808080808080808020080001080000c3de9a0d",
-            "46524c47030000020504120102000001020101080000003f000080bf00010202020608000000000000000608000102dfddae16",
-            "46524c47030001020500000000000000000000000000000000000000bfaf1e87",
-        ]
-    );
+fn what_earlier_builds_stored_is_read_the_same() {
+    assert_eq!(Head::decode(&fixture("head", &head().encode())), Ok(head()));
+    for (name, record) in [("entry", Record::Entry(entry())), ("seal", Record::Seal(POSITION))] {
+        assert_eq!(Record::decode(&fixture(name, &record.encode()), POSITION), Ok(record));
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use freshet_bucket::{Bucket, Swapped, Unreachable};
-use freshet_format::envelope;
+use freshet_format::{DecodeError, Unsupported, envelope};
 use freshet_host::Host;
 use futures::future::join_all;
 
@@ -23,6 +23,9 @@ pub enum AdoptError {
     /// There is nothing to adopt.
     #[error("it has no readable `roster` object: check the URL, and that the copy is complete")]
     NoRoster,
+    /// Another version must adopt it.
+    #[error("its roster was {0}")]
+    Unsupported(Unsupported),
     /// The named member runs on this very location.
     #[error("it is not a copy: {0} is running on it")]
     InUse(String),
@@ -49,7 +52,10 @@ pub async fn adopt(
     force: bool,
 ) -> Result<(), AdoptError> {
     let object = bucket.get(ROSTER_KEY).await?.ok_or(AdoptError::NoRoster)?;
-    let copied = Roster::decode(&object.body).map_err(|_| AdoptError::NoRoster)?;
+    let copied = Roster::decode(&object.body).map_err(|error| match error {
+        DecodeError::Damaged(_) => AdoptError::NoRoster,
+        DecodeError::Unsupported(reason) => AdoptError::Unsupported(reason),
+    })?;
 
     let challenge = host.random();
     challenge::write(bucket, challenge).await?;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_bucket::{Bucket, Swapped};
-use freshet_format::envelope;
+use freshet_format::{DecodeError, envelope};
 use freshet_host::Host;
 
 use super::state::{Reading, Shared};
@@ -35,8 +35,8 @@ pub(super) async fn find_or_found(
         let sent = host.now();
         match (bucket.get(ROSTER_KEY).await, has_heads) {
             (Ok(Some(object)), _) => {
-                let roster = Roster::decode(&object.body)
-                    .map_err(|error| JoinError(format!("the roster is unreadable: {error}")))?;
+                let roster =
+                    Roster::decode(&object.body).map_err(|error| unreadable(&location, error))?;
                 if roster.location != location {
                     let evidence = format!("its roster was made for {}", roster.location);
                     return Err(JoinError::copied(&location, &evidence));
@@ -70,6 +70,13 @@ pub(super) async fn find_or_found(
         host.sleep(host.jitter(RETRY_PAUSE)).await;
     };
     Ok(Shared::new(host, bucket, transport, stay, lease, first))
+}
+
+fn unreadable(location: &str, error: DecodeError) -> JoinError {
+    JoinError(match error {
+        DecodeError::Damaged(damage) => format!("the roster is unreadable: {damage}"),
+        DecodeError::Unsupported(reason) => format!("the cluster at {location} was {reason}"),
+    })
 }
 
 async fn found(host: &Host, bucket: &Bucket, stay: &Stay, lease: Duration) -> Option<Reading> {

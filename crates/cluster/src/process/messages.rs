@@ -32,10 +32,8 @@ pub(super) enum Reply {
 
 impl Stored for Request {
     const MAGIC: [u8; 4] = *b"FMRQ";
-    const VERSION: u16 = 1;
 }
 
 impl Stored for Reply {
     const MAGIC: [u8; 4] = *b"FMRP";
-    const VERSION: u16 = 1;
 }

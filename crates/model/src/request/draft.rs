@@ -25,7 +25,7 @@ impl Operations {
             }
             _ => ScalarType::Uint,
         };
-        Ok(Schema { id, vector: self.first_vector(create)?, attributes: Vec::new() })
+        Ok(Schema::new(id, self.first_vector(create)?, Vec::new()))
     }
 
     fn first_vector(&self, create: bool) -> Result<Option<VectorAttribute>, Error> {
@@ -43,7 +43,7 @@ impl Operations {
             None if create => refuse!("the first write with vectors needs `distance_metric`"),
             None => Metric::Cosine,
         };
-        Ok(Some(VectorAttribute { name: name.into(), dimensions, precision, metric }))
+        Ok(Some(VectorAttribute::new(name, dimensions, precision, metric)))
     }
 
     /// `schema` with this write's declarations and inferences.
@@ -142,10 +142,9 @@ fn with_options(attribute: &Attribute, declaration: &Declaration) -> Result<Attr
     let newly_searchable = searchable && attribute.full_text_search.is_none();
     let setting = declaration.full_text_search.as_ref().unwrap_or(&attribute.full_text_search);
     Ok(Attribute {
-        name: attribute.name.clone(),
         filterable: declaration.filterable.unwrap_or(attribute.filterable && !newly_searchable),
         full_text_search: setting.clone(),
-        ..*attribute
+        ..attribute.clone()
     })
 }
 
@@ -161,15 +160,13 @@ fn check_same_type(declaration: &Declaration, current: DeclaredType) -> Result<(
 fn add_attribute(
     schema: &mut Arc<Schema>,
     name: &str,
-    ValueType { element, array }: ValueType,
+    value_type: ValueType,
 ) -> Result<usize, Error> {
     let index = schema.attributes.len();
     if index >= MAX_ATTRIBUTES {
         refuse!("cannot add `{name}`: a namespace may have at most {MAX_ATTRIBUTES} attributes");
     }
-    let attribute =
-        Attribute { name: name.into(), element, array, filterable: true, full_text_search: None };
-    Arc::make_mut(schema).attributes.push(attribute);
+    Arc::make_mut(schema).attributes.push(Attribute::new(name, value_type));
     Ok(index)
 }
 

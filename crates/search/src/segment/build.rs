@@ -3,7 +3,7 @@
 //! The rows are borrowed and columns are inverted one at a time, so little is held beside the
 //! input and the output.
 
-use freshet_format::{BlockWriter, Damaged, ObjectId, envelope};
+use freshet_format::{BlockWriter, Damaged, Kinds, ObjectId, Unknown, envelope};
 use freshet_model::{Attribute, AttributeId, Schema};
 
 use super::column::Column;
@@ -81,6 +81,7 @@ pub(super) fn build(
         index_offset,
         directory: directory_block,
         front: front::choose(&directory, vector_front, directory_block),
+        unknown: Unknown::NONE,
     };
     Ok(Some(Built { info, bytes: writer.finish() }))
 }
@@ -118,7 +119,7 @@ fn write_columns(
     rows: &[StoredRow<'_>],
     row_numbers: &[u32],
     writer: &mut BlockWriter,
-) -> Result<Vec<(AttributeId, Vec<AttributeIndex>)>, Damaged> {
+) -> Result<Vec<(AttributeId, Kinds<AttributeIndex>)>, Damaged> {
     // Each row's cells that no column has taken yet: attributes ascend here as they do in a row.
     let cells = rows.iter().map(|row| Ok(row.split()?.1));
     let mut unread: Vec<Items<'_, Cell<'_>>> = cells.collect::<Result<_, Damaged>>()?;

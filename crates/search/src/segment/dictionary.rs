@@ -51,6 +51,7 @@ pub(crate) struct Dictionary {
     /// that no key exceeds. Empty if there are no pages.
     fences: KeyList,
     /// Where each page starts, and where the last ends.
+    #[serde(with = "freshet_format::packed")]
     starts: Vec<Position>,
     pub pages: Vec<BlockRef>,
 }

@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_format::envelope::{self, Stored};
-use freshet_format::{Block, BlockRef, Damaged, ObjectId, ReadError, Reader};
+use freshet_format::{Block, BlockRef, Damaged, Kinds, ObjectId, ReadError, Reader, Unknown};
 use freshet_model::{AttributeId, Field, Vector};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable};
@@ -50,6 +50,9 @@ pub struct SegmentInfo {
     /// Whole-block ranges that a cold open fetches at once: the directory, and what opening and
     /// the first step of a typical query need (ids, centroids, filter indexes, small codes).
     pub front: Vec<Range<u64>>,
+    /// What a newer version added, to be written back as it was.
+    #[serde(flatten)]
+    pub unknown: Unknown,
 }
 
 impl SegmentInfo {
@@ -81,12 +84,12 @@ struct Directory {
     ids: Column,
     tombstones: Dictionary,
     /// The attributes that some row holds, ascending. All others are null throughout.
-    attributes: Vec<(AttributeId, Vec<AttributeIndex>)>,
+    attributes: Vec<(AttributeId, Kinds<AttributeIndex>)>,
     /// Taken out when the segment is opened.
     vectors: Option<vector::Directory>,
 }
 
-/// One index of an attribute. A new kind is a new variant, and older segments stay readable.
+/// One index of an attribute. A new kind is a new variant, which older builds skip.
 #[derive(Debug, Serialize, Deserialize)]
 enum AttributeIndex {
     Column(Column),
@@ -94,7 +97,6 @@ enum AttributeIndex {
 
 impl Stored for Directory {
     const MAGIC: [u8; 4] = *b"FSEG";
-    const VERSION: u16 = 2;
 }
 
 impl Directory {
@@ -113,7 +115,7 @@ impl Directory {
     }
 
     fn columns(&self) -> impl Iterator<Item = &Column> {
-        let indexes = self.attributes.iter().flat_map(|(_, indexes)| indexes);
+        let indexes = self.attributes.iter().flat_map(|(_, indexes)| indexes.iter());
         indexes.map(|AttributeIndex::Column(column)| column)
     }
 }

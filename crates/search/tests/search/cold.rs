@@ -141,7 +141,7 @@ fn a_page_of_an_export_reads_little_more_than_its_rows() {
 #[test]
 fn a_scan_of_an_attribute_made_filterable_later_goes_window_by_window() {
     let attributes = vec![attribute(ScalarType::String, false, false)];
-    let mut table = Table::new(Schema { id: ScalarType::Uint, vector: None, attributes });
+    let mut table = Table::new(Schema::new(ScalarType::Uint, None, attributes));
     let texts = ["a", "b"].map(|letter| Scalar::String(letter.repeat(50_000).into()));
     let document = |number: u64| {
         let attributes = vec![(AttributeId(0), Value::Scalar(texts[number as usize % 2].clone()))];

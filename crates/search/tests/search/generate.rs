@@ -19,12 +19,12 @@ pub const TYPES: [ScalarType; 7] = {
 
 pub fn vector_attribute(dimensions: u32) -> VectorAttribute {
     let (precision, metric) = (Precision::F32, Metric::EuclideanSquared);
-    VectorAttribute { name: "vector".into(), dimensions, precision, metric }
+    VectorAttribute::new("vector", dimensions, precision, metric)
 }
 
 pub fn attribute(element: ScalarType, array: bool, filterable: bool) -> Attribute {
     let name = format!("{element:?}");
-    Attribute { name, element, array, filterable, full_text_search: None }
+    Attribute { filterable, ..Attribute::new(name, freshet_model::ValueType { element, array }) }
 }
 
 pub fn field(index: usize) -> Field {
@@ -80,8 +80,7 @@ pub struct Generator {
 impl Generator {
     /// Documents will have ids numbered below `ids`.
     pub fn new(seed: u64, id: ScalarType, dimensions: Option<u32>, ids: u32) -> Self {
-        let schema =
-            Schema { id, vector: dimensions.map(vector_attribute), attributes: Vec::new() };
+        let schema = Schema::new(id, dimensions.map(vector_attribute), Vec::new());
         Self { random: StdRng::seed_from_u64(seed), schema, ids, spreads: Vec::new() }
     }
 

@@ -1,6 +1,6 @@
-//! A segment written by an earlier build stays readable, or the format's version must be raised.
+//! A segment written by an earlier build stays readable.
 //!
-//! `FRESHET_WRITE_FIXTURE=1` writes the file anew, for a new version.
+//! `FRESHET_WRITE_FIXTURES=1` writes the file anew, which is allowed only until version 0.2.0.
 
 use freshet_format::{ObjectId, envelope};
 use freshet_model::{AttributeId, Changes, Document, Id, ScalarType, Schema, Value, Vector};
@@ -10,15 +10,14 @@ use crate::generate::{Generator, TYPES, attribute, scalar};
 use crate::oracle;
 use crate::table::Table;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/segment-2.bin");
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/segment.bin");
 const ROWS: u32 = 150;
 
 #[derive(serde::Serialize, serde::Deserialize)]
-struct Fixture(freshet_search::SegmentInfo, Vec<u8>);
+struct Fixture(freshet_search::SegmentInfo, #[serde(with = "freshet_format::packed")] Vec<u8>);
 
 impl envelope::Stored for Fixture {
     const MAGIC: [u8; 4] = *b"TEST";
-    const VERSION: u16 = 1;
 }
 
 /// Every type as a scalar, then an array, then an attribute without a column.
@@ -60,9 +59,9 @@ fn build(schema: &Schema) -> Built {
 }
 
 #[test]
-fn a_segment_of_format_2_answers_queries() {
+fn a_stored_segment_answers_queries() {
     let mut generator = generator();
-    if std::env::var_os("FRESHET_WRITE_FIXTURE").is_some() {
+    if std::env::var_os("FRESHET_WRITE_FIXTURES").is_some() {
         let Built { info, bytes } = build(&generator.schema);
         std::fs::write(FIXTURE, envelope::encode(&Fixture(info, bytes))).unwrap();
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use freshet_format::{Block, BlockKey, Damaged, ObjectId, ReadError, Reader};
+use freshet_format::{Block, BlockKey, Damaged, ObjectId, ReadError, Reader, encoding};
 use freshet_model::{Answer, Changes, Document, Id, Query, Schema};
 use freshet_search::{Built, Chunk, Search, Segment, SegmentInfo, Snapshot, fold, merge};
 
@@ -52,6 +52,7 @@ impl Objects {
             match compute(&reader) {
                 Ok(value) => return Ok((value, fetches)),
                 Err(ReadError::Damaged(damaged)) => return Err(damaged),
+                Err(ReadError::Unsupported(error)) => return Err(Damaged::new(error)),
                 Err(ReadError::Missing) => {}
             }
             let missing = reader.take_missing();
@@ -138,8 +139,9 @@ impl Table {
         let segments = self.snapshot.segments().enumerate().take(inputs.end).skip(inputs.start);
         let job = segments.map(|(index, (it, _))| (it.info().clone(), self.snapshot.hidden(index)));
         // As it travels to an indexer.
-        let job = postcard::to_stdvec(&job.collect::<Vec<_>>()).unwrap();
-        let job: Vec<_> = postcard::from_bytes(&job).unwrap();
+        let mut sent = Vec::new();
+        encoding::write(&job.collect::<Vec<_>>(), &[], &mut sent);
+        let job: Vec<_> = encoding::read(&sent, &[]).unwrap();
         let object = self.objects.fresh_id();
         let built = self.objects.read(|it| merge(object, &self.schema, &job, inputs.start > 0, it));
         Merged { inputs, segment: self.store(built) }

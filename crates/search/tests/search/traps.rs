@@ -13,7 +13,7 @@ use crate::table::Table;
 
 fn table() -> Table {
     let attributes = vec![attribute(ScalarType::Uint, false, true)];
-    Table::new(Schema { id: ScalarType::Uint, vector: Some(vector_attribute(1)), attributes })
+    Table::new(Schema::new(ScalarType::Uint, Some(vector_attribute(1)), attributes))
 }
 
 fn id(number: u64) -> Id {
@@ -172,7 +172,7 @@ fn merging_only_newer_segments_does_not_revive_older_rows() {
 #[test]
 fn a_sum_survives_partial_sums_beyond_the_range_of_floats() {
     let attributes = vec![attribute(ScalarType::Float, false, true)];
-    let mut table = Table::new(Schema { id: ScalarType::Uint, vector: None, attributes });
+    let mut table = Table::new(Schema::new(ScalarType::Uint, None, attributes));
     let output = Output::Aggregates(vec![("sum".into(), Aggregate::Sum(field(0)))]);
     let sum = Query { filter: None, output };
     let expected = Answer::Aggregates(vec![("sum".into(), Number::Float(2.5))]);

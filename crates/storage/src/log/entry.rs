@@ -4,20 +4,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
-use freshet_format::Damaged;
 use freshet_format::envelope::{self, Stored};
+use freshet_format::{Damaged, DecodeError, packed};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name, Schema};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::errors::{damaged, missing, unreachable};
+use crate::errors::{missing, unreachable, unreadable};
 use crate::paths::Part;
 use crate::position::{Position, Slot};
 use crate::receipts::Receipt;
 
 /// Every seal has this size and every entry is larger, so a listing tells them apart.
-pub const SEAL_BYTES: u64 = 32;
+/// Most of it is padding, which leaves a seal room to gain fields.
+pub const SEAL_BYTES: u64 = 128;
 
 /// Decoding less than this takes less time than handing it to another thread.
 const INLINE_DECODE_BYTES: usize = 32 << 10;
@@ -48,14 +49,15 @@ pub struct Entry {
     /// The schema afterwards, if the entry changes it or creates the namespace.
     pub schema: Option<Arc<Schema>>,
     /// The rows that it writes and deletes.
+    #[serde(with = "packed")]
     pub changes: Changes,
     /// What must be remembered of its batches to stop their duplicates.
+    #[serde(with = "packed")]
     pub receipts: Vec<Receipt>,
 }
 
 impl Stored for Record {
     const MAGIC: [u8; 4] = *b"FRLG";
-    const VERSION: u16 = 3;
 }
 
 impl Record {
@@ -66,13 +68,13 @@ impl Record {
     }
 
     /// Checks the bytes, and that they were written for the slot at `expected`.
-    pub fn decode(bytes: &[u8], expected: Position) -> Result<Self, Damaged> {
+    pub fn decode(bytes: &[u8], expected: Position) -> Result<Self, DecodeError> {
         let record = envelope::decode(bytes)?;
         let (Self::Entry(Entry { position, .. }) | Self::Seal(position)) = &record;
         if *position == expected {
             Ok(record)
         } else {
-            Err(Damaged::new("written for another slot"))
+            Err(Damaged::new("written for another slot").into())
         }
     }
 }
@@ -89,7 +91,7 @@ pub async fn read_record(
     let inline = object.body.len() < INLINE_DECODE_BYTES;
     let decode = move || Record::decode(&object.body, position);
     let record = if inline { decode() } else { host.compute(Lane::Write, decode).await };
-    record.map(Some).map_err(|error| damaged(&key, error))
+    record.map(Some).map_err(|error| unreadable(&key, error))
 }
 
 /// Reads entries that are known to be committed.

@@ -11,7 +11,7 @@ use freshet_search::{Segment, SegmentInfo};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Round;
-use crate::errors::{damaged, missing, unreachable};
+use crate::errors::{damaged, missing, unreachable, unreadable};
 use crate::paths::Part;
 
 /// A segment is read in pieces of about this size, so that it is never held twice.
@@ -51,7 +51,7 @@ impl Round<'_> {
         }
         let reader = Reader::new(Arc::new(HashMap::<BlockKey, Block>::default()));
         reader.pin(self.read_blocks(info, info.directory.range()).await?);
-        let segment = Segment::open(info, &reader).map_err(|error| damaged(&key, error))?;
+        let segment = Segment::open(info, &reader).map_err(|error| unreadable(&key, error))?;
         let read = async |piece: Range<u64>| {
             Ok::<_, Error>((piece.end, self.read_blocks(info, piece).await?))
         };

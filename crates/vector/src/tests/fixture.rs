@@ -14,8 +14,7 @@ pub const METRICS: [Metric; 2] = [Metric::EuclideanSquared, Metric::Cosine];
 type Blocks = HashMap<BlockKey, Block>;
 
 pub fn attribute(dimensions: usize, metric: Metric) -> VectorAttribute {
-    let (name, dimensions) = ("vector".into(), dimensions as u32);
-    VectorAttribute { name, dimensions, precision: Precision::F32, metric }
+    VectorAttribute::new("vector", dimensions as u32, Precision::F32, metric)
 }
 
 pub fn noise(rows: usize, dimensions: usize, seed: u64) -> Vec<Vec<f32>> {

@@ -9,12 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_cluster::ROSTER_KEY;
 use freshet_storage::head::HeadSummary;
+use freshet_storage::log::SEAL_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use super::{Verb, World};
-
-const SEAL_BYTES: usize = 32;
 
 /// What a request is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -199,7 +198,9 @@ impl World {
             (Verb::Get, Some("heads"), _) => Step::HeadMiss,
             (Verb::Put, Some("heads"), _) => self.classify_swap(sender, key, body),
             (Verb::Get, Some("namespaces"), Some("log")) => Step::LogRead,
-            (Verb::Put, Some("namespaces"), Some("log")) if body.len() == SEAL_BYTES => Step::Seal,
+            (Verb::Put, Some("namespaces"), Some("log")) if body.len() as u64 == SEAL_BYTES => {
+                Step::Seal
+            }
             (Verb::Put, Some("namespaces"), Some("log")) => Step::Append,
             (Verb::Get, Some("namespaces"), Some("receipts")) => Step::ReceiptsRead,
             (Verb::Get, Some("namespaces"), _) => Step::Download,

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use freshet_format::envelope::{self, Stored};
 use freshet_simulation::world::{Place, Weather};
+use serde_json::{Value, json};
 
 use super::*;
 
@@ -220,21 +221,49 @@ fn a_call_learns_of_a_new_callee_and_ends_with_its_eviction() {
     });
 }
 
+/// A request of any kind, with extreme or random numbers, and now and then a part of another shape.
+fn garbled_request(random: &dyn Fn() -> u64) -> Value {
+    let pick = |choices: &[Value]| choices[random() as usize % choices.len()].clone();
+    let garble = |sound: Value| match random() % 16 {
+        0 => pick(&[json!(null), json!(-1), json!("Ping"), json!([]), json!({ "Other": sound })]),
+        _ => sound,
+    };
+    let number =
+        || garble(pick(&[0, 1, 2, 255, u32::MAX.into(), u64::MAX, random()].map(Value::from)));
+    let incarnation = || garble(json!({ "admitted": number(), "token": number() }));
+    let change = |_| {
+        let member = json!({
+            "incarnation": incarnation(), "name": garble(json!("")), "address": garble(json!("")),
+            "role": pick(&[json!("Node"), json!("Indexer")]), "weight": number(),
+        });
+        garble(pick(&[
+            json!({ "Admit": member }),
+            json!({ "Evict": { "member": incarnation(), "by": incarnation() } }),
+            json!({ "Weigh": { "member": incarnation(), "weight": number() } }),
+        ]))
+    };
+    garble(pick(&[
+        json!({ "Ping": number() }),
+        json!({ "Inquire": incarnation() }),
+        json!({ "Entrust": Value::from_iter((0..random() % 3).map(change)) }),
+        json!({ "ReadChallenge": number() }),
+    ]))
+}
+
 #[test]
 fn garbled_messages_from_a_peer_never_cause_a_panic() {
     /// Has a request's framing, and any body.
     #[derive(serde::Serialize, serde::Deserialize)]
-    struct Garbled([u8; 32]);
+    struct Garbled(Value);
     impl Stored for Garbled {
         const MAGIC: [u8; 4] = *b"FMRQ";
-        const VERSION: u16 = 1;
     }
     tell(1, async |members| {
         members.start(0..2).await;
         let dice = &members.world.dice;
         let mut replies = BTreeSet::new();
         for _ in 0..20_000 {
-            let body = std::array::from_fn(|_| dice.pick(&[0, 1, 2, 255, dice.bits() as u8]));
+            let body = garbled_request(&|| dice.bits());
             replies.insert(members.cluster(0).handle(envelope::encode(&Garbled(body))).await);
             sleep(ms(1)).await;
         }

@@ -69,7 +69,14 @@ impl Fixture {
         let called = Called { host: host.clone(), secret: SECRET, callee, last_woke };
         server.attach(Process { called, is_ready: Box::new(|| true), node: None });
         let (name, address) = ("callee".into(), server.url());
-        let member = Member { incarnation: ME, name, address, role: Role::Node, weight: 1 };
+        let member = Member {
+            incarnation: ME,
+            name,
+            address,
+            role: Role::Node,
+            weight: 1,
+            unknown: Default::default(),
+        };
         Self {
             peers: Peers::new(host.clone()),
             host,
