@@ -3,7 +3,7 @@ WORKDIR /source
 COPY . .
 RUN --mount=type=cache,target=/usr/local/cargo/registry \
     --mount=type=cache,target=/source/target \
-    cargo build --locked --release -p freshet && cp target/release/freshet /freshet
+    cargo build --locked --release -p freshet --no-default-features && cp target/release/freshet /freshet
 
 FROM debian:bookworm-slim
 # The roots that an HTTPS bucket's certificate is checked against.

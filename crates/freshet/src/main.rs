@@ -5,7 +5,9 @@
 mod adopt;
 mod allocator;
 mod config_file;
+#[cfg(feature = "dev")]
 mod dev;
+#[cfg(feature = "dev")]
 mod emulator;
 mod key;
 mod process;
@@ -26,6 +28,7 @@ struct CommandLine {
 #[derive(Subcommand)]
 enum Command {
     /// Run a whole cluster on this machine.
+    #[cfg(feature = "dev")]
     Dev(dev::Arguments),
     /// Serve the API and own namespaces.
     Node(serve::NodeArguments),
@@ -44,19 +47,25 @@ enum Command {
     /// Make a copy of a cluster's bucket, such as a restored backup, into a cluster of its own.
     Adopt(adopt::Arguments),
     /// Serve a local stand-in for S3, with injectable faults.
+    #[cfg(feature = "dev")]
     Emulator(emulator::Arguments),
     /// Measure a cluster under open-loop load, checking every answer.
+    #[cfg(feature = "bench")]
     Bench(Box<freshet_bench::Arguments>),
 }
 
 fn main() -> anyhow::Result<()> {
+    #[cfg(feature = "dev")]
     freshet_local::die_with_launcher();
     let line = config_file::extend(CommandLine::command(), std::env::args_os().collect())?;
     let command = CommandLine::parse_from(line).command;
     process::raise_open_file_limit();
     match command {
+        #[cfg(feature = "dev")]
         Command::Dev(arguments) => dev::run(arguments),
+        #[cfg(feature = "dev")]
         Command::Emulator(arguments) => emulator::run(arguments),
+        #[cfg(feature = "bench")]
         Command::Bench(arguments) => freshet_bench::run(*arguments, serve::default_cache_memory()),
         Command::Node(arguments) => serve::run_node(arguments),
         Command::Indexer(arguments) => serve::run_indexer(arguments),
