@@ -48,8 +48,8 @@ struct NodeFlags {
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     backlog_limit: Option<u64>,
     /// How long one read of the roster vouches for a node.
-    #[arg(long, value_name = "MS")]
-    lease: Option<u64>,
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    lease: Option<Duration>,
     /// Each node's memory cache. By default the nodes share a quarter of the machine's memory.
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     cache_memory: Option<u64>,
@@ -57,14 +57,14 @@ struct NodeFlags {
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     cache_disk: Option<u64>,
     /// How long an object that is no longer needed stays in the bucket.
-    #[arg(long, value_name = "MS")]
-    grace: Option<u64>,
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    grace: Option<Duration>,
     /// How soon deleted rows leave the bucket.
-    #[arg(long, value_name = "MS")]
-    purge_within: Option<u64>,
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    purge_within: Option<Duration>,
     /// How long a node keeps an idle namespace.
-    #[arg(long, value_name = "MS")]
-    idle_release: Option<u64>,
+    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    idle_release: Option<Duration>,
     /// Any other flags, after `--`.
     #[arg(last = true, value_name = "NODE FLAGS")]
     others: Vec<String>,
@@ -73,13 +73,13 @@ struct NodeFlags {
 impl NodeFlags {
     fn into_arguments(self) -> Vec<String> {
         let named = [
-            ("backlog-limit", self.backlog_limit),
-            ("lease", self.lease),
-            ("cache-memory", self.cache_memory),
-            ("cache-disk", self.cache_disk),
-            ("grace", self.grace),
-            ("purge-within", self.purge_within),
-            ("idle-release", self.idle_release),
+            ("backlog-limit", self.backlog_limit.map(|bytes| bytes.to_string())),
+            ("lease", self.lease.map(units::duration_text)),
+            ("cache-memory", self.cache_memory.map(|bytes| bytes.to_string())),
+            ("cache-disk", self.cache_disk.map(|bytes| bytes.to_string())),
+            ("grace", self.grace.map(units::duration_text)),
+            ("purge-within", self.purge_within.map(units::duration_text)),
+            ("idle-release", self.idle_release.map(units::duration_text)),
         ];
         let given =
             named.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?)));

@@ -1,4 +1,6 @@
-//! Sizes as people write them in flags.
+//! Sizes and durations as people write them in flags.
+
+use std::time::Duration;
 
 /// A number of bytes: plain, or with a unit such as `KB`, `MiB` or `G` (which is `GiB`).
 pub fn bytes(text: &str) -> Result<u64, String> {
@@ -19,9 +21,34 @@ pub fn bytes(text: &str) -> Result<u64, String> {
     Ok((number * base.powi(power as i32 + 1)) as u64)
 }
 
+/// A duration with units, such as `500ms`, `30s` or `1h 30m`. A bare number is milliseconds.
+pub fn duration(text: &str) -> Result<Duration, String> {
+    let refusal = |_| format!("`{text}` is not a duration such as 500ms, 30s, 15m or 1h");
+    match text.parse() {
+        Ok(milliseconds) => Ok(Duration::from_millis(milliseconds)),
+        Err(_) => humantime::parse_duration(text).map_err(refusal),
+    }
+}
+
+/// A duration as [`duration`] reads it.
+pub fn duration_text(duration: Duration) -> String {
+    humantime::format_duration(duration).to_string()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn durations_have_units_or_are_milliseconds() {
+        assert_eq!(duration("1500"), Ok(Duration::from_millis(1500)));
+        assert_eq!(duration("0"), Ok(Duration::ZERO));
+        assert_eq!(duration("1h 30m"), Ok(Duration::from_secs(5400)));
+        assert_eq!(duration(&duration_text(Duration::from_millis(1500))), duration("1.5s"));
+        for wrong in ["", "s", "-1", "1.5", "3 parsecs"] {
+            assert!(duration(wrong).is_err(), "{wrong}");
+        }
+    }
 
     #[test]
     fn sizes_are_plain_numbers_or_have_units() {

@@ -20,7 +20,7 @@ use freshet_server::net::{Server, ServerSettings, Tls};
 pub use indexer::{IndexerArguments, run_indexer};
 pub use node::{NodeArguments, default_cache_memory, run_node};
 
-use crate::process;
+use crate::{process, units};
 
 /// How long a process waits for its bucket at start before it decides that it is misconfigured.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(60);
@@ -73,8 +73,9 @@ struct MemberArguments {
     tls_key: Option<PathBuf>,
     /// How long one read of the roster vouches for a node; with 0, each query waits for a new
     /// read. The process that creates the cluster fixes it; later ones can only trust less.
-    #[arg(long, env = "FRESHET_LEASE", value_name = "MS", default_value_t = 1000)]
-    lease: u64,
+    #[arg(long, env = "FRESHET_LEASE", value_name = "DURATION", value_parser = units::duration)]
+    #[arg(default_value = "1s")]
+    lease: Duration,
     /// Threads for each kind of computation [default: the number of cores].
     #[arg(long, env = "FRESHET_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
@@ -153,7 +154,7 @@ impl MemberArguments {
         tracing::info!(version = env!("CARGO_PKG_VERSION"), name, address, "starting");
         let _ = writeln!(std::io::stdout(), "listening on {}", server.url());
         probe(&host, &bucket).await.with_context(|| format!("cannot use {}", self.bucket))?;
-        let lease = Duration::from_millis(self.lease);
+        let lease = self.lease;
         let config =
             ClusterConfig { name, address, role, weight, lease, may_create: self.create_cluster };
         Ok(Member { host, bucket, server, keys, config })

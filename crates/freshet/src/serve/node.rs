@@ -44,17 +44,17 @@ pub struct NodeArguments {
     #[arg(value_parser = units::bytes)]
     node_backlog_limit: Option<u64>,
     /// How long an object that is no longer needed stays in the bucket.
-    #[arg(long, env = "FRESHET_GRACE", value_name = "MS")]
-    #[arg(default_value_t = milliseconds(Settings::default().grace))]
-    grace: u64,
+    #[arg(long, env = "FRESHET_GRACE", value_name = "DURATION", value_parser = units::duration)]
+    #[arg(default_value = units::duration_text(Settings::default().grace))]
+    grace: Duration,
     /// How soon deleted rows leave the bucket.
-    #[arg(long, env = "FRESHET_PURGE_WITHIN", value_name = "MS")]
-    #[arg(default_value_t = milliseconds(Settings::default().purge_within))]
-    purge_within: u64,
+    #[arg(long, env = "FRESHET_PURGE_WITHIN", value_name = "DURATION", value_parser = units::duration)]
+    #[arg(default_value = units::duration_text(Settings::default().purge_within))]
+    purge_within: Duration,
     /// How long the node keeps a namespace that nobody uses.
-    #[arg(long, env = "FRESHET_IDLE_RELEASE", value_name = "MS")]
-    #[arg(default_value_t = milliseconds(Settings::default().idle_release))]
-    idle_release: u64,
+    #[arg(long, env = "FRESHET_IDLE_RELEASE", value_name = "DURATION", value_parser = units::duration)]
+    #[arg(default_value = units::duration_text(Settings::default().idle_release))]
+    idle_release: Duration,
     /// Past this many open namespaces, the least recently used are released early.
     #[arg(long, env = "FRESHET_MAX_OPEN_NAMESPACES")]
     #[arg(default_value_t = Settings::default().max_open_namespaces)]
@@ -81,10 +81,6 @@ pub struct NodeArguments {
 
 /// Searching is about half of a node's work; the rest is routing, which shedding cannot move.
 const SHED_ABOVE_SHARE: f64 = 0.35;
-
-fn milliseconds(duration: Duration) -> u64 {
-    duration.as_millis() as u64
-}
 
 /// Serves until SIGTERM or Ctrl-C, then hands every namespace over and leaves.
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
@@ -138,9 +134,9 @@ impl NodeArguments {
         Settings {
             backlog_limit_bytes: self.backlog_limit,
             node_backlog_limit_bytes: self.node_backlog_limit.unwrap_or(node_limit),
-            grace: Duration::from_millis(self.grace),
-            purge_within: Duration::from_millis(self.purge_within),
-            idle_release: Duration::from_millis(self.idle_release),
+            grace: self.grace,
+            purge_within: self.purge_within,
+            idle_release: self.idle_release,
             max_open_namespaces: self.max_open_namespaces,
             shed_above_cores: self.shed_above.unwrap_or(usual_shed_above),
             ..usual
