@@ -18,7 +18,9 @@ use freshet_server::Keys;
 use freshet_server::net::{Server, ServerSettings, Tls};
 
 pub use indexer::{IndexerArguments, run_indexer};
-pub use node::{NodeArguments, default_cache_memory, run_node};
+#[cfg(feature = "bench")]
+pub use node::default_cache_memory;
+pub use node::{NodeArguments, run_node};
 
 use crate::{process, units};
 
