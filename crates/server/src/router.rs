@@ -225,8 +225,8 @@ impl Progress {
             }
             Outcome::Unavailable(reason) => reason,
             Outcome::Unsettled(reason) => {
-                self.unsettled = self.changes_state;
-                if self.unsettled && !self.has_key {
+                self.unsettled = self.changes_state && !(self.has_key && planted("forget-doubt"));
+                if self.unsettled && !self.has_key && !planted("resend-without-key") {
                     return Next::Reply(self.give_up(reason));
                 }
                 reason

@@ -67,8 +67,21 @@ impl Client {
         operation: Operation,
         patience: Duration,
     ) -> Attempt<Answer> {
+        self.try_once_under(None, node, namespace, operation, patience).await
+    }
+
+    /// As [`Self::try_once`], perhaps with a key, under which the router resends by itself. The client
+    /// does not, so a refusal that is untrue shows.
+    pub(crate) async fn try_once_under(
+        &self,
+        key: Option<u64>,
+        node: usize,
+        namespace: &str,
+        operation: Operation,
+        patience: Duration,
+    ) -> Attempt<Answer> {
         let began = self.moment();
-        let attempt = self.attempt(node, namespace, &operation, None, patience).await;
+        let attempt = self.attempt(node, namespace, &operation, key, patience).await;
         match &attempt {
             Attempt::Answered(answer) => {
                 self.record(namespace, operation, began, Some(answer.clone()))

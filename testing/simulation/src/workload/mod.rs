@@ -263,7 +263,11 @@ impl Workload {
                 Some(node) => (node, CALM_PATIENCE),
                 None => (self.choose_node(namespace), dice.millis(200..=8_000)),
             };
-            let attempt = client.try_once(node, namespace, operation, patience).await;
+            // Only an upsert is sure to leave a receipt, which stops the router's earlier attempts.
+            let upserts =
+                matches!(&operation, Operation::Write(batch) if !batch.upserts.is_empty());
+            let key = (upserts && dice.chance(0.4)).then(|| client.unique());
+            let attempt = client.try_once_under(key, node, namespace, operation, patience).await;
             return matches!(attempt, Attempt::Answered(_));
         }
         if may_be_left_in_doubt && dice.chance(0.4) {
