@@ -11,7 +11,7 @@ need three things to go wrong within one round trip fall between the two.
 
 `testing/simulation` runs the real node, router and indexer code on one thread and Tokio's paused
 clock. Only sockets, the S3 client and the disk cache's files are replaced. A seed draws a plan
-(`plan.rs`), faults (`faults.rs`) and a workload of JSON requests (`workload.rs`).
+(`plan/`), faults (`faults/`) and a workload of JSON requests (`workload/`).
 
     cargo run -p freshet-simulation -- --seeds 1000            # on all cores
     cargo run -p freshet-simulation -- --first 85 --log debug  # one seed, with its log
@@ -46,48 +46,109 @@ changes no passing run, and the seed passes.
 | Handovers; namespaces shed for load | 37,051; 3,523 |
 | Folds; merges | 123,275; 89,804 |
 
-`scripts/test simulation` runs the first 200 seeds and 100 new ones.
+`scripts/test simulation` runs the first 1,000 seeds and 100 new ones.
 
 In `tests/scenarios`, 256 nodes and 8 indexers that start together agree on the roster after 2.84 s.
 When a quarter of the nodes then lose power, all 256 namespaces answer again within 2.86 s.
 
 ## Can it fail?
 
-`scripts/plant-bugs` puts each bug of `testing/simulation/planted.toml` into a scratch copy and runs
-seeds from 0 until one fails. The first nine are the model's.
+Each bug of `testing/simulation/planted.toml` has a switch point in the product, `planted("name")`, which is the
+constant `false` unless the feature `planted-bugs` is on. The `freshet` program refuses to compile with that feature.
+`scripts/plant-bugs` turns the bugs on in turn, and `scripts/test planted` requires the first 1,000 seeds to catch each.
+They used to be patches of the source's text. Those needed a build each, no test ran them, and any edit nearby disarmed
+them. A test now compares the list with the switch points.
 
-| Bug | Failing seed | Seconds | Shown as |
+The table gives the share of seeds that fail. *Before* is c0fc46b, where faults struck at random times
+(`scripts/plant-bugs --seeds 300 --failures 300`). *After* is with the [aimed faults](#aiming-the-faults) of d7a7ab6
+(`--seeds 1000 --failures 4`). Four failures give a rate only to within a factor of two or so. Any change to the product
+reshuffles the seeds, and a bug that fails 0.7% of them then escapes all 1,000 about once in a thousand changes.
+
+| Bug | Before | After | Seeds until the fourth failure |
 |---|---|---|---|
-| `no-proof` | 12 | 0.2 | not linearizable |
-| `no-quarantine` | 1 | 0.1 | not linearizable |
-| `lease-from-reply` | 12 | 0.2 | not linearizable |
-| `old-roster` | 2 | 0.4 | not linearizable |
-| `no-seal` | 2 | 0.3 | not linearizable |
-| `collect-seals` | 103 | 1.7 | not linearizable |
-| `ack-out-of-order` | 12 | 0.2 | not linearizable |
-| `early-release` | 1 | 0.1 | not linearizable |
-| `claim-while-evicted` | 428 | 5.3 | not linearizable |
-| `publish-overtaken-fold` | 3 | 0.3 | not linearizable |
-| `clean-up-unknown-swap` | 75 | 1.2 | a reply that makes no sense |
-| `publish-without-receipts` | 21 | 0.2 | a duplicate's answer differed |
-| `fold-drops-tombstones` | 971 | 13.9 | not linearizable |
-| `merge-drops-tombstones` | 2168 | 32.4 | not linearizable |
-| `collect-work-in-progress` | 79 | 1.3 | a reply that makes no sense |
-| `collect-successors-segments` | 82 | 1.6 | a reply that makes no sense |
-| `leak-merged-segments` | 9 | 0.8 | garbage |
+| `joined-not-found` | 0 | 0.7% | 600 |
+| `adopt-by-revision` | 0.3% | 0.9% | 456 |
+| `copy-cleans-unknown-swap` | 0.3% | 1.1% | 368 |
+| `reclaim-no-quarantine` | 0 | 1.4% | 280 |
+| `publish-overtaken-fold` | 0.3% | 1.7% | 239 |
+| `collect-seals` | 1.0% | 1.8% | 217 |
+| `clean-up-unknown-swap` | 1.0% | 1.9% | 214 |
+| `forget-doubt` | not run | 1.9% | 208 |
+| `fold-drops-tombstones` | 0 | 2.2% | 186 |
+| `release-serves-through-swap` | 0 | 2.3% | 172 |
+| `delete-unproved` | 0 | 2.4% | 167 |
+| `skipped-write-unproved` | 0 | 2.9% | 139 |
+| `claim-while-evicted` | 0 | 2.9% | 138 |
+| `old-roster` | 1.7% | 3.1% | 130 |
+| `merge-drops-tombstones` | 0 | 3.4% | 117 |
+| `takeover-skips-creation` | 2.3% | 4.0% | 100 |
+| `absent-write-unproved` | 0 | 4.1% | 98 |
+| `ack-out-of-order` | 1.7% | 6.9% | 58 |
+| `no-clock-margin` | 0 | 6.9% | 58 |
+| `lease-from-reply` | 7.3% | 8.0% | 50 |
+| `resend-without-key` | not run | 8.7% | 46 |
+| `handover-serves-through-swap` | 0 | 12% | 34 |
+| `early-release` | 3.0% | 13% | 30 |
+| `collect-successors-segments` | 0.7% | 14% | 28 |
+| `leak-merged-segments` | 19% | 16% | 25 |
+| `no-seal` | 9.3% | 20% | 20 |
+| `copy-no-recheck` | 12% | 29% | 14 |
+| `publish-without-receipts` | 26% | 33% | 12 |
+| `successor-forgets-resends` | not run | 36% | 11 |
+| `no-quarantine` | 14% | 40% | 10 |
+| `collect-work-in-progress` | 4.3% | 40% | 10 |
+| `apply-overtaken-attempt` | not run | 50% | 8 |
+| `delete-drops-tail-receipts` | 21% | 50% | 8 |
+| `no-proof` | 35% | 67% | 6 |
 
-Measured at 85c17f6 with `--threads 16`. The two that drop tombstones take over 900 seeds, so the 300 of an ordinary
-test run would usually miss them.
+One more was tried and is no bug: describing a copy's source without a proof failed none of 1,000 seeds. The
+destination's owner proves its own freshness first, after the request arrived. That roster shows every eviction whose
+quarantine has ended, so it never asks an owner whose successor has acknowledged a write. The source's proof stays, so
+that the source does not depend on its caller for this.
 
-Three were not caught at first:
+In the first version, three bugs were not caught at once:
 
 - `old-roster` survived 600 seeds. A node that is cut off from the bucket cannot claim anything, so
   a stale roster never met a fresh head. The fault that holds back only the roster's replies was
   added, and the bug was changed to the model's form, with no quarantine.
 - `merge-drops-tombstones` survived 1,500, and `fold-drops-tombstones` at least 684. Tiny segments
   are always merged all together, and folds seldom overlapped. Some runs now start from a 1.2 MB
-  row, and some have an 8 KiB backlog limit. Both stay the hardest to find, since the owner's own
+  row, and some have an 8 KiB backlog limit. Both are hard to find, since the owner's own
   snapshot hides the damage until the namespace is opened again.
+
+## Aiming the faults
+
+Three planted stale reads passed 3,000 seeds. Each needs a fault within the few milliseconds of one swap, then a write
+that another node acknowledges, and then a read at the old owner within its lease. More seeds buy such a product of small
+chances very slowly, so each factor is now arranged on purpose.
+
+- **Ambushes** (`faults/ambush.rs`). The bucket and the network say which step a request is: a claim, handover, release,
+  seal, append, roster read and so on (`world/steps.rs`). An ambush catches the next one just before or after it takes effect. It
+  then delays it, fails it, fails its resends too, or kills, pauses, cuts off or replaces its sender.
+- **Probes** (`workload/probes.rs`). Clients write around a fault's victim. After an acknowledgment they at once ask every node that
+  believes that it is the owner, with a read and with a change that is likely to do nothing.
+- **Constant moves** (`faults/moves.rs`). These also rebuild each namespace from the bucket again and again.
+- **Themes** (`plan/themes.rs`). A fifth of the seeds each are about moves, takeovers, lifecycles and indexing, and a fifth are
+  drawn as before, with the new faults among the old. Themed runs go through several namespaces in turn, since one that has
+  four writes in doubt gets only keyed writes from then on.
+- **Bandwidth** (`world/bandwidth.rs`). In half of the runs all of a process's transfers share 4 or 20 MiB/s.
+- **Marks.** `--require-marks` fails unless every step was ambushed on both sides, and some rare outcomes were reached.
+
+What did not work at first:
+
+| Attempt | Result | Why, and the change |
+|---|---|---|
+| Hold only the request that was caught | `ack-out-of-order` failed 4 of 600 seeds | The sender's hedge went round it. Its resends are held too. |
+| Depose owners as often as possible | `reclaim-no-quarantine` failed 0 of 100 takeover seeds | Most likely no node was left to acknowledge a write. With one fault at a time, and a blow that exhausts a step's resends, 21 of 150. |
+| Treat all calls between nodes as one step | `adopt-by-revision` failed 0 of 100 move seeds | Few ambushes lost the reply to a preparation. As a step of its own, with a blow that fails it at once, 17 of 150. |
+| A large segment of 20 rows | `merge-drops-tombstones` failed 2 of 500 seeds | Five hidden rows had it merged too. With 120 rows, 13 of 100 indexing seeds. |
+| Every client with a key resends until it is answered | `forget-doubt` failed 0 of 300 seeds | An untrue refusal was never the last word. Some now believe the first reply. |
+
+The last was one of six further changes, planted afterwards to look for gaps. Two were caught at first sight. Three others still pass 300
+seeds: a router that passes on a 4xx after an attempt in doubt, a proof that holds at the very instant of its expiry, and a
+prepared handover that is kept after a claim. Whether the last can do harm at all is not known.
+
+A seed now costs about 0.4 s of one core, which is about twice what it did. Seeds 0 to 999 and 100,000 to 102,499 pass.
 
 ## The checker
 
@@ -121,12 +182,15 @@ reviewed by someone who had not written it, and two were found too wide and narr
 ## What it does not cover
 
 Threads: tasks interleave only where they wait, so a race between two lines of synchronous code is
-invisible. Large data: namespaces hold a few dozen 4-d rows, so clustering and recall are tested in
+invisible. Large data: namespaces hold at most 240 4-d rows, so clustering and recall are tested in
 `crates/search`. Standby warming needs a 32 MiB segment, and has one staged story but no random
 faults. The network code and the S3 client are left to the tests on real processes.
 
 The time that purging takes: garbage may outlast `purge_within` (2 to 60 s here) by 1,200 s, so runs
 show that it goes, and not that it goes in time.
+
+Bandwidth is limited, but with at most a few megabytes in a namespace no takeover comes near filling a link. A write that its client gave up on
+may take effect at any later time, so the dropping of writes that were held through a pause is not checked here.
 
 Two limits on the workload (603411d) spare the checker: with over two writers, reads are at most
 200 ms apart; and with eight writes in doubt, a namespace is not deleted, restored or backed up again.

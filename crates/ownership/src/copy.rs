@@ -61,9 +61,7 @@ pub(crate) async fn describe(
     let namespace = registry.open(name, Intent { may_claim, may_create: false }, deadline).await?;
     namespace.usage.note_request();
     let state = namespace.read(State::clone)?;
-    if !planted("copy-source-unproved") {
-        namespace.prove(deadline).await?;
-    }
+    namespace.prove(deadline).await?;
     Ok(Description::of(&state.documents.clone().into_live(name)?.snapshot, &state))
 }
 
