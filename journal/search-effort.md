@@ -88,6 +88,10 @@ These were tried by changing constants and a few lines while tuning, and were no
 - That one tail fits all data. On noise it is too light (0.88-0.91). So the tolerance also falls with the square of the share of rows left.
 - That identical rows have a radius of zero. Their centroid is rounded, so they all lie off it in one direction. Ten such clusters agreed exactly, and ended
   a search that had found a third of the copies. They now count for nothing.
+- That a miss under a filter must be the stopping rule's. Far from tight groups of very different sizes (`freshet bench recall --only unequal`), top 1 fell to
+  0.71-0.80, and no change to the rule moved it. Small groups share a cluster and have poor estimates, and the luckiest of those pushed nearer rows off the
+  shortlist. An estimate is now raised by 1.6 deviations, not 0.8, before it may do that: 0.96-0.97 in search alone (2.4 gave 0.99). The shortlist is longer, so a cold top 10 on the passages
+  fetches 23 MB, not 15, in the same rounds. The other figures on this page are from before this change.
 
 ## What it costs
 More than we wanted. The aim was at most 15% of the headline's CPU, of which search is about a third. `search --segments SIZES --samples 60`, mean µs
@@ -100,7 +104,7 @@ over the 17 classes, in three alternating turns:
 | `250000,60000,15000` | 200, 166, 227 | 362, 251, 396 |
 
 So a large namespace's search costs at least half as much again, which would be 17% or more. In `freshet bench headline --scale 0.2 --seconds 10`, nodes took 2.0, 2.3
-and 2.3 cores at db8f05e, and 2.5 and 2.9 after; but that build lacked link-time optimisation and had other changes, so it needs repeating on a quiet machine.
+and 2.3 cores at db8f05e, and 2.5, 2.9 and 3.0 after; but that build lacked link-time optimisation and had other changes, so it needs repeating on a quiet machine.
 Some of the cost buys recall that was not asked for (0.975 in the headline's worst class, from 0.96), because the tolerance cannot tell an answer from a few ordinary clusters
 from an answer of copies. A direct sign of copies would let it be several times looser on distinct rows. The comparison with faiss in
 [vector-codes.md](vector-codes.md) is from before this change. A cold unfiltered query fetches a quarter more (11.8 MB against 9.4, on the largest of those).

@@ -88,7 +88,7 @@ fn search<'a>(
         walk.advance(clusters.max(MIN_FIRST_CLUSTERS), scorer)?;
     }
     while scorer.round.is_complete() && !walks.is_empty() {
-        let (radius, last) = (scorer.shortlist.cutoff().radius, scorer.shortlist.last_estimate());
+        let (last, radius) = (scorer.shortlist.last_estimate(), scorer.shortlist.likely_radius());
         let (mut risk, mut all_sources, mut most_sources) = (0.0, 0.0, 0.0f32);
         for walk in walks.iter_mut() {
             walk.risk = walk.frontier.risk(radius * radius);

@@ -7,8 +7,11 @@
 
 use crate::best::Best;
 
-/// The share of its doubt by which an estimate is raised before it may push other rows out.
-const CAUTION: f32 = 0.5;
+/// How many times its doubt an estimate is raised by before it may push other rows out. The least of
+/// many doubtful estimates is far too low, and must not displace a nearer row whose estimate is good.
+const CAUTION: f32 = 1.0;
+/// The same, when judging how far the answer's last row probably is.
+const LIKELY_CAUTION: f32 = 0.5;
 
 /// How many times its doubt a row is allowed against the answer's first row, when that row's
 /// distance is measured, and when it is the least of many estimates and so probably too low.
@@ -34,6 +37,12 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// The bits of its estimate, raised by so many `doubts`.
+    fn raised(&self, doubts: f32) -> u32 {
+        let estimate = self.estimate.max(f32::MIN_POSITIVE);
+        (estimate + self.slack + doubts * self.doubt * estimate.sqrt()).to_bits()
+    }
+
     /// A key that orders entries by their estimates.
     fn order(&self) -> u32 {
         self.estimate.max(f32::MIN_POSITIVE).to_bits()
@@ -106,15 +115,21 @@ impl Shortlist {
         f32::from_bits(last.order())
     }
 
+    /// How far the answer's last row probably is, or infinity if there are too few rows.
+    pub fn likely_radius(&self) -> f32 {
+        let mut raised = Vec::from_iter(self.entries.iter().map(|it| it.raised(LIKELY_CAUTION)));
+        if raised.len() < self.count {
+            return f32::INFINITY;
+        }
+        radius_of(*raised.select_nth_unstable(self.count - 1).1)
+    }
+
     /// Takes a batch of entries. Whether each stays is unpredictable, so no branch depends on it.
     pub fn extend(&mut self, entries: impl Iterator<Item = Entry>) {
         let start = self.entries.len();
         self.entries.extend(entries);
         keep_admitted(&mut self.entries, start, self.cutoff);
-        self.least.extend(self.entries[start..].iter().map(|entry| {
-            let estimate = entry.estimate.max(f32::MIN_POSITIVE);
-            (estimate + entry.slack + CAUTION * entry.doubt * estimate.sqrt()).to_bits()
-        }));
+        self.least.extend(self.entries[start..].iter().map(|entry| entry.raised(CAUTION)));
         if self.entries.len() > start && self.least.len() >= self.count {
             let (nearer, &mut last, _) = self.least.select_nth_unstable(self.count - 1);
             let first = nearer.iter().copied().fold(last, u32::min);

@@ -138,3 +138,16 @@ fn a_cold_search_among_copies_gives_the_warm_answer() {
         assert_eq!(cold, warm);
     }
 }
+
+#[test]
+fn recall_holds_far_from_tight_groups_of_very_different_sizes() {
+    // Small groups share a cluster, so their estimates are far worse than those of large groups.
+    let (centers, offsets) = (noise(400, 128, 1), noise(30_000, 128, 2));
+    let row = |(row, offset): (usize, &Vec<f32>)| {
+        let group = 400f64.powf((row * 7919 % 30_000) as f64 / 30_000.0) as usize;
+        moved(&centers[group], offset, 0.01)
+    };
+    let vectors = offsets.iter().enumerate().map(row).collect();
+    let fixture = Fixture::new(attribute(128, Metric::EuclideanSquared), vectors, &[22_000, 8000]);
+    assert_recall("tight groups", &fixture, &noise(300, 128, 3));
+}
