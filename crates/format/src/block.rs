@@ -16,6 +16,8 @@ use crate::Damaged;
 pub const HEADER_BYTES: usize = 8;
 
 /// Names an immutable object for ever: random, and never reused for other contents.
+///
+/// In this crate it always stands for the contents, which keep their id when copied to another key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectId(pub u128);
 

@@ -74,7 +74,7 @@ impl Context {
         self.host.detach(async move {
             host.sleep(FORGET_DELAY).await;
             let forget = move || {
-                segments.iter().for_each(|old| cache.forget(old.info().object, &old.blocks()))
+                segments.iter().for_each(|old| cache.forget(old.info().contents, &old.blocks()))
             };
             host.compute(Lane::Background, forget).await;
         });

@@ -220,6 +220,7 @@ mod tests {
     fn mebibytes_read(sizes: &[u64]) -> Vec<u64> {
         let segment = |size: &u64| SegmentInfo {
             object: ObjectId(0),
+            contents: ObjectId(0),
             bytes: size << 20,
             rows: 1,
             tombstones: 0,

@@ -40,7 +40,7 @@ impl Registry {
             self.context.forget(replaced);
         }
         segments.retain(|info| kept.iter().all(|old| old.info() != info));
-        segments.iter().for_each(|info| self.context.cache.hold_back(info.object, info.bytes));
+        segments.iter().for_each(|info| self.context.cache.hold_back(info.contents, info.bytes));
         let mut loader = Loader::new(&self.context, name);
         let bytes = segments.iter().map(|info| info.bytes).fold(0, u64::saturating_add);
         let turn = self.standbys.opening.acquire_many(bytes.min(OPENING_BYTES.into()) as u32).await;

@@ -157,7 +157,7 @@ impl Indexer {
             let key = Part::Segment(info.object).key(name);
             let bytes = self.bucket.get_range(&key, 0..info.bytes).await.map_err(unreachable)?;
             let bytes = bytes.ok_or_else(|| missing(&key))?;
-            let split = move || Block::split(BlockKey { object: info.object, offset: 0 }, &bytes);
+            let split = move || Block::split(BlockKey { object: info.contents, offset: 0 }, &bytes);
             self.host.compute(lane, split).await.map_err(|error| damaged(&key, error))
         };
         let blocks: Vec<_> =

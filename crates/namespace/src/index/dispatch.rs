@@ -75,7 +75,7 @@ impl Namespace {
 
     /// Brings a segment into the caches before any query needs it, so publishing causes no cliff.
     async fn load(&self, info: SegmentInfo, merged: &[ObjectId]) -> Result<Arc<Segment>, Error> {
-        self.context.cache.hold_back(info.object, info.bytes);
+        self.context.cache.hold_back(info.contents, info.bytes);
         let mut loader = Loader::new(&self.context, &self.name);
         let segment = loader.open(&[info], |mut opened, _| Ok(opened.remove(0))).await?;
         loader.warm_claiming(&segment, self.memory_due(merged).await?).await?;
@@ -95,7 +95,7 @@ impl Namespace {
         let mut inputs = self.read(|state| state.documents.segments())?;
         inputs.retain(|segment| merged.contains(&segment.info().object));
         let resident = move |input: &Arc<Segment>| {
-            cache.resident_bytes_of(input.info().object, &input.blocks())
+            cache.resident_bytes_of(input.info().contents, &input.blocks())
         };
         Ok(host.compute(Lane::Write, move || inputs.iter().map(resident).sum()).await)
     }

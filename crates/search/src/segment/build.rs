@@ -75,6 +75,7 @@ pub(super) fn build(
     let directory_block = writer.push(&envelope::encode(&directory));
     let info = SegmentInfo {
         object,
+        contents: object,
         bytes: writer.offset(),
         rows,
         tombstones: directory.tombstones.end().code,

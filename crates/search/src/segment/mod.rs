@@ -35,8 +35,11 @@ use freshet_vector as vector;
 /// What the head records of a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentInfo {
-    /// The object's unique id.
+    /// The object's name in its namespace, which gives its key and decides when it is collected.
     pub object: ObjectId,
+    /// The id of its bytes, which checksums cover and by which its blocks are read and cached.
+    /// A copy of those bytes, in any namespace or bucket, has a new name and the same id.
+    pub contents: ObjectId,
     /// The object's size.
     pub bytes: u64,
     /// Documents, hidden ones included.
@@ -140,11 +143,11 @@ impl Segment {
     /// Reads and checks the directory.
     pub fn open(info: &SegmentInfo, reader: &Reader) -> Result<Arc<Self>, ReadError> {
         ensure(info.directory.range().end == info.bytes, "directory is not the last block")?;
-        let mut directory: Directory = envelope::decode(&reader.get(info.object, info.directory)?)?;
+        let mut directory: Directory = envelope::decode(&reader.get(info.contents, info.directory)?)?;
         directory.check(info)?;
         // Rows take room, so a count that passes this cannot cause a huge allocation.
         ensure(u64::from(info.rows) * 8 <= info.bytes, "more rows than the object can hold")?;
-        let open = |vectors| vector::Index::open(info.object, info.rows, vectors);
+        let open = |vectors| vector::Index::open(info.contents, info.rows, vectors);
         let vectors = directory.vectors.take().map(open).transpose()?;
         let segment = Self { info: info.clone(), directory, vectors };
         let mut blocks = segment.blocks();
@@ -214,7 +217,7 @@ impl Segment {
     }
 
     pub(crate) fn through<'a>(&self, reader: &'a Reader) -> Blocks<'a> {
-        Blocks { object: self.info.object, reader }
+        Blocks { object: self.info.contents, reader }
     }
 }
 

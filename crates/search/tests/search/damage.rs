@@ -65,7 +65,7 @@ fn fuzz(seed: u64, ids: u32, trials: usize) -> usize {
     let infos: Vec<_> = table.snapshot.segments().map(|(it, _)| it.info().clone()).collect();
     let mut keys: Vec<BlockKey> = table.objects.blocks.keys().copied().collect();
     keys.sort();
-    let directories: Vec<_> = infos.iter().map(|info| info.directory.key(info.object)).collect();
+    let directories: Vec<_> = infos.iter().map(|info| info.directory.key(info.contents)).collect();
     exercise(&table, &infos, &mut generator).unwrap();
     for info in &infos {
         table.objects.try_read(|reader| check(&table.schema, info, reader)).unwrap();

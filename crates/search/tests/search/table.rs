@@ -36,7 +36,7 @@ impl Objects {
     }
 
     pub fn put(&mut self, built: &Built) {
-        let start = BlockKey { object: built.info.object, offset: 0 };
+        let start = BlockKey { object: built.info.contents, offset: 0 };
         self.blocks.extend(Block::split(start, &built.bytes).unwrap());
     }
 
@@ -173,7 +173,7 @@ impl Table {
     pub fn fronts(&self) -> Arc<Memory> {
         let in_front = |key: &BlockKey| {
             let mut infos = self.snapshot.segments().map(|(segment, _)| segment.info());
-            let info = infos.find(|info| info.object == key.object);
+            let info = infos.find(|info| info.contents == key.object);
             info.is_some_and(|info| info.front.iter().any(|range| range.contains(&key.offset)))
         };
         let blocks = self.objects.blocks.iter().filter(|(key, _)| in_front(key));

@@ -71,7 +71,7 @@ impl Round<'_> {
         range: Range<u64>,
     ) -> Result<Vec<(BlockKey, Block)>, Error> {
         let key = Part::Segment(info.object).key(self.name);
-        let start = BlockKey { object: info.object, offset: range.start };
+        let start = BlockKey { object: info.contents, offset: range.start };
         let bytes = self.verifier.bucket.get_range(&key, range).await.map_err(unreachable)?;
         let bytes = bytes.ok_or_else(|| missing(&key))?;
         let split = self.verifier.host.compute(Lane::Write, move || Block::split(start, &bytes));
