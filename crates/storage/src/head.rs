@@ -35,6 +35,9 @@ pub struct Head {
     pub owner: Option<Incarnation>,
     /// The epoch of the latest claim.
     pub epoch: Epoch,
+    /// Counts the changes that a request can observe but that are not in the log: creation,
+    /// deletion and copying. A reader that follows the log must reload when it changes.
+    pub generation: Generation,
     /// The log before this is in `contents`.
     pub position: Position,
     /// `None` before the namespace is created and after it is deleted.
@@ -47,6 +50,10 @@ pub struct Head {
     #[serde(flatten)]
     pub unknown: Unknown,
 }
+
+/// See [`Head::generation`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u64);
 
 /// What a head says of an object that holds receipts.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,13 +98,18 @@ pub struct HeadSummary {
     pub epoch: u32,
     /// Whether it has been created, and not deleted since.
     pub exists: bool,
+    /// How often the head has been swapped.
+    pub revision: u64,
+    /// See [`Head::generation`].
+    pub generation: Generation,
 }
 
 impl HeadSummary {
     /// `None` if the bytes are not a head.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let head = Head::decode(bytes).ok()?;
-        Some(Self { owner: head.owner, epoch: head.epoch.0, exists: head.contents.is_some() })
+        let Head { owner, epoch, revision, generation, contents, .. } = head;
+        Some(Self { owner, epoch: epoch.0, exists: contents.is_some(), revision, generation })
     }
 }
 
@@ -115,6 +127,7 @@ impl Head {
             token: 0,
             owner: None,
             epoch,
+            generation: Generation::default(),
             position,
             contents: None,
             receipts: vec![],
@@ -126,6 +139,12 @@ impl Head {
     /// The next revision, so far unchanged.
     pub fn revised(&self, token: u64) -> Self {
         Self { revision: self.revision.wrapping_add(1), token, ..self.clone() }
+    }
+
+    /// Creates, replaces or deletes the namespace, and so starts the next generation.
+    pub fn replace_contents(&mut self, contents: Option<Contents>) {
+        self.contents = contents;
+        self.generation = Generation(self.generation.0.wrapping_add(1));
     }
 
     /// Names `owner`, with the next epoch.

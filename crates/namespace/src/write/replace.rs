@@ -34,7 +34,7 @@ impl Namespace {
     /// first entry, so that a failed first write never leaves an empty namespace behind.
     pub async fn record_creation(&self, saved: &mut SavedHead, live: &Live) -> Result<(), Error> {
         let mut head = self.revise(saved);
-        head.contents = Some(live.contents());
+        head.replace_contents(Some(live.contents()));
         self.swap_head(saved, head).await
     }
 
@@ -120,7 +120,7 @@ impl Namespace {
 
         let mut head = self.revise(&saved);
         head.position = end;
-        head.contents = documents.existing()?.map(Live::contents);
+        head.replace_contents(documents.existing()?.map(Live::contents));
         // Receipts outlive the documents, or a late duplicate would create the namespace again.
         if !receipts.is_empty() {
             let file = self.new_output(Part::Receipts);

@@ -143,7 +143,8 @@ impl Segment {
     /// Reads and checks the directory.
     pub fn open(info: &SegmentInfo, reader: &Reader) -> Result<Arc<Self>, ReadError> {
         ensure(info.directory.range().end == info.bytes, "directory is not the last block")?;
-        let mut directory: Directory = envelope::decode(&reader.get(info.contents, info.directory)?)?;
+        let mut directory: Directory =
+            envelope::decode(&reader.get(info.contents, info.directory)?)?;
         directory.check(info)?;
         // Rows take room, so a count that passes this cannot cause a huge allocation.
         ensure(u64::from(info.rows) * 8 <= info.bytes, "more rows than the object can hold")?;

@@ -212,6 +212,10 @@ impl World {
 
     fn classify_swap(&self, sender: usize, key: &str, body: &[u8]) -> Step {
         let (old, new) = (self.head(key), HeadSummary::decode(body).unwrap_or_default());
+        if new.revision == old.revision + 1 {
+            let least = old.generation.0 + u64::from(new.exists != old.exists);
+            assert!(new.generation.0 >= least, "creation and deletion raise the generation");
+        }
         let Some(owner) = new.owner else { return Step::Release };
         if new.epoch != old.epoch {
             let mut members = self.storage.roster().into_iter().flat_map(|roster| roster.members);
