@@ -163,6 +163,11 @@ impl BlockWriter {
         BlockRef { offset, payload_bytes: payload.len() as u32 }
     }
 
+    /// The name of a record that starts `at` so many bytes into the next block's payload.
+    pub fn record_key(&self, at: usize) -> BlockKey {
+        BlockKey { object: self.object, offset: self.offset() + (HEADER_BYTES + at) as u64 }
+    }
+
     /// Where the next block will start.
     pub fn offset(&self) -> u64 {
         self.bytes.len() as u64

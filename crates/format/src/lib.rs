@@ -12,6 +12,7 @@ mod feature;
 mod reader;
 mod record;
 mod round;
+mod rows;
 
 pub use block::{Block, BlockKey, BlockRef, BlockWriter, HEADER_BYTES, ObjectId};
 pub use encoding::{Kinds, Unknown, lossless, packed};
@@ -20,3 +21,4 @@ pub use feature::Feature;
 pub use reader::{BlockSource, ReadError, Reader, Shelf, Tier};
 pub use record::{Record, RecordRef};
 pub use round::Round;
+pub use rows::{RowLayout, RowRecord, RowTable, RowWriter};

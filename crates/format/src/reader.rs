@@ -5,7 +5,7 @@
 //! it again. Pinned blocks cannot be evicted, so every round makes progress however small the cache.
 
 use std::borrow::Cow;
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -17,6 +17,10 @@ use crate::{
 /// A computation borrows from the shelves of this many objects, which is more than a namespace
 /// usually has segments. It finds the blocks of any others one by one.
 const SHELVES: usize = 12;
+
+/// What a record costs beyond its bytes: to keep track of, and to read if no neighbour is read too.
+const RECORD_COST_BYTES: u64 = 256;
+const READ_COST_BYTES: u64 = 16 << 10;
 
 /// Blocks of one object, by offset. Unlike a cache it never changes, so reading from it takes no
 /// lock and touches no reference count, and the processor can overlap one look-up with the next.
@@ -85,13 +89,14 @@ pub struct Reader {
     pinned: RefCell<HashMap<BlockKey, Block>>,
     missing: RefCell<Vec<(ObjectId, BlockRef)>>,
     missing_records: RefCell<Vec<(ObjectId, RecordRef)>>,
+    missing_cost: Cell<u64>,
 }
 
 impl Reader {
     /// A reader with nothing pinned.
     pub fn new(source: Arc<dyn BlockSource>) -> Self {
-        let (shelves, pinned, missing, missing_records) = Default::default();
-        Self { source, shelves, pinned, missing, missing_records }
+        let (shelves, pinned, missing, missing_records, missing_cost) = Default::default();
+        Self { source, shelves, pinned, missing, missing_records, missing_cost }
     }
 
     /// The block, or else a note that it is missing.
@@ -102,7 +107,11 @@ impl Reader {
     /// As [`Self::get`], but cheaper for a block that is not kept beyond this round.
     pub fn borrow(&self, object: ObjectId, block: BlockRef) -> Result<Cow<'_, Block>, ReadError> {
         self.find(object, block)?.ok_or_else(|| {
-            self.missing.borrow_mut().push((object, block));
+            let mut missing = self.missing.borrow_mut();
+            if missing.last() != Some(&(object, block)) {
+                missing.push((object, block));
+                self.missing_cost.update(|cost| cost + u64::from(block.payload_bytes));
+            }
             ReadError::Missing
         })
     }
@@ -135,7 +144,13 @@ impl Reader {
         place: RecordRef,
     ) -> Result<Record<'_>, ReadError> {
         let Some(record) = self.find_pinned(place.record.key(object)) else {
-            self.missing_records.borrow_mut().push((object, place));
+            let mut missing = self.missing_records.borrow_mut();
+            let is_near =
+                missing.last().is_some_and(|last| (last.0, last.1.block) == (object, place.block));
+            let overhead = if is_near { RECORD_COST_BYTES } else { READ_COST_BYTES };
+            self.missing_cost
+                .update(|cost| cost + overhead + u64::from(place.record.payload_bytes));
+            missing.push((object, place));
             return Err(ReadError::Missing);
         };
         let bytes = 0..record.len();
@@ -162,9 +177,16 @@ impl Reader {
         let _ = self.borrow(object, block);
     }
 
+    /// What has been noted as missing in this round, in bytes, with an allowance for each small
+    /// read. A computation that may want a great deal stops asking once this fills its window.
+    pub fn missing_cost(&self) -> u64 {
+        self.missing_cost.get()
+    }
+
     /// The records to fetch before the next round, sorted, each once. For each, either the record
     /// or its whole block must be [pinned](Self::pin).
     pub fn take_missing_records(&self) -> Vec<(ObjectId, RecordRef)> {
+        self.missing_cost.set(0);
         let mut missing = self.missing_records.take();
         missing.sort_unstable();
         missing.dedup();
@@ -174,6 +196,7 @@ impl Reader {
     /// The blocks to fetch before the next round, sorted, each once. They include the block of
     /// each missing record that has not been [taken](Self::take_missing_records).
     pub fn take_missing(&self) -> Vec<(ObjectId, BlockRef)> {
+        self.missing_cost.set(0);
         let mut missing = self.missing.take();
         let records = self.missing_records.take();
         missing.extend(records.into_iter().map(|(object, place)| (object, place.block)));

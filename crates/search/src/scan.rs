@@ -1,9 +1,9 @@
 //! Scans of a segment that keep their place, so that data larger than memory passes through a
-//! window: of the row store in order of row, and of a column in order of key.
+//! window: of the row table in order of row, and of a column in order of key.
 
 use std::ops::{ControlFlow, Range};
 
-use freshet_format::{Damaged, ReadError, Reader};
+use freshet_format::{Damaged, ReadError, Reader, Round, RowRecord};
 
 use crate::key::Key;
 use crate::segment::column::Column;
@@ -20,34 +20,44 @@ const POSTING_BYTES: u64 = 16;
 pub(crate) struct Window {
     share_bytes: u64,
     consumed_bytes: u64,
+    /// Whether rows have been read since the last round.
+    has_read_rows: bool,
 }
 
 impl Window {
     /// About how many bytes one query's scans ask for in a round.
     pub const BYTES: u64 = 32 << 20;
     /// For a caller that starts afresh in every round, and so must keep everything.
-    pub const UNBOUNDED: Self = Self { share_bytes: u64::MAX, consumed_bytes: 0 };
+    pub const UNBOUNDED: Self =
+        Self { share_bytes: u64::MAX, consumed_bytes: 0, has_read_rows: false };
 
     pub fn shared_by(segments: usize) -> Self {
         let share_bytes = LEAST_SHARE_BYTES.max(Self::BYTES / segments.max(1) as u64);
-        Self { share_bytes, consumed_bytes: 0 }
+        Self { share_bytes, consumed_bytes: 0, has_read_rows: false }
     }
 
     pub fn consume(&mut self, bytes: u64) {
         self.consumed_bytes += bytes;
     }
 
+    /// Rows come alone or with their whole blocks, so only the reader knows how much they pin.
+    pub fn note_rows_read(&mut self) {
+        self.has_read_rows = true;
+    }
+
     /// Between rounds, lets go of pinned blocks if scans have got through enough of them. Some
     /// may have to be fetched again, but only after real progress, so the query still ends.
     pub fn slide(&mut self, reader: &Reader) {
-        if self.consumed_bytes >= self.share_bytes / 2 {
+        let row_bytes =
+            if std::mem::take(&mut self.has_read_rows) { reader.pinned_bytes() } else { 0 };
+        if self.consumed_bytes.max(row_bytes) >= self.share_bytes / 2 {
             self.consumed_bytes = 0;
             reader.unpin_all();
         }
     }
 }
 
-/// Visits chosen rows of the row store.
+/// Visits chosen rows of the row table.
 pub(crate) struct RowScan {
     rows: Vec<u32>,
     done: usize,
@@ -66,32 +76,25 @@ impl RowScan {
         window: &mut Window,
         mut visit: impl FnMut(u32, StoredRow<'_>) -> Result<(), Damaged>,
     ) -> Result<(), ReadError> {
-        let (store, blocks) = (segment.store(), segment.through(reader));
-        while let Some((index, rows)) = self.block_at(segment, self.done) {
-            let block = blocks.get(store.blocks[index]).inspect_err(|_| {
-                let (mut next, mut wanted_bytes) = (self.done, 0);
-                while let Some((index, rows)) = self.block_at(segment, next) {
-                    blocks.want([store.blocks[index]]);
-                    next += rows.len();
-                    wanted_bytes += u64::from(store.blocks[index].payload_bytes);
-                    if wanted_bytes >= window.share_bytes {
-                        break;
-                    }
+        let table = segment.table();
+        let mut runs = table.runs(&self.rows[self.done..]);
+        for run in runs.by_ref() {
+            let cost_before = reader.missing_cost();
+            let visited = table.visit_run(run, RowRecord::Attributes, reader, |row, record| {
+                visit(row, StoredRow(record))
+            });
+            if Round::default().attempt(visited)?.is_none() {
+                let has_room = |_: &_| reader.missing_cost() - cost_before < window.share_bytes;
+                for run in runs.take_while(has_room) {
+                    // Only for the note of what is missing; damage shows again when it is read.
+                    let _ = table.visit_run(run, RowRecord::Attributes, reader, |_, _| Ok(()));
                 }
-            })?;
-            rows.iter().try_for_each(|row| visit(*row, store.row(index, &block, *row)?))?;
-            self.done += rows.len();
-            window.consume(block.len() as u64);
+                return Err(ReadError::Missing);
+            }
+            self.done += run.len();
+            window.note_rows_read();
         }
         Ok(())
-    }
-
-    /// The block that holds the chosen row at `place`, and its chosen rows from that one on.
-    fn block_at(&self, segment: &Segment, place: usize) -> Option<(usize, &[u32])> {
-        let rest = &self.rows[place..];
-        let index = segment.store().block_of(*rest.first()?);
-        let end = segment.store().rows_of(index).end;
-        Some((index, &rest[..rest.iter().take_while(|row| **row < end).count()]))
     }
 }
 

@@ -105,11 +105,6 @@ impl Best {
         self.found.retain(|neighbor| neighbor.distance <= limit);
     }
 
-    /// The rows that may yet be in the answer.
-    pub fn found(&self) -> impl Iterator<Item = &Neighbor> {
-        self.found.iter().filter(|neighbor| neighbor.distance <= self.limit())
-    }
-
     /// The answer, nearest first.
     pub fn take(&mut self) -> Vec<Neighbor> {
         self.prune();

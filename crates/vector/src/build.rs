@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use freshet_format::BlockWriter;
-use freshet_model::{Precision, VectorAttribute};
-use half::f16;
-use half::slice::HalfFloatSliceExt;
+use freshet_model::VectorAttribute;
 use zerocopy::IntoBytes;
 
 use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
@@ -65,7 +63,6 @@ impl<'a> IndexBuilder<'a> {
             starts: vec![0],
             centroids_offset: 0,
             codes_offset: 0,
-            vectors_offset: 0,
         };
         let (mut order, mut centroids) = (Vec::with_capacity(vectors.len()), Vec::new());
         for kmeans::Cluster { mut centroid, rows } in clusters {
@@ -166,24 +163,6 @@ impl<'a> IndexBuilder<'a> {
             });
         }
         (codes, radii)
-    }
-
-    /// Writes the full vectors.
-    pub fn write_vectors(&mut self, writer: &mut BlockWriter) {
-        self.directory.vectors_offset = writer.offset();
-        let (mut floats, mut halves) = (Vec::new(), Vec::new());
-        for rows in self.directory.vectors().ranges() {
-            floats.clear();
-            rows.for_each(|row| floats.extend_from_slice(self.vector(row)));
-            writer.push(match self.directory.precision {
-                Precision::F32 => floats.as_bytes(),
-                Precision::F16 => {
-                    halves.resize(floats.len(), f16::ZERO);
-                    halves.convert_from_f32_slice(&floats);
-                    halves.as_bytes()
-                }
-            });
-        }
     }
 }
 

@@ -1,15 +1,14 @@
 //! The exact scan of a segment's full vectors, a window at a time so that it may exceed memory.
 
-use freshet_format::{ReadError, Reader};
+use freshet_format::{ReadError, Reader, Round, RowRecord};
 
 use crate::Part;
 use crate::best::Best;
 use crate::candidates::{Candidates, list_range};
 use crate::index::Index;
-use freshet_format::Round;
 
 /// One round asks for at most about this many bytes.
-const WINDOW_BYTES: usize = 64 << 20;
+const WINDOW_BYTES: u64 = 64 << 20;
 /// The filter is evaluated on this many rows at a time.
 const STEP_ROWS: u32 = 4096;
 
@@ -18,7 +17,7 @@ const STEP_ROWS: u32 = 4096;
 pub struct ExactScan {
     /// The first row that has not been tested against the filter.
     next_row: u32,
-    /// Candidates before that, whose blocks were missing.
+    /// Candidates before that, whose vectors were missing.
     waiting: Vec<u32>,
 }
 
@@ -34,21 +33,23 @@ impl ExactScan {
         let end = index.directory.rows();
         let mut rows = std::mem::take(&mut self.waiting);
         let resumed = !rows.is_empty();
-        let mut missing_bytes = self.offer(part, index, &rows, best, reader)?;
-        if resumed && missing_bytes == 0 && self.next_row < end {
+        self.offer(part, index, &rows, best, reader)?;
+        if resumed && self.waiting.is_empty() && self.next_row < end {
             reader.unpin_all();
         }
-        while self.next_row < end && missing_bytes < WINDOW_BYTES {
+        while self.next_row < end
+            && (self.waiting.is_empty() || reader.missing_cost() < WINDOW_BYTES)
+        {
             let step = self.next_row..end.min(self.next_row.saturating_add(STEP_ROWS));
             rows.clear();
             list_range(candidates, step.clone(), &mut rows)?;
-            missing_bytes += self.offer(part, index, &rows, best, reader)?;
+            self.offer(part, index, &rows, best, reader)?;
             self.next_row = step.end;
         }
         if self.waiting.is_empty() { Ok(()) } else { Err(ReadError::Missing) }
     }
 
-    /// Offers those of `rows` that are in memory. Returns the size of the blocks that are not.
+    /// Offers those of `rows` that are in memory. The others wait.
     fn offer(
         &mut self,
         part: Part,
@@ -56,22 +57,16 @@ impl ExactScan {
         rows: &[u32],
         best: &mut Best,
         reader: &Reader,
-    ) -> Result<usize, ReadError> {
-        let mut missing_bytes = 0;
+    ) -> Result<(), ReadError> {
         let mut widened = Vec::new();
-        for run in index.vectors.runs(rows) {
-            let Some(block) =
-                Round::default().attempt(index.block(&index.vectors, run[0], reader))?
-            else {
-                missing_bytes += index.vectors.block_of(run[0])?.payload_bytes as usize;
+        for run in index.rows.runs(rows) {
+            let visited = index.rows.visit_run(run, RowRecord::Vector, reader, |row, record| {
+                best.offer(part, row, index.floats(record, &mut widened))
+            });
+            if Round::default().attempt(visited)?.is_none() {
                 self.waiting.extend_from_slice(run);
-                continue;
-            };
-            for &row in run {
-                let vector = index.floats(&block[index.vectors.bytes_of(row)], &mut widened);
-                best.offer(part, row, vector)?;
             }
         }
-        Ok(missing_bytes)
+        Ok(())
     }
 }

@@ -1,17 +1,19 @@
-//! A segment's vector index as it is stored: three strips, of centroids, codes and full vectors.
+//! A segment's vector index as it is stored: two strips, of centroids and of codes. The full
+//! vectors are in the segment's row table.
 //!
 //! Rows are in cluster order. Opening checks everything that later indexing relies on, and the
 //! reader checks each block's size, so no contents can cause a read out of bounds.
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
-use freshet_format::{Block, BlockRef, Damaged, ObjectId, ReadError, Reader};
+use freshet_format::{Block, BlockRef, Damaged, ObjectId, ReadError, Reader, RowRecord, RowTable};
 use freshet_model::{Precision, Vector};
 use half::f16;
 use half::slice::HalfFloatSliceExt;
 use serde::{Deserialize, Serialize};
-use zerocopy::FromBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::MAX_DIMENSIONS;
 use crate::frame::Frame;
@@ -20,8 +22,6 @@ use crate::strip::Strip;
 
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
-/// Small, because a query needs a row or two from each.
-pub const VECTOR_BLOCK_BYTES: usize = 48 << 10;
 
 /// Vectors this short are no larger than their codes, and their codes' errors are far from normally
 /// distributed. This few of them are scanned, which keeps a small search exact.
@@ -46,7 +46,6 @@ pub struct Directory {
     pub(crate) starts: Vec<u32>,
     pub(crate) centroids_offset: u64,
     pub(crate) codes_offset: u64,
-    pub(crate) vectors_offset: u64,
 }
 
 impl Directory {
@@ -87,14 +86,39 @@ impl Directory {
         let row_bytes = self.code_shape().row_bytes();
         Strip::new(self.codes_offset, self.rows(), row_bytes, CODE_BLOCK_BYTES)
     }
+}
 
-    pub(crate) fn vectors(&self) -> Strip {
-        let element_bytes = match self.precision {
+/// The size of a full vector in a row table.
+pub fn stored_bytes(precision: Precision, dimensions: usize) -> usize {
+    dimensions
+        * match precision {
             Precision::F32 => size_of::<f32>(),
             Precision::F16 => size_of::<f16>(),
-        };
-        let row_bytes = self.frame.center.len() * element_bytes;
-        Strip::new(self.vectors_offset, self.rows(), row_bytes, VECTOR_BLOCK_BYTES)
+        }
+}
+
+/// Gives full vectors the form that they have in a row table.
+pub struct VectorEncoder {
+    precision: Precision,
+    halves: Vec<f16>,
+}
+
+impl VectorEncoder {
+    /// For vectors that are stored at `precision`.
+    pub fn new(precision: Precision) -> Self {
+        Self { precision, halves: Vec::new() }
+    }
+
+    /// The stored form of `vector`.
+    pub fn encode<'a>(&'a mut self, vector: &'a [f32]) -> &'a [u8] {
+        match self.precision {
+            Precision::F32 => vector.as_bytes(),
+            Precision::F16 => {
+                self.halves.resize(vector.len(), f16::ZERO);
+                self.halves.convert_from_f32_slice(vector);
+                self.halves.as_bytes()
+            }
+        }
     }
 }
 
@@ -104,18 +128,23 @@ pub struct Index {
     pub(crate) directory: Directory,
     pub(crate) centroids: Strip,
     pub(crate) codes: Strip,
-    pub(crate) vectors: Strip,
+    pub(crate) rows: Arc<RowTable>,
 }
 
 impl Index {
-    /// Checks the directory of a segment with `rows` rows. Reads no block.
-    pub fn open(object: ObjectId, rows: u32, directory: Directory) -> Result<Self, Damaged> {
+    /// Checks the directory of a segment whose full vectors are in `rows`. Reads no block.
+    pub fn open(
+        object: ObjectId,
+        rows: Arc<RowTable>,
+        directory: Directory,
+    ) -> Result<Self, Damaged> {
         let Directory { frame, starts, code_error, inner_radii, outer_radii, .. } = &directory;
         let sound = (1..=MAX_DIMENSIONS).contains(&frame.center.len())
             && frame.center.iter().all(|value| value.is_finite())
             && (0.0..f32::INFINITY).contains(code_error)
             && starts.first() == Some(&0)
-            && starts.last() == Some(&rows)
+            && starts.last() == Some(&rows.rows())
+            && rows.vector_bytes() == stored_bytes(directory.precision, frame.center.len())
             && starts.is_sorted_by(|left, right| left < right)
             && [inner_radii, outer_radii].iter().all(|radii| {
                 radii.len() == starts.len() - 1 && radii.iter().all(|radius| *radius >= 0.0)
@@ -124,23 +153,18 @@ impl Index {
             return Err(Damaged::new("inconsistent vector directory"));
         }
         let (centroids, codes) = (directory.centroids(), directory.codes());
-        Ok(Self { object, centroids, codes, vectors: directory.vectors(), directory })
+        Ok(Self { object, centroids, codes, rows, directory })
     }
 
-    /// Every block but the full vectors, those that queries need most first.
+    /// Its blocks, those that queries need most first.
     pub fn code_blocks(&self) -> Vec<BlockRef> {
         self.centroids.blocks().chain(self.codes.blocks()).collect()
     }
 
-    /// The blocks of full vectors.
-    pub fn vector_blocks(&self) -> Vec<BlockRef> {
-        self.vectors.blocks().collect()
-    }
-
     /// One row's vector, as it was written.
     pub fn vector(&self, row: u32, reader: &Reader) -> Result<Vector, ReadError> {
-        let block = self.block(&self.vectors, row, reader)?;
-        Ok(Vector(self.floats(&block[self.vectors.bytes_of(row)], &mut Vec::new()).into()))
+        let record = self.rows.get(row, RowRecord::Vector, reader)?;
+        Ok(Vector(self.floats(&record, &mut Vec::new()).into()))
     }
 
     pub(crate) fn dimensions(&self) -> usize {
@@ -161,9 +185,9 @@ impl Index {
         reader.borrow(self.object, strip.block_of(row)?)
     }
 
-    /// Views whole rows from a block of full vectors, through `widened` if they are stored narrow.
+    /// Views a full vector's record, through `widened` if it is stored narrow.
     pub(crate) fn floats<'a>(&self, bytes: &'a [u8], widened: &'a mut Vec<f32>) -> &'a [f32] {
-        const ALIGNED: &str = "blocks are aligned, and hold whole elements";
+        const ALIGNED: &str = "records are aligned, and hold whole elements";
         match self.directory.precision {
             Precision::F32 => <[f32]>::ref_from_bytes(bytes).expect(ALIGNED),
             Precision::F16 => {

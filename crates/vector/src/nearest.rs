@@ -144,22 +144,6 @@ impl Nearest {
             };
         }
     }
-
-    /// After [`ReadError::Missing`]: the `(segment, row)`s that wait only for their full vectors,
-    /// and those that are in the answer so far. Empty at earlier stages.
-    pub fn shortlist(&self) -> impl Iterator<Item = (u32, u32)> {
-        let waiting = match &self.stage {
-            Stage::Rerank(rerank) => Some(rerank.waiting()),
-            _ => None,
-        };
-        waiting.into_iter().flat_map(|entries| {
-            let found = self.best.found().filter_map(|neighbor| match neighbor.part {
-                Part::Segment(segment) => Some((segment, neighbor.row)),
-                Part::Chunk(_) => None,
-            });
-            entries.iter().map(|entry| (entry.segment, entry.row)).chain(found)
-        })
-    }
 }
 
 /// The chunks that have candidates.

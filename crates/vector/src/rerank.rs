@@ -1,43 +1,41 @@
 //! Measures the true distances of a shortlist's rows, best estimate first.
 //!
+//! Each row that is measured tightens the bound that the others must meet. So rows on disk are read
+//! in two waves: a few more than the answer has, and then those that the bound still allows. A round
+//! trip to the bucket costs more than any rows that it could spare, so there they are read at once.
+//!
 //! No row is left out for want of room. Thousands of copies make a shortlist of thousands, whose
-//! missing blocks are then asked for a window at a time.
+//! missing rows are then asked for a window at a time.
 
-use std::collections::BTreeSet;
-
-use freshet_format::{ReadError, Reader};
+use freshet_format::{ReadError, Reader, Round, RowRecord, Tier};
 
 use crate::best::Best;
 use crate::index::Index;
 use crate::shortlist::{Cutoff, Entry};
 use crate::{Part, kernels};
-use freshet_format::Round;
 
 /// How many full vectors are loaded from memory together.
 const BATCH_ROWS: usize = 8;
-/// One round asks for at most about this many blocks, and this many more for each row of the answer.
-const MAX_WINDOW_BLOCKS: usize = 2048;
-const MAX_BLOCKS_PER_ROW: usize = 8;
+/// The first wave has this many rows for every two of the answer, and at least this many.
+const FIRST_WAVE_HALVES: usize = 3;
+const MIN_FIRST_WAVE_ROWS: usize = 3;
+/// One round's [cost](Reader::missing_cost) is at most about this, and this much more for each row
+/// of the answer.
+const MAX_WINDOW_BYTES: u64 = 48 << 20;
+const MAX_BYTES_PER_ROW: u64 = 128 << 10;
 
 /// The progress of re-ranking.
 pub struct Rerank {
     entries: Vec<Entry>,
     /// The first entry that has not been tried.
     next: usize,
-    /// Entries before that, whose blocks were missing.
+    /// Entries before that, whose vectors were missing.
     waiting: Vec<Entry>,
-    /// Those blocks, by segment and number.
-    missing: BTreeSet<(u32, usize)>,
 }
 
 impl Rerank {
     pub fn new(entries: Vec<Entry>) -> Self {
-        Self { entries, next: 0, waiting: Vec::new(), missing: BTreeSet::new() }
-    }
-
-    /// The entries whose blocks the last run asked for.
-    pub fn waiting(&self) -> &[Entry] {
-        &self.waiting
+        Self { entries, next: 0, waiting: Vec::new() }
     }
 
     /// Offers `best` every entry that may be in the answer, each once however many rounds it takes.
@@ -47,57 +45,59 @@ impl Rerank {
         best: &mut Best,
         reader: &Reader,
     ) -> Result<(), ReadError> {
-        self.missing.clear();
-        let resumed = std::mem::take(&mut self.waiting);
-        self.offer(&resumed, usize::MAX, index_of, best, reader)?;
-        let mut rest = std::mem::take(&mut self.entries);
-        if !resumed.is_empty() && self.waiting.is_empty() {
-            let cutoff = Cutoff::of_measured(best);
-            rest.drain(..std::mem::take(&mut self.next));
-            rest.retain(|entry| cutoff.admits(entry));
-            if !rest.is_empty() {
-                reader.unpin_all();
-            }
+        let Self { entries, next, waiting } = self;
+        let resumed = std::mem::take(waiting);
+        offer(&resumed, index_of, best, reader, waiting)?;
+        let window = MAX_WINDOW_BYTES + MAX_BYTES_PER_ROW * best.count as u64;
+        // The attributes that came with the vectors will be needed, so they stay if there is room.
+        let is_between_windows = !resumed.is_empty() && waiting.is_empty() && *next < entries.len();
+        if is_between_windows && reader.pinned_bytes() > window / 2 {
+            reader.unpin_all();
         }
-        let window = MAX_WINDOW_BLOCKS + MAX_BLOCKS_PER_ROW * best.count;
-        self.next += self.offer(&rest[self.next..], window, index_of, best, reader)?;
-        self.entries = rest;
-        if self.waiting.is_empty() { Ok(()) } else { Err(ReadError::Missing) }
-    }
 
-    /// Offers those of `entries` that are in memory, until `window` blocks are missing. Returns how
-    /// many it tried.
-    fn offer<'a>(
-        &mut self,
-        entries: &[Entry],
-        window: usize,
-        index_of: impl Fn(u32) -> &'a Index,
-        best: &mut Best,
-        reader: &Reader,
-    ) -> Result<usize, ReadError> {
-        let (mut loaded, mut widened, mut tried) = (Vec::new(), Vec::new(), 0);
-        for batch in entries.chunks(BATCH_ROWS) {
-            if self.missing.len() >= window {
+        let first_wave =
+            (best.count.saturating_mul(FIRST_WAVE_HALVES) / 2).max(MIN_FIRST_WAVE_ROWS);
+        let is_in_bucket =
+            |entry: &Entry| index_of(entry.segment).rows.tier(reader) == Tier::Bucket;
+        while *next < entries.len() && (waiting.is_empty() || reader.missing_cost() < window) {
+            if *next == first_wave && !waiting.is_empty() && !waiting.iter().any(is_in_bucket) {
                 break;
             }
-            tried += batch.len();
-            let cutoff = Cutoff::of_measured(best);
-            for entry in batch.iter().filter(|entry| cutoff.admits(entry)) {
-                let index = index_of(entry.segment);
-                let block = index.block(&index.vectors, entry.row, reader);
-                if let Some(block) = Round::default().attempt(block)? {
-                    kernels::prefetch(&block[index.vectors.bytes_of(entry.row)]);
-                    loaded.push((entry, index, block));
-                } else {
-                    self.missing.insert((entry.segment, index.vectors.block_number(entry.row)));
-                    self.waiting.push(*entry);
-                }
-            }
-            for (entry, index, block) in loaded.drain(..) {
-                let vector = index.floats(&block[index.vectors.bytes_of(entry.row)], &mut widened);
-                best.offer(Part::Segment(entry.segment), entry.row, vector)?;
+            let wave_end = if *next < first_wave { first_wave } else { usize::MAX };
+            let batch = *next..(*next + BATCH_ROWS).min(wave_end).min(entries.len());
+            *next = batch.end;
+            offer(&entries[batch], index_of, best, reader, waiting)?;
+        }
+        if waiting.is_empty() { Ok(()) } else { Err(ReadError::Missing) }
+    }
+}
+
+/// Offers `best` those of `entries` that its bound allows. Those that are missing join `waiting`.
+fn offer<'a>(
+    entries: &[Entry],
+    index_of: impl Fn(u32) -> &'a Index,
+    best: &mut Best,
+    reader: &Reader,
+    waiting: &mut Vec<Entry>,
+) -> Result<(), ReadError> {
+    let mut widened = Vec::new();
+    for batch in entries.chunks(BATCH_ROWS) {
+        let cutoff = Cutoff::of_measured(best);
+        let mut loaded = [const { None }; BATCH_ROWS];
+        for (entry, slot) in batch.iter().filter(|entry| cutoff.admits(entry)).zip(&mut loaded) {
+            let index = index_of(entry.segment);
+            let record = index.rows.get(entry.row, RowRecord::Vector, reader);
+            if let Some(record) = Round::default().attempt(record)? {
+                kernels::prefetch(&record);
+                *slot = Some((entry, index, record));
+            } else {
+                waiting.push(*entry);
             }
         }
-        Ok(tried)
+        for (entry, index, record) in loaded.iter().flatten() {
+            let vector = index.floats(record, &mut widened);
+            best.offer(Part::Segment(entry.segment), entry.row, vector)?;
+        }
     }
+    Ok(())
 }

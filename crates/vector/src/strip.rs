@@ -56,12 +56,6 @@ impl Strip {
         })
     }
 
-    /// Where `row` lies in its block, if whole rows are laid end to end.
-    pub fn bytes_of(&self, row: u32) -> Range<usize> {
-        let start = (row & ((1 << self.shift) - 1)) as usize * self.row_bytes as usize;
-        start..start + self.row_bytes as usize
-    }
-
     /// The rows of each block.
     pub fn ranges(&self) -> impl Iterator<Item = Range<u32>> {
         (0..self.rows).step_by(1 << self.shift).map(|row| self.rows_around(row))

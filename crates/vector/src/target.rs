@@ -90,6 +90,9 @@ impl<'a> Target<'a> {
             let cell = &self.blocks[strip.block_number(run[0])];
             if cell.get().is_none() {
                 let block = self.index.block(strip, run[0], self.reader);
+                if block.is_err() {
+                    self.index.rows.want_location(run[0], self.reader);
+                }
                 let _ = cell.set(Round::default().attempt(block)?);
             }
             match cell.get() {

@@ -90,16 +90,7 @@ impl ByDistance {
         };
         let masks = masks(tail, snapshot)?;
         let parts = Parts { segments: &segments, tail: &as_candidates(&masks) };
-        let found = step(&mut self.nearest, &parts, reader);
-        if matches!(found, Err(ReadError::Missing)) {
-            // The documents come in the same round as the full vectors.
-            for (index, row) in self.nearest.shortlist() {
-                let segment = &live[index as usize].segment;
-                let store = segment.store();
-                segment.through(reader).want([store.blocks[store.block_of(row)]]);
-            }
-        }
-        found
+        step(&mut self.nearest, &parts, reader)
     }
 
     /// While filter data is missing, lets a throwaway search over made-up candidates note the

@@ -2,7 +2,7 @@
 //!
 //! A segment walks the field's column from the right end of the filter's interval until enough
 //! rows match, so a page of an export costs no more than its rows. If few rows match at all, or
-//! the field has no column, it reads the matches from the row store instead.
+//! the field has no column, it reads the matches from the row table instead.
 
 use std::cmp::Ordering;
 use std::ops::{ControlFlow, Range};
@@ -21,7 +21,7 @@ use crate::segment::dictionary::Finder;
 use crate::{Round, bitmap};
 use freshet_vector::{Candidates, Part};
 
-/// Reading a row from the row store costs about as much as walking this many postings.
+/// Reading a row from the row table costs about as much as walking this many postings.
 pub(super) const POSTINGS_PER_ROW_READ: u64 = 32;
 
 #[derive(Clone, Copy)]
@@ -88,7 +88,7 @@ impl ByField {
         Ok(rank(rows).take_while(|ranked| ranked.rank < count).collect())
     }
 
-    /// The first ids of an order by id. The keys are all it takes, so it spares the row store.
+    /// The first ids of an order by id. The keys are all it takes, so it spares the row table.
     pub fn ids(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Id>, ReadError> {
         let (count, id_type) = (self.order.count, scope.snapshot.schema().id);
         let keys = self.merge(scope, reader)?.into_iter().filter_map(|(key, _)| key);

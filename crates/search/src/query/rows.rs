@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use freshet_format::{ReadError, Reader};
+use freshet_format::{ReadError, Reader, RowRecord};
 use freshet_model::{Document, Projection, Row};
 
 use super::Scope;
 use crate::scan::Window;
+use crate::segment::row::StoredRow;
 use crate::{Round, Snapshot};
-use freshet_vector::{Part, VECTOR_BLOCK_BYTES};
+use freshet_vector::Part;
 
 /// Where a row is in a snapshot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,7 +23,7 @@ impl Place {
         Self { part: Part::Segment(segment), row }
     }
 
-    /// The row's document, cut down to `projection`. All its missing blocks are noted at once.
+    /// The row's document, cut down to `projection`. All that is missing of it is noted at once.
     pub fn document(
         self,
         snapshot: &Snapshot,
@@ -33,11 +34,9 @@ impl Place {
         match self.part {
             Part::Segment(index) => {
                 let segment = &snapshot.live_segments()[index as usize].segment;
-                let (store, index) = (segment.store(), segment.store().block_of(self.row));
-                let block = segment.through(reader).borrow(store.blocks[index]);
-                let vector = with_vector.then(|| segment.vector(self.row, reader)).transpose()?;
-                let block = block?;
-                let stored = store.row(index, &block, self.row)?;
+                let vector = with_vector.then(|| segment.vector(self.row, reader));
+                let record = segment.table().get(self.row, RowRecord::Attributes, reader)?;
+                let (vector, stored) = (vector.transpose()?, StoredRow(&record));
                 Ok(Document { vector, ..stored.decode(snapshot.schema(), &projection.attributes)? })
             }
             Part::Chunk(index) => {
@@ -53,26 +52,10 @@ impl Place {
             }
         }
     }
-
-    /// About how many bytes of blocks it takes to read this row, beyond those of `previous`.
-    fn bytes_after(self, previous: Option<Self>, snapshot: &Snapshot, with_vector: bool) -> u64 {
-        let Part::Segment(index) = self.part else { return 0 };
-        let store = snapshot.live_segments()[index as usize].segment.store();
-        let block = store.block_of(self.row);
-        let previous = previous.filter(|previous| previous.part == self.part).map(|it| it.row);
-        let shared = previous.is_some_and(|row| store.rows_of(block).contains(&row));
-        let vector = snapshot.schema().vector.as_ref().filter(|_| with_vector);
-        let vector_bytes = vector.map_or(0, |vector| {
-            let gap = u64::from(self.row - previous.unwrap_or(0));
-            (VECTOR_BLOCK_BYTES as u64)
-                .min(gap * u64::from(vector.dimensions) * size_of::<f32>() as u64)
-        });
-        vector_bytes + if shared { 0 } else { store.blocks[block].payload_bytes.into() }
-    }
 }
 
 /// Reads the documents of some ranked rows, a window at a time: a page of an export lies all over
-/// its segments, and its blocks may be far larger than memory.
+/// its segments, and may be far larger than memory.
 struct Documents {
     /// Those still to read, in order of place, each with its index in the ranking.
     pending: Vec<(Place, usize)>,
@@ -98,20 +81,18 @@ impl Documents {
     ) -> Result<Vec<(usize, Document)>, ReadError> {
         let Scope { snapshot, window, .. } = scope;
         let mut round = Round::default();
-        let (mut previous, mut missing_bytes) = (None, 0);
         for (place, index) in std::mem::take(&mut self.pending) {
-            let before = previous.replace(place);
-            let bytes = || place.bytes_after(before, snapshot, projection.vector);
-            if missing_bytes >= Window::BYTES {
+            if !round.is_complete() && reader.missing_cost() >= Window::BYTES {
                 self.pending.push((place, index));
             } else if let Some(document) =
                 round.attempt(place.document(snapshot, projection, reader))?
             {
                 self.read.push((index, document));
-                window.consume(if self.waited { bytes() } else { 0 });
+                if self.waited {
+                    window.note_rows_read();
+                }
             } else {
                 self.pending.push((place, index));
-                missing_bytes += bytes();
             }
         }
         round.finish().inspect_err(|_| self.waited = true)?;

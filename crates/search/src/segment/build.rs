@@ -3,17 +3,16 @@
 //! The rows are borrowed and columns are inverted one at a time, so little is held beside the
 //! input and the output.
 
-use freshet_format::{BlockWriter, Damaged, Kinds, ObjectId, Unknown, envelope};
+use freshet_format::{BlockWriter, Damaged, Kinds, ObjectId, RowWriter, Unknown, envelope};
 use freshet_model::{Attribute, AttributeId, Schema};
 
 use super::column::Column;
 use super::dictionary::Dictionary;
 use super::row::{Cell, Items, StoredRow};
-use super::store::RowStore;
 use super::{AttributeIndex, Built, Directory, SegmentInfo, ensure, front};
 use crate::key::Key;
 use crate::postings::Postings;
-use freshet_vector::IndexBuilder;
+use freshet_vector::{IndexBuilder, VectorEncoder, stored_bytes};
 
 /// What one entry or one segment says of an id.
 pub(super) struct Version<'a> {
@@ -59,9 +58,10 @@ pub(super) fn build(
     let mut row_numbers = vec![0; order.len()];
     order.iter().zip(0..).for_each(|(by_id, row)| row_numbers[*by_id as usize] = row);
 
-    let store = RowStore::write(order.iter().map(|by_id| stored[*by_id as usize]), &mut writer);
-    index.iter_mut().for_each(|index| index.write_vectors(&mut writer));
+    let in_order = order.iter().map(|&by_id| (stored[by_id as usize], vectors[by_id as usize]));
+    let table = write_rows(schema, in_order, &mut writer);
     let index_offset = writer.offset();
+    let table = table.finish(&mut writer);
     index.iter_mut().for_each(|index| index.write_front(&mut writer));
     let vector_front = index_offset..writer.offset();
     let tombstones = Dictionary::write(&Postings::new(tombstones), &mut writer)?;
@@ -71,7 +71,7 @@ pub(super) fn build(
     let attributes = write_columns(schema, &populated, &stored, &row_numbers, &mut writer)?;
     let vectors = index.map(|index| index.write_back(&mut writer));
 
-    let directory = Directory { rows, logical_bytes, store, ids, tombstones, attributes, vectors };
+    let directory = Directory { rows, logical_bytes, table, ids, tombstones, attributes, vectors };
     let directory_block = writer.push(&envelope::encode(&directory));
     let info = SegmentInfo {
         object,
@@ -85,6 +85,24 @@ pub(super) fn build(
         unknown: Unknown::NONE,
     };
     Ok(Some(Built { info, bytes: writer.finish() }))
+}
+
+/// Writes the row part.
+fn write_rows<'a>(
+    schema: &Schema,
+    rows: impl Iterator<Item = (StoredRow<'a>, &'a [f32])>,
+    writer: &mut BlockWriter,
+) -> RowWriter {
+    let declared = schema.vector.as_ref();
+    let vector_bytes = declared.map_or(0, |it| stored_bytes(it.precision, it.dimensions as usize));
+    let mut encoder = declared.map(|declared| VectorEncoder::new(declared.precision));
+    let mut table = RowWriter::new(vector_bytes as u32, writer);
+    for (row, vector) in rows {
+        let vector = encoder.as_mut().map_or(&[][..], |encoder| encoder.encode(vector));
+        table.push(vector, row.0, writer);
+    }
+    table.flush(writer);
+    table
 }
 
 /// Checks `rows` against the schema. Gives the attributes that any holds, and their logical size.

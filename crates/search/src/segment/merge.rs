@@ -3,10 +3,11 @@
 //! A hidden row leaves no tombstone behind, since whatever hid it is newer than the output, or
 //! in it, and hides the same id in older segments too.
 
-use freshet_format::{Block, ObjectId, ReadError, Reader};
+use freshet_format::{Block, ObjectId, ReadError, Reader, RowRecord};
 use freshet_model::Schema;
 
 use super::build::{Version, build, survey};
+use super::row::StoredRow;
 use super::{Built, Segment, SegmentInfo, ensure};
 use crate::{Hidden, Round, fit};
 use freshet_vector::AllVectors;
@@ -41,6 +42,7 @@ pub fn check(schema: &Schema, info: &SegmentInfo, reader: &Reader) -> Result<(),
     let nothing_hidden = Hidden::default();
     let input = Input::load(schema, info, &nothing_hidden, reader)?;
     input.segment.through(reader).get_all(&input.segment.blocks())?;
+    input.segment.table().check(reader)?;
     let mut versions = Vec::new();
     input.list_tombstones(schema, &mut versions)?;
     input.list_rows(schema, &mut versions)?;
@@ -68,7 +70,7 @@ impl<'a> Input<'a> {
         reader: &Reader,
     ) -> Result<Self, ReadError> {
         let segment = Segment::open(info, reader)?;
-        let rows = segment.through(reader).get_all(&segment.store().blocks);
+        let rows = segment.through(reader).get_all(&Vec::from_iter(segment.table().blocks()));
         let tombstones = segment.through(reader).get_all(&segment.tombstones().pages);
         let vectors = match schema.vector {
             Some(_) => Some(segment.vectors()?.all_vectors(reader)?),
@@ -100,19 +102,19 @@ impl<'a> Input<'a> {
     ) -> Result<(), ReadError> {
         let dimensions = schema.vector.as_ref().map_or(0, |vector| vector.dimensions as usize);
         let mut vectors = self.vectors.iter().flat_map(AllVectors::iter);
-        let store = self.segment.store();
-        for (index, block) in self.rows.iter().enumerate() {
-            for row in store.rows_of(index) {
-                let vector = vectors.next().unwrap_or_default();
-                if self.hidden.contains(row) {
-                    continue;
-                }
-                let fits = vector.len() == dimensions && fit::all_finite(vector);
-                ensure(fits, "vector does not fit the schema")?;
-                let stored = store.row(index, block, row)?;
-                let id = stored.id_key(schema)?;
-                versions.push(Version { id, document: Some((stored, vector)) });
+        let (table, blocks) = (self.segment.table(), self.rows.iter().enumerate());
+        let records =
+            blocks.flat_map(|(at, block)| table.records(at, block, RowRecord::Attributes));
+        for (record, row) in records.zip(0..) {
+            let vector = vectors.next().unwrap_or_default();
+            if self.hidden.contains(row) {
+                continue;
             }
+            let fits = vector.len() == dimensions && fit::all_finite(vector);
+            ensure(fits, "vector does not fit the schema")?;
+            let stored = StoredRow(record?);
+            let id = stored.id_key(schema)?;
+            versions.push(Version { id, document: Some((stored, vector)) });
         }
         Ok(())
     }

@@ -12,14 +12,14 @@ mod fold;
 mod front;
 mod merge;
 pub(crate) mod row;
-mod store;
 
-use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_format::envelope::{self, Stored};
-use freshet_format::{Block, BlockRef, Damaged, Kinds, ObjectId, ReadError, Reader, Unknown};
+use freshet_format::{
+    Block, BlockRef, Damaged, Kinds, ObjectId, ReadError, Reader, RowLayout, RowTable, Unknown,
+};
 use freshet_model::{AttributeId, Field, Vector};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable};
@@ -28,7 +28,6 @@ use self::column::{Column, Shape};
 use self::dictionary::Dictionary;
 pub use self::fold::fold;
 pub use self::merge::{check, merge};
-use self::store::RowStore;
 use crate::Round;
 use freshet_vector as vector;
 
@@ -83,7 +82,8 @@ pub struct Built {
 struct Directory {
     rows: u32,
     logical_bytes: u64,
-    store: RowStore,
+    /// Taken out when the segment is opened.
+    table: RowLayout,
     ids: Column,
     tombstones: Dictionary,
     /// The attributes that some row holds, ascending. All others are null throughout.
@@ -104,7 +104,6 @@ impl Stored for Directory {
 
 impl Directory {
     fn check(&self, info: &SegmentInfo) -> Result<(), Damaged> {
-        self.store.check(self.rows)?;
         self.tombstones.check()?;
         self.ids.check(self.rows)?;
         self.columns().try_for_each(|column| column.check(self.rows))?;
@@ -128,7 +127,7 @@ pub(crate) enum Access<'a> {
     /// No row holds it.
     Null,
     Column(&'a Column),
-    /// It was not filterable when the segment was built, so only the row store has it.
+    /// It was not filterable when the segment was built, so only the row table has it.
     Rows,
 }
 
@@ -136,6 +135,7 @@ pub(crate) enum Access<'a> {
 pub struct Segment {
     info: SegmentInfo,
     directory: Directory,
+    table: Arc<RowTable>,
     vectors: Option<vector::Index>,
 }
 
@@ -148,9 +148,11 @@ impl Segment {
         directory.check(info)?;
         // Rows take room, so a count that passes this cannot cause a huge allocation.
         ensure(u64::from(info.rows) * 8 <= info.bytes, "more rows than the object can hold")?;
-        let open = |vectors| vector::Index::open(info.contents, info.rows, vectors);
+        let layout = std::mem::take(&mut directory.table);
+        let table = Arc::new(RowTable::open(info.contents, info.rows, layout)?);
+        let open = |vectors| vector::Index::open(info.contents, table.clone(), vectors);
         let vectors = directory.vectors.take().map(open).transpose()?;
-        let segment = Self { info: info.clone(), directory, vectors };
+        let segment = Self { info: info.clone(), directory, table, vectors };
         let mut blocks = segment.blocks();
         blocks.sort_unstable();
         let apart = blocks.is_sorted_by(|left, right| left.range().end <= right.offset);
@@ -172,8 +174,7 @@ impl Segment {
             blocks.extend(column.lookup_blocks().chain(column.bitmap_blocks()));
         }
         blocks.extend(&directory.tombstones.pages);
-        blocks.extend(&directory.store.blocks);
-        blocks.extend(self.vectors.iter().flat_map(vector::Index::vector_blocks));
+        blocks.extend(self.table.pages().chain(self.table.blocks()));
         blocks
     }
 
@@ -185,8 +186,8 @@ impl Segment {
         self.directory.logical_bytes
     }
 
-    pub(crate) fn store(&self) -> &RowStore {
-        &self.directory.store
+    pub(crate) fn table(&self) -> &RowTable {
+        &self.table
     }
 
     pub(crate) fn ids(&self) -> &Column {
@@ -229,11 +230,7 @@ pub(crate) struct Blocks<'a> {
     reader: &'a Reader,
 }
 
-impl<'a> Blocks<'a> {
-    pub fn borrow(self, block: BlockRef) -> Result<Cow<'a, Block>, ReadError> {
-        self.reader.borrow(self.object, block)
-    }
-
+impl Blocks<'_> {
     pub fn get(self, block: BlockRef) -> Result<Block, ReadError> {
         self.reader.get(self.object, block)
     }

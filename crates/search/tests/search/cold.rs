@@ -164,12 +164,22 @@ fn a_scan_of_an_attribute_made_filterable_later_goes_window_by_window() {
 
 #[test]
 fn a_long_page_of_whole_documents_goes_window_by_window() {
+    let attributes = vec![attribute(ScalarType::String, false, false)];
+    let mut table = Table::new(Schema::new(ScalarType::Uint, None, attributes));
+    let text = Value::Scalar(Scalar::String("a".repeat(6000).into()));
+    let document = |number: u64| {
+        let attributes = vec![(AttributeId(0), text.clone())];
+        Document { id: Id(Scalar::Uint(number)), vector: None, attributes }
+    };
+    table.write((0..12_000).map(document).collect(), Vec::new());
+    table.fold_all();
+
     let ranking = Ranking::Field { field: Field::Id, descending: false };
-    let projection = Projection { vector: true, attributes: vec![AttributeId(2)] };
+    let projection = Projection { vector: false, attributes: vec![AttributeId(0)] };
     let output = Output::Rows { ranking, offset: 0, limit: 10_000, projection };
     let query = Query { filter: None, output };
-    let (answer, fetches) = LARGE.query_from(LARGE.fronts(), &query);
-    crate::oracle::check(&LARGE.schema, &LARGE.documents, &query, &answer);
+    let (answer, fetches) = table.query_from(table.fronts(), &query);
+    crate::oracle::check(&table.schema, &table.documents, &query, &answer);
     assert!(fetches.bytes > 50 << 20 && fetches.largest_round_bytes < 40 << 20, "{fetches:?}");
     assert!(fetches.rounds <= 4, "{fetches:?}");
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use freshet_format::{Block, BlockKey, Damaged, ObjectId, ReadError, Reader, encoding};
+use freshet_format::{Block, BlockKey, Damaged, ObjectId, ReadError, Reader, RecordRef, encoding};
 use freshet_model::{Answer, Changes, Document, Id, Query, Schema};
 use freshet_search::{Built, Chunk, Search, Segment, SegmentInfo, Snapshot, fold, merge};
 
@@ -55,10 +55,19 @@ impl Objects {
                 Err(ReadError::Unsupported(error)) => return Err(Damaged::new(error)),
                 Err(ReadError::Missing) => {}
             }
-            let missing = reader.take_missing();
-            assert!(!missing.is_empty(), "stopped without saying what is missing");
+            let (records, missing) = (reader.take_missing_records(), reader.take_missing());
+            assert!(records.len() + missing.len() > 0, "stopped without saying what is missing");
             assert!(fetches.rounds < MOST_ROUNDS, "no progress");
             let mut bytes = 0;
+            for (object, RecordRef { block, record }) in records {
+                let found = self.blocks.get(&block.key(object));
+                let start = (record.offset - block.offset) as usize;
+                let found =
+                    found.and_then(|it| it.get(start..start + record.payload_bytes as usize));
+                let found = found.ok_or_else(|| Damaged::new("no such record"))?;
+                bytes += found.len();
+                reader.pin([(record.key(object), Block::copy_of(found))]);
+            }
             for (object, block) in missing {
                 let key = block.key(object);
                 let found = self.blocks.get(&key).ok_or_else(|| Damaged::new("no such block"))?;

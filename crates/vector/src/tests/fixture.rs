@@ -2,7 +2,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use freshet_format::{Block, BlockKey, BlockWriter, ObjectId, ReadError, Reader};
+use freshet_format::{
+    Block, BlockKey, BlockWriter, ObjectId, ReadError, Reader, RowTable, RowWriter,
+};
 use freshet_model::{Metric, Precision, Vector, VectorAttribute};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -94,12 +96,20 @@ impl Fixture {
             let mut builder = IndexBuilder::new(&attribute, &inputs, 7);
             let positions = builder.order().iter().map(|&input| start + input as usize).collect();
             let mut writer = BlockWriter::new(object);
+            let vector_bytes = stored_bytes(attribute.precision, attribute.dimensions as usize);
+            let mut table = RowWriter::new(vector_bytes as u32, &writer);
+            let mut encoder = VectorEncoder::new(attribute.precision);
+            for &input in builder.order() {
+                table.push(encoder.encode(inputs[input as usize]), &[], &mut writer);
+            }
+            table.flush(&mut writer);
+            let index_offset = writer.offset();
+            let table = RowTable::open(object, *rows as u32, table.finish(&mut writer)).unwrap();
             builder.write_front(&mut writer);
-            let front = writer.offset();
-            builder.write_vectors(&mut writer);
-            let index = Index::open(object, *rows as u32, builder.write_back(&mut writer)).unwrap();
+            let front = index_offset..writer.offset();
+            let index = Index::open(object, table.into(), builder.write_back(&mut writer)).unwrap();
             let written = Block::split(BlockKey { object, offset: 0 }, &writer.finish()).unwrap();
-            fronts.extend(written.iter().filter(|(key, _)| key.offset < front).cloned());
+            fronts.extend(written.iter().filter(|(key, _)| front.contains(&key.offset)).cloned());
             blocks.extend(written);
             segments.push((index, positions));
             start += rows;

@@ -26,7 +26,10 @@ fn vectors_come_back_as_they_were_written() {
         assert!(index.all_vectors(&reader).unwrap().iter().flatten().eq(&expected));
         assert_eq!(*index.vector(2999, &reader).unwrap().0, expected[2999 * 33..]);
         assert!(index.vector(3000, &reader).is_err());
-        assert_eq!(index.code_blocks().len() + index.vector_blocks().len(), fixture.blocks.len());
+        assert_eq!(
+            index.code_blocks().len() + index.rows.blocks().chain(index.rows.pages()).count(),
+            fixture.blocks.len()
+        );
     }
 }
 
@@ -76,6 +79,8 @@ fn blocks_of_garbage_never_cause_a_panic() {
     let mut fixture = topics_in_one_segment(3000, 20);
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     let mut keys: Vec<_> = fixture.blocks.keys().copied().collect();
+    // A search that has every block of rows reads none of the pages that locate them.
+    keys.retain(|key| fixture.segments[0].0.rows.pages().all(|page| page.offset != key.offset));
     keys.sort();
     for (key, trial) in keys.into_iter().flat_map(|key| (0..8).map(move |trial| (key, trial))) {
         let mut blocks = (*fixture.blocks).clone();
@@ -93,15 +98,18 @@ fn blocks_of_garbage_never_cause_a_panic() {
 #[test]
 fn an_inconsistent_directory_is_refused() {
     let fixture = topics_in_one_segment(3000, 20);
-    let open = |rows, change: &dyn Fn(&mut crate::Directory)| {
+    let shorter = topics_in_one_segment(2999, 20);
+    let narrower = topics_in_one_segment(3000, 19);
+    let open = |rows_of: &Fixture, change: &dyn Fn(&mut crate::Directory)| {
         let mut directory = fixture.segments[0].0.directory.clone();
         change(&mut directory);
-        Index::open(ObjectId(0), rows, directory).is_ok()
+        Index::open(ObjectId(0), rows_of.segments[0].0.rows.clone(), directory).is_ok()
     };
-    assert!(open(3000, &|_| {}));
-    assert!(!open(2999, &|_| {}));
-    assert!(!open(3000, &|directory| directory.starts.swap(1, 2)));
-    assert!(!open(3000, &|directory| directory.starts.clear()));
-    assert!(!open(3000, &|directory| directory.frame.center.clear()));
-    assert!(!open(3000, &|directory| directory.frame.center[0] = f32::NAN));
+    assert!(open(&fixture, &|_| {}));
+    assert!(!open(&shorter, &|_| {}));
+    assert!(!open(&narrower, &|_| {}));
+    assert!(!open(&fixture, &|directory| directory.starts.swap(1, 2)));
+    assert!(!open(&fixture, &|directory| directory.starts.clear()));
+    assert!(!open(&fixture, &|directory| directory.frame.center.clear()));
+    assert!(!open(&fixture, &|directory| directory.frame.center[0] = f32::NAN));
 }

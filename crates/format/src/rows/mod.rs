@@ -1,0 +1,323 @@
+//! The row table: each row's full vector and its attributes, side by side as two [records](Record).
+//!
+//! A query needs a few dozen rows from all over a segment. If their blocks are in memory it borrows
+//! them, and otherwise it asks for just their records. Since the two records of a row are
+//! neighbours, one read brings both. `docs/formats.md` has the layout.
+//!
+//! A block starts with the *ends* of its rows. The same numbers are repeated in small pages among
+//! the segment's indexes, so that a row can be located without its block.
+
+#[cfg(test)]
+mod tests;
+mod write;
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::FromBytes;
+
+pub use self::write::RowWriter;
+use crate::{
+    Block, BlockRef, Damaged, HEADER_BYTES, ObjectId, ReadError, Reader, Record, RecordRef, Round,
+    Tier,
+};
+
+/// A page has the ends of this many rows, after the end of the row before them.
+const PAGE_ROWS: u32 = 2048;
+const END_BYTES: usize = size_of::<u32>();
+/// Rows start at multiples of this, so that a vector can be viewed where it lies.
+const ROW_ALIGNMENT: usize = align_of::<f32>();
+
+/// A block is asked for whole if at least one part in this many of it is wanted.
+const WHOLE_BLOCK_DIVISOR: usize = 4;
+/// A missing vector's attributes are asked for with it, in case the row is returned, if they are
+/// no larger than this. Reading so much more costs less than a second read would.
+const MAX_ADJOINED_DISK_BYTES: usize = 4 << 10;
+const MAX_ADJOINED_BUCKET_BYTES: usize = 256 << 10;
+
+/// One of a row's two records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RowRecord {
+    /// Its full vector.
+    Vector,
+    /// Its id and attributes.
+    Attributes,
+}
+
+/// What a directory says of a row table: an entry for each block, and nothing for each row.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RowLayout {
+    /// The size of every vector. If it is zero, rows have no such record.
+    vector_bytes: u32,
+    /// Each block's first row, and then the number of rows.
+    first_rows: Vec<u32>,
+    /// Where each block starts, and then where the last one ends.
+    offsets: Vec<u64>,
+    /// Where the first page of ends starts.
+    ends_offset: u64,
+}
+
+/// One segment's rows.
+#[derive(Debug)]
+pub struct RowTable {
+    object: ObjectId,
+    layout: RowLayout,
+}
+
+impl RowTable {
+    /// Checks the layout of a table of `rows` rows. Reads no block.
+    pub fn open(object: ObjectId, rows: u32, layout: RowLayout) -> Result<Self, Damaged> {
+        let RowLayout { first_rows, offsets, .. } = &layout;
+        let sizes = HEADER_BYTES as u64..=u64::from(u32::MAX);
+        let sound = first_rows.first() == Some(&0)
+            && first_rows.last() == Some(&rows)
+            && first_rows.is_sorted_by(|left, right| left < right)
+            && offsets.len() == first_rows.len()
+            && offsets.is_sorted_by(|left, right| sizes.contains(&right.saturating_sub(*left)));
+        if sound {
+            Ok(Self { object, layout })
+        } else {
+            Err(Damaged::new("inconsistent row table"))
+        }
+    }
+
+    /// How many rows it has.
+    pub fn rows(&self) -> u32 {
+        self.layout.first_rows[self.layout.first_rows.len() - 1]
+    }
+
+    /// The size of each row's vector.
+    pub fn vector_bytes(&self) -> usize {
+        self.layout.vector_bytes as usize
+    }
+
+    /// Where its rows are to be had.
+    pub fn tier(&self, reader: &Reader) -> Tier {
+        reader.tier(self.object, self.layout.offsets[0])
+    }
+
+    /// The blocks of rows, in order.
+    pub fn blocks(&self) -> impl ExactSizeIterator<Item = BlockRef> {
+        (0..self.layout.offsets.len() - 1).map(|number| self.block(number))
+    }
+
+    /// The pages that locate rows, in order.
+    pub fn pages(&self) -> impl Iterator<Item = BlockRef> {
+        (0..self.rows()).step_by(PAGE_ROWS as usize).map(|row| self.page_of(row))
+    }
+
+    /// Notes that `row` is likely to be read two rounds from now, so that it can be located by then.
+    pub fn want_location(&self, row: u32, reader: &Reader) {
+        reader.want(self.object, self.page_of(row));
+    }
+
+    /// One record of `row`.
+    pub fn get<'r>(
+        &self,
+        row: u32,
+        record: RowRecord,
+        reader: &'r Reader,
+    ) -> Result<Record<'r>, ReadError> {
+        let number = self.block_number(row)?;
+        match reader.find(self.object, self.block(number))? {
+            Some(block) => {
+                let bytes = self.locate_in_block(number, &block, row, record)?;
+                Ok(Record::new(block, bytes)?)
+            }
+            None => self.get_alone(number, row, record, reader),
+        }
+    }
+
+    /// Cuts ascending `rows` into the runs that share a block.
+    pub fn runs<'a>(&self, mut rows: &'a [u32]) -> impl Iterator<Item = &'a [u32]> {
+        std::iter::from_fn(move || {
+            let first_rows = &self.layout.first_rows;
+            let first = *rows.first()?;
+            let end = first_rows.get(first_rows.partition_point(|&start| start <= first));
+            let length = rows.iter().take_while(|&row| end.is_none_or(|end| row < end)).count();
+            rows.split_off(..length)
+        })
+    }
+
+    /// Visits a record of every row in one of the [runs](Self::runs), or of none if any is missing.
+    pub fn visit_run(
+        &self,
+        run: &[u32],
+        record: RowRecord,
+        reader: &Reader,
+        mut visit: impl FnMut(u32, &[u8]) -> Result<(), Damaged>,
+    ) -> Result<(), ReadError> {
+        let number = self.block_number(run[0])?;
+        let block = if self.is_worth_reading_whole(number, run.len(), record) {
+            Some(reader.borrow(self.object, self.block(number))?)
+        } else {
+            reader.find(self.object, self.block(number))?
+        };
+        if let Some(block) = block {
+            for &row in run {
+                visit(row, &block[self.locate_in_block(number, &block, row, record)?])?;
+            }
+            return Ok(());
+        }
+        let (mut round, mut records) = (Round::default(), Vec::new());
+        for &row in run {
+            records.extend(round.attempt(self.get_alone(number, row, record, reader))?);
+        }
+        round.finish()?;
+        Ok(run.iter().zip(records).try_for_each(|(&row, record)| visit(row, &record))?)
+    }
+
+    /// A record of each row in `block`, which is the one at `number` among [`Self::blocks`].
+    pub fn records<'a>(
+        &self,
+        number: usize,
+        block: &'a Block,
+        record: RowRecord,
+    ) -> impl Iterator<Item = Result<&'a [u8], Damaged>> {
+        let rows = self.rows_of(number);
+        rows.map(move |row| Ok(&block[self.locate_in_block(number, block, row, record)?]))
+    }
+
+    /// Checks that every record would read the same alone as it does in its block.
+    pub fn check(&self, reader: &Reader) -> Result<(), ReadError> {
+        let kinds = [RowRecord::Attributes, RowRecord::Vector];
+        for (number, place) in self.blocks().enumerate() {
+            let block = reader.borrow(self.object, place)?;
+            for row in self.rows_of(number) {
+                let extent = self.locate_by_page(number, row, reader)?;
+                for &record in &kinds[..1 + usize::from(self.vector_bytes() > 0)] {
+                    let bytes = self.locate_in_block(number, &block, row, record)?;
+                    if bytes != self.record_in(number, extent.clone(), record)? {
+                        return Err(Damaged::new("a row is not where its page says").into());
+                    }
+                    let key = RecordRef::within(place, bytes.clone())?.record.key(self.object);
+                    Block::split(key, &block[bytes.start - HEADER_BYTES..bytes.end])?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads a record whose block is not at hand.
+    fn get_alone<'r>(
+        &self,
+        number: usize,
+        row: u32,
+        record: RowRecord,
+        reader: &'r Reader,
+    ) -> Result<Record<'r>, ReadError> {
+        let extent = self.locate_by_page(number, row, reader)?;
+        let place = |record| {
+            RecordRef::within(self.block(number), self.record_in(number, extent.clone(), record)?)
+        };
+        let found = reader.record_alone(self.object, place(record)?);
+        if found.is_err() && record == RowRecord::Vector {
+            let attributes = place(RowRecord::Attributes)?;
+            let bytes = attributes.record.payload_bytes as usize;
+            if bytes <= MAX_ADJOINED_DISK_BYTES
+                || (bytes <= MAX_ADJOINED_BUCKET_BYTES && self.tier(reader) == Tier::Bucket)
+            {
+                let _ = reader.record_alone(self.object, attributes);
+            }
+        }
+        found
+    }
+
+    fn is_worth_reading_whole(&self, number: usize, rows: usize, record: RowRecord) -> bool {
+        let block_bytes = self.block(number).payload_bytes as usize;
+        let row_bytes = block_bytes / self.rows_of(number).len();
+        let record_bytes = match record {
+            RowRecord::Vector => self.vector_bytes() + HEADER_BYTES,
+            RowRecord::Attributes => row_bytes.saturating_sub(self.vector_bytes()),
+        };
+        rows.saturating_mul(record_bytes).saturating_mul(WHOLE_BLOCK_DIVISOR) >= block_bytes
+    }
+
+    #[inline]
+    fn block_number(&self, row: u32) -> Result<usize, Damaged> {
+        if row >= self.rows() {
+            return Err(Damaged::new("row beyond the end of its segment"));
+        }
+        Ok(self.layout.first_rows.partition_point(|&start| start <= row) - 1)
+    }
+
+    #[inline]
+    fn block(&self, number: usize) -> BlockRef {
+        let (offset, end) = (self.layout.offsets[number], self.layout.offsets[number + 1]);
+        BlockRef { offset, payload_bytes: (end - offset) as u32 - HEADER_BYTES as u32 }
+    }
+
+    #[inline]
+    fn rows_of(&self, number: usize) -> Range<u32> {
+        self.layout.first_rows[number]..self.layout.first_rows[number + 1]
+    }
+
+    fn page_of(&self, row: u32) -> BlockRef {
+        let payload_bytes = |rows: u32| (rows + 1) * END_BYTES as u32;
+        let stride = HEADER_BYTES as u64 + u64::from(payload_bytes(PAGE_ROWS));
+        let page = row / PAGE_ROWS;
+        BlockRef {
+            offset: self.layout.ends_offset.saturating_add(u64::from(page) * stride),
+            payload_bytes: payload_bytes(
+                self.rows().saturating_sub(page * PAGE_ROWS).min(PAGE_ROWS),
+            ),
+        }
+    }
+
+    /// Where a record of `row` lies in its block, by the block's own ends.
+    #[inline]
+    fn locate_in_block(
+        &self,
+        number: usize,
+        block: &Block,
+        row: u32,
+        record: RowRecord,
+    ) -> Result<Range<usize>, Damaged> {
+        let rows = self.rows_of(number);
+        let (ends, _) = <[u32]>::ref_from_prefix_with_elems(block, rows.len())
+            .map_err(|_| Damaged::new("block too short"))?;
+        let place = (row - rows.start) as usize;
+        let extent = self.extent(number, row, ends[place.saturating_sub(1)], ends[place]);
+        self.record_in(number, extent, record)
+    }
+
+    /// Where `row` lies in its block, by its page.
+    fn locate_by_page(
+        &self,
+        number: usize,
+        row: u32,
+        reader: &Reader,
+    ) -> Result<Range<usize>, ReadError> {
+        let page: Cow<'_, Block> = reader.borrow(self.object, self.page_of(row))?;
+        let ends = &page.array::<u32>()?[(row % PAGE_ROWS) as usize..];
+        Ok(self.extent(number, row, ends[0], ends[1]))
+    }
+
+    /// Where `row` lies in its block, given its end and that of the row before.
+    #[inline]
+    fn extent(&self, number: usize, row: u32, previous_end: u32, end: u32) -> Range<usize> {
+        let rows = self.rows_of(number);
+        let start = if row == rows.start { rows.len() * END_BYTES } else { previous_end as usize };
+        start.next_multiple_of(ROW_ALIGNMENT)..end as usize
+    }
+
+    /// Where the payload of `record` lies, in the row that has `extent`. It is inside the block.
+    #[inline]
+    fn record_in(
+        &self,
+        number: usize,
+        extent: Range<usize>,
+        record: RowRecord,
+    ) -> Result<Range<usize>, Damaged> {
+        let vector = extent.start + HEADER_BYTES..extent.start + HEADER_BYTES + self.vector_bytes();
+        let attributes = if vector.is_empty() { vector.start } else { vector.end + HEADER_BYTES };
+        if attributes > extent.end || extent.end > self.block(number).payload_bytes as usize {
+            return Err(Damaged::new("row outside its block"));
+        }
+        Ok(match record {
+            RowRecord::Vector => vector,
+            RowRecord::Attributes => attributes..extent.end,
+        })
+    }
+}
