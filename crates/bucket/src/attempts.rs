@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
-use freshet_host::{Host, Instant};
+use freshet_host::{Backoff, Host, Instant};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use metrics::{counter, histogram};
@@ -19,9 +19,8 @@ use crate::{StoreError, Unreachable};
 
 /// With the bounds on calls, this bounds connections: under 9,000 even if every request hangs.
 const MOST_OUTSTANDING: usize = 3;
-const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-/// Short enough that service resumes within a second of the bucket's return.
-const LONGEST_BACKOFF: Duration = Duration::from_millis(600);
+/// The maximum is short enough that service resumes within a second of the bucket's return.
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(600));
 /// A call that cannot even start within this time fails.
 const LONGEST_QUEUEING: Duration = Duration::from_secs(10);
 
@@ -74,7 +73,7 @@ pub(crate) struct Attempts<'a, T, Make> {
     last_sent: Instant,
     hedges_denied: u32,
     retry_at: Option<Instant>,
-    backoff: Duration,
+    backoff: Backoff,
     answered: bool,
     /// Why the fate of some attempt will never be known.
     doubt: Option<String>,
@@ -106,7 +105,7 @@ where
             last_sent: started,
             hedges_denied: 0,
             retry_at: None,
-            backoff: FIRST_BACKOFF,
+            backoff: BACKOFF,
             answered: false,
             doubt: None,
             _permit: permit,
@@ -196,8 +195,7 @@ where
 
     fn back_off(&mut self) {
         if self.retry_at.is_none() {
-            self.retry_at = Some(self.host.now() + self.host.jitter(self.backoff));
-            self.backoff = (self.backoff * 2).min(LONGEST_BACKOFF);
+            self.retry_at = Some(self.host.now() + self.host.jitter(self.backoff.next_pause()));
         }
     }
 

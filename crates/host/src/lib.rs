@@ -3,6 +3,7 @@
 //! Protocol code reaches none of these directly, so the same code runs on a machine
 //! ([`Host::system`]) and, replayably, under simulation.
 
+mod backoff;
 mod instant;
 pub mod planting;
 mod pool;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
 
+pub use backoff::Backoff;
 pub use instant::Instant;
 pub use planting::planted;
 

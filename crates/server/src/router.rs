@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing, View};
-use freshet_host::{Instant, planted};
+use freshet_host::{Backoff, Instant, planted};
 use freshet_model::{Error, Name};
 use futures::FutureExt;
 
@@ -30,9 +30,8 @@ const QUERY_OVERRUN: Duration = Duration::from_secs(2);
 const LONG_OVERRUN: Duration = Duration::from_secs(30);
 /// Redirections followed without a pause: remembered owner, then preferred node, then true owner.
 const PROMPT_REDIRECTIONS: u32 = 2;
-const FIRST_BACK_OFF: Duration = Duration::from_millis(5);
 /// A roster change ends a back-off at once, so this bounds only waits that it does not explain.
-const LONGEST_BACK_OFF: Duration = Duration::from_millis(200);
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(200));
 
 pub(crate) struct Router {
     pub(crate) owner: Owner,
@@ -188,7 +187,7 @@ struct Progress {
     /// The last redirection, which outranks what this node thinks.
     told: Option<Option<Incarnation>>,
     redirections: u32,
-    back_off: Duration,
+    backoff: Backoff,
     /// An attempt at a change may have been applied.
     unsettled: bool,
 }
@@ -203,7 +202,7 @@ impl Progress {
             has_key: request.idempotency_key.is_some(),
             told: None,
             redirections: 0,
-            back_off: FIRST_BACK_OFF,
+            backoff: BACKOFF,
             unsettled: false,
         }
     }
@@ -232,8 +231,7 @@ impl Progress {
                 reason
             }
         };
-        let pause = self.back_off;
-        self.back_off = LONGEST_BACK_OFF.min(pause * 2);
+        let pause = self.backoff.next_pause();
         // Jitter may lengthen the pause by half.
         if now + pause * 2 >= self.deadline || is_hopeless() {
             return Next::Reply(self.give_up(reason));

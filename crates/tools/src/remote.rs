@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use freshet_client::{Client, Reply};
+use freshet_host::Backoff;
 use freshet_model::Name;
 use serde_json::Value;
 
-/// The first wait when the node names none. It doubles up to `LONGEST_WAIT`.
-const FIRST_WAIT: Duration = Duration::from_millis(250);
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// The waits when the node names none.
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(10));
 
 /// The flags that say where a cluster is.
 #[derive(clap::Args)]
@@ -102,7 +102,7 @@ impl Remote {
         body: Bytes,
     ) -> Result<Reply> {
         let deadline = Instant::now() + self.patience;
-        let mut backoff = FIRST_WAIT;
+        let mut backoff = BACKOFF;
         loop {
             let (error, asked) = match client.send(method, path, body.clone()).await {
                 Ok(reply) if is_passing(reply.status) => (refusal(&reply), reply.retry_after()),
@@ -110,14 +110,13 @@ impl Remote {
                 Err(error) => (error, None),
             };
             // Spread out, so that requests refused together do not return together.
-            let wait =
-                asked.unwrap_or(backoff).min(self.patience).mul_f64(rand::random_range(1.0..1.5));
+            let pause = asked.unwrap_or(backoff.next_pause());
+            let wait = pause.min(self.patience).mul_f64(rand::random_range(1.0..1.5));
             if Instant::now() + wait >= deadline {
                 return Err(error.context(format!("gave up within {:?}", self.patience)));
             }
             self.resends.fetch_add(1, Relaxed);
             tokio::time::sleep(wait).await;
-            backoff = (backoff * 2).min(LONGEST_WAIT);
         }
     }
 }
