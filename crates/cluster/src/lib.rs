@@ -8,6 +8,7 @@
 
 mod detector;
 mod lease;
+mod pause;
 mod placement;
 mod process;
 mod pulse;
@@ -16,6 +17,7 @@ mod stay;
 mod transport;
 mod view;
 
+pub use pause::LastPause;
 pub use process::{AdoptError, Cluster, ClusterConfig, JoinError, NoProof, adopt};
 pub use roster::{Incarnation, Member, ROSTER_KEY, Role, Roster, RosterVersion, Secret};
 pub use transport::*;

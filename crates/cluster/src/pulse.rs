@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
+use crate::pause::LastPause;
+
 /// A running process looks at its pulse at least this often.
 pub(crate) const TICK: Duration = Duration::from_millis(50);
 /// After a stall this long, clients may have given up on the requests we hold and resent them.
@@ -36,13 +38,13 @@ impl Allowance {
 
 pub(crate) struct Pulse {
     last_beat: Instant,
-    pub(crate) last_woke: Instant,
+    pub(crate) last_pause: LastPause,
     pub(crate) allowance: Allowance,
 }
 
 impl Pulse {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { last_beat: now, last_woke: Instant::default(), allowance: Allowance::default() }
+        Self { last_beat: now, last_pause: LastPause::default(), allowance: Allowance::default() }
     }
 
     /// The process is running at `now`. Returns for how long it was not.
@@ -50,7 +52,7 @@ impl Pulse {
         let gap = now - self.last_beat;
         self.last_beat = self.last_beat.max(now);
         if gap >= LONG_PAUSE {
-            self.last_woke = now;
+            self.last_pause = LastPause { ended: now };
         }
         let stall = gap.saturating_sub(TICK);
         self.allowance.note_delay(stall, now);

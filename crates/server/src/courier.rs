@@ -13,7 +13,6 @@ use parking_lot::RwLock;
 
 use crate::forward::{Attempt, Message, Outcome, Request, Wire};
 use crate::limits::sized;
-use crate::owner::held_across_pause;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -57,8 +56,10 @@ impl Courier {
         let message = Message::Request { request: request.clone(), attempt, onward };
         let size = request.body.len() / COPYING_IS_FASTER;
         let message = sized(&self.host, size, || message.encode()).await;
-        if request.operation.changes_state() && began < self.cluster.last_woke() {
-            return held_across_pause().into();
+        if request.operation.changes_state()
+            && let Err(error) = self.cluster.last_pause().check_change_held_since(began)
+        {
+            return error.into();
         }
         let error = match self.cluster.call(to, Service::Forward, message).await {
             Ok(bytes) => {

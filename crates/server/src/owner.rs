@@ -160,18 +160,12 @@ impl Owner {
     /// A write held across a pause may have been resent elsewhere since, and then overwritten.
     /// One let in during an outage would only wait, and end with its outcome unknown.
     fn check_writable(&self, work: &Work<'_>) -> Result<(), Failure> {
-        if work.call.arrived < self.cluster.last_woke() {
-            return Err(Failure::Error(held_across_pause()));
-        }
+        self.cluster.last_pause().check_change_held_since(work.call.arrived)?;
         if self.cluster.is_in_outage() {
             return Err(Failure::Error(Error::Unavailable("the bucket is unreachable".into())));
         }
         Ok(())
     }
-}
-
-pub(crate) fn held_across_pause() -> Error {
-    Error::Unavailable("this node was paused while it held the request; send it again".into())
 }
 
 pub(crate) async fn compress(host: &Host, reply: Reply, accepts_gzip: bool) -> Reply {

@@ -16,7 +16,7 @@ use crate::admission::{Refusals, too_many_queries};
 use crate::courier::Courier;
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
-use crate::owner::{Owner, held_across_pause};
+use crate::owner::Owner;
 use crate::remembered::RememberedOwners;
 use crate::reply::Reply;
 
@@ -76,8 +76,10 @@ impl Router {
         }
         let mut progress = Progress::new(request, arrival.received);
         loop {
-            if request.operation.changes_state() && arrival.connected < cluster.last_woke() {
-                return progress.give_up(held_across_pause().to_string());
+            if request.operation.changes_state()
+                && let Err(error) = cluster.last_pause().check_change_held_since(arrival.connected)
+            {
+                return progress.give_up(error.to_string());
             }
             let view = cluster.view();
             let guess = progress.told.unwrap_or_else(|| match view.me {

@@ -24,7 +24,7 @@ use tokio::sync::watch;
 
 pub use self::adoption::{AdoptError, adopt};
 use self::state::Shared;
-use crate::{CallError, Incarnation, Role, Service, Standing, Transport, View};
+use crate::{CallError, Incarnation, LastPause, Role, Service, Standing, Transport, View};
 
 /// A process that cannot join within this time gives up.
 const JOIN_LIMIT: Duration = Duration::from_secs(60);
@@ -163,10 +163,10 @@ impl Cluster {
         state.lease.reach(Duration::ZERO, now).cut_off_for.is_some_and(|it| it > OUTAGE_AFTER)
     }
 
-    /// When this process last woke from a long pause. Writes that it accepted earlier are dropped.
+    /// This process's last long pause. Changes that it accepted earlier are dropped.
     /// Right even if it is the first thing called on waking.
-    pub fn last_woke(&self) -> Instant {
-        self.shared.lock().0.pulse.last_woke
+    pub fn last_pause(&self) -> LastPause {
+        self.shared.lock().0.pulse.last_pause
     }
 
     /// Calls a member, until it answers, the call fails, the member is evicted, or the future is

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
-use freshet_storage::errors::{not_found, unavailable};
+use freshet_storage::errors::not_found;
 use freshet_storage::head::SavedHead;
 use freshet_storage::paths::Part;
 use freshet_storage::receipts::Receipt;
@@ -87,9 +87,7 @@ impl Namespace {
             Verdict::Apply(attempt) => attempt,
         };
         allowed(&current)?;
-        if call.arrived < self.context.cluster.last_woke() {
-            return Err(unavailable("the request was held for too long").into());
-        }
+        self.context.cluster.last_pause().check_change_held_since(call.arrived)?;
         let receipt = sequencer.receipts.issue(attempt, &outcome, self.age());
         // In its own task, so that a client hanging up cannot leave the head and the state apart.
         let (namespace, (done, finished)) = (self.clone(), tokio::sync::oneshot::channel());

@@ -191,8 +191,8 @@ impl Sequencer {
         if !writes.is_empty() || schema_changed || attempt.may_leave_receipt() {
             namespace.backlog.lock().reserve(bytes, now)?;
         }
-        let abandoned =
-            submission.reply.is_closed() || submission.arrived < context.cluster.last_woke();
+        let abandoned = submission.reply.is_closed()
+            || context.cluster.last_pause().has_held(submission.arrived);
         if abandoned || !submission.ticket.take() {
             namespace.backlog.lock().unreserve(bytes);
             return Err(unavailable("the write was held for too long"));

@@ -112,7 +112,7 @@ impl Server {
             host: self.port.site.host.clone(),
             secret: cluster.view().roster.secret.clone(),
             callee: Arc::new(callee),
-            last_woke: Arc::new(move || cluster.last_woke()),
+            last_pause: Arc::new(move || cluster.last_pause()),
         }
     }
 
@@ -158,10 +158,11 @@ impl Port {
 
     /// Connections from before a pause can start no write, so clients should not keep them.
     fn sweep_after_pause(&self) {
-        let woke = self.site.last_woke();
-        if self.sweeps.borrow().opened_before < woke && self.site.host.now() - woke > CLOSING_NOTICE
+        let pause = self.site.last_pause();
+        if pause.has_held(self.sweeps.borrow().opened_before)
+            && self.site.host.now() - pause.ended > CLOSING_NOTICE
         {
-            self.sweeps.send_modify(|sweep| sweep.opened_before = woke);
+            self.sweeps.send_modify(|sweep| sweep.opened_before = pause.ended);
         }
     }
 

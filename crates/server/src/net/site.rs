@@ -4,7 +4,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use freshet_host::{Host, Instant};
+use freshet_cluster::LastPause;
+use freshet_host::Host;
 use freshet_model::Error;
 use http::header::{CONNECTION, CONTENT_TYPE};
 use http::request::Parts as Head;
@@ -38,8 +39,8 @@ pub(super) struct Process {
 }
 
 impl Site {
-    pub(super) fn last_woke(&self) -> Instant {
-        self.process.get().map(|process| (process.called.last_woke)()).unwrap_or_default()
+    pub(super) fn last_pause(&self) -> LastPause {
+        self.process.get().map(|process| (process.called.last_pause)()).unwrap_or_default()
     }
 
     pub(super) async fn answer(
@@ -54,7 +55,8 @@ impl Site {
             None => self.answer_api(&head, &mut body, connection).await.unwrap_or_else(refuse),
         };
         body::discard(body);
-        let spent = response.status().is_server_error() && connection.opened < self.last_woke();
+        let spent =
+            response.status().is_server_error() && self.last_pause().has_held(connection.opened);
         if spent || self.closing.load(Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }

@@ -106,9 +106,9 @@ fn a_long_pause_is_known_before_any_task_has_run() {
         members.start(0..1).await;
         let Process { computer, cluster } = &members.processes[&0];
         let (before, _pause) = (computer.host().now(), computer.pause());
-        assert!(cluster.last_woke() < before);
+        assert!(cluster.last_pause().ended < before);
         sleep(ms(1_500)).await;
-        assert!(cluster.last_woke() > before);
+        assert!(cluster.last_pause().ended > before);
     });
 }
 

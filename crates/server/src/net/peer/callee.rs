@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
-use freshet_cluster::{Callee, Secret, Service};
+use freshet_cluster::{Callee, LastPause, Secret, Service};
 use freshet_host::{Host, Instant};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -35,7 +35,7 @@ pub(in crate::net) struct Called {
     pub(in crate::net) secret: Secret,
     pub(in crate::net) callee: Arc<dyn Callee>,
     /// When it last woke from a long pause.
-    pub(in crate::net) last_woke: Arc<dyn Fn() -> Instant + Send + Sync>,
+    pub(in crate::net) last_pause: Arc<dyn Fn() -> LastPause + Send + Sync>,
 }
 
 /// Checks who is calling. If it is a peer, gives the future that serves its link.
@@ -112,8 +112,12 @@ impl Link {
 
     fn is_late(&self, stamp: i64) -> bool {
         let transit = microseconds(self.called.host.now()).saturating_sub(stamp);
+        // A stamp is cut to whole microseconds, so the call was sent before the next one began.
+        let sent_by =
+            u64::try_from(stamp).map(|it| Duration::from_micros(it) + Duration::from_nanos(999));
         transit > LONGEST_TRANSIT.as_micros() as i64
-            || stamp < microseconds((self.called.last_woke)())
+            || sent_by
+                .map_or(true, |it| (self.called.last_pause)().has_held(Instant::after_boot(it)))
     }
 
     fn start(self: &Arc<Self>, service: Service, Message { call, to, body, .. }: Message) {

@@ -65,8 +65,8 @@ impl Fixture {
         let (sender, events) = mpsc::unbounded_channel();
         let woke = Arc::new(Mutex::new(Instant::default()));
         let (callee, shared) = (Arc::new(Script(sender)), woke.clone());
-        let last_woke = Arc::new(move || *shared.lock());
-        let called = Called { host: host.clone(), secret: SECRET, callee, last_woke };
+        let last_pause = Arc::new(move || freshet_cluster::LastPause { ended: *shared.lock() });
+        let called = Called { host: host.clone(), secret: SECRET, callee, last_pause };
         server.attach(Process { called, is_ready: Box::new(|| true), node: None });
         let (name, address) = ("callee".into(), server.url());
         let member = Member {
