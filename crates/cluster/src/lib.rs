@@ -19,6 +19,8 @@ mod view;
 
 pub use pause::LastPause;
 pub use process::{AdoptError, Cluster, ClusterConfig, JoinError, NoProof, adopt};
-pub use roster::{Incarnation, Member, ROSTER_KEY, Role, Roster, RosterVersion, Secret};
+pub use roster::{
+    HEADS_PREFIX, Incarnation, Member, ROSTER_KEY, Role, Roster, RosterVersion, Secret,
+};
 pub use transport::*;
 pub use view::{Standing, View};

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
 
+/// Where the namespaces' heads are. They name this roster's members, so they must not outlive it.
+pub const HEADS_PREFIX: &str = "heads/";
+
 /// A copy made while its cluster ran may hold heads that are newer than its roster. Adoption skips
 /// more versions than a cluster ever goes through, so that the owners they name count as evicted.
 const VERSIONS_SKIPPED_BY_ADOPTION: u64 = 1 << 32;

@@ -6,7 +6,7 @@ use freshet_model::Name;
 use crate::position::{Epoch, Position, Slot};
 
 /// Holds every head.
-pub const HEADS: &str = "heads/";
+pub const HEADS: &str = freshet_cluster::HEADS_PREFIX;
 /// Holds every marker.
 pub const CHORES: &str = "chores/";
 

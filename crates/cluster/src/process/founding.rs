@@ -14,9 +14,8 @@ use freshet_host::Host;
 
 use super::state::{Reading, Shared};
 use crate::stay::Stay;
-use crate::{ClusterConfig, JoinError, ROSTER_KEY, Roster, Secret, Transport};
+use crate::{ClusterConfig, HEADS_PREFIX, JoinError, ROSTER_KEY, Roster, Secret, Transport};
 
-const HEADS_PREFIX: &str = "heads/";
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Tries until it succeeds or finds the bucket unfit; the caller limits the time.
