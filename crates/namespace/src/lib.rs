@@ -2,21 +2,19 @@
 
 #![allow(missing_docs)]
 
+pub mod backlog;
 mod call;
 pub mod collect;
 pub mod context;
 pub mod failure;
 pub mod index;
 pub mod loader;
-pub mod namespace;
 pub mod pins;
 pub mod planted;
-pub mod query;
-mod recall;
+pub mod replica;
 mod settings;
-pub mod shared_scan;
 pub mod state;
-pub mod usage;
+pub mod tenure;
 pub mod write;
 
 pub use call::Call;

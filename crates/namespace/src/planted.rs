@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::context::Context;
 use crate::failure::no_longer_owner;
-use crate::namespace::Namespace;
+use crate::tenure::Namespace;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 

@@ -10,9 +10,9 @@ use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::Error;
 use freshet_namespace::index::is_merged;
-use freshet_namespace::namespace::Namespace;
+use freshet_namespace::replica::usage::Record;
 use freshet_namespace::state::{Documents, State};
-use freshet_namespace::usage::Record;
+use freshet_namespace::tenure::Namespace;
 use freshet_search::SegmentInfo;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 

@@ -10,7 +10,7 @@ use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::context::Context;
 use freshet_namespace::failure::{Failure, no_longer_owner};
-use freshet_namespace::namespace::{Ending, Namespace};
+use freshet_namespace::tenure::{Ending, Namespace};
 use freshet_search::Snapshot;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_host::planted;
 use freshet_model::Error;
 use freshet_namespace::failure::no_longer_owner;
-use freshet_namespace::namespace::{Ending, Namespace};
+use freshet_namespace::tenure::{Ending, Namespace};
 use freshet_storage::head::SavedHead;
 use freshet_storage::position::Position;
 

@@ -14,7 +14,7 @@ use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::failure::{Failure, no_longer_owner};
-use freshet_namespace::namespace::Namespace;
+use freshet_namespace::tenure::Namespace;
 use freshet_storage::errors::unreachable;
 use freshet_storage::head::Head;
 use freshet_storage::list::list_all;

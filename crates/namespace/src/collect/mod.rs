@@ -8,6 +8,6 @@
 //! Whatever else can leave an object behind also leaves a marker for the sweep: an indexer before
 //! it uploads, a successor for the owner that it replaces, and an owner whose PUT got no answer.
 
-mod chores;
+mod collector;
 
-pub use chores::{Chores, Output, run};
+pub use collector::{Chores, Output, run};

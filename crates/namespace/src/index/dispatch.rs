@@ -15,7 +15,7 @@ use freshet_storage::paths::Part;
 
 use crate::collect::Output;
 use crate::loader::Loader;
-use crate::namespace::Namespace;
+use crate::tenure::Namespace;
 
 /// A job's segment, loaded and ready to publish. Dropping it abandons the segment.
 pub struct Product {

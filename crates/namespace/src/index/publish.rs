@@ -16,8 +16,8 @@ use freshet_storage::position::Position;
 use super::dispatch::Product;
 use crate::collect::Output;
 use crate::loader::Loader;
-use crate::namespace::Namespace;
 use crate::state::{Documents, State};
+use crate::tenure::Namespace;
 
 /// What a job's segment takes the place of.
 #[derive(Clone, Debug)]

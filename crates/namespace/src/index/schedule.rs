@@ -24,8 +24,8 @@ use futures::future::{MaybeDone, maybe_done};
 
 use super::policy::{self, QUIET_AFTER, Shape, Unfolded};
 use super::publish::{Finished, Replaces};
-use crate::namespace::Namespace;
 use crate::state::{State, TailEntry};
+use crate::tenure::Namespace;
 use crate::write::store_receipts;
 
 /// Enough folds to have most of a full backlog in work at once.

@@ -21,11 +21,11 @@ use freshet_storage::receipts::Receipt;
 use tokio::sync::{OwnedRwLockReadGuard, mpsc};
 
 use super::resolve::Writes;
-use super::submit::Reply;
+use super::writer::Reply;
 use crate::context::Context;
 use crate::failure::{no_longer_owner, unsettled};
-use crate::namespace::Namespace;
 use crate::state::{Documents, Live, TailEntry};
+use crate::tenure::Namespace;
 
 /// How long replies that wrote nothing wait for their proof.
 const PROOF_LIMIT: Duration = Duration::from_secs(10);

@@ -3,29 +3,28 @@
 //! A write is acknowledged only once its entry, and every entry before it, is in the bucket and in
 //! the snapshot. A refusal means that the write was never sequenced.
 
-mod backlog;
 mod commit;
 mod duplicates;
+mod group_commit;
 mod identity;
-mod receipts;
 mod replace;
+mod resends;
 mod resolve;
-mod sequence;
-mod submit;
+mod writer;
 
 use std::sync::Arc;
 
 use freshet_model::Error;
 use tokio::sync::mpsc;
 
-pub use backlog::{Backlog, backlog_bytes};
+pub use crate::backlog::{Backlog, backlog_bytes};
+pub use group_commit::Sequencer;
 pub use identity::{Identity, NumberedAttempt};
-pub use receipts::{InheritedReceipts, LastResend, store_receipts};
 pub use replace::Replacement;
-pub use sequence::Sequencer;
-pub use submit::Submission;
+pub use resends::{InheritedReceipts, LastResend, store_receipts};
+pub use writer::Submission;
 
-use crate::namespace::Namespace;
+use crate::tenure::Namespace;
 
 /// Batches that may wait for their turn: two seconds' worth at the reference load.
 pub const MAX_WAITING_BATCHES: usize = 8192;
@@ -39,6 +38,6 @@ pub async fn run(namespace: Arc<Namespace>, submissions: mpsc::Receiver<Submissi
     tokio::select! {
         biased;
         Err(error) = commit::run(&namespace, receiver) => error,
-        Err(error) = sequence::run(&namespace, submissions, sender) => error,
+        Err(error) = group_commit::run(&namespace, submissions, sender) => error,
     }
 }

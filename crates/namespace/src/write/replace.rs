@@ -17,8 +17,8 @@ use super::{Identity, Sequencer, store_receipts};
 use crate::Call;
 use crate::collect::Output;
 use crate::failure::{Failure, unsettled};
-use crate::namespace::Namespace;
 use crate::state::{Documents, Live};
+use crate::tenure::Namespace;
 
 /// What takes the place of a namespace's documents.
 pub struct Replacement {

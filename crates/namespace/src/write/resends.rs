@@ -11,7 +11,7 @@ use freshet_storage::head::{Head, ReceiptsInfo};
 use freshet_storage::receipts::{Receipt, put_receipts};
 use parking_lot::Mutex;
 
-use crate::namespace::Namespace;
+use crate::tenure::Namespace;
 
 /// Several times the namespaces that a lost node can leave to be swept.
 const MAX_INHERITED: usize = 1 << 16;

@@ -20,8 +20,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify};
 
 use crate::failure::no_longer_owner;
-use crate::namespace::{Ending, Namespace};
 use crate::state::{State, TailEntry};
+use crate::tenure::{Ending, Namespace};
 
 /// Garbage that falls due within this share of the grace period is deleted in one request.
 const DELETIONS_PER_GRACE: u32 = 8;

@@ -19,7 +19,7 @@ use super::resolve::{Sequenced, reads_documents};
 use super::{Identity, backlog_bytes};
 use crate::Call;
 use crate::failure::{Failure, no_longer_owner, unsettled};
-use crate::namespace::Namespace;
+use crate::tenure::Namespace;
 
 /// Binding less than this takes less time than handing it to another thread.
 const INLINE_BIND_BYTES: u64 = 256 << 10;

@@ -17,7 +17,7 @@ use freshet_search::Snapshot;
 use crate::Call;
 use crate::failure::Failure;
 use crate::loader::Loader;
-use crate::namespace::Namespace;
+use crate::tenure::Namespace;
 
 /// The most rows that are left out for one sample. A larger group of copies is not recognised.
 const MAX_COPIES: usize = 4096;

@@ -26,9 +26,9 @@ use crate::context::Context;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::index;
 use crate::loader::Loader;
-use crate::shared_scan::Passes;
+use crate::replica::shared_scan::Passes;
+use crate::replica::usage::Usage;
 use crate::state::{Documents, State};
-use crate::usage::Usage;
 use crate::write::{self, Backlog, LastResend, Sequencer, Submission};
 
 /// A namespace that does not fit the caches must not be warmed over and over.

@@ -13,7 +13,7 @@ use freshet_search::{Search, Snapshot};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::namespace::Namespace;
+use crate::tenure::Namespace;
 
 /// Below this many numbers, a tail's codes stay in the processor's cache and sharing saves nothing.
 const SHARED_TAIL_NUMBERS: u64 = 16 << 20;

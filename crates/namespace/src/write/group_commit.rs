@@ -17,12 +17,12 @@ use tokio::sync::{OwnedMutexGuard, RwLock, mpsc};
 use super::commit::{Commit, Draft};
 use super::duplicates::{Attempt, Receipts, Verdict};
 use super::resolve::{Resolved, Sequenced, Unresolved, Writes, reads_documents, resolve};
-use super::submit::Reply;
+use super::writer::Reply;
 use super::{Identity, MAX_WAITING_BATCHES, Submission, backlog_bytes};
 use crate::failure::no_longer_owner;
 use crate::loader::Loader;
-use crate::namespace::Namespace;
 use crate::state::State;
+use crate::tenure::Namespace;
 
 /// An entry takes no more batches past this size, so that one PUT stays near one round trip.
 const FULL_ENTRY_BYTES: u64 = 4 << 20;

@@ -16,8 +16,8 @@ use crate::Call;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::loader::Loader;
-use crate::namespace::Namespace;
-use crate::shared_scan::is_worth_sharing;
+use crate::replica::shared_scan::is_worth_sharing;
+use crate::tenure::Namespace;
 
 /// A search shorter than this may run where it is, on an async thread.
 const BRIEF_SEARCH: Duration = Duration::from_micros(500);

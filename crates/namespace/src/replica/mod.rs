@@ -1,0 +1,6 @@
+//! Answering queries.
+
+pub mod query;
+mod recall;
+pub mod shared_scan;
+pub mod usage;
