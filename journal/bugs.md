@@ -16,7 +16,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A code's error was taken to be spread over the padded dimensions, though a short vector's lies in few. | ANN over a few dozen 4-d rows, meant to be exact, sometimes missed the nearest. Within the recall promise. | Simulation: 1 of 500 seeds | `an_approximate_search_of_few_short_vectors_is_exact_too`, in `crates/search` |
 | A conditional write or patch that outlasted the grace period found its segments collected. Queries allowed for that; writes did not. | A 500 that reported damage where there was none. | Simulation: 6 of 5,000 seeds | `a_write_that_outlasts_the_segments_it_reads_tries_again` |
 | An owner that was superseded while it replayed took its successor's collection for damage, and told a writer so without a proof of freshness. | A 500 that reported damage where there was none. | Simulation: 1 of about 1,500 seeds | `an_owner_that_may_be_stale_refuses_a_write_rather_than_report_damage` |
-| A search that was waiting for a shared pass stayed in the queue after its query had gone, until the next pass. | If the tail was then indexed, no pass came, and the search's snapshot (a large tail) stayed in memory for as long as the namespace was open. | Reading the code; never observed | `an_abandoned_search_lets_go_of_its_snapshot_without_a_pass` in `crates/namespace/src/shared_scan.rs` covers the dropping, but not housekeeping's call to it |
+| A search that was waiting for a shared pass stayed in the queue after its query had gone, until the next pass. | If the tail was then indexed, no pass came, and the search's snapshot (a large tail) stayed in memory for as long as the namespace was open. | Reading the code; never observed | `an_abandoned_search_lets_go_of_its_snapshot_without_a_pass` in `crates/namespace/src/replica/shared_scan.rs` covers the dropping, but not housekeeping's call to it |
 | A partial sum of floats could overflow though the whole sum was in range. | `Sum` over values near the largest float, such as sentinels of both signs, gave the largest float or the least, depending on the order of the rows. | Reading the code | `a_sum_survives_partial_sums_beyond_the_range_of_floats`, in `crates/search` |
 | A query was planned on an async thread, however long its filter. | An `In` of two million values under 31 `And`s, which is within the limits, took 10 s to plan (a test build), and held up that thread's other tasks. Long filters are now planned on the query threads. | Reading the code | `planning_is_forecast_to_be_slow_for_a_list_that_is_long_or_deeply_nested` in `crates/search` covers the forecast; no test covers its use |
 | A full port closed only connections that had been idle for a second, and a request that needs no key counted as use. | With no key, a caller that asked for `/livez` on enough connections kept out every new client and peer. | Reading the code | `strangers_that_keep_asking_cannot_keep_a_full_port`, in `crates/server` |

@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use freshet_host::Instant;
-use freshet_model::{Document, Error, Id};
+use freshet_model::Error;
 
-use crate::context::Context;
+use crate::settings::Settings;
 use crate::state::TailEntry;
 
 /// Each entry costs a takeover one read and each query a little time, however small it is.
@@ -20,25 +20,14 @@ const MAX_ENTRIES: usize = 4096;
 /// Every query filters every row of the tail, however short, so rows are bounded as well as bytes:
 /// one for each of so many bytes of the limit, but never fewer than queries can scan with ease.
 const LIMIT_BYTES_PER_ROW: u64 = 1280;
-const LEAST_ROW_LIMIT: u64 = 200_000;
-
-/// Tiny rows still cost time and memory. Counting each as at least this bounds their number.
-const LEAST_UPSERT_BYTES: u64 = 128;
-const LEAST_DELETE_BYTES: u64 = 32;
+const MIN_ROW_LIMIT: u64 = 200_000;
 
 /// About one publish, and about as long as clients are willing to wait.
-const SHORTEST_RETRY: Duration = Duration::from_millis(500);
-const LONGEST_RETRY: Duration = Duration::from_secs(5);
+const MIN_RETRY_AFTER: Duration = Duration::from_millis(500);
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
 
-/// What an upsert of `document`, or with `None` a delete, adds to the backlog.
-pub fn backlog_bytes(id: &Id, document: Option<&Document>) -> u64 {
-    match document {
-        Some(document) => document.logical_bytes().max(LEAST_UPSERT_BYTES),
-        None => id.0.logical_bytes().max(LEAST_DELETE_BYTES),
-    }
-}
-
-pub struct Backlog {
+/// The room that one namespace has taken, of its own and of the node's.
+pub(crate) struct Backlog {
     limit_bytes: u64,
     node_limit_bytes: u64,
     node_bytes: Arc<AtomicU64>,
@@ -51,18 +40,23 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(context: &Context, tail: &VecDeque<TailEntry>) -> Self {
-        let settings = &context.settings;
+    /// `node_bytes` is the sum over all the node's namespaces.
+    pub fn new(
+        settings: &Settings,
+        node_bytes: Arc<AtomicU64>,
+        tail: &VecDeque<TailEntry>,
+        now: Instant,
+    ) -> Self {
         let bytes = tail.iter().map(|entry| entry.backlog_bytes).sum();
-        context.backlog_bytes.fetch_add(bytes, Ordering::Relaxed);
+        node_bytes.fetch_add(bytes, Ordering::Relaxed);
         Self {
             limit_bytes: settings.backlog_limit_bytes.min(settings.node_backlog_limit_bytes),
             node_limit_bytes: settings.node_backlog_limit_bytes,
-            node_bytes: context.backlog_bytes.clone(),
+            node_bytes,
             bytes,
             entries: tail.len(),
             upserts: tail.iter().map(|entry| entry.upserts).sum(),
-            drained_at: context.host.now(),
+            drained_at: now,
             drain_bytes_per_second: 0.0,
         }
     }
@@ -84,7 +78,7 @@ impl Backlog {
                 self.limit_bytes
             )));
         }
-        let row_limit = (self.limit_bytes / LIMIT_BYTES_PER_ROW).max(LEAST_ROW_LIMIT);
+        let row_limit = (self.limit_bytes / LIMIT_BYTES_PER_ROW).max(MIN_ROW_LIMIT);
         let is_crowded = self.entries >= MAX_ENTRIES || self.upserts as u64 >= row_limit;
         if is_crowded || self.bytes + bytes > self.limit_bytes {
             return Err(self.refusal("namespace", bytes, now));
@@ -127,7 +121,7 @@ impl Backlog {
         self.unreserve(bytes);
         self.entries -= entries.len().min(self.entries);
         self.upserts -= self.upserts.min(entries.iter().map(|entry| entry.upserts).sum());
-        let elapsed = (now - self.drained_at).max(SHORTEST_RETRY);
+        let elapsed = (now - self.drained_at).max(MIN_RETRY_AFTER);
         self.drain_bytes_per_second = bytes as f64 / elapsed.as_secs_f64();
         self.drained_at = now;
     }
@@ -143,10 +137,10 @@ impl Backlog {
         let to_drain = Duration::try_from_secs_f64(bytes as f64 / self.drain_bytes_per_second);
         // The longer nothing has drained, the longer it is likely to go on.
         let stalled = (now - self.drained_at) / 2;
-        let wait = to_drain.unwrap_or(SHORTEST_RETRY).max(stalled);
+        let wait = to_drain.unwrap_or(MIN_RETRY_AFTER).max(stalled);
         Error::Overloaded {
             reason: format!("the {full}'s unindexed backlog is full"),
-            retry_after: wait.clamp(SHORTEST_RETRY, LONGEST_RETRY),
+            retry_after: wait.clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER),
         }
     }
 }

@@ -7,17 +7,20 @@ use std::time::Duration;
 use freshet_bucket::Bucket;
 use freshet_cache::Cache;
 use freshet_cluster::Cluster;
-use freshet_host::{Host, Lane};
+use freshet_host::Host;
 use freshet_model::Error;
-use freshet_search::Segment;
 use tokio::sync::Semaphore;
 
 use crate::Settings;
+use crate::inherited_receipts::InheritedReceipts;
 use crate::pins::Pins;
-use crate::write::InheritedReceipts;
 
 /// Namespaces warmed in the background at once. More would only share the same bandwidth.
 const CONCURRENT_WARMINGS: usize = 8;
+
+/// Opening reads small segments whole, and as urgently as a query would. A hundred handovers at once
+/// would take every core and the queries' share of the bucket, so only this much is opened at a time.
+pub(crate) const MAX_PREFETCH_OPENING_BYTES: u32 = 32 << 20;
 
 /// How long an owner tries to settle a write to the bucket before it gives the namespace up.
 const SETTLE_LIMIT: Duration = Duration::from_secs(120);
@@ -25,23 +28,27 @@ const SETTLE_LIMIT: Duration = Duration::from_secs(120);
 /// The pause between rounds of settling, each of which has quick retries of its own.
 const SETTLE_PAUSE: Duration = Duration::from_millis(100);
 
-/// Longer than all but the slowest queries, which would only have to fetch the blocks again.
-const FORGET_DELAY: Duration = Duration::from_secs(1);
-
+/// A node's ways to the world, its settings, and the limits that span its namespaces.
 pub struct Context {
+    /// Time, randomness and threads.
     pub host: Host,
+    /// Where everything durable is.
     pub bucket: Bucket,
-    pub cache: Cache,
+    pub(crate) cache: Cache,
+    /// The other members, and the proof that this node is one.
     pub cluster: Cluster,
+    /// What the operator chose.
     pub settings: Settings,
     /// The sum of the namespaces' backlogs.
     pub backlog_bytes: Arc<AtomicU64>,
-    pub warming: Semaphore,
-    pub pins: Pins,
-    pub inherited_receipts: InheritedReceipts,
+    pub(crate) warming: Semaphore,
+    pub(crate) prefetch_bytes: Semaphore,
+    pub(crate) pins: Pins,
+    pub(crate) inherited_receipts: InheritedReceipts,
 }
 
 impl Context {
+    /// Starts with no namespace open.
     pub fn new(
         host: Host,
         bucket: Bucket,
@@ -61,27 +68,13 @@ impl Context {
             backlog_bytes,
             pins,
             warming,
+            prefetch_bytes: Semaphore::new(MAX_PREFETCH_OPENING_BYTES as usize),
             inherited_receipts,
         }
     }
 
-    /// Frees the cache space of replaced segments, once the queries that hold them have had time to finish.
-    pub fn forget(&self, segments: Vec<Arc<Segment>>) {
-        if segments.is_empty() {
-            return;
-        }
-        let (host, cache) = (self.host.clone(), self.cache.clone());
-        self.host.detach(async move {
-            host.sleep(FORGET_DELAY).await;
-            let forget = move || {
-                segments.iter().for_each(|old| cache.forget(old.info().contents, &old.blocks()))
-            };
-            host.compute(Lane::Background, forget).await;
-        });
-    }
-
     /// Repeats `attempt` for as long as the bucket is unreachable, up to the settling limit.
-    pub async fn persist<T, F: Future<Output = Result<T, Error>>>(
+    pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
         &self,
         attempt: impl Fn() -> F,
     ) -> Result<T, Error> {

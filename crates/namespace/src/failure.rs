@@ -26,15 +26,16 @@ impl From<NoProof> for Failure {
     }
 }
 
+/// Nothing was done, and the router should look for the owner again.
 pub fn no_longer_owner() -> Error {
     unavailable("the namespace is changing owner")
 }
 
-pub fn unsettled() -> Error {
+pub(crate) fn unsettled() -> Error {
     Error::Unsettled("the write was not confirmed, and may or may not have been applied".into())
 }
 
-pub fn fetch_failed(key: &str, error: FetchError) -> Error {
+pub(crate) fn fetch_failed(key: &str, error: FetchError) -> Error {
     match error {
         FetchError::Unreachable(error) => unreachable(error),
         FetchError::Gone(_) => missing(key),

@@ -1,23 +1,42 @@
-//! One open namespace: its state, queries, writes, publishing and collection.
+//! One open namespace, in either of two roles.
+//!
+//! A [`Replica`] holds a namespace's [state] in memory. It can answer queries, and has no means to
+//! write to the bucket. An [`Owner`] is a replica together with the right to change the namespace,
+//! its [`Tenure`], and three parts that each keep their own state: a *writer* that appends to the
+//! log, a *publisher* that has the log indexed, and a [`Collector`] that deletes what is replaced.
+//!
+//! Which node gets to be the owner is decided a layer above. Within this crate, imports run down
+//! this list: `owner`, `write` and `index`, `head_change`, `collect`, `tenure`, `replica`, `state`,
+//! and last `warming` and `loader`, which are the only ways to the cache.
 
-#![allow(missing_docs)]
-
-pub mod backlog;
+mod backlog;
 mod call;
-pub mod collect;
-pub mod context;
-pub mod failure;
-pub mod index;
-pub mod loader;
-pub mod pins;
-pub mod planted;
-pub mod replica;
+mod collect;
+mod context;
+mod failure;
+mod head_change;
+mod index;
+mod inherited_receipts;
+mod leaving;
+mod loader;
+mod owner;
+mod pins;
+mod planted;
+mod replica;
 mod settings;
 pub mod state;
-pub mod tenure;
-pub mod write;
+mod tenure;
+mod warming;
+mod write;
 
 pub use call::Call;
-pub use failure::Failure;
+pub use collect::{Collector, Output};
+pub use context::Context;
+pub use failure::{Failure, no_longer_owner};
+pub use index::Product;
+pub use leaving::Leaving;
+pub use owner::Owner;
+pub use replica::{Activity, Freshness, LongRequest, Replica, Usage};
 pub use settings::Settings;
-pub use write::{Identity, NumberedAttempt};
+pub use tenure::{Ending, Tenure};
+pub use write::{FirstBinding, Identity, NumberedAttempt, Replacement};

@@ -27,7 +27,7 @@ const WHOLE_OLDEST_BYTES: u64 = 40 << 20;
 const MAX_ROUNDS: usize = 1 << 20;
 
 /// Reads one namespace's blocks for one task.
-pub struct Loader<'a> {
+pub(crate) struct Loader<'a> {
     context: &'a Context,
     name: &'a Name,
     is_query: bool,
@@ -45,6 +45,11 @@ impl<'a> Loader<'a> {
     /// A loader that waits its turn for memory, since nothing else bounds the number of queries.
     pub fn for_query(context: &'a Context, name: &'a Name) -> Self {
         Self { is_query: true, ..Self::new(context, name) }
+    }
+
+    /// A reader over what is in memory, for [`Self::run_rounds`].
+    pub fn reader(&self) -> Reader {
+        self.context.cache.reader()
     }
 
     /// Runs `step` until it lacks no block: on `lane`, or with `None` on this thread.

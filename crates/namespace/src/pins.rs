@@ -13,16 +13,16 @@ use tokio::sync::{Mutex, watch};
 /// The limit is this fraction of the memory cache, on top of it.
 const CACHE_FRACTION: u64 = 8;
 /// Even a tiny cache should have some dozens of cold queries in flight.
-const LEAST_LIMIT_BYTES: u64 = 64 << 20;
+const MIN_LIMIT_BYTES: u64 = 64 << 20;
 /// A query's first fetch is often its smallest, and must not make it look harmless.
-const LEAST_CHARGE_BYTES: u64 = 2 << 20;
+const MIN_CHARGE_BYTES: u64 = 2 << 20;
 /// No query is charged more than this fraction of the limit, so one long scan cannot shut out all.
-const LARGEST_CHARGE_FRACTION: u64 = 4;
+const MAX_CHARGE_FRACTION: u64 = 4;
 /// Half of a query's time. Let in any later, it would likely time out with its reads paid for.
-const LONGEST_WAIT: Duration = Duration::from_secs(5);
+const MAX_WAIT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-pub struct Pins {
+pub(crate) struct Pins {
     limit_bytes: u64,
     charged_bytes: watch::Sender<u64>,
     /// Held by the query at the front of the queue.
@@ -30,14 +30,14 @@ pub struct Pins {
 }
 
 /// One query's share, returned when dropped.
-pub struct Charge<'a> {
+pub(crate) struct Charge<'a> {
     pins: &'a Pins,
     bytes: u64,
 }
 
 impl Pins {
     pub fn new(cache_memory_bytes: u64) -> Self {
-        let limit_bytes = (cache_memory_bytes / CACHE_FRACTION).max(LEAST_LIMIT_BYTES);
+        let limit_bytes = (cache_memory_bytes / CACHE_FRACTION).max(MIN_LIMIT_BYTES);
         Self { limit_bytes, charged_bytes: watch::Sender::new(0), front: Mutex::new(()) }
     }
 
@@ -51,7 +51,7 @@ impl Pins {
             charge.set(0);
             charge
         };
-        host.timeout(LONGEST_WAIT, turn).await.map_err(|_| {
+        host.timeout(MAX_WAIT, turn).await.map_err(|_| {
             metrics::counter!("freshet_query_memory_refusals_total").increment(1);
             let reason = "too many queries are waiting for data that is not in memory".into();
             Error::Overloaded { reason, retry_after: RETRY_AFTER }
@@ -62,8 +62,8 @@ impl Pins {
 impl Charge<'_> {
     /// Notes that the query holds, or is about to hold, this much.
     pub fn set(&mut self, pinned_bytes: u64) {
-        let most = self.pins.limit_bytes / LARGEST_CHARGE_FRACTION;
-        let bytes = pinned_bytes.clamp(LEAST_CHARGE_BYTES, most);
+        let most = self.pins.limit_bytes / MAX_CHARGE_FRACTION;
+        let bytes = pinned_bytes.clamp(MIN_CHARGE_BYTES, most);
         self.pins.charged_bytes.send_modify(|total| *total = *total - self.bytes + bytes);
         self.bytes = bytes;
     }
@@ -85,7 +85,7 @@ mod tests {
     async fn newcomers_wait_while_earlier_queries_fill_the_limit() {
         let (host, pins) = (Host::virtual_time(0), Pins::new(0));
         let mut scans = Vec::new();
-        for _ in 0..LARGEST_CHARGE_FRACTION {
+        for _ in 0..MAX_CHARGE_FRACTION {
             scans.push_mut(pins.admit(&host).await.unwrap()).set(u64::MAX);
         }
         assert!(matches!(pins.admit(&host).await, Err(Error::Overloaded { .. })));

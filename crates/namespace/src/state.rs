@@ -1,4 +1,4 @@
-//! An owner's picture of its namespace: the snapshot, and the log entries in its tail.
+//! A replica's picture of its namespace: the snapshot, and the log entries in its tail.
 //!
 //! Both change together, so a job planned from one agrees with the other.
 
@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use freshet_format::Damaged;
 use freshet_host::{Instant, Lane};
-use freshet_model::{Error, Name, Schema};
+use freshet_model::{Document, Error, Id, Name, Schema};
 use freshet_search::{Chunk, Segment, Snapshot};
 use freshet_storage::errors::{damaged, not_found};
 use freshet_storage::head::{Contents, Head};
@@ -19,42 +19,61 @@ use futures::future::try_join_all;
 
 use crate::context::Context;
 use crate::loader::Loader;
-use crate::write::backlog_bytes;
+
+/// Tiny rows still cost time and memory. Counting each as at least this bounds their number.
+const MIN_UPSERT_BYTES: u64 = 128;
+const MIN_DELETE_BYTES: u64 = 32;
+
+/// What an upsert of `document`, or with `None` a delete, adds to the backlog.
+pub(crate) fn backlog_bytes(id: &Id, document: Option<&Document>) -> u64 {
+    match document {
+        Some(document) => document.logical_bytes().max(MIN_UPSERT_BYTES),
+        None => id.0.logical_bytes().max(MIN_DELETE_BYTES),
+    }
+}
 
 /// What a request finds. Cheap to clone.
 #[derive(Clone)]
 pub enum Documents {
     /// The namespace does not exist.
     Absent,
+    /// It exists.
     Live(Live),
     /// Something that the head needs cannot be read. Only deletion works.
     Damaged(Error),
 }
 
+/// The documents of a namespace that exists.
 #[derive(Clone)]
 pub struct Live {
+    /// What queries search.
     pub snapshot: Snapshot,
+    /// When it was created, in milliseconds since 1970.
     pub created_at: i64,
+    /// When it was last written, likewise.
     pub updated_at: i64,
 }
 
 /// A committed entry that no segment covers yet.
 #[derive(Clone)]
 pub struct TailEntry {
+    /// Its place in the log.
     pub position: Position,
-    pub backlog_bytes: u64,
-    pub upserts: usize,
-    pub committed_at: Instant,
-    pub receipts: Arc<[Receipt]>,
+    pub(crate) backlog_bytes: u64,
+    pub(crate) upserts: usize,
+    pub(crate) committed_at: Instant,
+    pub(crate) receipts: Arc<[Receipt]>,
 }
 
+/// A namespace at one place in its log.
 #[derive(Clone)]
 pub struct State {
+    /// What a request finds.
     pub documents: Documents,
     /// One for each of the snapshot's chunks.
     pub tail: VecDeque<TailEntry>,
-    /// The first slot of our epoch that is not applied.
-    pub end: Position,
+    /// The first slot of the current epoch that is not applied.
+    pub(crate) end: Position,
 }
 
 impl Documents {
@@ -67,6 +86,7 @@ impl Documents {
         }
     }
 
+    /// The documents, or the error to give a request that needs some.
     pub fn into_live(self, name: &Name) -> Result<Live, Error> {
         match self {
             Self::Absent => Err(not_found(name)),
@@ -75,16 +95,18 @@ impl Documents {
         }
     }
 
+    /// `None` if the namespace does not exist or is damaged.
     pub fn snapshot(&self) -> Option<&Snapshot> {
         Some(&self.existing().ok()??.snapshot)
     }
 
     /// If not, a segment of `older` that has left the bucket was collected, which is no damage.
-    pub fn has_segments_of(&self, older: &Snapshot) -> bool {
+    pub(crate) fn has_segments_of(&self, older: &Snapshot) -> bool {
         let current = self.segments();
         older.segments().all(|(old, _)| current.iter().any(|segment| segment.info() == old.info()))
     }
 
+    /// Oldest first.
     pub fn segments(&self) -> Vec<Arc<Segment>> {
         let segments = self.snapshot().into_iter().flat_map(Snapshot::segments);
         segments.map(|(segment, _)| segment.clone()).collect()
@@ -102,7 +124,7 @@ impl Live {
     }
 
     /// What a head says of these documents, once it covers the segments of `self`.
-    pub fn contents(&self) -> Contents {
+    pub(crate) fn contents(&self) -> Contents {
         Contents {
             schema: self.snapshot.schema().clone(),
             segments: self.snapshot.segments().map(|(segment, _)| segment.info().clone()).collect(),
@@ -112,7 +134,7 @@ impl Live {
     }
 
     /// `before`, or a new namespace, after more entries.
-    pub async fn append(
+    pub(crate) async fn append(
         context: &Context,
         name: &Name,
         before: Option<Self>,
@@ -140,7 +162,7 @@ impl TailEntry {
         (self.position, self.backlog_bytes)
     }
 
-    pub fn of(entry: &Entry, committed_at: Instant) -> Self {
+    pub(crate) fn of(entry: &Entry, committed_at: Instant) -> Self {
         let Entry { position, changes, receipts, .. } = entry;
         let upserts =
             changes.upserts.iter().map(|document| backlog_bytes(&document.id, Some(document)));
@@ -157,6 +179,15 @@ impl TailEntry {
 }
 
 impl State {
+    /// The state of a namespace of which something that `head` needs cannot be read.
+    pub fn damaged(head: &Head, error: Error) -> Self {
+        Self {
+            documents: Documents::Damaged(error),
+            tail: VecDeque::new(),
+            end: head.epoch.start(),
+        }
+    }
+
     /// The indexed part of `head`, which [`Self::replay`] completes.
     pub async fn load_segments(
         context: &Context,
@@ -204,16 +235,16 @@ impl State {
     }
 
     /// Where the log continues once the tail's oldest `entries` are indexed.
-    pub fn position_after(&self, entries: usize) -> Position {
+    pub(crate) fn position_after(&self, entries: usize) -> Position {
         self.tail.get(entries).map_or(self.end, |entry| entry.position)
     }
 
-    pub fn tail_receipts(&self) -> impl Iterator<Item = &Receipt> {
+    pub(crate) fn tail_receipts(&self) -> impl Iterator<Item = &Receipt> {
         self.tail.iter().flat_map(|entry| entry.receipts.iter())
     }
 
     /// Whether the tail is empty and no segment holds a deleted or overwritten row.
-    pub fn is_purged(&self) -> bool {
+    pub(crate) fn is_purged(&self) -> bool {
         let mut segments = self.documents.snapshot().into_iter().flat_map(Snapshot::segments);
         self.tail.is_empty()
             && segments.all(|(segment, hidden)| hidden == 0 && segment.info().tombstones == 0)

@@ -1,13 +1,15 @@
-//! One namespace, for one epoch of this node's ownership.
+//! One node's ownership of one namespace, for one epoch.
 //!
-//! A [`Namespace`] exists only once the claim has succeeded, earlier epochs are sealed and the
-//! quarantine is over. Stopping is final: to serve again, the node must claim a new epoch.
+//! A node that was paused or cut off may have been replaced without knowing it. So it reads its state
+//! *first*, and then shows that it is still a member under the lease, which a successor must outwait.
+//! In the other order, it could be replaced between the two and answer without a successor's writes.
 //!
-//! Locks are taken in this order: `sequencer`, `head`, `applying`.
+//! A tenure begins only once the claim has succeeded, earlier epochs are sealed and the quarantine is
+//! over. Its end is final: to serve again, the node must claim a new epoch.
+//!
+//! Locks are taken in this order: the sequencer's, then the head's, then any other.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use freshet_bucket::Swapped;
 use freshet_cluster::Incarnation;
@@ -18,130 +20,85 @@ use freshet_storage::errors::unreachable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths;
 use freshet_storage::position::Epoch;
-use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Mutex as AsyncMutex, Notify, mpsc, watch};
+use parking_lot::Mutex;
+use tokio::sync::{Mutex as AsyncMutex, watch};
 
-use crate::collect::{self, Chores};
+use crate::backlog::Backlog;
 use crate::context::Context;
-use crate::failure::{Failure, no_longer_owner, unsettled};
-use crate::index;
-use crate::loader::Loader;
-use crate::replica::shared_scan::Passes;
-use crate::replica::usage::Usage;
+use crate::failure::{Failure, unsettled};
+use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State};
-use crate::write::{self, Backlog, LastResend, Sequencer, Submission};
 
-/// A namespace that does not fit the caches must not be warmed over and over.
-const WARMING_INTERVAL: Duration = Duration::from_secs(60);
-
-/// How ownership ended.
+/// How a tenure ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
     /// Given up in good order, with nothing left to index or purge.
     Tidy,
-    /// Given up, lost or abandoned.
+    /// Given up with work left, lost or abandoned.
     Untidy,
+    /// Handed over to this successor.
     HandedTo(Incarnation),
 }
 
-pub struct Namespace {
-    pub context: Arc<Context>,
+/// The right to change a namespace, and the little that an owner's parts share.
+pub struct Tenure {
+    pub(crate) context: Arc<Context>,
+    /// The namespace.
     pub name: Name,
     /// The incarnation that claimed it, which every answer's proof must show.
     pub incarnation: Incarnation,
+    /// The epoch that the claim started.
     pub epoch: Epoch,
-    pub clock: AgeClock,
-    /// `None` once we have stopped taking snapshots.
-    state: RwLock<Option<State>>,
+    pub(crate) clock: AgeClock,
+    pub(crate) replica: Arc<Replica>,
+    /// Held across a swap and the update of the replica that follows it.
+    pub(crate) head: AsyncMutex<SavedHead>,
+    pub(crate) backlog: Mutex<Backlog>,
     ending: watch::Sender<Option<Ending>>,
-    pub inbox: mpsc::Sender<Submission>,
-    /// Whoever holds this decides what is written next.
-    pub sequencer: Arc<AsyncMutex<Sequencer>>,
-    pub last_resend: LastResend,
-    /// Held across a swap and the change of state that follows it.
-    pub head: AsyncMutex<SavedHead>,
-    /// Held while the next snapshot is derived from the current one.
-    pub applying: AsyncMutex<()>,
-    pub backlog: Mutex<Backlog>,
-    pub chores: Chores,
-    /// Wakes the publisher.
-    pub changed: Notify,
-    /// Asks the publisher to purge at once, because the namespace is about to be released.
-    pub retiring: AtomicBool,
-    pub usage: Usage,
-    pub passes: Passes,
-    warming_allowed_from: Mutex<Instant>,
 }
 
-impl Namespace {
-    /// Starts serving `state`. `head` names this node.
-    pub fn start(context: Arc<Context>, name: Name, head: SavedHead, state: State) -> Arc<Self> {
-        let (inbox, submissions) = mpsc::channel(write::MAX_WAITING_BATCHES);
+impl Tenure {
+    /// `saved` names this node, and `state` is the replica's.
+    pub(crate) fn new(replica: Arc<Replica>, state: &State, saved: SavedHead) -> Self {
+        assert_eq!(state.end, saved.head.epoch.start(), "a tenure starts with an empty log");
+        let context = replica.context().clone();
+        let now = context.host.now();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
-        let clock = AgeClock::resume(issued.fold(head.head.age, Ord::max), context.host.now());
-        let sequencer = Sequencer::new(&state, context.settings.idempotency_window);
-        let namespace = Arc::new(Self {
-            name,
-            incarnation: head.head.owner.expect("a claimed head has an owner"),
-            epoch: head.head.epoch,
-            inbox,
-            clock,
-            last_resend: LastResend::inherit(&head.head, state.tail_receipts()),
-            sequencer: Arc::new(AsyncMutex::new(sequencer)),
-            backlog: Mutex::new(Backlog::new(&context, &state.tail)),
-            state: RwLock::new(Some(state)),
+        let node_bytes = context.backlog_bytes.clone();
+        Self {
+            name: replica.name().clone(),
+            incarnation: saved.head.owner.expect("a claimed head has an owner"),
+            epoch: saved.head.epoch,
+            clock: AgeClock::resume(issued.fold(saved.head.age, Ord::max), now),
+            replica,
+            head: AsyncMutex::new(saved),
+            backlog: Mutex::new(Backlog::new(&context.settings, node_bytes, &state.tail, now)),
             ending: watch::Sender::new(None),
-            head: AsyncMutex::new(head),
-            applying: AsyncMutex::new(()),
-            chores: Chores::default(),
-            changed: Notify::new(),
-            retiring: AtomicBool::new(false),
-            usage: Usage::default(),
-            passes: Passes::default(),
-            warming_allowed_from: Mutex::default(),
             context,
-        });
-        namespace.run_until_ended(write::run(namespace.clone(), submissions));
-        namespace.run_until_ended(index::run(namespace.clone()));
-        namespace.context.host.detach(collect::run(namespace.clone()));
-        namespace
+        }
     }
 
-    /// Runs a task that the namespace cannot do without: however it stops, ownership ends.
-    fn run_until_ended(self: &Arc<Self>, task: impl Future<Output = Error> + Send + 'static) {
+    /// Runs a task that the owner cannot do without: however it stops, the tenure ends.
+    pub(crate) fn run_until_ended(
+        self: &Arc<Self>,
+        task: impl Future<Output = Error> + Send + 'static,
+    ) {
         let guard = EndOnDrop(self.clone());
         let task = Box::pin(task);
         self.context.host.detach(async move {
-            let namespace = &guard.0;
+            let tenure = &guard.0;
             tokio::select! {
                 biased;
-                _ = namespace.ended() => {}
-                error = task => if namespace.is_serving() {
-                    tracing::warn!(namespace = %namespace.name, %error, "giving a namespace up");
+                _ = tenure.ended() => {}
+                error = task => if tenure.replica.is_serving() {
+                    tracing::warn!(namespace = %tenure.name, %error, "giving a namespace up");
                 },
             }
             drop(guard);
         });
     }
 
-    /// Looks at the current state. What it sees may be told to a client only after [`Self::prove`].
-    pub fn read<T>(&self, look: impl FnOnce(&State) -> T) -> Result<T, Error> {
-        self.state.read().as_ref().map(look).ok_or_else(no_longer_owner)
-    }
-
-    /// Changes the state atomically. The caller holds `applying`.
-    pub fn update<T>(&self, change: impl FnOnce(&mut State) -> T) -> Result<T, Error> {
-        let output = self.state.write().as_mut().map(change).ok_or_else(no_longer_owner)?;
-        self.changed.notify_one();
-        Ok(output)
-    }
-
-    /// The current documents, not yet proved fresh.
-    pub fn documents(&self) -> Result<Documents, Error> {
-        self.read(|state| state.documents.clone())
-    }
-
-    /// The freshness rule, for whatever was read before the call.
+    /// Shows that whatever was read of the replica *before* the call was fresh.
     pub async fn prove(&self, deadline: Instant) -> Result<(), Failure> {
         if planted("no-proof") {
             return Ok(());
@@ -151,50 +108,42 @@ impl Namespace {
 
     /// The documents, with every acknowledged write.
     pub async fn fresh_documents(&self, deadline: Instant) -> Result<Documents, Failure> {
-        let documents = self.documents()?;
-        self.prove(deadline).await?;
-        Ok(documents)
-    }
-
-    pub fn is_serving(&self) -> bool {
-        self.state.read().is_some()
-    }
-
-    /// Stops taking snapshots, for good.
-    pub fn stop_serving(&self) -> Option<State> {
-        self.state.write().take()
+        self.read(&self.replica, deadline, |state| state.documents.clone()).await
     }
 
     /// Stops everything. Only the first ending counts.
     pub fn end(&self, ending: Ending) {
-        self.stop_serving();
+        self.replica.stop();
         self.ending
             .send_if_modified(|current| current.is_none() && current.replace(ending).is_none());
         self.backlog.lock().close();
     }
 
+    /// `None` while the tenure lasts.
     pub fn ending(&self) -> Option<Ending> {
         *self.ending.borrow()
     }
 
+    /// Waits for the tenure to end.
     pub async fn ended(&self) -> Ending {
         let mut ending = self.ending.subscribe();
         let ending = ending.wait_for(Option::is_some).await.ok().and_then(|ending| *ending);
         ending.expect("the sender is ours, and has sent an ending")
     }
 
-    pub fn age(&self) -> Age {
+    pub(crate) fn age(&self) -> Age {
         self.clock.age_at(self.context.host.now())
     }
 
     /// A revision of the head to edit and pass to [`Self::swap_head`].
-    pub fn revise(&self, saved: &SavedHead) -> Head {
+    pub(crate) fn revise(&self, saved: &SavedHead) -> Head {
         Head { age: self.age(), ..saved.head.revised(self.context.host.random()) }
     }
 
     /// Swaps the head. If that fails or cannot be settled, we no longer know the head, so
-    /// ownership ends and nothing is cleaned up.
-    pub async fn swap_head(&self, saved: &mut SavedHead, head: Head) -> Result<(), Error> {
+    /// the tenure ends and nothing is cleaned up.
+    pub(crate) async fn swap_head(&self, saved: &mut SavedHead, head: Head) -> Result<(), Error> {
+        assert_eq!(head.revision, saved.head.revision.wrapping_add(1), "it revises the saved head");
         let (key, body) = (paths::head(&self.name), head.encode());
         let swap = || async {
             match self.context.bucket.swap(&key, Some(&saved.tag), body.clone()).await {
@@ -211,28 +160,33 @@ impl Namespace {
         Ok(())
     }
 
-    /// Brings the segments into the caches in the background, unless that was done lately.
-    pub fn start_warming(self: &Arc<Self>) {
-        let now = self.context.host.now();
-        let mut allowed_from = self.warming_allowed_from.lock();
-        if now < *allowed_from {
-            return;
-        }
-        *allowed_from = now + WARMING_INTERVAL;
-        let namespace = self.clone();
-        self.context.host.detach(async move {
-            let Self { context, name, .. } = &*namespace;
-            let _turn = context.warming.acquire().await;
-            let segments = namespace.read(|state| state.documents.segments()).unwrap_or_default();
-            if let Err(error) = Loader::new(context, name).warm(&segments).await {
-                tracing::debug!(namespace = %name, %error, "warming stopped");
-            }
-        });
+    /// Whether nothing is left to index, purge or expire. The caller holds the head's lock.
+    pub(crate) fn is_tidy(&self, head: &Head) -> bool {
+        head.receipts.is_empty()
+            && self.backlog.lock().is_empty()
+            && self.replica.read(State::is_purged) == Ok(true)
     }
 }
 
-/// Ends ownership when a task stops, even by a panic, so that no half-done change is served.
-struct EndOnDrop(Arc<Namespace>);
+impl Freshness for Tenure {
+    async fn read<T: Send>(
+        &self,
+        replica: &Replica,
+        deadline: Instant,
+        look: fn(&State) -> T,
+    ) -> Result<T, Failure> {
+        assert!(
+            std::ptr::eq(replica, &*self.replica),
+            "a lease vouches only for the owner's replica"
+        );
+        let seen = replica.read(look)?;
+        self.prove(deadline).await?;
+        Ok(seen)
+    }
+}
+
+/// Ends the tenure when a task stops, even by a panic, so that no half-done change is served.
+struct EndOnDrop(Arc<Tenure>);
 
 impl Drop for EndOnDrop {
     fn drop(&mut self) {

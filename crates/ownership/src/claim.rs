@@ -1,16 +1,24 @@
-//! Taking a namespace: read the head, claim it, replay and seal earlier epochs, sit out the quarantine.
+//! Taking a namespace that was released, or whose owner was evicted.
+//!
+//! An evicted owner may be alive and unaware, so it has to be stopped from outside, in two ways.
+//!
+//! - Its *writes* are stopped by a seal in the first empty slot of its log. Without that, it could
+//!   acknowledge a write that we never replayed.
+//! - Its *reads* are stopped by time: we wait out a quarantine that is longer than its lease. Without
+//!   that, it could answer without a write that we have acknowledged.
+//!
+//! So the steps are to read the head, [`decide`], swap our name in, replay and seal the earlier
+//! epochs, and sit out the quarantine. Only then does the replica become an [`Owner`].
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use freshet_bucket::Swapped;
+use freshet_bucket::{Swapped, Tag};
 use freshet_cluster::{Incarnation, Standing, View};
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
-use freshet_namespace::context::Context;
-use freshet_namespace::failure::{Failure, no_longer_owner};
-use freshet_namespace::state::{Documents, State};
-use freshet_namespace::tenure::Namespace;
-use freshet_search::Snapshot;
+use freshet_namespace::state::State;
+use freshet_namespace::{Context, Failure, Owner, Replica, no_longer_owner};
 use freshet_storage::errors::{not_found, unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::log::Replay;
@@ -18,132 +26,218 @@ use freshet_storage::marker::put_marker;
 use freshet_storage::paths;
 use tokio::sync::oneshot;
 
-/// What a request permits an open to do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Intent {
+/// What a node that holds nothing of a namespace knows after reading its head.
+#[derive(Clone, Copy)]
+pub(crate) struct Facts {
+    pub now: Instant,
+    /// Our incarnation, if the roster shows it.
+    pub me: Option<Incarnation>,
+    /// Who the head names, and what that same version of the roster says of it.
+    pub owner: Option<(Incarnation, Standing)>,
+    pub quarantine: Duration,
     /// Placement chose this node.
     pub may_claim: bool,
-    /// A namespace that does not exist is worth owning.
-    pub may_create: bool,
+    /// The namespace holds nothing, and no waiting request would create it.
+    pub is_unwanted: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Decision {
+    Claim(Claim),
+    NotFound,
+    /// Ask this owner, or with `None` the node that placement prefers.
+    Redirect(Option<Incarnation>),
+    NotAMember,
 }
 
 /// Leave to claim a head.
+#[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Claim {
     me: Incarnation,
     quarantine_ends: Instant,
 }
 
-/// Whether to claim `head`, judged by one version of the roster. We hold nothing of the namespace.
-pub(crate) fn decide(
-    name: &Name,
-    head: &Head,
-    view: &View,
-    intent: Intent,
-    now: Instant,
-) -> Result<Claim, Failure> {
-    let quarantine_ends = match head.owner {
-        None if head.is_blank() && !intent.may_create => {
-            return Err(not_found(name).into());
+impl Facts {
+    pub fn gather(
+        head: &Head,
+        view: &View,
+        may_claim: bool,
+        is_unwanted: bool,
+        now: Instant,
+    ) -> Self {
+        Self {
+            now,
+            me: if planted("claim-while-evicted") { view.latest_me } else { view.me },
+            owner: head.owner.map(|owner| (owner, view.standing(owner))),
+            quarantine: view.quarantine(),
+            may_claim,
+            is_unwanted,
         }
-        None => now,
-        Some(owner) if Some(owner) == view.me && planted("reclaim-no-quarantine") => now,
-        // An open of ours failed, and we no longer know whose quarantine it was sitting out.
-        Some(owner) if Some(owner) == view.me => now + view.quarantine(),
-        Some(owner) => match view.standing(owner) {
-            Standing::Unseen if planted("old-roster") => now,
-            Standing::Member | Standing::Unseen => return Err(Failure::Elsewhere(Some(owner))),
-            Standing::Evicted { quarantine_ends } => quarantine_ends,
-        },
-    };
-    // Our own eviction must come after the owner's, so that a quarantine for us covers it too.
-    let me = if planted("claim-while-evicted") { view.latest_me } else { view.me };
-    let me = me.ok_or_else(|| unavailable("this node is not in the roster"))?;
-    if !intent.may_claim && head.owner != Some(me) {
-        return Err(Failure::Elsewhere(None));
     }
-    Ok(Claim { me, quarantine_ends })
 }
 
-/// Claims the head that was `found`, and gives the namespace once it may be served. If there
-/// is a log to seal first, `preview` gets the indexed part meanwhile, which must answer nobody.
+pub(crate) fn decide(
+    Facts { now, me, owner, quarantine, may_claim, is_unwanted }: Facts,
+) -> Decision {
+    let is_ours = me.is_some() && owner.map(|(owner, _)| owner) == me;
+    let quarantine_ends = match owner {
+        None if is_unwanted => return Decision::NotFound,
+        // The last owner stopped before it released the namespace.
+        None => now,
+        Some((_, Standing::Evicted { quarantine_ends })) => quarantine_ends,
+        Some(_) if is_ours && planted("reclaim-no-quarantine") => now,
+        // An opening of ours failed, and we no longer know whose quarantine it was sitting out.
+        Some(_) if is_ours => now + quarantine,
+        Some((_, Standing::Unseen)) if planted("old-roster") => now,
+        // An owner that is too new for our roster to show may well be serving.
+        Some((owner, Standing::Member | Standing::Unseen)) => {
+            return Decision::Redirect(Some(owner));
+        }
+    };
+    // Our own eviction must come after the owner's, so that a quarantine for us covers it too.
+    let Some(me) = me else { return Decision::NotAMember };
+    if !may_claim && !is_ours {
+        return Decision::Redirect(None);
+    }
+    Decision::Claim(Claim { me, quarantine_ends })
+}
+
+impl Decision {
+    pub fn into_claim(self, name: &Name) -> Result<Claim, Failure> {
+        match self {
+            Self::Claim(claim) => Ok(claim),
+            Self::NotFound => Err(not_found(name).into()),
+            Self::Redirect(owner) => Err(Failure::Elsewhere(owner)),
+            Self::NotAMember => Err(unavailable("this node is not in the roster").into()),
+        }
+    }
+}
+
+/// Claims the head that was `found`, loads `replica`, and promotes it once it may be served. If there
+/// is a log to seal first, `preview` meanwhile gets a replica of the indexed part alone.
 pub(crate) async fn take(
-    context: &Arc<Context>,
-    name: &Name,
+    replica: Replica,
     found: Option<SavedHead>,
     Claim { me, quarantine_ends }: Claim,
-    preview: oneshot::Sender<Snapshot>,
-) -> Result<Arc<Namespace>, Error> {
+    preview: oneshot::Sender<Replica>,
+) -> Result<Owner, Error> {
+    let (context, name) = (replica.context(), replica.name());
     let (found, expected) =
         found.map_or((Head::unwritten(), None), |saved| (saved.head, Some(saved.tag)));
     let head = found.revised(context.host.random()).claimed_by(me);
-    let claim = async {
-        match context.bucket.swap(&paths::head(name), expected.as_ref(), head.encode()).await {
-            Swapped::Saved(tag) => Ok(tag),
-            Swapped::NotSaved => Err(no_longer_owner()),
-            Swapped::Unknown(error) => Err(unreachable(error)),
-        }
-    };
-    // Reading runs beside the claim: if the claim succeeds the head had not changed, so nothing
-    // that it needs had been collected.
-    let log = async {
-        let (tag, replay) = futures::try_join!(
-            claim,
-            Replay::read(&context.host, &context.bucket, name, head.position, head.epoch)
-        )?;
-        Ok::<_, Error>((tag, replay.seal_all(&context.host, &context.bucket, name).await?))
-    };
-    let segments = async {
-        let indexed = State::load_segments(context, name, &head).await;
-        if let (Ok(Some(live)), true) = (&indexed, found.has_open_log()) {
-            let _ = preview.send(live.snapshot.clone());
-        }
-        Ok(indexed)
-    };
-    // An owner that did not release the namespace may have PUTs under way, and no marker for them.
-    let marker = async {
-        if found.owner.is_some() {
-            put_marker(&context.host, &context.bucket, name, found.epoch).await?;
-        }
-        Ok(())
-    };
-    let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
-    let state = match async { State::replay(context, name, &head, indexed?, log).await }.await {
-        Err(error @ Error::Damaged(_)) => {
-            tracing::error!(namespace = %name, %error, "a namespace is damaged");
-            metrics::counter!("freshet_damaged_namespaces_total").increment(1);
-            State {
-                documents: Documents::Damaged(error),
-                tail: Default::default(),
-                end: head.epoch.start(),
-            }
-        }
-        state => state?,
-    };
+    let (tag, state) = swap_and_load(context, name, (&found, expected), &head, preview).await?;
     tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
     if planted("early-release") {
-        freshet_namespace::planted::release_if_unwanted(
-            context,
-            name,
-            &head,
-            &tag,
-            quarantine_ends,
-        )
-        .await?;
+        crate::planted::release_if_unwanted(context, name, &head, &tag, quarantine_ends).await?;
     }
     if context.host.now() < quarantine_ends && !planted("no-quarantine") {
         context.host.sleep_until(quarantine_ends).await;
     }
     let how = if found.owner.is_some() { "takeover" } else { "free" };
     metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
-    let created =
-        state.documents.existing().ok().flatten().cloned().filter(|_| head.contents.is_none());
-    let namespace = Namespace::start(context.clone(), name.clone(), SavedHead { head, tag }, state);
-    if let Some(live) = created {
-        // The creator died between its first entry and the head.
-        let mut saved = namespace.head.lock().await;
-        if saved.head.contents.is_none() && !planted("takeover-skips-creation") {
-            namespace.record_creation(&mut saved, &live).await.map_err(|_| no_longer_owner())?;
-        }
+    let owner = Owner::start(replica.with_state(state), SavedHead { head, tag });
+    if !planted("takeover-skips-creation") {
+        owner.finish_creation().await.map_err(|_| no_longer_owner())?;
     }
-    Ok(namespace)
+    Ok(owner)
+}
+
+/// Swaps `head` in for `found`, seals the earlier epochs, and gives all that they committed.
+async fn swap_and_load(
+    context: &Arc<Context>,
+    name: &Name,
+    (found, expected): (&Head, Option<Tag>),
+    head: &Head,
+    preview: oneshot::Sender<Replica>,
+) -> Result<(Tag, State), Error> {
+    let Context { host, bucket, .. } = &**context;
+    let claim = async {
+        match bucket.swap(&paths::head(name), expected.as_ref(), head.encode()).await {
+            Swapped::Saved(tag) => Ok(tag),
+            Swapped::NotSaved => Err(no_longer_owner()),
+            Swapped::Unknown(error) => Err(unreachable(error)),
+        }
+    };
+    // Reading runs beside the claim: if the claim succeeds the head had not changed, so nothing
+    // that it needs had been collected. Sealing waits, since only a claim gives leave to write.
+    let log = async {
+        let replay = Replay::read(host, bucket, name, head.position, head.epoch);
+        let (tag, replay) = futures::try_join!(claim, replay)?;
+        Ok::<_, Error>((tag, replay.seal_all(host, bucket, name).await?))
+    };
+    let segments = async {
+        let indexed = State::load_segments(context, name, head).await;
+        if let (Ok(Some(live)), true) = (&indexed, found.has_open_log()) {
+            let state = State::replay(context, name, head, Some(live.clone()), vec![]).await?;
+            let _ = preview.send(Replica::new(context.clone(), name.clone()).with_state(state));
+        }
+        Ok(indexed)
+    };
+    // An owner that did not release the namespace may have PUTs under way, and no marker for them.
+    let marker = async {
+        if found.owner.is_some() {
+            put_marker(host, bucket, name, found.epoch).await?;
+        }
+        Ok(())
+    };
+    let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
+    match async { State::replay(context, name, head, indexed?, log).await }.await {
+        // It is still owned, so that it can be deleted.
+        Err(error @ Error::Damaged(_)) => {
+            tracing::error!(namespace = %name, %error, "a namespace is damaged");
+            metrics::counter!("freshet_damaged_namespaces_total").increment(1);
+            Ok((tag, State::damaged(head, error)))
+        }
+        state => Ok((tag, state?)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_cluster::RosterVersion;
+
+    use super::*;
+
+    const ME: Incarnation = Incarnation { admitted: RosterVersion(1), token: 1 };
+    const OTHER: Incarnation = Incarnation { admitted: RosterVersion(2), token: 2 };
+
+    fn at(second: u64) -> Instant {
+        Instant::after_boot(Duration::from_secs(second))
+    }
+
+    fn facts(owner: Option<(Incarnation, Standing)>) -> Facts {
+        let quarantine = Duration::from_secs(5);
+        Facts { now: at(10), me: Some(ME), owner, quarantine, may_claim: true, is_unwanted: false }
+    }
+
+    fn serve_from(second: u64) -> Decision {
+        Decision::Claim(Claim { me: ME, quarantine_ends: at(second) })
+    }
+
+    #[test]
+    fn a_released_namespace_is_claimed_at_once_but_only_by_the_preferred_node() {
+        assert_eq!(decide(facts(None)), serve_from(10));
+        assert_eq!(decide(Facts { may_claim: false, ..facts(None) }), Decision::Redirect(None));
+    }
+
+    #[test]
+    fn a_name_that_nobody_would_create_gets_no_head() {
+        assert_eq!(decide(Facts { is_unwanted: true, ..facts(None) }), Decision::NotFound);
+    }
+
+    #[test]
+    fn only_an_evicted_owner_is_replaced_and_only_by_a_member() {
+        for standing in [Standing::Member, Standing::Unseen] {
+            assert_eq!(decide(facts(Some((OTHER, standing)))), Decision::Redirect(Some(OTHER)));
+        }
+        let evicted = facts(Some((OTHER, Standing::Evicted { quarantine_ends: at(12) })));
+        assert_eq!(decide(evicted), serve_from(12));
+        assert_eq!(decide(Facts { me: None, ..evicted }), Decision::NotAMember);
+    }
+
+    #[test]
+    fn a_node_that_finds_its_own_name_waits_a_full_quarantine_whatever_placement_says() {
+        let ours = Facts { may_claim: false, ..facts(Some((ME, Standing::Member))) };
+        assert_eq!(decide(ours), serve_from(15));
+    }
 }

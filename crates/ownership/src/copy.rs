@@ -1,25 +1,25 @@
-//! Copying a namespace. The source's owner describes one fresh snapshot as jobs; the destination's
-//! owner has them built under its own names, and publishes them all in one swap.
+//! Copying a namespace, which two different nodes may own.
+//!
+//! The source's owner describes one fresh snapshot as jobs. The destination's owner has them built
+//! under its own names, and swaps them all in at once. So a copy is of one instant, nobody sees part
+//! of it, and the two namespaces share no object.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::planted;
-use freshet_model::{Affected, Error, Name, Schema, Size, WriteOutcome};
-use freshet_namespace::Call;
-use freshet_namespace::failure::{Failure, no_longer_owner};
+use freshet_model::{Affected, Error, Name, WriteOutcome};
 use freshet_namespace::state::{Documents, Live, State, TailEntry};
-use freshet_namespace::write::{Identity, Replacement};
-use freshet_search::{SegmentInfo, Snapshot};
+use freshet_namespace::{Call, Failure, Identity, Owner, Replacement, no_longer_owner};
+use freshet_search::SegmentInfo;
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::Contents;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::job::Work;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 
-use crate::claim::Intent;
-use crate::peer::{self, Message, Reply};
+use crate::intent::{Creation, Intent};
+use crate::peer::{self, Description, Message, Reply};
 use crate::registry::Registry;
 
 /// How long the source's owner may take to open it.
@@ -31,38 +31,33 @@ const MAX_REDIRECTS: usize = 3;
 /// Segments copied at once.
 const CONCURRENT_JOBS: usize = 8;
 
-/// A namespace at one instant, as jobs whose segments hold each live document once.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Description {
-    schema: Arc<Schema>,
-    size: Size,
-    works: Vec<Work>,
-}
-
-impl Description {
-    fn of(snapshot: &Snapshot, state: &State) -> Self {
-        let schema = snapshot.schema().clone();
-        let merges = (0..snapshot.segments().count())
-            .map(|index| Work::merge(snapshot, index..index + 1, false));
-        let fold = (!state.tail.is_empty()).then(|| {
-            Work::fold(schema.clone(), state.tail.iter().map(TailEntry::position_and_bytes), false)
-        });
-        Self { schema, size: snapshot.size(), works: merges.chain(fold).collect() }
+/// The source's side.
+pub(crate) async fn describe(registry: &Arc<Registry>, name: &Name, may_claim: bool) -> Reply {
+    match describe_fresh(registry, name, may_claim).await {
+        Ok(description) => Reply::Described(description),
+        Err(Failure::Elsewhere(owner)) => Reply::Elsewhere(owner),
+        Err(Failure::Error(Error::NotFound(_))) => Reply::NotFound,
+        Err(Failure::Error(error)) => Reply::Failed(error.to_string()),
     }
 }
 
-/// The source's side.
-pub(crate) async fn describe(
+async fn describe_fresh(
     registry: &Arc<Registry>,
     name: &Name,
     may_claim: bool,
 ) -> Result<Description, Failure> {
     let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
-    let namespace = registry.open(name, Intent { may_claim, may_create: false }, deadline).await?;
-    namespace.usage.note_request();
-    let state = namespace.read(State::clone)?;
-    namespace.prove(deadline).await?;
-    Ok(Description::of(&state.documents.clone().into_live(name)?.snapshot, &state))
+    let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
+    let owner = owned.for_request();
+    let State { documents, tail, .. } = owner.replica().read(State::clone)?;
+    owner.tenure().prove(deadline).await?;
+    let snapshot = documents.into_live(name)?.snapshot;
+    let schema = snapshot.schema().clone();
+    let merges = (0..snapshot.segments().count())
+        .map(|index| Work::merge(&snapshot, index..index + 1, false));
+    let entries = tail.iter().map(TailEntry::position_and_bytes);
+    let fold = (!tail.is_empty()).then(|| Work::fold(schema.clone(), entries, false));
+    Ok(Description { schema, size: snapshot.size(), works: merges.chain(fold).collect() })
 }
 
 /// The destination's side. With no indexer in the cluster, `local` does the jobs.
@@ -74,11 +69,11 @@ pub(crate) async fn copy(
     identity: Identity,
 ) -> Result<WriteOutcome, Failure> {
     let (context, name) = (&registry.context, &call.name);
-    let namespace = registry
-        .open(name, Intent { may_claim: call.may_claim, may_create: true }, call.deadline)
-        .await?;
-    let _in_use = namespace.usage.begin_long_request();
-    if let Some(outcome) = namespace.committed_receipt(call, &identity).await? {
+    let intent = Intent { may_claim: call.may_claim, creation: Creation::Always };
+    let owned = registry.open(name, intent, call.deadline).await?;
+    let owner = &owned.owner;
+    let _in_use = owner.replica().usage().begin_long_request();
+    if let Some(outcome) = owner.earlier_outcome(call, &identity).await? {
         return Ok(outcome);
     }
     let is_empty = |documents: &Documents| match documents.existing()? {
@@ -89,16 +84,32 @@ pub(crate) async fn copy(
     };
     let described = async {
         let description = ask_owner(registry, source).await?;
-        is_empty(&namespace.fresh_documents(call.deadline).await?)?;
+        is_empty(&owner.tenure().fresh_documents(call.deadline).await?)?;
         Ok::<_, Failure>(description)
     };
-    let Description { schema, size, works } = match described.await {
+    let description = match described.await {
         Ok(description) => description,
         // Another attempt at this copy may have finished meanwhile.
-        Err(failure) => return namespace.committed_receipt(call, &identity).await?.ok_or(failure),
+        Err(failure) => return owner.earlier_outcome(call, &identity).await?.ok_or(failure),
     };
 
-    let builds = stream::iter(works).map(|work| namespace.build(source, work, Some(local)));
+    let replacement = build(owner, local, source, description).await?;
+    // A large copy outlasts an ordinary write's deadline; it goes on while its client waits.
+    let call =
+        Call { deadline: call.deadline.max(context.host.now() + DESCRIBE_LIMIT), ..call.clone() };
+    let allowed = |now: &Documents| if planted("copy-no-recheck") { Ok(()) } else { is_empty(now) };
+    owner.replace(&call, &identity, allowed, replacement).await
+}
+
+/// Has the segments built under the names of `owner`, and opens them.
+async fn build(
+    owner: &Owner,
+    local: &Indexer,
+    source: &Name,
+    Description { schema, size, works }: Description,
+) -> Result<Replacement, Error> {
+    let (context, name) = (owner.replica().context(), owner.replica().name());
+    let builds = stream::iter(works).map(|work| owner.build(source, work, local));
     // Neither the source's owner nor our successor keeps objects for a copy that outlasts them.
     let overtaken = |error| match error {
         Error::Damaged(reason) => {
@@ -116,7 +127,7 @@ pub(crate) async fn copy(
             .await
             .map_err(overtaken)?;
     let upserted = Some(Affected { rows: size.rows, ids: Vec::new() });
-    let replacement = Replacement {
+    Ok(Replacement {
         documents: Documents::Live(live),
         outputs: products.into_iter().map(|product| product.output).collect(),
         outcome: WriteOutcome {
@@ -124,12 +135,7 @@ pub(crate) async fn copy(
             logical_bytes: size.logical_bytes,
             ..WriteOutcome::default()
         },
-    };
-    // A large copy outlasts an ordinary write's deadline; its client's patience is the limit.
-    let call =
-        Call { deadline: call.deadline.max(context.host.now() + DESCRIBE_LIMIT), ..call.clone() };
-    let allowed = |now: &Documents| if planted("copy-no-recheck") { Ok(()) } else { is_empty(now) };
-    namespace.replace(&call, &identity, allowed, replacement).await
+    })
 }
 
 async fn ask_owner(registry: &Arc<Registry>, source: &Name) -> Result<Description, Error> {
@@ -139,18 +145,17 @@ async fn ask_owner(registry: &Arc<Registry>, source: &Name) -> Result<Descriptio
         let view = context.cluster.view();
         let preferred = view.preferred(source).map(|node| node.incarnation);
         let node = owner.or(preferred).ok_or_else(no_longer_owner)?;
-        let message =
-            Message::Describe { name: source.clone(), may_claim: Some(node) == preferred };
+        let may_claim = Some(node) == preferred;
         let reply = if Some(node) == view.me {
-            peer::reply_to(registry, message).await
+            describe(registry, source, may_claim).await
         } else {
-            peer::ask(context, node, message).await?
+            peer::ask(context, node, Message::Describe { name: source.clone(), may_claim }).await?
         };
         match reply {
             Reply::Described(description) => return Ok(description),
             Reply::NotFound => return Err(not_found(source)),
             Reply::Elsewhere(other) => owner = other,
-            Reply::Done | Reply::Room(_) | Reply::Failed(_) => break,
+            Reply::Done | Reply::Room(_) | Reply::Prepared(_) | Reply::Failed(_) => break,
         }
     }
     Err(no_longer_owner())

@@ -1,21 +1,33 @@
-//! Ownership: placement says who should own a namespace, and the head says who does.
+//! Which node owns each namespace. Placement says who should, and the head says who does.
 //!
-//! At most one node answers for a namespace at a time. `model/ownership.pml` checks a model of
-//! `claim`, `release` and `handover`, including swaps of unknown outcome and a node that reclaims
-//! its own head. Change those rules only together with it. The model leaves out how `registry`
-//! shares openings among requests, creation and deletion, rejoining, and progress, for which we rely
-//! on the simulation. `model/README.md` has the full list.
+//! Two nodes that both answered for a namespace would miss each other's writes. So a node becomes the
+//! owner only by swapping its name into the head, and serves only once the last owner is certain to
+//! have stopped. Either that owner stopped first (`release`, `handover`), or it was evicted and its
+//! lease has run out (`claim`).
+//!
+//! [`Namespaces`] serves the namespaces that this node owns, each of them linearizably. Routing a
+//! request to the owner is the caller's part.
+//!
+//! `model/ownership.pml` checks a model of `claim`, `release` and `handover`, including swaps of
+//! unknown outcome and a node that reclaims its own head. Change those rules only together with it.
+//! The model leaves out how `registry` shares openings among requests, creation and deletion,
+//! rejoining, and progress, for which we rely on the simulation. `model/README.md` has the full list.
 
 mod claim;
 mod copy;
 mod handover;
 mod housekeeping;
+mod intent;
 mod namespaces;
+mod owned;
 mod peer;
+mod planted;
+mod prepared;
 mod registry;
 mod release;
 mod shedding;
 mod standby;
+mod successors;
 mod sweep;
 
 pub use namespaces::{Namespaces, Status};

@@ -6,19 +6,25 @@ use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_cache::Cache;
 use freshet_cluster::Cluster;
+use freshet_format::envelope;
 use freshet_host::Host;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{Error, Metadata, Name, NamePage, QueryOutcome, Recall, Size, WriteOutcome};
-use freshet_namespace::context::Context;
-use freshet_namespace::tenure::Namespace;
-use freshet_namespace::{Call, Failure, Identity, Settings, replica::query};
+use freshet_namespace::{
+    Call, Context, Failure, FirstBinding, Identity, Settings, no_longer_owner,
+};
+use freshet_storage::errors::unavailable;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::list;
 use serde::{Deserialize, Serialize};
 
-use crate::claim::Intent;
+use crate::intent::{Creation, Intent};
+use crate::owned::Owned;
+use crate::peer::{Message, Reply};
 use crate::registry::Registry;
-use crate::{copy, housekeeping, peer, sweep};
+use crate::shedding::Shedder;
+use crate::sweep::Sweeper;
+use crate::{copy, handover, housekeeping};
 
 /// The memory for copies that a node does itself because the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
@@ -40,6 +46,8 @@ pub struct Status {
 #[derive(Clone)]
 pub struct Namespaces {
     registry: Arc<Registry>,
+    shedder: Arc<Shedder>,
+    sweeper: Arc<Sweeper>,
     local_indexer: Indexer,
 }
 
@@ -54,9 +62,11 @@ impl Namespaces {
     ) -> Self {
         let local_indexer = Indexer::new(host.clone(), bucket.clone(), LOCAL_JOB_BYTES);
         let registry = Registry::new(Context::new(host.clone(), bucket, cache, cluster, settings));
-        host.detach(housekeeping::keep_house(registry.clone()));
-        host.detach(sweep::run(registry.clone()));
-        Self { registry, local_indexer }
+        let (shedder, sweeper) = (Shedder::new(registry.clone()), Sweeper::new(registry.clone()));
+        host.detach(housekeeping::run(registry.clone()));
+        host.detach(shedder.clone().run());
+        host.detach(sweeper.clone().run());
+        Self { registry, shedder, sweeper, local_indexer }
     }
 
     /// Whether this node owns `name` or is opening it.
@@ -71,10 +81,7 @@ impl Namespaces {
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
         match self.registry.serving(&call.name) {
-            Some(namespace) => {
-                namespace.usage.note_request();
-                namespace.query(call, request, false).await
-            }
+            Some(owned) => owned.for_request().query(call, request, false).await,
             None => Box::pin(self.open_and_query(call, request)).await,
         }
     }
@@ -84,11 +91,12 @@ impl Namespaces {
         call: &Call,
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
-        let answer = async { self.open(call, false).await?.query(call, request, true).await };
+        let answer =
+            async { self.open(call).await?.for_request().query(call, request, true).await };
         // It goes on beside the real search, which then shares the reads that it has in flight.
         let rehearsal = async {
             if let Some(preview) = self.registry.preview(&call.name).await {
-                let _ = query::rehearse(&self.registry.context, &call.name, preview, request).await;
+                let _ = preview.rehearse(request).await;
             }
             std::future::pending().await
         };
@@ -106,17 +114,27 @@ impl Namespaces {
         request: Arc<WriteRequest>,
         identity: Identity,
     ) -> Result<WriteOutcome, Failure> {
-        if let Some(namespace) = self.registry.serving(&call.name) {
-            namespace.usage.note_request();
-            return namespace.write(call, request, identity).await;
+        match self.registry.serving(&call.name) {
+            Some(owned) => owned.for_request().write(call, request, identity, None).await,
+            None => Box::pin(self.open_and_write(call, request, identity)).await,
         }
-        // A write that would not create the namespace must not leave a head behind.
-        let unwritten = request.bind(&call.name, None).map(|batch| batch.is_none());
-        let creates = unwritten == Ok(false);
-        match self.open(call, creates).await {
-            Ok(namespace) => Box::pin(namespace.write(call, request, identity)).await,
+    }
+
+    async fn open_and_write(
+        &self,
+        call: &Call,
+        request: Arc<WriteRequest>,
+        identity: Identity,
+    ) -> Result<WriteOutcome, Failure> {
+        let host = self.registry.context.host.clone();
+        let first = FirstBinding::new(host, call.name.clone(), request.clone());
+        let intent =
+            Intent { may_claim: call.may_claim, creation: Creation::ByWrite(first.clone()) };
+        match self.registry.open(&call.name, intent, call.deadline).await {
+            Ok(owned) => owned.for_request().write(call, request, identity, Some(first)).await,
             Err(Failure::Error(Error::NotFound(_))) => {
-                Ok(unwritten.map(|_| request.empty_outcome())?)
+                assert!(!first.creates().await?, "a write that creates is never told 'not found'");
+                Ok(request.empty_outcome())
             }
             Err(failure) => Err(failure),
         }
@@ -134,25 +152,22 @@ impl Namespaces {
 
     /// Deletes the namespace.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
-        Box::pin(self.open(call, false).await?.delete(call, identity)).await
+        Box::pin(self.open(call).await?.for_request().delete(call, identity)).await
     }
 
     /// Describes the namespace, schema included.
     pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
-        self.open(call, false).await?.metadata(call).await
+        self.open(call).await?.for_request().metadata(call).await
     }
 
     /// Opens the namespace, and starts bringing the rest of it into the caches.
     pub async fn warm(&self, call: &Call) -> Result<(), Failure> {
-        let namespace = self.open(call, false).await?;
-        namespace.fresh_documents(call.deadline).await?.into_live(&call.name)?;
-        namespace.start_warming();
-        Ok(())
+        self.open(call).await?.for_request().warm(call).await
     }
 
     /// Measures recall.
     pub async fn recall(&self, call: &Call, request: &RecallRequest) -> Result<Recall, Failure> {
-        Box::pin(self.open(call, false).await?.recall(call, request)).await
+        Box::pin(self.open(call).await?.for_request().recall(call, request)).await
     }
 
     /// Up to `limit` names that start with `prefix` and come after `after`. Any node can list.
@@ -167,10 +182,10 @@ impl Namespaces {
 
     /// The open namespaces. This is for operators, and is not proved fresh.
     pub fn status(&self) -> Vec<Status> {
-        let status = |namespace: Arc<Namespace>| {
-            let documents = namespace.documents().ok()?;
+        let status = |owned: Arc<Owned>| {
+            let documents = owned.owner.replica().documents().ok()?;
             let snapshot = documents.snapshot()?;
-            let (name, epoch) = (namespace.name.clone(), namespace.epoch.0.into());
+            let (name, epoch) = (owned.name().clone(), owned.owner.tenure().epoch.0.into());
             Some(Status {
                 name,
                 epoch,
@@ -183,7 +198,11 @@ impl Namespaces {
 
     /// Answers a `Service::Namespace` call.
     pub async fn handle(&self, body: Bytes) -> Bytes {
-        Box::pin(peer::answer(&self.registry, &body)).await
+        let reply = match envelope::decode(&body) {
+            Ok(message) => Box::pin(self.reply_to(message)).await,
+            Err(error) => Err(unavailable(error)),
+        };
+        envelope::encode(&reply.unwrap_or_else(|error| Reply::Failed(error.to_string())))
     }
 
     /// Hands every namespace over. Call it after `Cluster::set_weight(0)` and before `leave`.
@@ -191,10 +210,34 @@ impl Namespaces {
         housekeeping::drain(&self.registry).await;
     }
 
-    async fn open(&self, call: &Call, may_create: bool) -> Result<Arc<Namespace>, Failure> {
-        let intent = Intent { may_claim: call.may_claim, may_create };
-        let namespace = self.registry.open(&call.name, intent, call.deadline).await?;
-        namespace.usage.note_request();
-        Ok(namespace)
+    async fn open(&self, call: &Call) -> Result<Arc<Owned>, Failure> {
+        self.registry.open(&call.name, Intent::existing(call.may_claim), call.deadline).await
+    }
+
+    async fn reply_to(&self, message: Message) -> Result<Reply, Error> {
+        let registry = &self.registry;
+        match message {
+            // It has come late. Our standby would let go of segments that we are now searching.
+            Message::Warm(name, _) if registry.serving(&name).is_some() => {}
+            Message::Warm(name, segments) => {
+                registry.standbys.warm(&registry.context, &name, segments).await?;
+            }
+            Message::Prepare(name, prepare) => {
+                return handover::prepare(registry, &name, prepare).await.map(Reply::Prepared);
+            }
+            Message::Accept(name, saved) => handover::accept(registry, &name, saved).await?,
+            Message::Room => return Ok(Reply::Room(self.shedder.offer_room())),
+            Message::Describe { name, may_claim } => {
+                return Ok(copy::describe(registry, &name, may_claim).await);
+            }
+            Message::Visit(name, markers) => {
+                match self.sweeper.visit(&name, markers, false).await {
+                    Ok(()) => {}
+                    Err(Failure::Elsewhere(_)) => return Err(no_longer_owner()),
+                    Err(Failure::Error(error)) => return Err(error),
+                }
+            }
+        }
+        Ok(Reply::Done)
     }
 }

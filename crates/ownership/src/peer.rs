@@ -3,23 +3,17 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use freshet_cluster::{Incarnation, Service};
 use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
-use freshet_model::{Error, Name};
-use freshet_namespace::context::Context;
-use freshet_namespace::failure::{Failure, no_longer_owner};
+use freshet_model::{Error, Name, Schema, Size};
+use freshet_namespace::Context;
 use freshet_search::SegmentInfo;
 use freshet_storage::errors::unavailable;
-use freshet_storage::head::SavedHead;
+use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::job::Work;
+use freshet_storage::position::Position;
 use serde::{Deserialize, Serialize};
-
-use crate::copy::{Description, describe};
-use crate::handover::Prepare;
-use crate::registry::Registry;
-use crate::shedding::Load;
-use crate::sweep::visit;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -45,6 +39,36 @@ pub(crate) enum Reply {
     NotFound,
     Room(Option<Load>),
     Failed(String),
+    /// The state is loaded, and the handover's head must have this token.
+    Prepared(u64),
+}
+
+/// Everything that a successor needs to load the final state.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prepare {
+    /// The head that the owner is about to swap in, except for its token.
+    #[serde(deserialize_with = "freshet_format::lossless")]
+    pub head: Head,
+    pub tail: Vec<Position>,
+    /// Placement prefers another node, which is overloaded.
+    pub as_guest: bool,
+}
+
+/// How busy a node is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Load {
+    /// Cores that its namespaces keep busy.
+    pub cores: f64,
+    /// Above this many it sheds.
+    pub limit: f64,
+}
+
+/// A namespace at one instant, as jobs whose segments hold each live document once.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Description {
+    pub schema: Arc<Schema>,
+    pub size: Size,
+    pub works: Vec<Work>,
 }
 
 impl Stored for Message {
@@ -80,32 +104,4 @@ pub(crate) async fn tell(
     message: Message,
 ) -> Result<(), Error> {
     ask(context, node, message).await.map(drop)
-}
-
-pub(crate) async fn answer(registry: &Arc<Registry>, body: &[u8]) -> Bytes {
-    envelope::encode(&match envelope::decode(body) {
-        Ok(message) => reply_to(registry, message).await,
-        Err(error) => Reply::Failed(error.to_string()),
-    })
-}
-
-pub(crate) async fn reply_to(registry: &Arc<Registry>, message: Message) -> Reply {
-    let done = match message {
-        Message::Warm(name, segments) => registry.stand_by(&name, segments).await,
-        Message::Prepare(name, prepare) => registry.prepare(&name, prepare).await,
-        Message::Accept(name, saved) => registry.accept(&name, saved).await,
-        Message::Room => return Reply::Room(registry.offer_room()),
-        Message::Visit(name, markers) => match visit(registry, &name, markers, false).await {
-            Ok(()) => Ok(()),
-            Err(Failure::Elsewhere(_)) => Err(no_longer_owner()),
-            Err(Failure::Error(error)) => Err(error),
-        },
-        Message::Describe { name, may_claim } => match describe(registry, &name, may_claim).await {
-            Ok(description) => return Reply::Described(description),
-            Err(Failure::Elsewhere(owner)) => return Reply::Elsewhere(owner),
-            Err(Failure::Error(Error::NotFound(_))) => return Reply::NotFound,
-            Err(Failure::Error(error)) => Err(error),
-        },
-    };
-    done.map_or_else(|error| Reply::Failed(error.to_string()), |()| Reply::Done)
 }

@@ -1,6 +1,8 @@
 //! The namespaces that this node owns or is opening. An unopened namespace costs nothing here.
 //!
-//! One name has at most one opening or owner at a time, and concurrent requests share an opening.
+//! The head names a node, so it cannot tell two claims by the same node apart: the second would take
+//! the first for a failed one, while it was still serving. So one name has at most one opening or
+//! owner here at a time, and concurrent requests share an opening.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,10 +10,7 @@ use std::sync::Arc;
 use freshet_cluster::Incarnation;
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
-use freshet_namespace::context::Context;
-use freshet_namespace::failure::{Failure, no_longer_owner};
-use freshet_namespace::tenure::{Ending, Namespace};
-use freshet_search::Snapshot;
+use freshet_namespace::{Context, Ending, Failure, Owner, Replica, no_longer_owner};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use futures::FutureExt;
@@ -19,51 +18,50 @@ use futures::future::Shared;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
-use crate::claim::{self, Intent};
-use crate::handover::Handovers;
-use crate::shedding::Offers;
+use crate::claim::{self, Facts};
+use crate::intent::{Creation, Intent};
+use crate::owned::Owned;
+use crate::prepared::Prepared;
 use crate::standby::Standbys;
-use crate::sweep::FirstVisits;
+use crate::successors::Successors;
 
 /// Openings and endings that one call waits through before it goes back to its router.
 const MAX_WAITS: usize = 4;
 
-type Opened = Result<Arc<Namespace>, Failure>;
+type Opened = Result<Arc<Owned>, Failure>;
 
 #[derive(Clone)]
 enum Held {
     Opening(Opening),
-    Owned(Arc<Namespace>),
+    Owned(Arc<Owned>),
 }
 
 #[derive(Clone)]
 struct Opening {
     /// What any of the waiting requests permits.
     intent: Arc<Mutex<Intent>>,
-    preview: Arc<Mutex<Option<oneshot::Receiver<Snapshot>>>>,
+    preview: Arc<Mutex<Option<oneshot::Receiver<Replica>>>>,
     result: Shared<oneshot::Receiver<Opened>>,
+}
+
+/// What a handover brings.
+pub(crate) struct Arrival {
+    pub replica: Replica,
+    pub as_guest: bool,
 }
 
 pub(crate) struct Registry {
     pub context: Arc<Context>,
     held: RwLock<BTreeMap<Name, Held>>,
-    pub(crate) handovers: Handovers,
-    pub(crate) standbys: Standbys,
-    pub(crate) offers: Offers,
-    pub first_visits: FirstVisits,
+    pub standbys: Standbys,
+    pub prepared: Prepared<Arrival>,
+    pub successors: Successors,
 }
 
 impl Registry {
     pub fn new(context: Context) -> Arc<Self> {
-        let (held, handovers, standbys, offers, first_visits) = Default::default();
-        Arc::new(Self {
-            context: Arc::new(context),
-            held,
-            handovers,
-            standbys,
-            offers,
-            first_visits,
-        })
+        let (held, standbys, prepared, successors) = Default::default();
+        Arc::new(Self { context: Arc::new(context), held, standbys, prepared, successors })
     }
 
     pub fn holds(&self, name: &Name) -> bool {
@@ -75,7 +73,7 @@ impl Registry {
     }
 
     /// Sweeps have places beyond the setting, or on a busy node they would never finish.
-    pub(crate) fn places_with_sweeps(&self) -> usize {
+    pub fn places_with_sweeps(&self) -> usize {
         let places = self.context.settings.max_open_namespaces;
         places.saturating_add(places.div_ceil(2))
     }
@@ -84,17 +82,17 @@ impl Registry {
         self.held.read().len() < self.places_with_sweeps()
     }
 
-    pub fn serving(&self, name: &Name) -> Option<Arc<Namespace>> {
+    pub fn serving(&self, name: &Name) -> Option<Arc<Owned>> {
         match self.held.read().get(name)? {
-            Held::Owned(namespace) if namespace.is_serving() => Some(namespace.clone()),
+            Held::Owned(owned) if owned.is_serving() => Some(owned.clone()),
             _ => None,
         }
     }
 
-    pub fn all_serving(&self) -> Vec<Arc<Namespace>> {
+    pub fn all_serving(&self) -> Vec<Arc<Owned>> {
         let held = self.held.read();
         let serving = held.values().filter_map(|held| match held {
-            Held::Owned(namespace) if namespace.is_serving() => Some(namespace.clone()),
+            Held::Owned(owned) if owned.is_serving() => Some(owned.clone()),
             _ => None,
         });
         serving.collect()
@@ -102,17 +100,17 @@ impl Registry {
 
     /// The namespace, opened if need be. "Not found" rests on a head read sent after the call began.
     pub async fn open(self: &Arc<Self>, name: &Name, intent: Intent, deadline: Instant) -> Opened {
-        if let Some(namespace) = self.serving(name) {
-            return Ok(namespace);
+        if let Some(owned) = self.serving(name) {
+            return Ok(owned);
         }
         let opened =
             self.context.host.until(deadline, Box::pin(self.wait_until_open(name, intent))).await;
         opened.unwrap_or_else(|_| Err(unavailable("the namespace is still opening").into()))
     }
 
-    /// The indexed part of a namespace that is opening but cannot be served yet. It may lack
+    /// A replica of the indexed part of a namespace that cannot be served yet. It may lack
     /// acknowledged writes, so it is good only for learning what to fetch. One caller gets it.
-    pub async fn preview(&self, name: &Name) -> Option<Snapshot> {
+    pub async fn preview(&self, name: &Name) -> Option<Replica> {
         let preview = match self.held.read().get(name)? {
             Held::Opening(opening) => opening.preview.lock().take()?,
             Held::Owned(_) => return None,
@@ -120,15 +118,15 @@ impl Registry {
         preview.await.ok()
     }
 
-    async fn wait_until_open(self: &Arc<Self>, name: &Name, intent: Intent) -> Opened {
+    async fn wait_until_open(self: &Arc<Self>, name: &Name, mut intent: Intent) -> Opened {
         for waits in 0..MAX_WAITS {
-            let (held, is_new) = self.find_or_start(name, intent)?;
+            let (held, is_new) = self.find_or_start(name, &intent)?;
             let opening = match held {
                 Held::Opening(opening) => opening,
-                Held::Owned(namespace) if namespace.is_serving() => return Ok(namespace),
-                Held::Owned(namespace) => {
-                    namespace.ended().await;
-                    self.remove(&namespace);
+                Held::Owned(owned) if owned.is_serving() => return Ok(owned),
+                Held::Owned(owned) => {
+                    owned.owner.tenure().ended().await;
+                    self.remove(&owned);
                     continue;
                 }
             };
@@ -136,7 +134,10 @@ impl Registry {
             // An opening that we merely joined may have read the head before we arrived.
             let is_ours = is_new || waits > 0 || planted("joined-not-found");
             match opened {
-                Err(Failure::Error(Error::NotFound(_))) if !is_ours || intent.may_create => {}
+                Err(Failure::Error(Error::NotFound(_))) if intent.may_create().await => {
+                    intent.creation = Creation::Always;
+                }
+                Err(Failure::Error(Error::NotFound(_))) if !is_ours => {}
                 Err(Failure::Elsewhere(None)) if intent.may_claim => {}
                 opened => return opened,
             }
@@ -148,18 +149,16 @@ impl Registry {
     fn find_or_start(
         self: &Arc<Self>,
         name: &Name,
-        intent: Intent,
+        intent: &Intent,
     ) -> Result<(Held, bool), Failure> {
         let mut held = self.held.write();
         if let Some(found) = held.get(name) {
             if let Held::Opening(opening) = found {
-                let mut shared = opening.intent.lock();
-                shared.may_claim |= intent.may_claim;
-                shared.may_create |= intent.may_create;
+                opening.intent.lock().join(intent);
             }
             return Ok((found.clone(), false));
         }
-        if let Some(successor) = self.handovers.recent_successor(&self.context, name) {
+        if let Some(successor) = self.successors.get(name, &self.context.cluster.view()) {
             return Err(Failure::Elsewhere(Some(successor)));
         }
         // Releases normally keep the count near the setting; this is the hard bound.
@@ -168,7 +167,8 @@ impl Registry {
         }
         let (sender, receiver) = oneshot::channel();
         let (show, preview) = oneshot::channel();
-        let (intent, preview) = (Arc::new(Mutex::new(intent)), Arc::new(Mutex::new(Some(preview))));
+        let (intent, preview) =
+            (Arc::new(Mutex::new(intent.clone())), Arc::new(Mutex::new(Some(preview))));
         let opening = Opening { intent: intent.clone(), preview, result: receiver.shared() };
         held.insert(name.clone(), Held::Opening(opening.clone()));
         drop(held);
@@ -182,24 +182,25 @@ impl Registry {
         self: Arc<Self>,
         name: Name,
         intent: Arc<Mutex<Intent>>,
-        preview: oneshot::Sender<Snapshot>,
+        preview: oneshot::Sender<Replica>,
         sender: oneshot::Sender<Opened>,
     ) {
-        let opening = std::panic::AssertUnwindSafe(Box::pin(self.acquire(&name, &intent, preview)))
+        let opening = std::panic::AssertUnwindSafe(Box::pin(self.acquire(&name, intent, preview)))
             .catch_unwind();
         let opened = opening.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
         match &opened {
-            Ok(namespace) => self.held.write().insert(name, Held::Owned(namespace.clone())),
+            Ok(owned) => self.held.write().insert(name, Held::Owned(owned.clone())),
             Err(_) => self.held.write().remove(&name),
         };
         let _ = sender.send(opened.clone());
-        let Ok(namespace) = opened else { return };
+        let Ok(owned) = opened else { return };
+        let tenure = owned.owner.tenure();
         tokio::select! {
             biased;
-            _ = namespace.ended() => {}
-            () = self.evicted(namespace.incarnation) => namespace.end(Ending::Untidy),
+            _ = tenure.ended() => {}
+            () = self.evicted(tenure.incarnation) => tenure.end(Ending::Untidy),
         }
-        self.remove(&namespace);
+        self.remove(&owned);
     }
 
     async fn evicted(&self, incarnation: Incarnation) {
@@ -209,33 +210,46 @@ impl Registry {
     async fn acquire(
         &self,
         name: &Name,
-        intent: &Mutex<Intent>,
-        preview: oneshot::Sender<Snapshot>,
+        intent: Arc<Mutex<Intent>>,
+        preview: oneshot::Sender<Replica>,
     ) -> Opened {
         let context = &self.context;
-        if let Some(namespace) = self.handovers.adopt(context, name, None) {
-            return Ok(namespace);
+        if let Some(owned) = self.promote_prepared(name, None) {
+            return Ok(owned);
         }
         let found = SavedHead::read(&context.bucket, name).await?;
-        if let Some(namespace) = self.handovers.adopt(context, name, found.as_ref()) {
-            return Ok(namespace);
+        if let Some(owned) = self.promote_prepared(name, found.as_ref()) {
+            return Ok(owned);
         }
         let unwritten = Head::unwritten();
         let head = found.as_ref().map_or(&unwritten, |saved| &saved.head);
-        let intent = *intent.lock();
-        let claim = claim::decide(name, head, &context.cluster.view(), intent, context.host.now())?;
+        // Read only now, so that it includes the requests that joined while the head was read.
+        let intent = intent.lock().clone();
+        let is_unwanted = head.owner.is_none() && head.is_blank() && !intent.may_create().await;
+        let (view, now) = (context.cluster.view(), context.host.now());
+        let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
+        let claim = claim::decide(facts).into_claim(name)?;
         // What was prepared for a handover is out of date once we claim.
-        self.handovers.cancel(name);
-        Ok(claim::take(context, name, found, claim, preview).await?)
+        self.prepared.cancel(name);
+        let owner = claim::take(self.standbys.take(context, name), found, claim, preview).await?;
+        Ok(Arc::new(Owned::new(owner, false)))
     }
 
-    fn remove(&self, ended: &Arc<Namespace>) {
-        let mut held = self.held.write();
-        if matches!(held.get(&ended.name), Some(Held::Owned(namespace)) if Arc::ptr_eq(namespace, ended))
-        {
-            held.remove(&ended.name);
-            if let Some(Ending::HandedTo(successor)) = ended.ending() {
-                self.handovers.note_successor(&self.context, &ended.name, successor);
+    /// Completes a handover, if the last owner or the head that was `found` confirms its swap.
+    fn promote_prepared(&self, name: &Name, found: Option<&SavedHead>) -> Option<Arc<Owned>> {
+        let (Arrival { replica, as_guest }, saved) = self.prepared.take_confirmed(name, found)?;
+        metrics::counter!("freshet_claims_total", "kind" => "handover").increment(1);
+        // Only a namespace that is in use is handed over.
+        replica.usage().note_request();
+        Some(Arc::new(Owned::new(Owner::start(replica, saved), as_guest)))
+    }
+
+    fn remove(&self, ended: &Arc<Owned>) {
+        let (mut held, name) = (self.held.write(), ended.name());
+        if matches!(held.get(name), Some(Held::Owned(owned)) if Arc::ptr_eq(owned, ended)) {
+            held.remove(name);
+            if let Some(Ending::HandedTo(successor)) = ended.owner.tenure().ending() {
+                self.successors.note(name, successor, self.context.host.now());
             }
         }
     }

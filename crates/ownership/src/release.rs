@@ -1,36 +1,26 @@
-//! Giving a namespace up: settle the appends, stop taking snapshots, then swap the head.
-//! Once the swap is sent the release is final, whatever its outcome, so a successor needs no quarantine.
+//! Giving a namespace up to nobody, so that the next claim needs no quarantine.
+//!
+//! [`Leaving`] keeps the steps in their safe order. If all of the log is indexed, the release also
+//! closes the epoch, and the next claim needs no seal either.
 
 use std::time::Duration;
 
-use freshet_host::planted;
 use freshet_model::Error;
-use freshet_namespace::failure::no_longer_owner;
-use freshet_namespace::tenure::{Ending, Namespace};
-use freshet_storage::head::SavedHead;
-use freshet_storage::position::Position;
+use freshet_namespace::{Ending, Leaving, Owner};
 
 /// Writes that do not settle in this time keep the namespace here for now.
 pub(crate) const PAUSE_LIMIT: Duration = Duration::from_secs(5);
 
-pub(crate) async fn release(namespace: &Namespace) -> Result<(), Error> {
-    let (_paused, end) = namespace.pause_writes(namespace.context.host.now() + PAUSE_LIMIT).await?;
-    release_paused(namespace, &mut *namespace.head.lock().await, end).await
+pub(crate) async fn release(owner: &Owner) -> Result<(), Error> {
+    let deadline = owner.replica().context().host.now() + PAUSE_LIMIT;
+    finish_release(owner, owner.begin_leaving(deadline).await?).await
 }
 
-/// The caller has paused writes, and the log ends at `end`.
-pub(crate) async fn release_paused(
-    namespace: &Namespace,
-    saved: &mut SavedHead,
-    end: Position,
-) -> Result<(), Error> {
-    let ending = if namespace.is_tidy(&saved.head) { Ending::Tidy } else { Ending::Untidy };
-    let head = namespace.revise(saved).released(end);
-    if !planted("release-serves-through-swap") {
-        namespace.stop_serving().ok_or_else(no_longer_owner)?;
-    }
-    namespace.swap_head(saved, head).await?;
-    namespace.end(ending);
+pub(crate) async fn finish_release(owner: &Owner, mut leaving: Leaving<'_>) -> Result<(), Error> {
+    // Asked first, since a replica that has stopped cannot say.
+    let ending = if leaving.is_tidy() { Ending::Tidy } else { Ending::Untidy };
+    leaving.stop_and_swap(leaving.released_head()).await?;
+    owner.tenure().end(ending);
     metrics::counter!("freshet_releases_total", "kind" => "free").increment(1);
     Ok(())
 }

@@ -4,19 +4,22 @@
 //! offers its room to one peer at a time, and only once its last guests show in its load. And a
 //! namespace that has just moved stays put for a while.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Role};
 use freshet_host::Instant;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use crate::peer::{self, Message, Reply};
+use crate::peer::{self, Load, Message, Reply};
 use crate::registry::Registry;
 
 /// Long enough for a round's moves to finish and to show in both nodes' loads.
-pub(crate) const ROUND: Duration = Duration::from_secs(8);
+const ROUND: Duration = Duration::from_secs(8);
+
+/// Added to each round at random, so that nodes do not ask for room in step.
+const ROUND_JITTER: Duration = Duration::from_secs(1);
 
 /// A guest is not shed again before this.
 const SETTLING: Duration = Duration::from_secs(60);
@@ -24,23 +27,16 @@ const SETTLING: Duration = Duration::from_secs(60);
 /// Peers asked in a round, at random. A few choices are nearly as good as all, at any cluster size.
 const PEERS_ASKED: usize = 3;
 const ASK_LIMIT: Duration = Duration::from_secs(1);
+const _: () =
+    assert!(ASK_LIMIT.as_secs() < ROUND.as_secs() / 2, "an offer is used before the next");
 
 /// Each move holds a namespace's writes for a moment, so a round makes few, and none for less than
 /// this share of the load.
-const MOVES_PER_ROUND: usize = 32;
-const LEAST_SHARE: f64 = 0.002;
+const MAX_MOVES_PER_ROUND: usize = 32;
+const MIN_SHARE: f64 = 0.002;
 
 /// Nodes whose loads are closer than this ratio are left alone.
 const WORTHWHILE_SKEW: f64 = 1.25;
-
-/// How busy a node is.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Load {
-    /// Cores that its namespaces keep busy.
-    cores: f64,
-    /// Above this many it sheds.
-    limit: f64,
-}
 
 impl Load {
     fn share(self) -> f64 {
@@ -48,9 +44,12 @@ impl Load {
     }
 }
 
-/// When this node may next offer its room.
-#[derive(Default)]
-pub(crate) struct Offers(Mutex<Instant>);
+/// Moves load off this node, and offers its room to others.
+pub(crate) struct Shedder {
+    registry: Arc<Registry>,
+    /// When this node may next offer its room.
+    next_offer: Mutex<Instant>,
+}
 
 /// Which of the namespaces with these `loads`, heaviest first, to move from `giver` to `receiver`.
 fn choose_moves(giver: Load, receiver: Load, loads: &[f64]) -> Vec<usize> {
@@ -60,55 +59,67 @@ fn choose_moves(giver: Load, receiver: Load, loads: &[f64]) -> Vec<usize> {
     let even_share = (giver.cores + receiver.cores) / (giver.limit + receiver.limit);
     let mut room = giver.cores - even_share * giver.limit;
     let mut fits = |load: f64| {
-        let fits = load <= room && load >= LEAST_SHARE * giver.cores;
+        let fits = load <= room && load >= MIN_SHARE * giver.cores;
         room -= if fits { load } else { 0.0 };
         fits
     };
-    (0..loads.len()).filter(|index| fits(loads[*index])).take(MOVES_PER_ROUND).collect()
+    (0..loads.len()).filter(|index| fits(loads[*index])).take(MAX_MOVES_PER_ROUND).collect()
 }
 
-impl Registry {
+impl Shedder {
+    pub fn new(registry: Arc<Registry>) -> Arc<Self> {
+        Arc::new(Self { registry, next_offer: Mutex::default() })
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let host = &self.registry.context.host;
+        loop {
+            host.sleep(ROUND + host.jitter(ROUND_JITTER)).await;
+            self.shed().await;
+        }
+    }
+
     fn load(&self) -> Load {
-        let cores = self.all_serving().iter().map(|it| it.usage.record.lock().load).sum();
-        Load { cores, limit: self.context.settings.shed_above_cores }
+        let cores = self.registry.all_serving().iter().map(|it| it.record.lock().load).sum();
+        Load { cores, limit: self.registry.context.settings.shed_above_cores }
     }
 
     /// Answers an overloaded peer, unless another has just been given the same room.
     pub fn offer_room(&self) -> Option<Load> {
-        let now = self.context.host.now();
-        let mut next_offer = self.offers.0.lock();
+        let now = self.registry.context.host.now();
+        let mut next_offer = self.next_offer.lock();
         (now >= *next_offer).then(|| *next_offer = now + ROUND / 2)?;
         Some(self.load())
     }
 
     /// One round: if this node is overloaded, marks namespaces for housekeeping to hand over.
-    pub(crate) async fn shed(&self) {
+    async fn shed(&self) {
         let load = self.load();
         metrics::gauge!("freshet_load_cores").set(load.cores);
         if load.share() <= 1.0 {
             return;
         }
         let Some((receiver, its_load)) = self.find_room().await else { return };
-        let now = self.context.host.now();
+        let now = self.registry.context.host.now();
         let mut movable = Vec::new();
-        for namespace in self.all_serving() {
-            let record = namespace.usage.record.lock().clone();
+        for namespace in self.registry.all_serving() {
+            let record = namespace.record.lock().clone();
             let is_settled = !record.is_guest || record.owned_for(now) >= SETTLING;
-            if is_settled && !namespace.usage.has_long_request() {
+            if is_settled && !namespace.owner.replica().usage().has_long_request() {
                 movable.push((record.load, namespace));
             }
         }
         movable.sort_by(|(left, _), (right, _)| right.total_cmp(left));
         let loads: Vec<f64> = movable.iter().map(|(load, _)| *load).collect();
         for index in choose_moves(load, its_load, &loads) {
-            movable[index].1.usage.record.lock().shed_to = Some(receiver);
+            movable[index].1.record.lock().shed_to = Some(receiver);
             metrics::counter!("freshet_shed_namespaces_total").increment(1);
         }
     }
 
     /// The least busy of a few peers.
     async fn find_room(&self) -> Option<(Incarnation, Load)> {
-        let context = &self.context;
+        let context = &self.registry.context;
         let view = context.cluster.view();
         let members = view.roster.members.iter();
         let nodes = members.filter(|member| member.role == Role::Node && member.weight > 0);

@@ -1,58 +1,42 @@
-//! Keeping another owner's segments in our caches, ready for a takeover or a handover.
-//! It changes only what is cached, so it can never affect an answer.
+//! Standbys: replicas of other nodes' namespaces, kept warm for a takeover or a handover.
+//!
+//! They hold segments and no state, so they cannot answer. Losing one costs only time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_model::{Error, Name};
-use freshet_namespace::loader::Loader;
-use freshet_search::{Segment, SegmentInfo};
+use freshet_namespace::{Context, Replica};
+use freshet_search::SegmentInfo;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
-use crate::registry::Registry;
-
-/// Namespaces whose warmed segments are tracked, so that replaced ones can leave memory early.
+/// Beyond this many a standby is dropped. Its segments then stay cached until they are evicted.
 const MAX_STANDBYS: usize = 1024;
 
-/// Opening reads small segments whole, and as urgently as a query would. A hundred handovers at once
-/// would take every core and the queries' share of the bucket, so only this much is opened at a time.
-const OPENING_BYTES: u32 = 32 << 20;
+#[derive(Default)]
+pub(crate) struct Standbys(Mutex<BTreeMap<Name, Replica>>);
 
-pub(crate) struct Standbys {
-    warmed: Mutex<BTreeMap<Name, Vec<Arc<Segment>>>>,
-    opening: Semaphore,
-}
-
-impl Default for Standbys {
-    fn default() -> Self {
-        Self { warmed: Mutex::default(), opening: Semaphore::new(OPENING_BYTES as usize) }
+impl Standbys {
+    /// The namespace's standby, or else a new replica, for the caller alone.
+    pub fn take(&self, context: &Arc<Context>, name: &Name) -> Replica {
+        let standby = self.0.lock().remove(name);
+        standby.unwrap_or_else(|| Replica::new(context.clone(), name.clone()))
     }
-}
 
-impl Registry {
-    /// Warms `segments`, and forgets those warmed for this namespace before that are not among them.
-    pub async fn stand_by(&self, name: &Name, mut segments: Vec<SegmentInfo>) -> Result<(), Error> {
-        let known = self.standbys.warmed.lock().remove(name).unwrap_or_default();
-        let (mut kept, replaced): (Vec<_>, _) =
-            known.into_iter().partition(|old| segments.contains(old.info()));
-        if self.serving(name).is_none() {
-            self.context.forget(replaced);
-        }
-        segments.retain(|info| kept.iter().all(|old| old.info() != info));
-        segments.iter().for_each(|info| self.context.cache.hold_back(info.contents, info.bytes));
-        let mut loader = Loader::new(&self.context, name);
-        let bytes = segments.iter().map(|info| info.bytes).fold(0, u64::saturating_add);
-        let turn = self.standbys.opening.acquire_many(bytes.min(OPENING_BYTES.into()) as u32).await;
-        let new = loader.open(&segments, |opened, _| Ok(opened)).await?;
-        drop(turn);
-        loader.warm(&new).await?;
-        kept.extend(new);
-        let mut standbys = self.standbys.warmed.lock();
+    /// Has the namespace's standby keep `segments` warm, in place of any that it had.
+    pub async fn warm(
+        &self,
+        context: &Arc<Context>,
+        name: &Name,
+        segments: Vec<SegmentInfo>,
+    ) -> Result<(), Error> {
+        let mut standby = self.take(context, name);
+        standby.prefetch(segments).await?;
+        let mut standbys = self.0.lock();
         if standbys.len() >= MAX_STANDBYS {
             standbys.pop_first();
         }
-        standbys.insert(name.clone(), kept);
+        standbys.insert(name.clone(), standby);
         Ok(())
     }
 }

@@ -55,7 +55,7 @@ pub struct Work {
     /// Whether an older segment may hold a row that the inputs delete.
     pub keep_tombstones: bool,
     /// Multiplies the time limit.
-    pub patience: u32,
+    pub timeout_factor: u32,
 }
 
 /// The objects that a job reads.
@@ -94,7 +94,12 @@ impl Work {
     ) -> Self {
         let bytes = entries.clone().map(|(_, bytes)| bytes).sum();
         let positions = entries.map(|(position, _)| position).collect();
-        Self { schema, inputs: Inputs::Log { positions, bytes }, keep_tombstones, patience: 1 }
+        Self {
+            schema,
+            inputs: Inputs::Log { positions, bytes },
+            keep_tombstones,
+            timeout_factor: 1,
+        }
     }
 
     /// Merging the snapshot's segments at `run`.
@@ -106,7 +111,7 @@ impl Work {
             schema: snapshot.schema().clone(),
             inputs: Inputs::Segments(inputs.collect()),
             keep_tombstones,
-            patience: 1,
+            timeout_factor: 1,
         }
     }
 
@@ -140,7 +145,7 @@ impl Work {
     /// How long the owner waits for the job.
     pub fn time_limit(&self) -> Duration {
         let for_bytes = Duration::from_secs(self.input_bytes() / SLOWEST_BYTES_PER_SECOND);
-        (LEAST_TIME_LIMIT + for_bytes).saturating_mul(self.patience)
+        (LEAST_TIME_LIMIT + for_bytes).saturating_mul(self.timeout_factor)
     }
 
     /// Its label in metrics.

@@ -13,15 +13,17 @@ use freshet_host::{Instant, planted};
 use freshet_model::Error;
 use freshet_search::Segment;
 use freshet_storage::errors::unavailable;
-use freshet_storage::head::Head;
+use freshet_storage::head::{Head, ReceiptsInfo};
 use freshet_storage::marker::{last_time_to_put, put_marker, put_while_watched, watch_period};
 use freshet_storage::paths::{self, Part};
+use freshet_storage::receipts::{Receipt, put_receipts};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify};
 
 use crate::failure::no_longer_owner;
-use crate::state::{State, TailEntry};
-use crate::tenure::{Ending, Namespace};
+use crate::state::TailEntry;
+use crate::tenure::{Ending, Tenure};
+use crate::warming;
 
 /// Garbage that falls due within this share of the grace period is deleted in one request.
 const DELETIONS_PER_GRACE: u32 = 8;
@@ -30,13 +32,14 @@ const DELETIONS_PER_GRACE: u32 = 8;
 const MAX_GARBAGE: usize = 1 << 20;
 
 /// The least pause between deletions, however short the grace period.
-const LEAST_PAUSE: Duration = Duration::from_millis(100);
+const MIN_PAUSE: Duration = Duration::from_millis(100);
 
 /// How long one attempt to confirm this node's membership may take.
 const PROOF_LIMIT: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
-pub struct Chores {
+/// Deletes what one owner has replaced or abandoned, and keeps its marker.
+pub struct Collector {
+    pub(super) tenure: Arc<Tenure>,
     /// Raised when the bucket may hold, or may yet get, an object that the ledger does not know of.
     doubt: Doubt,
     ledger: Mutex<Ledger>,
@@ -65,13 +68,60 @@ enum Garbage {
     Marker(ObjectId),
 }
 
-impl Chores {
+/// A fresh name for an object of this epoch. Dropping it abandons the object for good.
+pub struct Output {
+    collector: Arc<Collector>,
+    id: ObjectId,
+    /// `None` once kept.
+    part: Option<Part>,
+    /// The markers that its indexer saved, and that need no sweep.
+    markers: Vec<ObjectId>,
+}
+
+impl Output {
+    pub(crate) fn id(&self) -> ObjectId {
+        self.id
+    }
+
+    /// Takes over the deletion of the markers that the object's indexer saved.
+    pub(crate) fn take_over(&mut self, markers: Vec<ObjectId>) {
+        self.markers = markers;
+    }
+
+    /// Call before sending a head that names the object: whatever the outcome, it must then stay.
+    pub(crate) fn keep(mut self) {
+        self.part = None;
+        self.collector.ledger.lock().offered_markers.append(&mut self.markers);
+    }
+}
+
+impl Drop for Output {
+    fn drop(&mut self) {
+        let (collector, context) = (&self.collector, &self.collector.tenure.context);
+        let markers = self.markers.drain(..).map(Garbage::Marker);
+        let garbage = self.part.map(Garbage::Part).into_iter().chain(markers);
+        collector.schedule(context.host.now() + context.settings.grace, garbage);
+        collector.ledger.lock().open_outputs.remove(&self.id);
+        collector.changed.notify_one();
+    }
+}
+
+impl Collector {
+    /// Starts the task that deletes garbage. It outlives the tenure, until none is left.
+    pub(crate) fn start(tenure: Arc<Tenure>) -> Arc<Self> {
+        let (doubt, ledger, marking, changed) = Default::default();
+        let collector = Arc::new(Self { tenure, doubt, ledger, marking, changed });
+        collector.tenure.context.host.detach(run(collector.clone()));
+        collector
+    }
+
+    /// The marker that this owner keeps in the bucket, if it has one.
     pub fn marker(&self) -> Option<ObjectId> {
         self.ledger.lock().marker
     }
 
     /// Has a sweep list the namespace. The caller has made sure of a marker.
-    pub fn leave_to_sweep(&self) {
+    pub(crate) fn leave_to_sweep(&self) {
         self.doubt.raise();
     }
 
@@ -82,11 +132,11 @@ impl Chores {
         ledger.marker
     }
 
-    pub fn is_open(&self, output: ObjectId) -> bool {
+    pub(crate) fn is_open(&self, output: ObjectId) -> bool {
         self.ledger.lock().open_outputs.contains(&output)
     }
 
-    pub fn discard(&self, due: Instant, parts: impl IntoIterator<Item = Part>) {
+    pub(crate) fn discard(&self, due: Instant, parts: impl IntoIterator<Item = Part>) {
         self.schedule(due, parts.into_iter().map(Garbage::Part));
     }
 
@@ -104,109 +154,86 @@ impl Chores {
         let garbage = &mut self.ledger.lock().garbage;
         garbage.extract_if(.., |(due, _)| *due <= now).map(|(_, item)| item).collect()
     }
-}
 
-/// A fresh name for an object of this epoch. Dropping it abandons the object for good.
-pub struct Output {
-    namespace: Arc<Namespace>,
-    id: ObjectId,
-    /// `None` once kept.
-    part: Option<Part>,
-    /// The markers that its indexer saved, and that need no sweep.
-    markers: Vec<ObjectId>,
-}
-
-impl Output {
-    pub fn id(&self) -> ObjectId {
-        self.id
-    }
-
-    /// Takes over the deletion of the markers that the object's indexer saved.
-    pub fn take_over(&mut self, markers: Vec<ObjectId>) {
-        self.markers = markers;
-    }
-
-    /// Call before sending a head that names the object: whatever the outcome, it must then stay.
-    pub fn keep(mut self) {
-        self.part = None;
-        self.namespace.chores.ledger.lock().offered_markers.append(&mut self.markers);
-    }
-}
-
-impl Drop for Output {
-    fn drop(&mut self) {
-        let Namespace { context, chores, .. } = &*self.namespace;
-        let markers = self.markers.drain(..).map(Garbage::Marker);
-        let garbage = self.part.map(Garbage::Part).into_iter().chain(markers);
-        chores.schedule(context.host.now() + context.settings.grace, garbage);
-        chores.ledger.lock().open_outputs.remove(&self.id);
-        chores.changed.notify_one();
-    }
-}
-
-impl Namespace {
     /// Names an object that is about to be written.
-    pub fn new_output(self: &Arc<Self>, kind: fn(ObjectId) -> Part) -> Output {
-        let id = self.epoch.object_id(self.context.host.token());
-        self.chores.ledger.lock().open_outputs.insert(id);
-        Output { namespace: self.clone(), id, part: Some(kind(id)), markers: Vec::new() }
+    pub(crate) fn new_output(self: &Arc<Self>, kind: fn(ObjectId) -> Part) -> Output {
+        let id = self.tenure.epoch.object_id(self.tenure.context.host.token());
+        self.ledger.lock().open_outputs.insert(id);
+        Output { collector: self.clone(), id, part: Some(kind(id)), markers: Vec::new() }
     }
 
     /// Stores one of the namespace's objects by `put`, in such a way that a sweep will find it even if
     /// it lands late. If we are replaced, our successor leaves a marker, whose watch period cannot
     /// have begun while we were still a member.
-    pub async fn put_watched<T, Put: Future<Output = Result<T, Error>>>(
+    pub(crate) async fn put_watched<T, Put: Future<Output = Result<T, Error>>>(
         &self,
         put: impl FnOnce(Bucket) -> Put,
     ) -> Result<T, Error> {
-        let Self { context, chores, .. } = self;
+        let context = &self.tenure.context;
         let confirm = || async {
             let asked = context.host.now();
-            let proof = context.cluster.prove(self.incarnation, asked + PROOF_LIMIT).await;
+            let proof = context.cluster.prove(self.tenure.incarnation, asked + PROOF_LIMIT).await;
             proof.map_err(unavailable)?;
             let until = last_time_to_put(asked, watch_period(context.settings.purge_within));
-            chores.ledger.lock().may_put_until = until;
+            self.ledger.lock().may_put_until = until;
             Ok(until)
         };
-        let until = chores.ledger.lock().may_put_until;
-        let put = put(context.bucket.reporting_to(&chores.doubt));
+        let until = self.ledger.lock().may_put_until;
+        let put = put(context.bucket.reporting_to(&self.doubt));
         // An evicted owner never gets its proof, and the caller may be holding the head's lock.
         let renew = || async {
             tokio::select! {
                 biased;
-                _ = self.ended() => Err(no_longer_owner()),
+                _ = self.tenure.ended() => Err(no_longer_owner()),
                 until = Box::pin(context.persist(confirm)) => until,
             }
         };
         put_while_watched(&context.host, until, renew, put).await
     }
 
+    /// Stores `receipts` in a new object, and gives what a head should say of it.
+    pub(crate) async fn store_receipts(
+        self: &Arc<Self>,
+        receipts: Vec<Receipt>,
+    ) -> Result<(ReceiptsInfo, Output), Error> {
+        let output = self.new_output(Part::Receipts);
+        let (name, id) = (&self.tenure.name, output.id);
+        let put = |bucket: Bucket| async move { put_receipts(&bucket, name, id, receipts).await };
+        Ok((self.put_watched(put).await?, output))
+    }
+
     /// Makes sure that the bucket has our marker. The caller already has a reason for it to stay:
     /// an entry in the backlog, an open output, or the head's lock.
-    pub async fn mark_chores(&self) -> Result<(), Error> {
-        let _marking = self.chores.marking.lock().await;
-        if self.chores.marker().is_none() {
+    pub(crate) async fn ensure_marker(&self) -> Result<(), Error> {
+        let _marking = self.marking.lock().await;
+        if self.marker().is_none() {
             let marker = self.put_own_marker().await?;
-            self.chores.ledger.lock().marker = Some(marker);
-            self.chores.changed.notify_one();
+            self.ledger.lock().marker = Some(marker);
+            self.changed.notify_one();
         }
         Ok(())
     }
 
     async fn put_own_marker(&self) -> Result<ObjectId, Error> {
-        put_marker(&self.context.host, &self.context.bucket, &self.name, self.epoch).await
+        put_marker(
+            &self.tenure.context.host,
+            &self.tenure.context.bucket,
+            &self.tenure.name,
+            self.tenure.epoch,
+        )
+        .await
     }
 
     /// Discards what `old` needed and the saved head `new` does not: the log `entries` that it
     /// passed, segments and receipts. `segments` are those of `old`.
-    pub fn discard_replaced(
+    pub(crate) fn discard_replaced(
         &self,
         old: &Head,
         new: &Head,
         entries: &[TailEntry],
         segments: Vec<Arc<Segment>>,
     ) {
-        let context = &self.context;
+        let context = &self.tenure.context;
         let mut parts: Vec<Part> = entries.iter().map(|entry| Part::Log(entry.position)).collect();
         assert!(
             parts.iter().all(|entry| new.is_done_with(*entry)),
@@ -219,40 +246,34 @@ impl Namespace {
         let expired = old.receipts.iter().filter(|info| !new.names_receipts(info.object));
         parts.extend(expired.map(|info| Part::Receipts(info.object)));
         parts.retain(|part| !(planted("leak-merged-segments") && matches!(part, Part::Segment(_))));
-        self.chores.discard(context.host.now() + context.settings.grace, parts);
-        let markers = std::mem::take(&mut self.chores.ledger.lock().offered_markers);
+        self.discard(context.host.now() + context.settings.grace, parts);
+        let markers = std::mem::take(&mut self.ledger.lock().offered_markers);
         let markers = markers.into_iter().map(Garbage::Marker);
-        self.chores.schedule(context.host.now() + context.settings.grace, markers);
+        self.schedule(context.host.now() + context.settings.grace, markers);
         let replaced = segments.into_iter().filter(|segment| is_replaced(&segment.info().object));
-        context.forget(replaced.collect());
-    }
-
-    /// Whether nothing is left to index, purge or expire. The caller holds the head's lock.
-    pub fn is_tidy(&self, head: &Head) -> bool {
-        head.receipts.is_empty()
-            && self.backlog.lock().is_empty()
-            && self.read(State::is_purged) == Ok(true)
+        warming::forget(context, replaced.collect());
     }
 
     /// Gives up the marker if there is no chore left.
     async fn take_needless_marker(&self) -> Option<ObjectId> {
-        let saved = self.head.lock().await;
-        let _marking = self.chores.marking.lock().await;
-        let tidy = self.ending() == Some(Ending::Tidy) || self.is_tidy(&saved.head);
-        let mut ledger = self.chores.ledger.lock();
+        let saved = self.tenure.head.lock().await;
+        let _marking = self.marking.lock().await;
+        let tidy = self.tenure.ending() == Some(Ending::Tidy) || self.tenure.is_tidy(&saved.head);
+        let mut ledger = self.ledger.lock();
         let needless = tidy && ledger.garbage.is_empty() && ledger.open_outputs.is_empty();
         // One that is given up in doubt stays in the bucket, for a sweep.
-        ledger.marker.take_if(|_| needless).filter(|_| !self.chores.doubt.take())
+        ledger.marker.take_if(|_| needless).filter(|_| !self.doubt.take())
     }
 }
 
 /// Deletes garbage as it falls due, until ownership has ended and none is left.
-pub async fn run(namespace: Arc<Namespace>) {
-    let Namespace { context, chores, name, .. } = &*namespace;
+async fn run(collector: Arc<Collector>) {
+    let tenure = &*collector.tenure;
+    let Tenure { context, name, .. } = tenure;
     let (host, grace) = (&context.host, context.settings.grace);
     loop {
-        let ending = namespace.ending();
-        let due = chores.take_due(host.now());
+        let ending = tenure.ending();
+        let due = collector.take_due(host.now());
         let key = |garbage: &Garbage| match *garbage {
             Garbage::Part(part) => part.key(name),
             Garbage::Marker(marker) => paths::chore(name, marker),
@@ -262,18 +283,18 @@ pub async fn run(namespace: Arc<Namespace>) {
             if ending.is_some() {
                 return;
             }
-            chores.schedule(host.now() + grace, due);
+            collector.schedule(host.now() + grace, due);
         }
-        let next_due = chores.ledger.lock().garbage.first().map(|(due, _)| *due);
+        let next_due = collector.ledger.lock().garbage.first().map(|(due, _)| *due);
         if let Some(due) = next_due {
             // Garbage that arrives meanwhile falls due no sooner than one grace period from now.
             host.sleep_until(
-                due.min(host.now() + grace) + (grace / DELETIONS_PER_GRACE).max(LEAST_PAUSE),
+                due.min(host.now() + grace) + (grace / DELETIONS_PER_GRACE).max(MIN_PAUSE),
             )
             .await;
             continue;
         }
-        if let Some(marker) = namespace.take_needless_marker().await {
+        if let Some(marker) = collector.take_needless_marker().await {
             // A marker that stays behind only costs a sweep one listing.
             let _ = Box::pin(context.bucket.delete(&[paths::chore(name, marker)])).await;
         }
@@ -282,8 +303,8 @@ pub async fn run(namespace: Arc<Namespace>) {
         }
         tokio::select! {
             biased;
-            () = chores.changed.notified() => {}
-            _ = namespace.ended() => {}
+            () = collector.changed.notified() => {}
+            _ = tenure.ended() => {}
         }
     }
 }

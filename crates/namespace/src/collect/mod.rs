@@ -1,7 +1,7 @@
 //! Collection: deleting what no head can need again. Seals and heads are never deleted.
 //!
 //! An owner knows what it replaced, and deletes that after a grace period without listing anything.
-//! While it has such chores, or a tail to index, or deleted rows to purge, it keeps a *marker* in the
+//! While it has such garbage, or a tail to index, or deleted rows to purge, it keeps a *marker* in the
 //! bucket. If it dies, the marker leads a sweep to the namespace. So the cost of collection
 //! follows the namespaces that were written lately, not all that exist.
 //!
@@ -9,5 +9,6 @@
 //! it uploads, a successor for the owner that it replaces, and an owner whose PUT got no answer.
 
 mod collector;
+mod orphans;
 
-pub use collector::{Chores, Output, run};
+pub use collector::{Collector, Output};

@@ -2,11 +2,17 @@
 //!
 //! Every attempt at a job writes under a fresh name and changes nothing else, so an indexer may die,
 //! hang or repeat itself at any point.
+//!
+//! The [`publisher`] is the task. It asks the [`schedule`] what is due, which applies the [`policy`].
+//! It then [`dispatch`]es each job, and [`publish`]es what comes back.
 
 mod dispatch;
 mod policy;
 mod publish;
+mod publisher;
 mod schedule;
 
-pub use policy::is_merged;
-pub use schedule::run;
+pub use dispatch::Product;
+pub(crate) use dispatch::build;
+pub(crate) use policy::is_merged;
+pub(crate) use publisher::PublisherHandle;

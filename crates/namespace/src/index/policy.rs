@@ -104,7 +104,7 @@ pub(super) fn may_fold(segments: &[Shape]) -> bool {
 }
 
 /// Whether no merge would be worth doing, even once writes have stopped.
-pub fn is_merged(snapshot: &Snapshot) -> bool {
+pub(crate) fn is_merged(snapshot: &Snapshot) -> bool {
     let shapes = snapshot.segments().map(|(segment, hidden)| Shape::of(segment.info(), hidden));
     choose_merge(&shapes.collect::<Vec<_>>(), true).is_none()
 }

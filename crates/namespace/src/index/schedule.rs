@@ -1,32 +1,22 @@
-//! The publisher: one task for each namespace, which starts jobs and publishes their results.
+//! Decides which jobs to start, which receipts to drop, and when to look again. It does no I/O and
+//! reads no clock.
 //!
-//! It sleeps without a timer once the namespace is tidy, and until then always has one, so an idle
-//! namespace becomes up to date and then costs nothing.
+//! The [`policy`] judges sizes. This adds what depends on the past: which jobs are running, which
+//! have failed, and for how long each segment's deleted rows have waited to be purged.
 
-use std::collections::BTreeMap;
-use std::future::poll_fn;
-use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::task::Poll;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use freshet_format::ObjectId;
-use freshet_host::{Instant, Task, planted};
-use freshet_model::Error;
-use freshet_search::Snapshot;
+use freshet_host::{Backoff, Instant, planted};
+use freshet_storage::age::AgeClock;
 use freshet_storage::head::ReceiptsInfo;
-use freshet_storage::job::Work;
-use freshet_storage::paths::Part;
 use freshet_storage::position::Epoch;
-use freshet_storage::receipts::Receipt;
-use futures::future::{MaybeDone, maybe_done};
 
 use super::policy::{self, QUIET_AFTER, Shape, Unfolded};
-use super::publish::{Finished, Replaces};
-use crate::state::{State, TailEntry};
-use crate::tenure::Namespace;
-use crate::write::store_receipts;
+use crate::settings::Settings;
+use crate::state::TailEntry;
 
 /// Enough folds to have most of a full backlog in work at once.
 const MAX_FOLDS: usize = 6;
@@ -34,284 +24,320 @@ const MAX_FOLDS: usize = 6;
 /// Enough for small merges to go on behind a large and a middling one.
 const MAX_MERGES: usize = 3;
 
-/// The pause after a failed job doubles from the first of these to the second.
-const FIRST_RETRY: Duration = Duration::from_millis(200);
-const LAST_RETRY: Duration = Duration::from_secs(3);
+/// The pause after a job has failed.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(3));
 
 /// Each job that runs out of time doubles the limit for later ones, up to this factor. Otherwise a
 /// starved indexer would start the same job over and over, and never finish it.
-const MOST_PATIENCE: u32 = 32;
+const MAX_TIMEOUT_FACTOR: u32 = 32;
 
-struct Running {
-    replaces: Replaces,
-    runs_out: Instant,
-    result: MaybeDone<Task<Result<Finished, Error>>>,
+/// A namespace at one moment.
+#[derive(Clone, Copy)]
+pub(super) struct Facts<'a> {
+    pub now: Instant,
+    pub tail: &'a VecDeque<TailEntry>,
+    /// Oldest first. Whether each is overdue is for the schedule to say.
+    pub segments: &'a [(ObjectId, Shape)],
+    pub receipts: &'a [ReceiptsInfo],
+    /// How many entries each running fold has. Together they are the start of the tail.
+    pub running_folds: &'a [usize],
+    pub running_merges: usize,
+    pub backlog_limit_bytes: u64,
+    /// The namespace is about to be released, so nothing should wait for a better time.
+    pub is_retiring: bool,
 }
 
-struct Publisher {
-    namespace: Arc<Namespace>,
-    /// In log order.
-    folds: Vec<Running>,
-    merges: Vec<Running>,
-    /// When each segment's deleted rows should be purged.
-    purge_times: BTreeMap<ObjectId, Instant>,
-    /// When the receipts of earlier owners may go at the latest.
-    inherited_expiry: Instant,
-    /// Nothing has been learnt yet of what earlier owners left.
-    is_new: bool,
-    last_write: Instant,
-    retry_from: Instant,
-    retry_pause: Duration,
-    patience: u32,
-    /// The earliest time at which something falls due.
-    alarm: Option<Instant>,
+/// A job to start. Its ranges are of the facts' tail and segments.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum NewJob {
+    Fold { entries: Range<usize>, keep_tombstones: bool },
+    Merge { run: Range<usize>, keep_tombstones: bool },
 }
 
-/// Runs until the head cannot be swapped.
-pub async fn run(namespace: Arc<Namespace>) -> Error {
-    let mut publisher = Publisher {
-        last_write: namespace.context.host.now(),
-        namespace,
-        folds: Vec::new(),
-        merges: Vec::new(),
-        purge_times: BTreeMap::new(),
-        inherited_expiry: Instant::default(),
-        is_new: true,
-        retry_from: Instant::default(),
-        retry_pause: FIRST_RETRY,
-        patience: 1,
-        alarm: None,
-    };
-    loop {
-        match Box::pin(publisher.step()).await {
-            Ok(true) => {}
-            Ok(false) => publisher.wait().await,
-            Err(error) => return error,
-        }
-    }
+/// What is due.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Plan {
+    /// Folds are in log order.
+    pub jobs: Vec<NewJob>,
+    pub expired_receipts: Vec<ObjectId>,
+    /// When something else falls due, if nothing happens before.
+    pub alarm: Option<Instant>,
 }
 
-impl Publisher {
-    /// Does what is due. True if it went to publish, so that there may be more to do.
-    async fn step(&mut self) -> Result<bool, Error> {
-        let namespace = self.namespace.clone();
-        let head = namespace.head.lock().await;
-        let (position, receipts) = (head.head.position, head.head.receipts.clone());
-        let state = namespace.read(State::clone)?;
-        drop(head);
-        self.alarm = None;
-        if state.documents.existing().is_err() {
-            return Ok(false);
-        }
-        let now = namespace.context.host.now();
-        self.cancel_overtaken(&state);
-        if let Some(snapshot) = state.documents.snapshot() {
-            self.last_write = state.tail.back().map_or(self.last_write, |entry| entry.committed_at);
-            let shapes = self.shapes(snapshot, now);
-            if self.is_due(self.retry_from, now) {
-                self.start_folds(&state, snapshot, &shapes, now);
-                self.start_merge(snapshot, &shapes, now);
-            }
-        }
-        let expired = self.expired_receipts(&receipts, now);
-        self.is_new = false;
-        let is_behind_seals = state.tail.is_empty() && position != state.end;
-        drop(state);
-        let (finished, any_failed) = self.take_finished(now);
-        if finished.is_empty() && expired.is_empty() && !is_behind_seals {
-            return Ok(any_failed);
-        }
-        namespace.publish(finished, &expired).await.map(|()| true)
-    }
-
-    async fn wait(&mut self) {
-        let Self { namespace, folds, merges, alarm, .. } = self;
-        let job_finished = poll_fn(|context| {
-            let running = folds.iter_mut().chain(merges.iter_mut());
-            let mut unfinished = running.filter(|job| matches!(job.result, MaybeDone::Future(_)));
-            let any = unfinished.any(|job| Pin::new(&mut job.result).poll(context).is_ready());
-            if any { Poll::Ready(()) } else { Poll::Pending }
-        });
-        let host = &namespace.context.host;
-        tokio::select! {
-            biased;
-            () = job_finished => {}
-            () = namespace.changed.notified() => {}
-            () = async { host.sleep_until(alarm.unwrap_or_default()).await }, if alarm.is_some() => {}
-        }
-    }
-
-    /// Whether `time` has come. If not, the publisher wakes then.
+impl Plan {
+    /// Whether `time` has come. If not, the alarm is set for no later than then.
     fn is_due(&mut self, time: Instant, now: Instant) -> bool {
         if time > now {
             self.alarm = Some(self.alarm.map_or(time, |alarm| alarm.min(time)));
         }
         time <= now
     }
+}
 
-    /// Stops jobs whose inputs a deletion or a copy has replaced.
-    fn cancel_overtaken(&mut self, state: &State) {
-        let segments = state.documents.segments();
-        let is_current = |job: &Running| match &job.replaces {
-            Replaces::Entries { first, .. } => *first >= state.position_after(0),
-            Replaces::Segments(inputs) => {
-                segments.iter().any(|segment| segment.info().object == inputs[0])
-            }
-        };
-        self.folds.retain(is_current);
-        self.merges.retain(is_current);
+/// What one owner remembers between plans.
+pub(super) struct Schedule {
+    settings: Settings,
+    epoch: Epoch,
+    clock: AgeClock,
+    /// When the receipts of earlier owners may go at the latest.
+    inherited_expiry: Instant,
+    /// When each segment's deleted rows should be purged.
+    purge_times: BTreeMap<ObjectId, Instant>,
+    /// No plan has been made yet, so whatever is found was left by earlier owners.
+    is_first_plan: bool,
+    last_write: Instant,
+    retry_from: Instant,
+    backoff: Backoff,
+    timeout_factor: u32,
+}
+
+impl Schedule {
+    pub fn new(
+        settings: Settings,
+        epoch: Epoch,
+        clock: AgeClock,
+        inherited_expiry: Instant,
+        now: Instant,
+    ) -> Self {
+        Self {
+            settings,
+            epoch,
+            clock,
+            inherited_expiry,
+            purge_times: BTreeMap::new(),
+            is_first_plan: true,
+            last_write: now,
+            retry_from: Instant::default(),
+            backoff: RETRY_BACKOFF,
+            timeout_factor: 1,
+        }
     }
 
-    fn shapes(&mut self, snapshot: &Snapshot, now: Instant) -> Vec<Shape> {
-        let is_retiring = self.namespace.retiring.load(Ordering::Relaxed);
-        let known = std::mem::take(&mut self.purge_times);
-        let mut shapes = Vec::new();
-        for (segment, hidden) in snapshot.segments() {
-            let info = segment.info();
-            let is_input = |job: &Running| matches!(&job.replaces, Replaces::Segments(inputs) if inputs.contains(&info.object));
-            let mut overdue = false;
-            if hidden > 0 || info.tombstones > 0 {
-                let time =
-                    known.get(&info.object).copied().unwrap_or(now + self.purge_delay(info.object));
-                self.purge_times.insert(info.object, time);
-                overdue = self.is_due(time, now) || is_retiring;
-            }
-            let merging = self.merges.iter().any(is_input);
-            shapes.push(Shape { merging, overdue, ..Shape::of(info, hidden) });
+    /// The caller is taken to start every job of the plan.
+    pub fn plan(&mut self, facts: &Facts) -> Plan {
+        let mut plan = Plan::default();
+        self.last_write = facts.tail.back().map_or(self.last_write, |entry| entry.committed_at);
+        let shapes = self.mark_overdue(facts, &mut plan);
+        let has_data = !facts.tail.is_empty() || !shapes.is_empty();
+        if has_data && plan.is_due(self.retry_from, facts.now) {
+            self.plan_folds(facts, &shapes, &mut plan);
+            self.plan_merges(facts, shapes, &mut plan);
         }
-        shapes
+        for info in facts.receipts {
+            if plan.is_due(self.expiry(info), facts.now) {
+                plan.expired_receipts.push(info.object);
+            }
+        }
+        self.is_first_plan = false;
+        plan
+    }
+
+    /// Multiplies the time limit of the next job.
+    pub fn timeout_factor(&self) -> u32 {
+        self.timeout_factor
+    }
+
+    pub fn note_timeout(&mut self) {
+        self.timeout_factor = (self.timeout_factor * 2).min(MAX_TIMEOUT_FACTOR);
+    }
+
+    pub fn note_failure(&mut self, now: Instant, jitter: impl FnOnce(Duration) -> Duration) {
+        self.retry_from = now + jitter(self.backoff.next_pause());
+    }
+
+    pub fn note_success(&mut self) {
+        self.backoff = RETRY_BACKOFF;
+    }
+
+    fn mark_overdue(&mut self, facts: &Facts, plan: &mut Plan) -> Vec<Shape> {
+        let known = std::mem::take(&mut self.purge_times);
+        let mark = |&(object, mut shape): &(ObjectId, Shape)| {
+            if shape.hidden > 0 || shape.tombstones > 0 {
+                let first_seen = || facts.now + self.purge_delay(object);
+                let time = known.get(&object).copied().unwrap_or_else(first_seen);
+                self.purge_times.insert(object, time);
+                shape.overdue = plan.is_due(time, facts.now) || facts.is_retiring;
+            }
+            shape
+        };
+        facts.segments.iter().map(mark).collect()
     }
 
     /// How long a segment's deleted rows may wait, from when this owner first sees them.
     fn purge_delay(&self, segment: ObjectId) -> Duration {
-        let purge_within = self.namespace.context.settings.purge_within;
         // A new owner cannot know how long inherited rows have waited. It hurries, and waits not at
         // all if another heir may have waited before it, or constant moves would put the purge off.
-        match self.is_new {
-            false => purge_within / 2,
-            true if Epoch::of(segment).next() == self.namespace.epoch => purge_within / 8,
+        match self.is_first_plan {
+            false => self.settings.purge_within / 2,
+            true if Epoch::of(segment).next() == self.epoch => self.settings.purge_within / 8,
             true => Duration::ZERO,
         }
     }
 
-    fn start_folds(&mut self, state: &State, snapshot: &Snapshot, shapes: &[Shape], now: Instant) {
-        let limit_bytes = self.namespace.backlog.lock().limit_bytes();
-        while self.folds.len() < MAX_FOLDS && policy::may_fold(shapes) {
-            let in_work = self.folds.iter().map(|job| match job.replaces {
-                Replaces::Entries { count, .. } => count,
-                Replaces::Segments(_) => 0,
-            });
-            let unfolded = state.tail.range(in_work.sum::<usize>()..);
-            let Some(first) = unfolded.clone().next() else { return };
-            let bytes = unfolded.clone().map(|entry| entry.backlog_bytes).sum();
-            let tail = Unfolded { bytes, oldest: first.committed_at, newest: self.last_write };
-            let is_retiring = self.namespace.retiring.load(Ordering::Relaxed);
-            if !is_retiring && !self.is_due(policy::fold_due(tail, limit_bytes), now) {
+    fn plan_folds(&self, facts: &Facts, shapes: &[Shape], plan: &mut Plan) {
+        let Facts { now, tail, backlog_limit_bytes, .. } = *facts;
+        let mut start: usize = facts.running_folds.iter().sum();
+        for earlier_folds in facts.running_folds.len()..MAX_FOLDS {
+            let Some(first) = tail.get(start).filter(|_| policy::may_fold(shapes)) else { return };
+            let bytes = tail.range(start..).map(|entry| entry.backlog_bytes).sum();
+            let unfolded = Unfolded { bytes, oldest: first.committed_at, newest: self.last_write };
+            let due = policy::fold_due(unfolded, backlog_limit_bytes);
+            if !facts.is_retiring && !plan.is_due(due, now) {
                 return;
             }
             let mut taken_bytes = 0;
-            let count = unfolded.clone().take_while(|entry| {
-                let has_room = taken_bytes <= policy::full_fold_bytes(limit_bytes);
+            let taken = tail.range(start..).take_while(|entry| {
+                let has_room = taken_bytes <= policy::full_fold_bytes(backlog_limit_bytes);
                 taken_bytes += entry.backlog_bytes;
                 has_room
             });
-            let count = count.count();
-            let entries = unfolded.take(count);
-            let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
+            let end = start + taken.count();
             // The segments of folds still in work are older too, and not among the shapes.
-            let follows_fold = !self.folds.is_empty() && !planted("fold-drops-tombstones");
+            let follows_fold = earlier_folds > 0 && !planted("fold-drops-tombstones");
             let keep_tombstones = policy::needs_tombstones(shapes) || follows_fold;
-            let work = Work::fold(
-                snapshot.schema().clone(),
-                entries.map(TailEntry::position_and_bytes),
-                keep_tombstones,
-            );
-            let job =
-                self.start(Replaces::Entries { first: first.position, count }, work, receipts);
-            self.folds.push(job);
+            plan.jobs.push(NewJob::Fold { entries: start..end, keep_tombstones });
+            start = end;
         }
     }
 
-    fn start_merge(&mut self, snapshot: &Snapshot, shapes: &[Shape], now: Instant) {
-        let is_quiet = self.is_due(self.last_write + QUIET_AFTER, now);
-        let run = policy::choose_merge(shapes, is_quiet).filter(|_| self.merges.len() < MAX_MERGES);
-        let Some(run) = run else { return };
-        let inputs = snapshot.segments().skip(run.start).take(run.len());
-        let replaces =
-            Replaces::Segments(inputs.map(|(segment, _)| segment.info().object).collect());
-        let older = if planted("merge-drops-tombstones") { &[] } else { &shapes[..run.start] };
-        let work = Work::merge(snapshot, run.clone(), policy::needs_tombstones(older));
-        let job = self.start(replaces, work, Vec::new());
-        self.merges.push(job);
-        // Another run may be worth merging too.
-        self.namespace.changed.notify_one();
+    fn plan_merges(&self, facts: &Facts, mut shapes: Vec<Shape>, plan: &mut Plan) {
+        let is_quiet = plan.is_due(self.last_write + QUIET_AFTER, facts.now);
+        for _ in facts.running_merges..MAX_MERGES {
+            let Some(run) = policy::choose_merge(&shapes, is_quiet) else { return };
+            let older = if planted("merge-drops-tombstones") { &[] } else { &shapes[..run.start] };
+            let keep_tombstones = policy::needs_tombstones(older);
+            shapes[run.clone()].iter_mut().for_each(|shape| shape.merging = true);
+            plan.jobs.push(NewJob::Merge { run, keep_tombstones });
+        }
     }
 
-    fn start(&self, replaces: Replaces, work: Work, receipts: Vec<Receipt>) -> Running {
-        let (namespace, replaced) = (self.namespace.clone(), replaces.clone());
-        let work = Work { patience: self.patience, ..work };
-        let runs_out = namespace.context.host.now() + work.time_limit();
-        let task = self.namespace.context.host.spawn(async move {
-            let name = &namespace.name;
-            let store = async {
-                if receipts.is_empty() {
-                    return Ok(None);
-                }
-                let file = namespace.new_output(Part::Receipts);
-                store_receipts(&namespace, file.id(), receipts).await.map(|info| Some((info, file)))
-            };
-            let (product, receipts) = futures::try_join!(namespace.build(name, work, None), store)?;
-            Ok(Finished { replaces: replaced, product, receipts })
-        });
-        Running { replaces, runs_out, result: maybe_done(task) }
+    fn expiry(&self, info: &ReceiptsInfo) -> Instant {
+        let expiry = self.clock.time_of(info.last_issued + self.settings.idempotency_window);
+        let is_inherited = Epoch::of(info.object) < self.epoch;
+        if is_inherited { expiry.min(self.inherited_expiry) } else { expiry }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_storage::age::Age;
+
+    use super::*;
+
+    const EPOCH: Epoch = Epoch(5);
+
+    fn at(second: u64) -> Instant {
+        Instant::after_boot(Duration::from_secs(second))
     }
 
-    /// The results that can be published now, and whether any job has failed.
-    fn take_finished(&mut self, now: Instant) -> (Vec<Finished>, bool) {
-        let is_done = |job: &Running| matches!(job.result, MaybeDone::Done(_));
-        let ready_folds = self.folds.iter().take_while(|job| is_done(job)).count();
-        let mut done: Vec<Running> = self.folds.drain(..ready_folds).collect();
-        done.extend(self.merges.extract_if(.., |job| is_done(job)));
-        let (mut finished, mut any_failed) = (Vec::new(), false);
-        for mut job in done {
-            match Pin::new(&mut job.result).take_output().expect("the job is done") {
-                Ok(result) => finished.push(result),
-                Err(error) => {
-                    tracing::debug!(namespace = %self.namespace.name, %error, "a job failed");
-                    any_failed = true;
-                    if now >= job.runs_out {
-                        tracing::warn!(namespace = %self.namespace.name, "a job ran out of time");
-                        self.patience = (self.patience * 2).min(MOST_PATIENCE);
-                    }
-                    if matches!(job.replaces, Replaces::Entries { .. }) {
-                        // Later folds would leave a gap in the log.
-                        self.folds.clear();
-                    }
-                }
-            }
-        }
-        if any_failed {
-            self.retry_from = now + self.namespace.context.host.jitter(self.retry_pause);
-            self.retry_pause = (self.retry_pause * 2).min(LAST_RETRY);
-        } else if !finished.is_empty() {
-            self.retry_pause = FIRST_RETRY;
-        }
-        (finished, any_failed)
+    /// Starts at second 0. It purges within 3600 s, and keeps inherited receipts until second 100.
+    fn schedule() -> Schedule {
+        Schedule::new(
+            Settings::default(),
+            EPOCH,
+            AgeClock::resume(Age::default(), at(0)),
+            at(100),
+            at(0),
+        )
     }
 
-    fn expired_receipts(&mut self, listed: &[ReceiptsInfo], now: Instant) -> Vec<ObjectId> {
-        let Namespace { context, clock, epoch, .. } = &*self.namespace.clone();
-        let window = context.settings.idempotency_window;
-        if let Some(newest) = listed.last().filter(|_| self.is_new) {
-            self.inherited_expiry = context.inherited_receipts.expiry(newest.object, now + window);
-        }
-        let is_expired = |info: &&ReceiptsInfo| {
-            let mut expiry = clock.time_of(info.last_issued + window);
-            if Epoch::of(info.object) < *epoch {
-                expiry = expiry.min(self.inherited_expiry);
-            }
-            self.is_due(expiry, now)
+    fn tail(mebibytes: &[u64]) -> VecDeque<TailEntry> {
+        let entry = |(slot, size): (usize, &u64)| TailEntry {
+            position: EPOCH.start().advance(slot as u64),
+            backlog_bytes: size << 20,
+            upserts: 1,
+            committed_at: at(0),
+            receipts: [].into(),
         };
-        listed.iter().filter(is_expired).map(|info| info.object).collect()
+        mebibytes.iter().enumerate().map(entry).collect()
+    }
+
+    fn facts(second: u64, tail: &VecDeque<TailEntry>) -> Facts<'_> {
+        Facts {
+            now: at(second),
+            tail,
+            segments: &[],
+            receipts: &[],
+            running_folds: &[],
+            running_merges: 0,
+            backlog_limit_bytes: 256 << 20,
+            is_retiring: false,
+        }
+    }
+
+    fn with_a_deleted_row(epoch: u32) -> [(ObjectId, Shape); 1] {
+        let shape = Shape { bytes: 100 << 20, rows: 1000, hidden: 1, ..Shape::default() };
+        [(Epoch(epoch).object_id(0), shape)]
+    }
+
+    fn fold(entries: Range<usize>, keep_tombstones: bool) -> NewJob {
+        NewJob::Fold { entries, keep_tombstones }
+    }
+
+    #[test]
+    fn a_tidy_namespace_sets_no_alarm() {
+        let segments = &[(ObjectId(0), Shape { bytes: 1 << 20, rows: 10, ..Shape::default() })];
+        let plan = schedule().plan(&Facts { segments, ..facts(60, &tail(&[])) });
+        assert_eq!(plan, Plan::default());
+    }
+
+    #[test]
+    fn a_tail_is_folded_when_its_alarm_rings_or_at_once_when_retiring() {
+        let tail = tail(&[1, 1]);
+        let early = schedule().plan(&facts(0, &tail));
+        assert_eq!((early.jobs, early.alarm), (vec![], Some(at(1))));
+        assert_eq!(schedule().plan(&facts(1, &tail)).jobs, [fold(0..2, false)]);
+        let retiring = Facts { is_retiring: true, ..facts(0, &tail) };
+        assert_eq!(schedule().plan(&retiring).jobs, [fold(0..2, false)]);
+    }
+
+    #[test]
+    fn a_surge_is_split_into_consecutive_folds_of_which_the_later_keep_tombstones() {
+        let tail = tail(&[20; 20]);
+        let jobs = schedule().plan(&facts(0, &tail)).jobs;
+        assert_eq!(jobs[..2], [fold(0..2, false), fold(2..4, true)]);
+        assert_eq!(jobs.len(), MAX_FOLDS);
+        let busy = Facts { running_folds: &[1; MAX_FOLDS - 1], ..facts(0, &tail) };
+        assert_eq!(schedule().plan(&busy).jobs, [fold(MAX_FOLDS - 1..MAX_FOLDS + 1, true)]);
+    }
+
+    #[test]
+    fn after_a_failure_no_job_starts_until_the_pause_is_over() {
+        let (mut schedule, tail) = (schedule(), tail(&[1]));
+        (0..10).for_each(|_| schedule.note_failure(at(10), |pause| pause));
+        let paused = schedule.plan(&facts(12, &tail));
+        assert_eq!((paused.jobs, paused.alarm), (vec![], Some(at(13))));
+        assert_eq!(schedule.plan(&facts(13, &tail)).jobs, [fold(0..1, false)]);
+    }
+
+    #[test]
+    fn deleted_rows_wait_less_the_more_owners_may_have_waited_for_them() {
+        let (tail, purge) = (tail(&[]), [NewJob::Merge { run: 0..1, keep_tombstones: false }]);
+        let plan = |schedule: &mut Schedule, second, epoch| {
+            schedule.plan(&Facts { segments: &with_a_deleted_row(epoch), ..facts(second, &tail) })
+        };
+        assert_eq!(plan(&mut schedule(), 10, 3).jobs, purge);
+        let schedule = &mut schedule();
+        assert_eq!(plan(schedule, 10, 4).alarm, Some(at(10 + 450)));
+        assert_eq!(plan(schedule, 20, 5).alarm, Some(at(20 + 1800)));
+        assert_eq!(plan(schedule, 1819, 5).jobs, []);
+        assert_eq!(plan(schedule, 1820, 5).jobs, purge);
+    }
+
+    #[test]
+    fn receipts_last_one_window_unless_this_node_has_seen_them_for_that_long_before() {
+        let info = |epoch| ReceiptsInfo {
+            object: Epoch(epoch).object_id(0),
+            last_issued: Age::default(),
+            has_resends: false,
+        };
+        let (receipts, tail) = (&[info(4), info(5)], tail(&[]));
+        let plan = |second| schedule().plan(&Facts { receipts, ..facts(second, &tail) });
+        assert_eq!(plan(99).expired_receipts, []);
+        assert_eq!(
+            (plan(100).expired_receipts, plan(100).alarm),
+            (vec![info(4).object], Some(at(300)))
+        );
+        assert_eq!(plan(300).expired_receipts.len(), 2);
     }
 }

@@ -1,6 +1,152 @@
-//! Answering queries.
+//! A namespace in one node's memory. It can answer queries, and cannot write to the bucket.
+//!
+//! A replica does not know by itself whether it has every acknowledged write. So each method that
+//! answers a client takes a [`Freshness`], which vouches for the state that it answers from. That is
+//! what lets one type stand for all of these:
+//!
+//! - a *standby*, which has only [prefetched](Replica::prefetch) segments and no state yet;
+//! - a *preview* of a namespace that is opening, which lacks the log and can only
+//!   [rehearse](Replica::rehearse) a query;
+//! - the final state of a handover, which waits to hear that the handover took place;
+//! - the owner's own copy, for which its lease vouches.
+//!
+//! Only the last has a `Freshness` to give, so only it ever answers.
 
-pub mod query;
+mod query;
 mod recall;
-pub mod shared_scan;
-pub mod usage;
+mod shared_scan;
+mod update;
+mod usage;
+
+use std::sync::Arc;
+
+use freshet_model::{Error, Name};
+use freshet_search::{Segment, SegmentInfo};
+use parking_lot::RwLock;
+use tokio::sync::{Mutex as AsyncMutex, watch};
+
+pub use self::query::Freshness;
+pub(crate) use self::recall::measure_recall;
+use self::shared_scan::SharedScans;
+pub(crate) use self::update::{Committed, Step, Superseded, Update};
+pub use self::usage::{Activity, LongRequest, Usage};
+use crate::context::Context;
+use crate::failure::no_longer_owner;
+use crate::state::{Documents, State};
+use crate::warming::{self, BackgroundWarming};
+
+/// One node's copy of one namespace.
+pub struct Replica {
+    context: Arc<Context>,
+    name: Name,
+    /// `None` until it is loaded, and again once the replica has stopped.
+    state: RwLock<Option<State>>,
+    /// Held while the next state is derived from the current one. Queries never wait for it.
+    updating: AsyncMutex<()>,
+    updated: watch::Sender<()>,
+    /// Segments that are kept warm although no state names them yet.
+    prefetched: Vec<Arc<Segment>>,
+    warming: BackgroundWarming,
+    scans: Arc<SharedScans>,
+    usage: Arc<Usage>,
+}
+
+impl Replica {
+    /// A replica that holds nothing yet.
+    pub fn new(context: Arc<Context>, name: Name) -> Self {
+        let usage = Arc::<Usage>::default();
+        Self {
+            state: RwLock::new(None),
+            updating: AsyncMutex::new(()),
+            updated: watch::Sender::new(()),
+            prefetched: Vec::new(),
+            warming: BackgroundWarming::default(),
+            scans: Arc::new(SharedScans::new(context.host.clone(), usage.clone())),
+            usage,
+            context,
+            name,
+        }
+    }
+
+    /// The replica, holding `state`. A replica that is shared cannot be given one, which is why
+    /// [stopping](Self::stop) is final.
+    pub fn with_state(self, state: State) -> Self {
+        Self { state: RwLock::new(Some(state)), prefetched: Vec::new(), ..self }
+    }
+
+    /// Warms `segments`, and lets go of those prefetched before that are not among them.
+    pub async fn prefetch(&mut self, mut segments: Vec<SegmentInfo>) -> Result<(), Error> {
+        let replaced = self.prefetched.extract_if(.., |old| !segments.contains(old.info()));
+        warming::forget(&self.context, replaced.collect());
+        segments.retain(|info| self.prefetched.iter().all(|old| old.info() != info));
+        self.prefetched.extend(warming::prefetch(&self.context, &self.name, &segments).await?);
+        Ok(())
+    }
+
+    /// What it shares with the node's other namespaces.
+    pub fn context(&self) -> &Arc<Context> {
+        &self.context
+    }
+
+    /// The namespace.
+    pub fn name(&self) -> &Name {
+        &self.name
+    }
+
+    /// How much it is being used.
+    pub fn usage(&self) -> &Usage {
+        &self.usage
+    }
+
+    /// Looks at the current state, which may be stale. To answer a client, use a [`Freshness`].
+    pub fn read<T>(&self, look: impl FnOnce(&State) -> T) -> Result<T, Error> {
+        self.state.read().as_ref().map(look).ok_or_else(no_longer_owner)
+    }
+
+    /// The current documents, which may be stale.
+    pub fn documents(&self) -> Result<Documents, Error> {
+        self.read(|state| state.documents.clone())
+    }
+
+    /// Whether it has a state to read.
+    pub fn is_serving(&self) -> bool {
+        self.state.read().is_some()
+    }
+
+    /// Drops the state for good, so that no further request can read it. False if there was none.
+    pub fn stop(&self) -> bool {
+        let state = self.state.write().take();
+        state.is_some()
+    }
+
+    /// Moves to the next state in one step, so that a query sees all of the update or none.
+    pub(crate) async fn apply(&self, update: Update) -> Result<Superseded, Error> {
+        let Self { context, name, .. } = self;
+        let _updating = self.updating.lock().await;
+        let before = self.documents()?;
+        let after = context.persist(|| update.documents_after(context, name, &before)).await?;
+        let entries = {
+            let mut state = self.state.write();
+            update.install(state.as_mut().ok_or_else(no_longer_owner)?, after)
+        };
+        self.updated.send_replace(());
+        Ok(Superseded { documents: before, entries })
+    }
+
+    /// Is told of every update from now on.
+    pub(crate) fn watch(&self) -> watch::Receiver<()> {
+        self.updated.subscribe()
+    }
+
+    /// Brings the segments into the caches in the background, unless that was done lately.
+    pub fn start_warming(self: &Arc<Self>) {
+        let replica = self.clone();
+        let segments = move || replica.read(|state| state.documents.segments()).unwrap_or_default();
+        self.warming.start(&self.context, &self.name, segments);
+    }
+
+    /// Frees what queries that were given up have left behind. Call it now and then.
+    pub fn drop_abandoned_searches(&self) {
+        self.scans.drop_abandoned();
+    }
+}

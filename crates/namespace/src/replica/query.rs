@@ -6,18 +6,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::Lane;
+use freshet_host::{Instant, Lane};
 use freshet_model::request::QueryRequest;
-use freshet_model::{Answer, Error, Metadata, Name, Query, QueryOutcome};
+use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome};
 use freshet_search::{Search, Snapshot};
 use freshet_storage::errors::unavailable;
 
-use crate::Call;
+use super::Replica;
+use super::shared_scan::is_worth_sharing;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::loader::Loader;
-use crate::replica::shared_scan::is_worth_sharing;
-use crate::tenure::Namespace;
+use crate::state::{Live, State};
 
 /// A search shorter than this may run where it is, on an async thread.
 const BRIEF_SEARCH: Duration = Duration::from_micros(500);
@@ -25,25 +25,38 @@ const BRIEF_SEARCH: Duration = Duration::from_micros(500);
 /// Roughly the blocks that a query reads, to turn a count of misses into a ratio.
 const TYPICAL_BLOCKS: usize = 16;
 
-impl Namespace {
-    /// `opened_for_us` says that the request had to wait for the namespace to open.
+/// A way of knowing that a replica holds every write that any client has been told of.
+pub trait Freshness: Sync {
+    /// Applies `look` to a state of `replica` that was the newest at some moment during the call.
+    fn read<T: Send>(
+        &self,
+        replica: &Replica,
+        deadline: Instant,
+        look: fn(&State) -> T,
+    ) -> impl Future<Output = Result<T, Failure>> + Send;
+}
+
+impl Replica {
+    /// Answers one query or several from one fresh snapshot. `was_cold` says that the request had
+    /// to wait for the namespace to open.
     pub async fn query(
         self: &Arc<Self>,
-        call: &Call,
+        freshness: &impl Freshness,
+        deadline: Instant,
         request: &QueryRequest,
-        opened_for_us: bool,
+        was_cold: bool,
     ) -> Result<QueryOutcome, Failure> {
-        let snapshot = self.fresh_documents(call.deadline).await?.into_live(&self.name)?.snapshot;
+        let snapshot = self.fresh(freshness, deadline).await?.snapshot;
         let mut loader = Loader::for_query(&self.context, &self.name);
         let mut answers = Vec::new();
         for query in request.bind(snapshot.schema())? {
-            answers.push(self.search(call, &mut loader, &snapshot, query).await?);
+            answers.push(self.search(freshness, deadline, &mut loader, &snapshot, query).await?);
         }
-        if opened_for_us || loader.from_bucket > 0 {
+        if was_cold || loader.from_bucket > 0 {
             self.start_warming();
         }
         let missed = loader.from_bucket as f64 / (loader.fetched + TYPICAL_BLOCKS) as f64;
-        let cache_hit_ratio = if opened_for_us { 0.0 } else { 1.0 - missed };
+        let cache_hit_ratio = if was_cold { 0.0 } else { 1.0 - missed };
         Ok(QueryOutcome {
             schema: snapshot.schema().clone(),
             answers,
@@ -52,70 +65,69 @@ impl Namespace {
         })
     }
 
-    pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
-        let (documents, up_to_date) =
-            self.read(|state| (state.documents.clone(), state.tail.is_empty()))?;
-        self.prove(call.deadline).await?;
-        let live = documents.into_live(&self.name)?;
-        let (schema, size) = (live.snapshot.schema().clone(), live.snapshot.size());
-        Ok(Metadata {
-            schema,
-            size,
-            up_to_date,
-            created_at: live.created_at,
-            updated_at: live.updated_at,
-        })
+    /// Describes the namespace, schema included.
+    pub async fn metadata(
+        &self,
+        freshness: &impl Freshness,
+        deadline: Instant,
+    ) -> Result<Metadata, Failure> {
+        let look = |state: &State| (state.documents.clone(), state.tail.is_empty());
+        let (documents, up_to_date) = freshness.read(self, deadline, look).await?;
+        let Live { snapshot, created_at, updated_at } = documents.into_live(&self.name)?;
+        let (schema, size) = (snapshot.schema().clone(), snapshot.size());
+        Ok(Metadata { schema, size, up_to_date, created_at, updated_at })
     }
 
-    /// Runs `search`, and counts its time towards the namespace's load.
-    pub fn timed<T>(&self, search: impl FnOnce() -> T) -> T {
-        let started = self.context.host.now();
-        let output = search();
-        self.usage.note_search(self.context.host.now() - started);
-        output
+    /// Searches only to bring into the cache what `request` is about to need. The answer is thrown
+    /// away, so the state need not be fresh.
+    pub async fn rehearse(&self, request: &QueryRequest) -> Result<(), Error> {
+        let snapshot = self.documents()?.into_live(&self.name)?.snapshot;
+        let mut loader = Loader::for_query(&self.context, &self.name);
+        for query in request.bind(snapshot.schema())? {
+            let mut search = plan(&self.context, snapshot.clone(), query).await;
+            loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
+        }
+        Ok(())
     }
 
-    pub async fn search(
+    /// The documents with every acknowledged write, or an error if the namespace does not exist.
+    pub(crate) async fn fresh(
+        &self,
+        freshness: &impl Freshness,
+        deadline: Instant,
+    ) -> Result<Live, Failure> {
+        let documents = freshness.read(self, deadline, |state| state.documents.clone()).await?;
+        Ok(documents.into_live(&self.name)?)
+    }
+
+    pub(super) async fn search(
         self: &Arc<Self>,
-        call: &Call,
+        freshness: &impl Freshness,
+        deadline: Instant,
         loader: &mut Loader<'_>,
         snapshot: &Snapshot,
         query: Query,
     ) -> Result<Answer, Failure> {
         let mut search = plan(&self.context, snapshot.clone(), query).await;
         let answer = if is_worth_sharing(snapshot) {
-            let round = |search, reader| self.run_shared(search, reader);
-            Box::pin(loader.run_rounds(self.context.cache.reader(), search, round)).await
+            let round = |search, reader| self.scans.run(search, reader);
+            Box::pin(loader.run_rounds(loader.reader(), search, round)).await
         } else {
             let lane = if search.cost() > BRIEF_SEARCH { Lane::Query } else { Lane::Brief };
-            let namespace = self.clone();
-            loader.run(Some(lane), move |reader| namespace.timed(|| search.run(reader))).await
+            let replica = self.clone();
+            let step =
+                move |reader: &_| replica.usage.timed(&replica.context.host, || search.run(reader));
+            loader.run(Some(lane), step).await
         };
-        match answer {
+        if matches!(answer, Err(Error::Damaged(_))) {
             // A query that outlasts the grace period finds its segments collected. That is no damage.
-            Err(Error::Damaged(_))
-                if !self.fresh_documents(call.deadline).await?.has_segments_of(snapshot) =>
-            {
-                Err(unavailable("the query outlasted its snapshot").into())
+            let current = freshness.read(self, deadline, |state| state.documents.clone()).await?;
+            if !current.has_segments_of(snapshot) {
+                return Err(unavailable("the query outlasted its snapshot").into());
             }
-            answer => Ok(answer?),
         }
+        Ok(answer?)
     }
-}
-
-/// Searches `snapshot` only to bring into the cache what `request` is about to need.
-pub async fn rehearse(
-    context: &Context,
-    name: &Name,
-    snapshot: Snapshot,
-    request: &QueryRequest,
-) -> Result<(), Error> {
-    let mut loader = Loader::for_query(context, name);
-    for query in request.bind(snapshot.schema())? {
-        let mut search = plan(context, snapshot.clone(), query).await;
-        loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
-    }
-    Ok(())
 }
 
 /// Planning a very long filter where it is would hold up every task on that async thread.

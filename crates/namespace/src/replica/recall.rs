@@ -7,17 +7,17 @@
 
 use std::sync::Arc;
 
-use freshet_host::Lane;
+use freshet_host::{Instant, Lane};
 use freshet_model::request::RecallRequest;
 use freshet_model::{
     Answer, Field, Filter, GroundTruth, Output, Projection, Query, Ranking, Recall, Row, Vector,
 };
 use freshet_search::Snapshot;
 
-use crate::Call;
+use super::Replica;
+use super::query::Freshness;
 use crate::failure::Failure;
 use crate::loader::Loader;
-use crate::tenure::Namespace;
 
 /// The most rows that are left out for one sample. A larger group of copies is not recognised.
 const MAX_COPIES: usize = 4096;
@@ -26,60 +26,60 @@ const MAX_COPIES: usize = 4096;
 /// the next row. A ratio suits every metric and scale, where a fixed distance would not.
 const COPY_DISTANCE_SHARE: f32 = 0.5;
 
-impl Namespace {
-    /// Compares approximate with exact search, on one snapshot.
-    pub async fn recall(
-        self: &Arc<Self>,
-        call: &Call,
-        request: &RecallRequest,
-    ) -> Result<Recall, Failure> {
-        let snapshot = self.fresh_documents(call.deadline).await?.into_live(&self.name)?.snapshot;
-        let (filter, own_query) = request.bind(snapshot.schema())?;
-        let mut loader = Loader::for_query(&self.context, &self.name);
-        let max_copies = if own_query.is_some() { 0 } else { MAX_COPIES };
-        let vectors = match own_query {
-            Some(vector) => vec![vector],
-            None => self.sample(&mut loader, &snapshot, request.samples).await?,
-        };
-        let (mut recall, mut ann_rows, mut exact_rows) = (0.0, 0, 0);
-        let mut ground_truth = request.include_ground_truth.then(Vec::new);
-        for vector in &vectors {
-            let query = nearest(vector, true, max_copies + request.top_k, filter.clone());
-            let mut exact = rows(self.search(call, &mut loader, &snapshot, query).await?);
-            let copies = count_copies(&distances(&exact), request.top_k);
-            let others = without(filter.clone(), exact.drain(..copies));
-            exact.truncate(request.top_k);
+/// Compares approximate with exact search, on one snapshot.
+pub(crate) async fn measure_recall(
+    replica: &Arc<Replica>,
+    freshness: &impl Freshness,
+    deadline: Instant,
+    request: &RecallRequest,
+) -> Result<Recall, Failure> {
+    let snapshot = replica.fresh(freshness, deadline).await?.snapshot;
+    let (filter, own_query) = request.bind(snapshot.schema())?;
+    let mut loader = Loader::for_query(&replica.context, &replica.name);
+    let max_copies = if own_query.is_some() { 0 } else { MAX_COPIES };
+    let vectors = match own_query {
+        Some(vector) => vec![vector],
+        None => sample(replica, &mut loader, &snapshot, request.samples).await?,
+    };
+    let (mut recall, mut ann_rows, mut exact_rows) = (0.0, 0, 0);
+    let mut ground_truth = request.include_ground_truth.then(Vec::new);
+    for vector in &vectors {
+        let query = nearest(vector, true, max_copies + request.top_k, filter.clone());
+        let mut exact =
+            rows(replica.search(freshness, deadline, &mut loader, &snapshot, query).await?);
+        let copies = count_copies(&distances(&exact), request.top_k);
+        let others = without(filter.clone(), exact.drain(..copies));
+        exact.truncate(request.top_k);
 
-            let query = nearest(vector, false, request.top_k, others);
-            let found = rows(self.search(call, &mut loader, &snapshot, query).await?);
-            recall += share_found(&distances(&found), &distances(&exact));
-            ann_rows += found.len();
-            exact_rows += exact.len();
-            if let Some(ground_truth) = &mut ground_truth {
-                exact.shrink_to_fit();
-                ground_truth.push(GroundTruth { query: vector.clone(), nearest: exact });
-            }
+        let query = nearest(vector, false, request.top_k, others);
+        let found = rows(replica.search(freshness, deadline, &mut loader, &snapshot, query).await?);
+        recall += share_found(&distances(&found), &distances(&exact));
+        ann_rows += found.len();
+        exact_rows += exact.len();
+        if let Some(ground_truth) = &mut ground_truth {
+            exact.shrink_to_fit();
+            ground_truth.push(GroundTruth { query: vector.clone(), nearest: exact });
         }
-        let count = vectors.len().max(1) as f64;
-        Ok(Recall {
-            recall: if vectors.is_empty() { 1.0 } else { recall / count },
-            ann_rows: ann_rows as f64 / count,
-            exact_rows: exact_rows as f64 / count,
-            ground_truth,
-        })
     }
+    let count = vectors.len().max(1) as f64;
+    Ok(Recall {
+        recall: if vectors.is_empty() { 1.0 } else { recall / count },
+        ann_rows: ann_rows as f64 / count,
+        exact_rows: exact_rows as f64 / count,
+        ground_truth,
+    })
+}
 
-    async fn sample(
-        &self,
-        loader: &mut Loader<'_>,
-        snapshot: &Snapshot,
-        count: usize,
-    ) -> Result<Vec<Vector>, Failure> {
-        let (snapshot, seed) = (snapshot.clone(), self.context.host.random());
-        let vectors = loader
-            .run(Some(Lane::Query), move |reader| snapshot.sample_vectors(count, seed, reader));
-        Ok(vectors.await?)
-    }
+async fn sample(
+    replica: &Replica,
+    loader: &mut Loader<'_>,
+    snapshot: &Snapshot,
+    count: usize,
+) -> Result<Vec<Vector>, Failure> {
+    let (snapshot, seed) = (snapshot.clone(), replica.context.host.random());
+    let vectors =
+        loader.run(Some(Lane::Query), move |reader| snapshot.sample_vectors(count, seed, reader));
+    Ok(vectors.await?)
 }
 
 fn nearest(vector: &Vector, exact: bool, limit: usize, filter: Option<Filter>) -> Query {

@@ -1,4 +1,4 @@
-//! Queries waiting on a namespace with a large tail share passes over it.
+//! Queries waiting on a namespace with a large tail share scans of it, called *passes*.
 //!
 //! Such a scan is bound by memory bandwidth, so eight queries cost little more than one. A query never
 //! waits for company: it shares only with those already waiting. Each keeps its own snapshot and proof.
@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader};
-use freshet_host::Lane;
+use freshet_host::{Host, Lane};
 use freshet_model::Answer;
 use freshet_search::{Search, Snapshot};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::tenure::Namespace;
+use super::usage::Usage;
 
 /// Below this many numbers, a tail's codes stay in the processor's cache and sharing saves nothing.
 const SHARED_TAIL_NUMBERS: u64 = 16 << 20;
@@ -22,42 +22,42 @@ const SHARED_TAIL_NUMBERS: u64 = 16 << 20;
 const FULL_PASS: usize = 8;
 
 /// Passes that may run without being full. Full ones are limited only by the query lane.
-const PARTIAL_PASSES: usize = 2;
+const MAX_PARTIAL_PASSES: usize = 2;
 
 /// A search and its reader, back from a pass.
 type Passed = (Result<Answer, ReadError>, Search, Reader);
 
-pub struct Passes {
+pub(super) fn is_worth_sharing(snapshot: &Snapshot) -> bool {
+    let dimensions = snapshot.schema().vector.as_ref().map_or(0, |vector| vector.dimensions);
+    snapshot.size().unindexed_rows * u64::from(dimensions) >= SHARED_TAIL_NUMBERS
+}
+
+/// The searches that wait for a pass over one replica's tail.
+pub(super) struct SharedScans {
+    host: Host,
+    usage: Arc<Usage>,
     /// Every eighth to wait here waits in the query lane too, whose admission so bounds both.
     waiting: Mutex<VecDeque<(Search, Reader, oneshot::Sender<Passed>)>>,
     partial: Arc<Semaphore>,
 }
 
-impl Default for Passes {
-    fn default() -> Self {
-        Self { waiting: Mutex::default(), partial: Arc::new(Semaphore::new(PARTIAL_PASSES)) }
+impl SharedScans {
+    pub fn new(host: Host, usage: Arc<Usage>) -> Self {
+        let partial = Arc::new(Semaphore::new(MAX_PARTIAL_PASSES));
+        Self { host, usage, waiting: Mutex::default(), partial }
     }
-}
 
-impl Passes {
     /// Drops the searches whose queries have gone. Each holds a snapshot with a large tail, and
     /// once that tail is indexed no further pass comes to drop it.
     pub fn drop_abandoned(&self) {
         self.waiting.lock().retain(|(.., sender)| !sender.is_closed());
     }
-}
 
-pub fn is_worth_sharing(snapshot: &Snapshot) -> bool {
-    let dimensions = snapshot.schema().vector.as_ref().map_or(0, |vector| vector.dimensions);
-    snapshot.size().unindexed_rows * u64::from(dimensions) >= SHARED_TAIL_NUMBERS
-}
-
-impl Namespace {
     /// Runs `search` once, in whichever pass takes it first.
-    pub async fn run_shared(self: &Arc<Self>, search: Search, reader: Reader) -> Passed {
+    pub async fn run(self: &Arc<Self>, search: Search, reader: Reader) -> Passed {
         let (sender, mut passed) = oneshot::channel();
         let mut fills_a_pass = {
-            let mut waiting = self.passes.waiting.lock();
+            let mut waiting = self.waiting.lock();
             waiting.push_back((search, reader, sender));
             waiting.len().is_multiple_of(FULL_PASS)
         };
@@ -65,15 +65,15 @@ impl Namespace {
             let lead = async {
                 let permit = match std::mem::take(&mut fills_a_pass) {
                     true => None,
-                    false => self.passes.partial.clone().acquire_owned().await.ok(),
+                    false => self.partial.clone().acquire_owned().await.ok(),
                 };
-                let namespace = self.clone();
+                let scans = self.clone();
                 let pass = move || {
-                    let took_any = namespace.pass();
+                    let took_any = scans.pass();
                     drop(permit);
                     took_any
                 };
-                if !self.context.host.compute(Lane::Query, pass).await {
+                if !self.host.compute(Lane::Query, pass).await {
                     // Nothing was waiting, so a running pass has ours.
                     std::future::pending::<()>().await;
                 }
@@ -89,7 +89,7 @@ impl Namespace {
     /// Runs the searches that have waited longest. False if there were none.
     fn pass(&self) -> bool {
         let mut taken: Vec<_> = {
-            let mut waiting = self.passes.waiting.lock();
+            let mut waiting = self.waiting.lock();
             let oldest = std::iter::from_fn(|| waiting.pop_front());
             oldest.filter(|(.., sender)| !sender.is_closed()).take(FULL_PASS).collect()
         };
@@ -100,7 +100,7 @@ impl Namespace {
         metrics::counter!("freshet_shared_searches_total").increment(taken.len() as u64);
         let mut searches: Vec<_> =
             taken.iter_mut().map(|(search, reader, _)| (search, &*reader)).collect();
-        let results = self.timed(|| Search::run_together(&mut searches));
+        let results = self.usage.timed(&self.host, || Search::run_together(&mut searches));
         for (result, (search, reader, sender)) in results.into_iter().zip(taken) {
             let _ = sender.send((result, search, reader));
         }
@@ -115,9 +115,9 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn an_abandoned_search_lets_go_of_its_snapshot_without_a_pass() {
-        let passes = Passes::default();
+    #[tokio::test]
+    async fn an_abandoned_search_lets_go_of_its_snapshot_without_a_pass() {
+        let scans = SharedScans::new(Host::virtual_time(0), Arc::default());
         let wait = || {
             let schema = Arc::new(Schema::new(ScalarType::Uint, None, vec![]));
             let held = Arc::downgrade(&schema);
@@ -125,13 +125,13 @@ mod tests {
             let snapshot = Snapshot::open(schema, vec![], &reader).unwrap();
             let query = Query { filter: None, output: Output::Aggregates(vec![]) };
             let (sender, passed) = oneshot::channel();
-            passes.waiting.lock().push_back((Search::new(snapshot, query), reader, sender));
+            scans.waiting.lock().push_back((Search::new(snapshot, query), reader, sender));
             (held, passed)
         };
         let ((abandoned, passed), (awaited, _passed)) = (wait(), wait());
         drop(passed);
         assert!(abandoned.upgrade().is_some());
-        passes.drop_abandoned();
+        scans.drop_abandoned();
         assert!(abandoned.upgrade().is_none() && awaited.upgrade().is_some());
     }
 }

@@ -1,54 +1,35 @@
-//! How much each namespace is used. Requests only add to counters; housekeeping does the rest.
+//! How much a replica is used. A request only adds to counters, so it takes no lock here.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use freshet_cluster::Incarnation;
-use freshet_format::ObjectId;
-use freshet_host::Instant;
+use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
-
-/// About what parsing a request and rendering its reply cost the owner.
-const REQUEST_WORK: Duration = Duration::from_micros(20);
-
-/// Rates are averaged over about this long, so that a burst moves no namespace.
-const SMOOTHING: Duration = Duration::from_secs(3);
 
 /// For this long after a search, another is expected.
 const SEARCHED_LATELY: Duration = Duration::from_secs(30);
 
+/// Counts one replica's requests and the time spent searching it.
 #[derive(Default)]
 pub struct Usage {
-    /// All three since the last tick.
+    /// These three are since the activity was last taken.
     requests: AtomicU64,
     search_nanos: AtomicU64,
     was_searched: AtomicBool,
-    /// Requests that may outlast many ticks, and would have to start again after a move.
+    last_searched: Mutex<Option<Instant>>,
+    /// Requests that may take minutes, and would have to start again after a change of owner.
     long_requests: AtomicU64,
-    pub record: Mutex<Record>,
 }
 
-/// What housekeeping knows of a namespace.
-#[derive(Clone, Default)]
-pub struct Record {
-    pub first_seen: Option<Instant>,
-    last_seen: Option<Instant>,
-    /// `None` if only a sweep has wanted it.
-    pub last_used: Option<Instant>,
-    last_searched: Option<Instant>,
-    pub requests_per_second: f64,
-    /// The cores that it keeps busy.
-    pub load: f64,
-    /// An overloaded node shed it here, so it stays, whatever placement says, while it is in use.
-    pub is_guest: bool,
-    /// Where this node has decided to shed it.
-    pub shed_to: Option<Incarnation>,
-    pub is_acting: bool,
-    /// The visits by sweeps that are under way. A release would make them start again.
-    pub visits: u32,
-    pub next_action: Instant,
-    /// Who was last asked to warm what.
-    pub standby: Option<(Incarnation, Vec<ObjectId>)>,
+/// What a replica has done since it was last asked.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Activity {
+    /// The requests that began.
+    pub requests: u64,
+    /// The time that threads spent searching.
+    pub searching: Duration,
+    /// Whether a [`LongRequest`] is under way.
+    pub has_long_request: bool,
 }
 
 /// Keeps a namespace in use until it is dropped.
@@ -60,70 +41,47 @@ impl Drop for LongRequest<'_> {
     }
 }
 
-/// Keeps housekeeping from giving a namespace up while a sweep visits it.
-pub struct Visiting<'a>(&'a Usage);
-
-impl Drop for Visiting<'_> {
-    fn drop(&mut self) {
-        self.0.record.lock().visits -= 1;
-    }
-}
-
 impl Usage {
-    /// While the request lasts, the namespace is neither idle nor shed.
+    /// Counts a client's request.
+    pub fn note_request(&self) {
+        self.requests.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Counts a request during which the namespace should be neither released as idle nor shed.
     pub fn begin_long_request(&self) -> LongRequest<'_> {
         self.note_request();
         self.long_requests.fetch_add(1, Ordering::Relaxed);
         LongRequest(self)
     }
 
+    /// Whether a [`LongRequest`] is under way.
     pub fn has_long_request(&self) -> bool {
         self.long_requests.load(Ordering::Relaxed) > 0
     }
 
-    pub fn begin_visit(&self) -> Visiting<'_> {
-        self.record.lock().visits += 1;
-        Visiting(self)
-    }
-
-    pub fn note_request(&self) {
-        self.requests.fetch_add(1, Ordering::Relaxed);
-    }
-
-    pub fn note_search(&self, took: Duration) {
-        self.search_nanos.fetch_add(took.as_nanos() as u64, Ordering::Relaxed);
+    /// Runs `search`, and counts the time that it takes.
+    pub(super) fn timed<T>(&self, host: &Host, search: impl FnOnce() -> T) -> T {
+        let started = host.now();
+        let output = search();
+        self.search_nanos.fetch_add((host.now() - started).as_nanos() as u64, Ordering::Relaxed);
         self.was_searched.store(true, Ordering::Relaxed);
+        output
     }
 
-    pub fn is_being_searched(&self, now: Instant) -> bool {
+    pub(crate) fn is_being_searched(&self, now: Instant) -> bool {
         self.was_searched.load(Ordering::Relaxed)
-            || self.record.lock().last_searched.is_some_and(|then| now < then + SEARCHED_LATELY)
+            || self.last_searched.lock().is_some_and(|then| now < then + SEARCHED_LATELY)
     }
 
-    /// Brings the record up to date.
-    pub fn tick(&self, now: Instant) -> Record {
-        let requests = self.requests.swap(0, Ordering::Relaxed);
-        let searching = Duration::from_nanos(self.search_nanos.swap(0, Ordering::Relaxed));
-        let work = searching.as_secs_f64() + REQUEST_WORK.as_secs_f64() * requests as f64;
-        let mut record = self.record.lock();
-        record.first_seen.get_or_insert(now);
-        if requests > 0 || self.has_long_request() {
-            record.last_used = Some(now);
-        }
+    /// Reads the counters and sets them back to zero.
+    pub fn take_activity(&self, now: Instant) -> Activity {
         if self.was_searched.swap(false, Ordering::Relaxed) {
-            record.last_searched = Some(now);
+            *self.last_searched.lock() = Some(now);
         }
-        let elapsed = now - record.last_seen.replace(now).unwrap_or(now);
-        let span = (SMOOTHING + elapsed).as_secs_f64();
-        let smooth = |rate: f64, amount: f64| (rate * SMOOTHING.as_secs_f64() + amount) / span;
-        record.requests_per_second = smooth(record.requests_per_second, requests as f64);
-        record.load = smooth(record.load, work);
-        record.clone()
-    }
-}
-
-impl Record {
-    pub fn owned_for(&self, now: Instant) -> Duration {
-        now - self.first_seen.unwrap_or(now)
+        Activity {
+            requests: self.requests.swap(0, Ordering::Relaxed),
+            searching: Duration::from_nanos(self.search_nanos.swap(0, Ordering::Relaxed)),
+            has_long_request: self.has_long_request(),
+        }
     }
 }

@@ -1,82 +1,70 @@
 //! Entries are PUT side by side, and applied and acknowledged strictly in slot order.
 //!
+//! A successor reads the log only up to its first empty slot. An entry beyond that slot does not
+//! count, so acknowledging one before all those ahead of it have landed could lose a confirmed write.
+//!
 //! A slot is never reused or skipped: its PUT is resent until it is settled. If a seal holds the
-//! slot, or settling fails, ownership ends and the waiting writers are told that their outcome is
+//! slot, or settling fails, the tenure ends and the waiting writers are told that their outcome is
 //! unknown. Even a seal does not prove otherwise, since the entry may have landed, been replayed by a
 //! successor and been collected before a slower successor sealed its slot.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Created};
 use freshet_host::{Lane, Task, planted};
-use freshet_model::{Changes, Error, Schema, WriteOutcome};
+use freshet_model::{Error, WriteOutcome};
 use freshet_search::Chunk;
 use freshet_storage::errors::{damaged, unavailable};
+use freshet_storage::head::Contents;
 use freshet_storage::log::{Entry, Record};
 use freshet_storage::paths::Part;
-use freshet_storage::position::{Position, Slot};
-use freshet_storage::receipts::Receipt;
 use tokio::sync::{OwnedRwLockReadGuard, mpsc};
 
-use super::resolve::Writes;
-use super::writer::Reply;
+use super::queue::Reply;
+use super::sequencer::Draft;
+use crate::collect::Collector;
 use crate::context::Context;
 use crate::failure::{no_longer_owner, unsettled};
-use crate::state::{Documents, Live, TailEntry};
-use crate::tenure::Namespace;
+use crate::head_change::{HeadChange, change_head};
+use crate::planted::acknowledge_unordered;
+use crate::replica::{Committed, Update};
+use crate::state::{Documents, TailEntry};
+use crate::tenure::Tenure;
+
+/// Log PUTs in flight. At the default commit interval this rides out a PUT that takes a second.
+pub(super) const MAX_ENTRIES_IN_FLIGHT: usize = 24;
 
 /// How long replies that wrote nothing wait for their proof.
 const PROOF_LIMIT: Duration = Duration::from_secs(10);
 
-type Replies = Vec<(Reply, Result<WriteOutcome, Error>)>;
-
-/// An entry that has its slot.
-pub(super) struct Draft {
-    pub position: Position,
-    pub committed: Slot,
-    pub schema: Arc<Schema>,
-    pub schema_changed: bool,
-    pub writes: Arc<Writes>,
-    pub receipts: Vec<Receipt>,
-    pub reserved_bytes: u64,
-}
-
-/// An entry that is in the bucket.
-struct Appended {
-    entry: TailEntry,
-    schema: Arc<Schema>,
-    chunk: Chunk,
-    written_at: i64,
-}
+pub(super) type Replies = Vec<(Reply, Result<WriteOutcome, Error>)>;
 
 /// Replies, and the entry that they wait for.
 pub(super) struct Commit {
-    append: Option<Task<Result<Appended, Error>>>,
+    append: Option<Task<Result<Committed, Error>>>,
     replies: Replies,
     _unsettled: OwnedRwLockReadGuard<()>,
 }
 
 impl Commit {
     /// Sends the entry at once, without waiting for earlier ones.
-    pub fn new(
-        namespace: &Arc<Namespace>,
+    pub fn send(
+        tenure: &Arc<Tenure>,
+        collector: &Arc<Collector>,
         draft: Option<Draft>,
         mut replies: Replies,
         unsettled: OwnedRwLockReadGuard<()>,
     ) -> Self {
         let append = draft.map(|draft| {
-            let (position, append) = (draft.position, append(namespace.clone(), draft));
+            let position = draft.position;
+            let append = append(tenure.clone(), collector.clone(), draft);
             if planted("ack-out-of-order") {
-                return crate::planted::acknowledge_unordered(
-                    namespace,
-                    position,
-                    append,
-                    &mut replies,
-                );
+                return acknowledge_unordered(tenure, position, append, &mut replies);
             }
-            namespace.context.host.spawn(append)
+            tenure.context.host.spawn(append)
         });
         Self { append, replies, _unsettled: unsettled }
     }
@@ -87,20 +75,21 @@ impl Commit {
 }
 
 pub(super) async fn run(
-    namespace: &Arc<Namespace>,
+    tenure: &Arc<Tenure>,
+    collector: &Collector,
     mut commits: mpsc::Receiver<Commit>,
-) -> Result<std::convert::Infallible, Error> {
+) -> Result<Infallible, Error> {
     loop {
         let mut commit = commits.recv().await.ok_or_else(no_longer_owner)?;
         let Some(append) = commit.append.take() else {
-            reply_once_proved(namespace, commit.replies);
+            reply_once_proved(tenure, commit.replies);
             continue;
         };
-        let applied = async { Box::pin(apply(namespace, append.await?)).await };
+        let applied = async { Box::pin(apply(tenure, collector, append.await?)).await };
         if let Err(error) = applied.await {
-            // Ownership must end before anyone takes this entry for settled.
-            namespace.stop_serving();
-            tracing::warn!(namespace = %namespace.name, %error, "an entry was not committed");
+            // The replica must stop before anyone takes this entry for settled.
+            tenure.replica.stop();
+            tracing::warn!(namespace = %tenure.name, %error, "an entry was not committed");
             return Err(error);
         }
         // The entry got in before any seal, which proves these replies fresh.
@@ -111,15 +100,15 @@ pub(super) async fn run(
 }
 
 /// Replies drawn from state that write nothing obey the freshness rule, like queries.
-fn reply_once_proved(namespace: &Arc<Namespace>, replies: Replies) {
+fn reply_once_proved(tenure: &Arc<Tenure>, replies: Replies) {
     if replies.is_empty() {
         return;
     }
-    let namespace = namespace.clone();
-    let host = namespace.context.host.clone();
+    let tenure = tenure.clone();
+    let host = tenure.context.host.clone();
     let deadline = host.now() + PROOF_LIMIT;
     host.detach(async move {
-        let proof = namespace.context.cluster.prove(namespace.incarnation, deadline);
+        let proof = tenure.context.cluster.prove(tenure.incarnation, deadline);
         let proof = if planted("skipped-write-unproved") { Ok(()) } else { proof.await };
         for (reply, result) in replies {
             let _ = reply.send(proof.map_err(unavailable).and(result));
@@ -127,8 +116,12 @@ fn reply_once_proved(namespace: &Arc<Namespace>, replies: Replies) {
     });
 }
 
-async fn append(namespace: Arc<Namespace>, draft: Draft) -> Result<Appended, Error> {
-    let host = &namespace.context.host;
+async fn append(
+    tenure: Arc<Tenure>,
+    collector: Arc<Collector>,
+    draft: Draft,
+) -> Result<Committed, Error> {
+    let host = &tenure.context.host;
     let (position, schema, reserved_bytes) =
         (draft.position, draft.schema.clone(), draft.reserved_bytes);
     let (started, written_at) = (host.now(), host.wall_time());
@@ -143,41 +136,20 @@ async fn append(namespace: Arc<Namespace>, draft: Draft) -> Result<Appended, Err
         })
         .await;
     // Batches that overwrote one another take less room together than apart.
-    namespace.backlog.lock().unreserve(reserved_bytes - entry.backlog_bytes);
+    tenure.backlog.lock().unreserve(reserved_bytes - entry.backlog_bytes);
     metrics::counter!("freshet_log_entries_total").increment(1);
     metrics::counter!("freshet_log_bytes_total").increment(body.len() as u64);
 
-    let key = Part::Log(position).key(&namespace.name);
+    let key = Part::Log(position).key(&tenure.name);
     let chunk_schema = schema.clone();
     let chunk = async {
         let chunk = host.compute(Lane::Write, move || Chunk::new(&chunk_schema, changes)).await;
         chunk.map_err(|error| damaged(&key, error))
     };
-    let marked = namespace.context.persist(|| namespace.mark_chores());
-    let stored = namespace.put_watched(|bucket| put(&namespace.context, bucket, &key, body));
+    let marked = tenure.context.persist(|| collector.ensure_marker());
+    let stored = collector.put_watched(|bucket| put(&tenure.context, bucket, &key, body));
     let ((), (), chunk) = futures::try_join!(stored, marked, chunk)?;
-    Ok(Appended { entry, schema, chunk, written_at })
-}
-
-impl Draft {
-    fn into_entry(self, written_at: i64) -> Entry {
-        let Self { position, committed, schema, schema_changed, writes, receipts, .. } = self;
-        let mut changes = Changes::default();
-        for (id, document) in writes.iter() {
-            match document {
-                Some(document) => changes.upserts.push(document.clone()),
-                None => changes.deletes.push(id.clone()),
-            }
-        }
-        Entry {
-            position,
-            committed,
-            written_at,
-            schema: schema_changed.then_some(schema),
-            changes,
-            receipts,
-        }
-    }
+    Ok(Committed { entry, schema, chunk, written_at })
 }
 
 async fn put(context: &Context, bucket: Bucket, key: &str, body: Bytes) -> Result<(), Error> {
@@ -192,24 +164,21 @@ async fn put(context: &Context, bucket: Bucket, key: &str, body: Bytes) -> Resul
         .await
 }
 
-async fn apply(namespace: &Namespace, appended: Appended) -> Result<(), Error> {
-    let Appended { entry, schema, chunk, written_at } = appended;
-    let Namespace { context, name, .. } = namespace;
-    let creates = matches!(namespace.documents()?, Documents::Absent);
-    let mut head = if creates { Some(namespace.head.lock().await) } else { None };
-    let _applying = namespace.applying.lock().await;
-    let before = namespace.documents()?.existing()?.cloned();
-    let append = || {
-        Live::append(context, name, before.clone(), schema.clone(), vec![chunk.clone()], written_at)
-    };
-    let live = context.persist(append).await?;
-    if let Some(saved) = &mut head {
-        namespace.record_creation(saved, &live).await?;
+async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> Result<(), Error> {
+    if !matches!(tenure.replica.documents()?, Documents::Absent) {
+        return tenure.replica.apply(Update::Append(committed)).await.map(drop);
     }
-    namespace.update(|state| {
-        assert_eq!(state.end, entry.position, "entries are applied in slot order");
-        state.end = entry.position.next();
-        state.tail.push_back(entry);
-        state.documents = Documents::Live(live);
-    })
+    // Listing goes by the head, so it must say that the namespace exists. That swap follows the
+    // first entry, so that a first write which fails never leaves an empty namespace behind.
+    let (schema, now) = (committed.schema.clone(), committed.written_at);
+    let mut saved = tenure.head.lock().await;
+    let mut head = tenure.revise(&saved);
+    head.replace_contents(Some(Contents {
+        schema,
+        segments: vec![],
+        created_at: now,
+        updated_at: now,
+    }));
+    let creation = HeadChange { head, outputs: vec![], update: Update::Append(committed) };
+    change_head(tenure, collector, &mut saved, creation).await
 }

@@ -1,24 +1,25 @@
-//! Changes of a whole namespace at once: creation, deletion and the end of a copy.
+//! Changes of a whole namespace at once: deletion, and the end of a copy.
 //!
-//! Each is one swap of the head by the owner, within its epoch. Like a publish, the last two
-//! move the position past the log that they replace, so seals and collection need no special case.
-
-use std::sync::Arc;
+//! Neither is written to the log. Each pauses writes and swaps the head, within the owner's epoch.
+//! Like a publish, the swap moves the head's position past the log that it replaces, so seals and
+//! collection need no special case.
 
 use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
 use freshet_storage::errors::not_found;
-use freshet_storage::head::SavedHead;
-use freshet_storage::paths::Part;
 use freshet_storage::receipts::Receipt;
+use tokio::sync::oneshot;
 
 use super::duplicates::Verdict;
-use super::{Identity, Sequencer, store_receipts};
-use crate::Call;
+use super::group_commit::{GroupCommit, PausedWrites};
+use super::identity::Identity;
+use super::writer::Writer;
+use crate::call::Call;
 use crate::collect::Output;
 use crate::failure::{Failure, unsettled};
+use crate::head_change::{HeadChange, change_head};
+use crate::replica::Update;
 use crate::state::{Documents, Live};
-use crate::tenure::Namespace;
 
 /// What takes the place of a namespace's documents.
 pub struct Replacement {
@@ -26,20 +27,13 @@ pub struct Replacement {
     pub documents: Documents,
     /// Their segments.
     pub outputs: Vec<Output>,
+    /// What the client is told.
     pub outcome: WriteOutcome,
 }
 
-impl Namespace {
-    /// Makes the head say that the namespace exists, which is what listing goes by. It follows the
-    /// first entry, so that a failed first write never leaves an empty namespace behind.
-    pub async fn record_creation(&self, saved: &mut SavedHead, live: &Live) -> Result<(), Error> {
-        let mut head = self.revise(saved);
-        head.replace_contents(Some(live.contents()));
-        self.swap_head(saved, head).await
-    }
-
+impl Writer {
     /// Deletes the namespace.
-    pub async fn delete(self: &Arc<Self>, call: &Call, identity: Identity) -> Result<(), Failure> {
+    pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
         let allowed = |documents: &Documents| match documents {
             Documents::Absent => Err(not_found(&call.name)),
             Documents::Live(_) | Documents::Damaged(_) => Ok(()),
@@ -52,104 +46,75 @@ impl Namespace {
         self.replace(call, &identity, allowed, nothing).await.map(drop)
     }
 
-    /// The outcome of an earlier write with this key, once that write is committed. An attempt that
-    /// a resend has overtaken is refused.
-    pub async fn committed_receipt(
-        &self,
-        call: &Call,
-        identity: &Identity,
-    ) -> Result<Option<WriteOutcome>, Failure> {
-        let (mut sequencer, _) = self.pause_writes(call.deadline).await?;
-        let verdict = sequencer.judge(self, identity, call.arrived).await?;
-        self.fresh_documents(call.deadline).await?;
-        Ok(match verdict {
-            Verdict::Repeat(outcome) => Some(outcome),
-            Verdict::Apply(_) => None,
-        })
-    }
-
     /// Replaces everything, if `allowed` accepts what is there.
     pub async fn replace(
-        self: &Arc<Self>,
+        &self,
         call: &Call,
         identity: &Identity,
         allowed: impl Fn(&Documents) -> Result<(), Error>,
         Replacement { documents, outputs, outcome }: Replacement,
     ) -> Result<WriteOutcome, Failure> {
-        let (mut sequencer, _) = self.pause_writes(call.deadline).await?;
-        let verdict = sequencer.judge(self, identity, call.arrived).await?;
-        let current = self.documents()?;
+        let (tenure, context) = (&self.tenure, &self.tenure.context);
+        let mut paused = self.pause(call.deadline).await?;
+        let verdict = paused.group_commit.judge(identity, call.arrived).await?;
+        // A repeat or a refusal swaps nothing, so only a proof shows that it was judged on fresh state.
+        let current = tenure.replica.documents()?;
         if !planted("delete-unproved") {
-            self.prove(call.deadline).await?;
+            tenure.prove(call.deadline).await?;
         }
         let attempt = match verdict {
             Verdict::Repeat(outcome) => return Ok(outcome),
             Verdict::Apply(attempt) => attempt,
         };
         allowed(&current)?;
-        self.context.cluster.last_pause().check_change_held_since(call.arrived)?;
-        let receipt = sequencer.receipts.issue(attempt, &outcome, self.age());
-        // In its own task, so that a client hanging up cannot leave the head and the state apart.
-        let (namespace, (done, finished)) = (self.clone(), tokio::sync::oneshot::channel());
-        self.context.host.detach(async move {
-            let _ = done
-                .send(namespace.swap_contents(&mut sequencer, documents, outputs, receipt).await);
+        context.cluster.last_pause().check_change_held_since(call.arrived)?;
+        let receipt = paused.group_commit.sequencer.receipts.issue(attempt, &outcome, tenure.age());
+        // In its own task, so that a client hanging up cannot leave the head and the replica apart.
+        let (done, finished) = oneshot::channel();
+        context.host.detach(async move {
+            let _ = done.send(swap_contents(paused, documents, outputs, receipt).await);
         });
-        match self.context.host.until(call.deadline, finished).await {
+        match context.host.until(call.deadline, finished).await {
             Ok(Ok(swapped)) => Ok(swapped.map(|()| outcome)?),
             _ => Err(unsettled().into()),
         }
     }
+}
 
-    async fn swap_contents(
-        self: &Arc<Self>,
-        sequencer: &mut Sequencer,
-        documents: Documents,
-        mut outputs: Vec<Output>,
-        receipt: Option<Receipt>,
-    ) -> Result<(), Error> {
-        let context = &self.context;
-        let mut saved = self.head.lock().await;
-        self.mark_chores().await?;
-        let (end, mut receipts) =
-            self.read(|state| (state.end, state.tail_receipts().cloned().collect::<Vec<_>>()))?;
-        receipts.retain(|_| !planted("delete-drops-tail-receipts"));
-        receipts.extend(receipt.clone());
+async fn swap_contents(
+    mut paused: PausedWrites,
+    documents: Documents,
+    mut outputs: Vec<Output>,
+    receipt: Option<Receipt>,
+) -> Result<(), Error> {
+    let GroupCommit { tenure, collector, sequencer, last_resend, .. } = &mut *paused.group_commit;
+    let mut saved = tenure.head.lock().await;
+    collector.ensure_marker().await?;
+    let mut receipts: Vec<_> =
+        tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;
+    receipts.retain(|_| !planted("delete-drops-tail-receipts"));
+    receipts.extend(receipt.clone());
 
-        let mut head = self.revise(&saved);
-        head.position = end;
-        head.replace_contents(documents.existing()?.map(Live::contents));
-        // Receipts outlive the documents, or a late duplicate would create the namespace again.
-        if !receipts.is_empty() {
-            let file = self.new_output(Part::Receipts);
-            head.receipts.push(store_receipts(self, file.id(), receipts).await?);
-            outputs.push(file);
-        }
-        let replaced = saved.head.clone();
-        let _applying = self.applying.lock().await;
-        if !planted("copy-cleans-unknown-swap") {
-            outputs.drain(..).for_each(Output::keep);
-        }
-        self.swap_head(&mut saved, head).await?;
-        outputs.into_iter().for_each(Output::keep); // Empty, unless that bug is planted.
-
-        sequencer.restart(documents.snapshot().map(|snapshot| snapshot.schema().clone()));
-        let now = context.host.now();
-        if let Some(receipt) = receipt {
-            sequencer.remember(self, receipt);
-        }
-        let old = self.update(|state| {
-            (std::mem::replace(&mut state.documents, documents), std::mem::take(&mut state.tail))
-        });
-        // The swap is saved, so the change stands even if ownership has ended meanwhile.
-        let Ok((old, tail)) = old else { return Ok(()) };
-        let tail = Vec::from(tail);
-        self.discard_replaced(&replaced, &saved.head, &tail, old.segments());
-        self.backlog.lock().drain(&tail, now);
-        if matches!(old, Documents::Damaged(_)) {
-            // We never learnt which log entries there are. The next sweep lists them.
-            self.chores.leave_to_sweep();
-        }
-        Ok(())
+    let mut head = tenure.revise(&saved);
+    head.position = paused.end;
+    head.replace_contents(documents.existing()?.map(Live::contents));
+    // Receipts outlive the documents, or a late duplicate would create the namespace again.
+    if !receipts.is_empty() {
+        let (info, output) = collector.store_receipts(receipts).await?;
+        head.receipts.push(info);
+        outputs.push(output);
     }
+    let (revision, schema) = (head.revision, head.contents.as_ref().map(|it| it.schema.clone()));
+    let change = HeadChange { head, outputs, update: Update::Replace(documents) };
+    let changed = change_head(tenure, collector, &mut saved, change).await;
+    // Once the swap is saved the change stands, even if the tenure has ended meanwhile.
+    if saved.head.revision != revision {
+        return changed;
+    }
+    sequencer.restart(schema);
+    if let Some(receipt) = receipt {
+        last_resend.note(&receipt);
+        sequencer.receipts.remember(receipt);
+    }
+    Ok(())
 }

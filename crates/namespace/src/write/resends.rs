@@ -1,24 +1,21 @@
-//! What an owner keeps in memory about receipts, and how it stores them.
+//! Sparing first attempts their hash.
+//!
+//! A first attempt must be refused if its own resend has overtaken it, and finding that out takes a
+//! hash of the whole request. Most namespaces have applied no resend lately, and there it is skipped.
 
-use std::collections::{BTreeMap, VecDeque};
-
-use freshet_bucket::Bucket;
-use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
-use freshet_model::Error;
 use freshet_storage::age::Age;
-use freshet_storage::head::{Head, ReceiptsInfo};
-use freshet_storage::receipts::{Receipt, put_receipts};
+use freshet_storage::head::Head;
+use freshet_storage::receipts::Receipt;
 use parking_lot::Mutex;
 
-use crate::tenure::Namespace;
-
-/// Several times the namespaces that a lost node can leave to be swept.
-const MAX_INHERITED: usize = 1 << 16;
+use super::duplicates::Attempt;
+use super::identity::Identity;
+use crate::tenure::Tenure;
 
 /// An age after which no receipt for a resend was issued; `None` if there is no such receipt.
 /// It spares first attempts their hash, and can be read without the sequencer's lock.
-pub struct LastResend(Mutex<Option<Age>>);
+pub(super) struct LastResend(Mutex<Option<Age>>);
 
 impl LastResend {
     pub fn inherit<'a>(head: &Head, tail: impl Iterator<Item = &'a Receipt>) -> Self {
@@ -36,38 +33,22 @@ impl LastResend {
         }
     }
 
-    pub fn get(&self) -> Option<Age> {
-        *self.0.lock()
-    }
-}
-
-pub async fn store_receipts(
-    namespace: &Namespace,
-    id: ObjectId,
-    receipts: Vec<Receipt>,
-) -> Result<ReceiptsInfo, Error> {
-    let put =
-        |bucket: Bucket| async move { put_receipts(&bucket, &namespace.name, id, receipts).await };
-    namespace.put_watched(put).await
-}
-
-/// When the receipts that this node found in a head may go. A namespace does not age between the
-/// brief visits of a sweep, so without this its receipts would outlast a great many of them.
-#[derive(Default)]
-pub struct InheritedReceipts(Mutex<(BTreeMap<ObjectId, Instant>, VecDeque<ObjectId>)>);
-
-impl InheritedReceipts {
-    /// The expiry of the `newest` object and those before it: `fresh`, unless they were seen before.
-    pub fn expiry(&self, newest: ObjectId, fresh: Instant) -> Instant {
-        let (expiries, arrivals) = &mut *self.0.lock();
-        if let Some(&expiry) = expiries.get(&newest) {
-            return expiry;
+    /// Hashes a numbered request only if it is a resend, or some resend could have overtaken it.
+    pub async fn identify(
+        &self,
+        tenure: &Tenure,
+        identity: &Identity,
+        arrived: Instant,
+    ) -> Attempt {
+        let window = tenure.context.settings.idempotency_window;
+        let has_resends = || self.0.lock().is_some_and(|last| tenure.age() < last + window);
+        match identity {
+            Identity::Keyed(hash) => Attempt::Keyed(*hash),
+            Identity::Numbered(numbered) if numbered.retry_count > 0 || has_resends() => {
+                let (retry_count, arrived) = (numbered.retry_count, tenure.clock.age_at(arrived));
+                Attempt::Numbered { hash: numbered.hash().await, retry_count, arrived }
+            }
+            Identity::Numbered(_) | Identity::Anonymous => Attempt::Unmatched,
         }
-        if arrivals.len() >= MAX_INHERITED {
-            arrivals.pop_front().map(|oldest| expiries.remove(&oldest));
-        }
-        arrivals.push_back(newest);
-        expiries.insert(newest, fresh);
-        fresh
     }
 }

@@ -5,10 +5,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader};
+use freshet_host::Lane;
 use freshet_model::{Affected, Batch, Condition, Document, Error, Id, Selection, WriteOutcome};
 use freshet_search::Snapshot;
+use freshet_storage::errors::unavailable;
 
-use super::backlog_bytes;
+use crate::loader::Loader;
+use crate::state::backlog_bytes;
+use crate::tenure::Tenure;
+
+/// Resolving this few rows by id takes less time than handing them to another thread.
+const INLINE_RESOLVE_ROWS: usize = 256;
 
 /// Each id's new document, or `None` for a delete.
 pub(super) type Writes = BTreeMap<Id, Option<Document>>;
@@ -28,7 +35,7 @@ pub(super) struct Resolved {
 }
 
 /// Why a batch was not resolved.
-pub(super) enum Unresolved {
+enum Unresolved {
     Read(ReadError),
     Refused(Error),
 }
@@ -48,8 +55,37 @@ pub(super) fn reads_documents(batch: &Batch) -> bool {
         || batch.delete_condition.is_some()
 }
 
+/// Resolves `batch`, fetching the blocks that it needs. `outcome` is the request's empty outcome.
+pub(super) async fn fetch_and_resolve(
+    tenure: &Tenure,
+    batch: Arc<Batch>,
+    outcome: WriteOutcome,
+    before: Sequenced,
+) -> Result<Resolved, Error> {
+    let rows = batch.upserts.len() + batch.deletes.len();
+    let lane = (reads_documents(&batch) || rows > INLINE_RESOLVE_ROWS).then_some(Lane::Write);
+    let room_bytes = tenure.backlog.lock().limit_bytes() / 2;
+    let mut loader = Loader::new(&tenure.context, &tenure.name);
+    let committed = before.committed.clone();
+    let resolved = loader.run(lane, move |reader| {
+        match resolve(&batch, outcome.clone(), &before, room_bytes, reader) {
+            Ok(resolved) => Ok(Ok(resolved)),
+            Err(Unresolved::Refused(error)) => Ok(Err(error)),
+            Err(Unresolved::Read(error)) => Err(error),
+        }
+    });
+    match (resolved.await, committed) {
+        (Err(Error::Damaged(_)), Some(old))
+            if !tenure.replica.documents()?.has_segments_of(&old) =>
+        {
+            Err(unavailable("the write outlasted its snapshot"))
+        }
+        (resolved, _) => resolved?,
+    }
+}
+
 /// `outcome` is the request's empty outcome. A partial patch stops before `room_bytes`.
-pub(super) fn resolve(
+fn resolve(
     batch: &Batch,
     outcome: WriteOutcome,
     before: &Sequenced,

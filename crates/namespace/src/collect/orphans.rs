@@ -1,0 +1,66 @@
+//! Finding orphans: objects that no head needs, and that no owner's list of garbage knows of.
+//!
+//! They are left by owners and indexers that died, and by PUTs that landed late. Only a listing can
+//! find them, so this runs only when a sweep asks for it.
+
+use std::collections::BTreeSet;
+
+use freshet_bucket::{Listed, parse_upload_note};
+use freshet_host::planted;
+use freshet_model::Error;
+use freshet_storage::errors::unreachable;
+use freshet_storage::head::Head;
+use freshet_storage::list::list_all;
+use freshet_storage::log::SEAL_BYTES;
+use freshet_storage::paths::{self, Part};
+use freshet_storage::position::{Epoch, Position};
+
+use super::collector::Collector;
+use crate::tenure::Tenure;
+
+impl Collector {
+    /// Lists the namespace, and makes its orphans the owner's garbage, under the owner's own marker.
+    pub async fn adopt_orphans(&self) -> Result<(), Error> {
+        let Tenure { context, name, epoch, replica, head, .. } = &*self.tenure;
+        let listed = list_all(&context.bucket, &paths::prefix(name)).await?;
+        let saved = head.lock().await;
+        // This fails after a release, when nobody would delete what we find.
+        let tail: BTreeSet<Position> =
+            replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
+        self.ensure_marker().await?;
+        let orphan = |key: &str| {
+            Part::parse(name, key).filter(|part| self.is_orphan(&saved.head, &tail, *part))
+        };
+        let orphans = listed.iter().filter_map(|Listed { key, bytes }| match orphan(key)? {
+            Part::Log(_) if *bytes == SEAL_BYTES && !planted("collect-seals") => None,
+            part => Some(part),
+        });
+        self.discard(context.host.now() + context.settings.grace, orphans.collect::<Vec<_>>());
+
+        // Whether its segment was published or given up, an upload that is not awaited is of no use.
+        let is_stale_upload = |key: &String| {
+            let target = parse_upload_note(key).and_then(|(object, _)| Part::parse(name, object));
+            matches!(target, Some(Part::Segment(id))
+            if Epoch::of(id) <= *epoch && !self.is_open(id))
+        };
+        let uploads: Vec<String> =
+            listed.into_iter().map(|it| it.key).filter(is_stale_upload).collect();
+        drop(saved);
+        context.bucket.delete(&uploads).await.map_err(unreachable)
+    }
+
+    /// Whether no head can come to need `part`, which is not a seal. The caller holds the head's lock,
+    /// under which an output goes from being open to being named, and an entry from `tail` to a segment.
+    fn is_orphan(&self, head: &Head, tail: &BTreeSet<Position>, part: Part) -> bool {
+        head.is_done_with(part)
+            || match part {
+                // Earlier epochs are sealed, so what we did not replay lies beyond a seal.
+                Part::Log(position) => {
+                    position.epoch < self.tenure.epoch && !tail.contains(&position)
+                }
+                Part::Segment(id) | Part::Receipts(id) => {
+                    Epoch::of(id) == self.tenure.epoch && !self.is_open(id) && !head.needs(part)
+                }
+            }
+    }
+}

@@ -1,0 +1,270 @@
+//! The publisher: one task for each owner, which starts jobs and publishes their results.
+//!
+//! It is the async shell around the [`Schedule`]. It sleeps without a timer once nothing is left to
+//! do, and until then always has one, so an idle namespace becomes up to date and then costs nothing.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use freshet_format::ObjectId;
+use freshet_host::{Instant, Task};
+use freshet_model::Error;
+use freshet_search::Snapshot;
+use freshet_storage::head::Head;
+use freshet_storage::job::Work;
+use freshet_storage::receipts::Receipt;
+use futures::future::{MaybeDone, OptionFuture, maybe_done};
+use tokio::sync::watch;
+
+use super::dispatch::build;
+use super::policy::Shape;
+use super::publish::{Finished, Replaces, publish};
+use super::schedule::{Facts, NewJob, Plan, Schedule};
+use crate::collect::Collector;
+use crate::state::{State, TailEntry};
+use crate::tenure::Tenure;
+
+/// What an owner can ask of its publisher.
+pub(crate) struct PublisherHandle {
+    is_retiring: watch::Sender<bool>,
+}
+
+impl PublisherHandle {
+    /// Starts the task. The tenure begins with `head`.
+    pub fn start(tenure: Arc<Tenure>, collector: Arc<Collector>, head: &Head) -> Self {
+        let (context, is_retiring) = (&tenure.context, watch::Sender::new(false));
+        let now = context.host.now();
+        let latest_expiry = now + context.settings.idempotency_window;
+        let inherited_expiry = head.receipts.last().map_or(latest_expiry, |newest| {
+            context.inherited_receipts.expiry(newest.object, latest_expiry)
+        });
+        let settings = context.settings.clone();
+        let publisher = Publisher {
+            schedule: Schedule::new(settings, tenure.epoch, tenure.clock, inherited_expiry, now),
+            folds: Vec::new(),
+            merges: Vec::new(),
+            updates: tenure.replica.watch(),
+            is_retiring: is_retiring.subscribe(),
+            tenure: tenure.clone(),
+            collector,
+        };
+        tenure.run_until_ended(publisher.run());
+        Self { is_retiring }
+    }
+
+    pub fn is_retiring(&self) -> bool {
+        *self.is_retiring.borrow()
+    }
+
+    pub fn set_retiring(&self, is_retiring: bool) {
+        self.is_retiring.send_replace(is_retiring);
+    }
+}
+
+struct Publisher {
+    tenure: Arc<Tenure>,
+    collector: Arc<Collector>,
+    schedule: Schedule,
+    /// In log order.
+    folds: Vec<Running>,
+    merges: Vec<Running>,
+    updates: watch::Receiver<()>,
+    is_retiring: watch::Receiver<bool>,
+}
+
+/// A job. Dropping it cancels the job, and abandons its segment.
+struct Running {
+    replaces: Replaces,
+    times_out_at: Instant,
+    result: MaybeDone<Task<Result<Finished, Error>>>,
+}
+
+/// What the publisher does after a step.
+enum Next {
+    /// Something has changed, so more may be due.
+    Step,
+    /// Sleep until something happens, or at the latest until this time.
+    Wait(Option<Instant>),
+}
+
+impl Publisher {
+    /// Runs until the head cannot be swapped.
+    async fn run(mut self) -> Error {
+        loop {
+            match Box::pin(self.step()).await {
+                Ok(Next::Step) => {}
+                Ok(Next::Wait(alarm)) => self.wait(alarm).await,
+                Err(error) => return error,
+            }
+        }
+    }
+
+    async fn step(&mut self) -> Result<Next, Error> {
+        // Under the head's lock, the replica is in line with the head.
+        let saved = self.tenure.head.lock().await;
+        let (position, receipts) = (saved.head.position, saved.head.receipts.clone());
+        self.updates.mark_unchanged();
+        let state = self.tenure.replica.read(State::clone)?;
+        drop(saved);
+        if state.documents.existing().is_err() {
+            return Ok(Next::Wait(None));
+        }
+        let now = self.tenure.context.host.now();
+        self.cancel_overtaken(&state);
+        let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
+        let is_retiring = *self.is_retiring.borrow_and_update();
+        let Plan { jobs, expired_receipts, alarm } = self.schedule.plan(&Facts {
+            now,
+            tail: &state.tail,
+            segments: &self.shapes(&state),
+            receipts: &receipts,
+            running_folds: &self.folds.iter().map(Running::entries).collect::<Vec<_>>(),
+            running_merges: self.merges.len(),
+            backlog_limit_bytes,
+            is_retiring,
+        });
+        if let Some(snapshot) = state.documents.snapshot() {
+            jobs.into_iter().for_each(|job| self.start(job, &state, snapshot));
+        }
+        let is_behind_seals = state.tail.is_empty() && position != state.end;
+        drop(state);
+        let (finished, any_failed) = self.take_finished(now);
+        if finished.is_empty() && expired_receipts.is_empty() && !is_behind_seals {
+            return Ok(if any_failed { Next::Step } else { Next::Wait(alarm) });
+        }
+        publish(&self.tenure, &self.collector, finished, &expired_receipts).await?;
+        Ok(Next::Step)
+    }
+
+    async fn wait(&mut self, alarm: Option<Instant>) {
+        let Self { tenure, folds, merges, updates, is_retiring, .. } = self;
+        let job_finished = poll_fn(|context| {
+            let running = folds.iter_mut().chain(merges.iter_mut());
+            let mut unfinished = running.filter(|job| !job.is_done());
+            let any = unfinished.any(|job| Pin::new(&mut job.result).poll(context).is_ready());
+            if any { Poll::Ready(()) } else { Poll::Pending }
+        });
+        let host = &tenure.context.host;
+        tokio::select! {
+            biased;
+            () = job_finished => {}
+            Ok(()) = updates.changed() => {}
+            Ok(()) = is_retiring.changed() => {}
+            Some(()) = OptionFuture::from(alarm.map(|time| host.sleep_until(time))) => {}
+        }
+    }
+
+    /// Stops jobs whose inputs a deletion or a copy has replaced.
+    fn cancel_overtaken(&mut self, state: &State) {
+        let segments = state.documents.segments();
+        let is_current = |job: &Running| match &job.replaces {
+            Replaces::Entries { first, .. } => *first >= state.position_after(0),
+            Replaces::Segments(inputs) => {
+                segments.iter().any(|segment| segment.info().object == inputs[0])
+            }
+        };
+        self.folds.retain(is_current);
+        self.merges.retain(is_current);
+    }
+
+    fn shapes(&self, state: &State) -> Vec<(ObjectId, Shape)> {
+        let segments = state.documents.snapshot().into_iter().flat_map(Snapshot::segments);
+        let shapes = segments.map(|(segment, hidden)| {
+            let info = segment.info();
+            let merging = self.merges.iter().any(|job| job.merges(info.object));
+            (info.object, Shape { merging, ..Shape::of(info, hidden) })
+        });
+        shapes.collect()
+    }
+
+    fn start(&mut self, job: NewJob, state: &State, snapshot: &Snapshot) {
+        match job {
+            NewJob::Fold { entries, keep_tombstones } => {
+                let (first, count) = (state.position_after(entries.start), entries.len());
+                let entries = state.tail.range(entries);
+                let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
+                let inputs = entries.map(TailEntry::position_and_bytes);
+                let work = Work::fold(snapshot.schema().clone(), inputs, keep_tombstones);
+                self.folds.push(self.spawn(Replaces::Entries { first, count }, work, receipts));
+            }
+            NewJob::Merge { run, keep_tombstones } => {
+                let work = Work::merge(snapshot, run, keep_tombstones);
+                self.merges.push(self.spawn(
+                    Replaces::Segments(work.merged_objects()),
+                    work,
+                    vec![],
+                ));
+            }
+        }
+    }
+
+    fn spawn(&self, replaces: Replaces, work: Work, receipts: Vec<Receipt>) -> Running {
+        let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
+        let (host, replaced) = (&self.tenure.context.host, replaces.clone());
+        let work = Work { timeout_factor: self.schedule.timeout_factor(), ..work };
+        let times_out_at = host.now() + work.time_limit();
+        let task = host.spawn(async move {
+            let store = async {
+                if receipts.is_empty() {
+                    return Ok(None);
+                }
+                collector.store_receipts(receipts).await.map(Some)
+            };
+            let build = build(&tenure, &collector, &tenure.name, work, None);
+            let (product, receipts) = futures::try_join!(build, store)?;
+            Ok(Finished { replaces: replaced, product, receipts })
+        });
+        Running { replaces, times_out_at, result: maybe_done(task) }
+    }
+
+    /// The results that can be published now, and whether any job has failed.
+    fn take_finished(&mut self, now: Instant) -> (Vec<Finished>, bool) {
+        let ready_folds = self.folds.iter().take_while(|job| job.is_done()).count();
+        let mut done: Vec<Running> = self.folds.drain(..ready_folds).collect();
+        done.extend(self.merges.extract_if(.., |job| job.is_done()));
+        let (mut finished, mut any_failed) = (Vec::new(), false);
+        for mut job in done {
+            match Pin::new(&mut job.result).take_output().expect("the job is done") {
+                Ok(result) => finished.push(result),
+                Err(error) => {
+                    tracing::debug!(namespace = %self.tenure.name, %error, "a job failed");
+                    any_failed = true;
+                    if now >= job.times_out_at {
+                        tracing::warn!(namespace = %self.tenure.name, "a job ran out of time");
+                        self.schedule.note_timeout();
+                    }
+                    if matches!(job.replaces, Replaces::Entries { .. }) {
+                        // Later folds would leave a gap in the log.
+                        self.folds.clear();
+                    }
+                }
+            }
+        }
+        if any_failed {
+            self.schedule.note_failure(now, |pause| self.tenure.context.host.jitter(pause));
+        } else if !finished.is_empty() {
+            self.schedule.note_success();
+        }
+        (finished, any_failed)
+    }
+}
+
+impl Running {
+    fn is_done(&self) -> bool {
+        matches!(self.result, MaybeDone::Done(_))
+    }
+
+    /// How many of the tail's entries it folds.
+    fn entries(&self) -> usize {
+        match self.replaces {
+            Replaces::Entries { count, .. } => count,
+            Replaces::Segments(_) => 0,
+        }
+    }
+
+    fn merges(&self, segment: ObjectId) -> bool {
+        matches!(&self.replaces, Replaces::Segments(inputs) if inputs.contains(&segment))
+    }
+}

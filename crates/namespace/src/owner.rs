@@ -1,0 +1,174 @@
+//! The owner of a namespace: a replica, with a writer, a publisher and a collector.
+//!
+//! This type only starts those parts and passes requests to them. Each runs in a task of its own,
+//! which no client's hang-up can cancel. If the writer or the publisher stops, the [`Tenure`] ends.
+
+use std::sync::Arc;
+
+use freshet_host::Instant;
+use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
+use freshet_model::{Error, Metadata, Name, QueryOutcome, Recall, WriteOutcome};
+use freshet_storage::head::SavedHead;
+use freshet_storage::indexer::Indexer;
+use freshet_storage::job::Work;
+
+use crate::call::Call;
+use crate::collect::Collector;
+use crate::failure::Failure;
+use crate::index::{self, Product, PublisherHandle};
+use crate::leaving::Leaving;
+use crate::replica::{Replica, measure_recall};
+use crate::state::{Documents, State};
+use crate::tenure::Tenure;
+use crate::write::{FirstBinding, Identity, Replacement, Writer};
+
+/// A namespace that this node may answer for and change.
+pub struct Owner {
+    replica: Arc<Replica>,
+    tenure: Arc<Tenure>,
+    writer: Writer,
+    publisher: PublisherHandle,
+    collector: Arc<Collector>,
+}
+
+impl Owner {
+    /// Starts serving. `saved` names this node, no earlier owner can still answer or commit, and
+    /// `replica` holds all that they did commit. It is consumed, so it serves for one tenure only.
+    pub fn start(replica: Replica, saved: SavedHead) -> Self {
+        let state = replica.read(State::clone).expect("a replica is loaded before it is promoted");
+        let (replica, head) = (Arc::new(replica), saved.head.clone());
+        let tenure = Arc::new(Tenure::new(replica.clone(), &state, saved));
+        let collector = Collector::start(tenure.clone());
+        let writer = Writer::start(tenure.clone(), collector.clone(), &head, &state);
+        let publisher = PublisherHandle::start(tenure.clone(), collector.clone(), &head);
+        Self { replica, tenure, writer, publisher, collector }
+    }
+
+    /// Its copy of the namespace.
+    pub fn replica(&self) -> &Arc<Replica> {
+        &self.replica
+    }
+
+    /// Its right to the namespace, which is also what vouches for the replica's freshness.
+    pub fn tenure(&self) -> &Tenure {
+        &self.tenure
+    }
+
+    /// What deletes its garbage.
+    pub fn collector(&self) -> &Collector {
+        &self.collector
+    }
+
+    /// See [`Replica::query`].
+    pub fn query(
+        &self,
+        call: &Call,
+        request: &QueryRequest,
+        was_cold: bool,
+    ) -> impl Future<Output = Result<QueryOutcome, Failure>> {
+        self.replica.query(&*self.tenure, call.deadline, request, was_cold)
+    }
+
+    /// Describes the namespace, schema included.
+    pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
+        self.replica.metadata(&*self.tenure, call.deadline).await
+    }
+
+    /// Compares approximate with exact search, on one snapshot.
+    pub async fn recall(&self, call: &Call, request: &RecallRequest) -> Result<Recall, Failure> {
+        measure_recall(&self.replica, &*self.tenure, call.deadline, request).await
+    }
+
+    /// Starts bringing the namespace into the caches, if it exists.
+    pub async fn warm(&self, call: &Call) -> Result<(), Failure> {
+        self.replica.fresh(&*self.tenure, call.deadline).await?;
+        self.replica.start_warming();
+        Ok(())
+    }
+
+    /// Applies a write. Dropping the future before the write is sequenced withdraws it.
+    pub fn write(
+        &self,
+        call: &Call,
+        request: Arc<WriteRequest>,
+        identity: Identity,
+        first: Option<FirstBinding>,
+    ) -> impl Future<Output = Result<WriteOutcome, Failure>> {
+        self.writer.write(call, request, identity, first)
+    }
+
+    /// Deletes the namespace.
+    pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
+        self.writer.delete(call, identity).await
+    }
+
+    /// Replaces all the documents, if `allowed` accepts those that are there.
+    pub async fn replace(
+        &self,
+        call: &Call,
+        identity: &Identity,
+        allowed: impl Fn(&Documents) -> Result<(), Error>,
+        replacement: Replacement,
+    ) -> Result<WriteOutcome, Failure> {
+        self.writer.replace(call, identity, allowed, replacement).await
+    }
+
+    /// The outcome of an earlier change with this idempotency key, once that change is committed.
+    /// An attempt that a resend has overtaken is refused.
+    pub async fn earlier_outcome(
+        &self,
+        call: &Call,
+        identity: &Identity,
+    ) -> Result<Option<WriteOutcome>, Failure> {
+        self.writer.earlier_outcome(call, identity).await
+    }
+
+    /// Has a segment built for this namespace from the objects of `source`: by an indexer, or by
+    /// `fallback` if the cluster has none.
+    pub async fn build(
+        &self,
+        source: &Name,
+        work: Work,
+        fallback: &Indexer,
+    ) -> Result<Product, Error> {
+        index::build(&self.tenure, &self.collector, source, work, Some(fallback)).await
+    }
+
+    /// Makes the head say that the namespace exists, if its creator died between the first entry
+    /// and that swap. Listing goes by the head, so this must come before any answer.
+    pub async fn finish_creation(&self) -> Result<(), Error> {
+        let mut saved = self.tenure.head.lock().await;
+        if saved.head.contents.is_none()
+            && let Documents::Live(live) = self.replica.documents()?
+        {
+            let mut head = self.tenure.revise(&saved);
+            head.replace_contents(Some(live.contents()));
+            self.tenure.swap_head(&mut saved, head).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the publisher has been asked to compact the namespace without its usual delays.
+    pub fn is_retiring(&self) -> bool {
+        self.publisher.is_retiring()
+    }
+
+    /// Asks for that, because the namespace is about to be released; or takes the request back.
+    pub fn set_retiring(&self, is_retiring: bool) {
+        self.publisher.set_retiring(is_retiring);
+    }
+
+    /// Whether all is indexed, no deleted row is left to purge, and no merge is worth doing.
+    pub fn is_compacted(&self) -> bool {
+        let look = |state: &State| {
+            state.is_purged() && state.documents.snapshot().is_none_or(index::is_merged)
+        };
+        self.replica.read(look) == Ok(true)
+    }
+
+    /// Settles the writes in flight and holds back all changes, as the first step of giving the
+    /// namespace up. It fails if they do not settle by `deadline`.
+    pub async fn begin_leaving(&self, deadline: Instant) -> Result<Leaving<'_>, Error> {
+        Leaving::begin(&self.tenure, &self.writer, deadline).await
+    }
+}

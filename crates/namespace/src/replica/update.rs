@@ -1,0 +1,111 @@
+//! The three ways in which a replica's state moves on.
+//!
+//! Each takes two steps. The next documents are derived first, which may fetch blocks, while queries
+//! go on reading the old ones. They are then installed together with the tail's list of entries,
+//! which takes no time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use freshet_format::{ReadError, Reader};
+use freshet_host::Lane;
+use freshet_model::{Error, Name, Schema};
+use freshet_search::{Chunk, Segment, Snapshot};
+
+use crate::context::Context;
+use crate::loader::Loader;
+use crate::state::{Documents, Live, State, TailEntry};
+
+/// Something that has happened in the bucket, for a replica to follow.
+pub(crate) enum Update {
+    /// The next entry of the log was committed.
+    Append(Committed),
+    /// A saved head names new segments. No query's answer changes.
+    Publish(Vec<Step>),
+    /// A saved head has replaced everything with these documents, which have no tail.
+    Replace(Documents),
+}
+
+/// An entry that is in the bucket, prepared for scanning.
+pub(crate) struct Committed {
+    pub entry: TailEntry,
+    /// The schema after it.
+    pub schema: Arc<Schema>,
+    pub chunk: Chunk,
+    pub written_at: i64,
+}
+
+/// One new segment taking the place of its inputs. It is `None` if no row was left.
+#[derive(Clone)]
+pub(crate) enum Step {
+    /// In place of so many of the tail's oldest entries.
+    Fold(usize, Option<Arc<Segment>>),
+    /// In place of the segments at these indexes.
+    Merge(Range<usize>, Option<Arc<Segment>>),
+}
+
+/// What an update has left behind.
+pub(crate) struct Superseded {
+    /// The documents before it.
+    pub documents: Documents,
+    /// The entries that have left the tail.
+    pub entries: Vec<TailEntry>,
+}
+
+impl Update {
+    pub(super) async fn documents_after(
+        &self,
+        context: &Context,
+        name: &Name,
+        before: &Documents,
+    ) -> Result<Documents, Error> {
+        match (self, before) {
+            (Self::Append(Committed { schema, chunk, written_at, .. }), _) => {
+                let (before, chunks) = (before.existing()?.cloned(), vec![chunk.clone()]);
+                let live = Live::append(context, name, before, schema.clone(), chunks, *written_at);
+                Ok(Documents::Live(live.await?))
+            }
+            (Self::Publish(steps), Documents::Live(live)) => {
+                let (snapshot, steps) = (live.snapshot.clone(), steps.clone());
+                let take_steps = move |reader: &Reader| take_steps(&snapshot, &steps, reader);
+                let snapshot =
+                    Loader::new(context, name).run(Some(Lane::Write), take_steps).await?;
+                Ok(Documents::Live(Live { snapshot, ..*live }))
+            }
+            (Self::Publish(_), documents) | (Self::Replace(documents), _) => Ok(documents.clone()),
+        }
+    }
+
+    /// Gives the entries that leave the tail.
+    pub(super) fn install(self, state: &mut State, documents: Documents) -> Vec<TailEntry> {
+        let leaving = match self {
+            Self::Append(Committed { entry, .. }) => {
+                assert_eq!(state.end, entry.position, "entries are applied in slot order");
+                state.end = entry.position.next();
+                state.tail.push_back(entry);
+                0
+            }
+            Self::Publish(steps) => steps.iter().map(Step::folded_entries).sum(),
+            Self::Replace(_) => state.tail.len(),
+        };
+        let left = state.tail.drain(..leaving).collect();
+        state.documents = documents;
+        left
+    }
+}
+
+impl Step {
+    fn folded_entries(&self) -> usize {
+        match self {
+            Self::Fold(entries, _) => *entries,
+            Self::Merge(..) => 0,
+        }
+    }
+}
+
+fn take_steps(snapshot: &Snapshot, steps: &[Step], reader: &Reader) -> Result<Snapshot, ReadError> {
+    steps.iter().cloned().try_fold(snapshot.clone(), |snapshot, step| match step {
+        Step::Fold(entries, segment) => snapshot.publish_fold(entries, segment, reader),
+        Step::Merge(run, segment) => snapshot.publish_merge(run, segment, reader),
+    })
+}

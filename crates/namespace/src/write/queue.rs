@@ -1,0 +1,41 @@
+//! A write that waits for its turn.
+//!
+//! Its client may give up at any moment, and must then be told whether the write can still be
+//! applied. So the waiting task and the sequencer race for one ticket. Whoever takes it decides.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use freshet_host::Instant;
+use freshet_model::request::WriteRequest;
+use freshet_model::{Batch, Error, Schema, WriteOutcome};
+use tokio::sync::oneshot;
+
+use super::identity::Identity;
+
+/// Batches that may wait for their turn: two seconds' worth at the reference load.
+pub(super) const MAX_WAITING_BATCHES: usize = 8192;
+
+pub(super) type Reply = oneshot::Sender<Result<WriteOutcome, Error>>;
+
+/// A write waiting to be sequenced.
+pub(super) struct Submission {
+    pub request: Arc<WriteRequest>,
+    /// The request bound to `bound_to`, which spares the sequencer if that is still the schema.
+    pub batch: Arc<Batch>,
+    pub bound_to: Option<Arc<Schema>>,
+    pub identity: Identity,
+    pub arrived: Instant,
+    pub ticket: Ticket,
+    pub reply: Reply,
+}
+
+/// Taken by the sequencer to sequence a batch, or by its writer to withdraw it.
+#[derive(Clone, Default)]
+pub(super) struct Ticket(Arc<AtomicBool>);
+
+impl Ticket {
+    pub fn take(&self) -> bool {
+        !self.0.swap(true, Ordering::SeqCst)
+    }
+}

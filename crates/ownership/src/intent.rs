@@ -1,0 +1,47 @@
+//! What a request permits the opening of a namespace to do.
+//!
+//! A claim writes a head, and heads are never deleted. So a name that does not exist is claimed only
+//! for a request that will create it. Otherwise every typing mistake would stay in the bucket.
+
+use freshet_namespace::FirstBinding;
+
+#[derive(Clone, Default)]
+pub(crate) struct Intent {
+    /// Placement chose this node.
+    pub may_claim: bool,
+    pub creation: Creation,
+}
+
+/// Whether a namespace that does not exist is worth owning.
+#[derive(Clone, Default)]
+pub(crate) enum Creation {
+    #[default]
+    Never,
+    /// Only if this write would create it. Finding out takes time, and is seldom needed.
+    ByWrite(FirstBinding),
+    Always,
+}
+
+impl Intent {
+    /// For a request that needs the namespace to exist already.
+    pub fn existing(may_claim: bool) -> Self {
+        Self { may_claim, creation: Creation::Never }
+    }
+
+    pub async fn may_create(&self) -> bool {
+        match &self.creation {
+            Creation::Never => false,
+            Creation::ByWrite(first) => first.creates().await == Ok(true),
+            Creation::Always => true,
+        }
+    }
+
+    /// Adds what another request permits. Of two writes only the first is kept, so the second has
+    /// to ask again if it turns out that only it would create the namespace.
+    pub fn join(&mut self, other: &Self) {
+        self.may_claim |= other.may_claim;
+        if matches!(self.creation, Creation::Never) || matches!(other.creation, Creation::Always) {
+            self.creation = other.creation.clone();
+        }
+    }
+}
