@@ -22,7 +22,8 @@ fn find_switch_points(path: &Path, names: &mut BTreeSet<String>) -> Result<()> {
 #[test]
 fn every_listed_bug_has_a_switch_point_and_every_switch_point_is_listed() {
     let mut in_code = BTreeSet::new();
-    for member in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..")).unwrap() {
+    for member in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates")).unwrap()
+    {
         find_switch_points(&member.unwrap().path().join("src"), &mut in_code).unwrap();
     }
     let listed: BTreeSet<_> = freshet_simulation::planted::names().map(String::from).collect();
