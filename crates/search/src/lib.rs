@@ -7,12 +7,17 @@
 //! [`Missing`](freshet_format::ReadError::Missing), and is then called again.
 
 mod bitmap;
+mod blocks;
+mod dictionary;
 mod filter;
 mod fit;
 mod hidden;
+mod index;
 mod key;
 mod postings;
+mod predicate;
 mod query;
+mod row;
 mod scan;
 mod segment;
 mod snapshot;

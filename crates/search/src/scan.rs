@@ -5,11 +5,12 @@ use std::ops::{ControlFlow, Range};
 
 use freshet_format::{Damaged, ReadError, Reader, Round, RowRecord};
 
+use crate::blocks::{Blocks, ensure};
+use crate::dictionary::{PAGE_KEYS, Span};
+use crate::index::column::Column;
 use crate::key::Key;
-use crate::segment::column::Column;
-use crate::segment::dictionary::{PAGE_KEYS, Span};
-use crate::segment::row::StoredRow;
-use crate::segment::{Blocks, Segment, ensure};
+use crate::row::StoredRow;
+use crate::segment::Segment;
 
 /// The least that one segment's scan asks for, however many segments share the window.
 const LEAST_SHARE_BYTES: u64 = 1 << 20;

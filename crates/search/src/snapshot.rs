@@ -10,54 +10,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader};
-use freshet_model::{AttributeId, Document, Filter, Id, Projection, Schema, Size, Vector};
+use freshet_model::{Id, Schema, Size, Vector};
 
 use crate::key::Key;
-use crate::query::{self, Place};
-use crate::segment::Segment;
+use crate::segment::{LiveSegment, Segment};
 use crate::tail::{Chunk, Tail};
 use crate::{Hidden, Round, bitmap};
-
-/// A segment, and which of its rows newer writes hide.
-#[derive(Clone)]
-pub(crate) struct LiveSegment {
-    pub segment: Arc<Segment>,
-    pub hidden: Hidden,
-}
-
-impl LiveSegment {
-    fn new(segment: Arc<Segment>) -> Self {
-        Self { segment, hidden: Hidden::default() }
-    }
-
-    pub fn live_rows(&self) -> u32 {
-        self.segment.rows() - self.hidden.count()
-    }
-
-    /// Hides the rows of the ascending `ids`.
-    fn hide(&mut self, ids: &[Key<'_>], reader: &Reader) -> Result<(), ReadError> {
-        let blocks = self.segment.through(reader);
-        self.segment.ids().find_ids(ids, blocks, |_, row| self.hidden.hide(row))
-    }
-
-    /// Hides the rows whose ids `newer` holds or deletes.
-    fn hide_under(&mut self, newer: &Segment, reader: &Reader) -> Result<(), ReadError> {
-        let mut round = Round::default();
-        for dictionary in [&newer.ids().dictionary, newer.tombstones()] {
-            let pages = newer.through(reader).get_all(&dictionary.pages);
-            let Some(pages) = round.attempt(pages)? else {
-                self.segment.through(reader).want(self.segment.ids().lookup_blocks());
-                continue;
-            };
-            for (index, block) in pages.iter().enumerate() {
-                let keys = dictionary.page(index, block)?.keys;
-                let ids: Result<Vec<_>, _> = (0..keys.len()).map(|place| keys.get(place)).collect();
-                round.attempt(self.hide(&ids?, reader))?;
-            }
-        }
-        round.finish()
-    }
-}
 
 /// Segments and exactly the log they lack, as one immutable value. Cheap to clone.
 #[derive(Clone)]
@@ -179,50 +137,6 @@ impl Snapshot {
     /// How much it holds. Constant time.
     pub fn size(&self) -> Size {
         self.0.size
-    }
-
-    /// The whole live document of each id.
-    pub fn documents(
-        &self,
-        ids: &[Id],
-        reader: &Reader,
-    ) -> Result<Vec<Option<Document>>, ReadError> {
-        let mut documents = vec![None; ids.len()];
-        let mut sought = Vec::new();
-        for (index, id) in ids.iter().enumerate() {
-            match self.0.tail.get(id) {
-                Some(document) => documents[index] = document.cloned(),
-                None => sought.push((Key::of(&id.0), index)),
-            }
-        }
-        sought.sort_unstable();
-        let keys: Vec<_> = sought.iter().map(|(key, _)| *key).collect();
-        let mut round = Round::default();
-        let mut found = Vec::new();
-        for (live, segment) in self.0.segments.iter().zip(0..) {
-            let blocks = live.segment.through(reader);
-            round.attempt(live.segment.ids().find_ids(&keys, blocks, |index, row| {
-                if !live.hidden.contains(row) {
-                    found.push((sought[index].1, Place::in_segment(segment, row)));
-                }
-            }))?;
-        }
-        let attributes = (0..=u16::MAX).take(self.0.schema.attributes.len()).map(AttributeId);
-        let whole = Projection { vector: true, attributes: attributes.collect() };
-        for (index, place) in found {
-            documents[index] = round.attempt(place.document(self, &whole, reader))?;
-        }
-        round.finish().map(|()| documents)
-    }
-
-    /// The ids of up to `limit` live documents that match: the lowest, in ascending order.
-    pub fn matching_ids(
-        &self,
-        filter: &Filter,
-        limit: usize,
-        reader: &Reader,
-    ) -> Result<Vec<Id>, ReadError> {
-        query::lowest_ids(self, filter, limit, reader)
     }
 
     /// The vectors of up to `count` live documents, chosen by `seed`.

@@ -15,8 +15,8 @@ use half::slice::HalfFloatSliceExt;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::MAX_DIMENSIONS;
 use crate::frame::Frame;
+use crate::kernels::MAX_DIMENSIONS;
 use crate::kernels::{Shape, Width};
 use crate::strip::Strip;
 

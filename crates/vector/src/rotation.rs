@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 
-use crate::MAX_DIMENSIONS;
+use crate::kernels::MAX_DIMENSIONS;
 use crate::kernels::floats;
 
 static SIGNS: LazyLock<Vec<f32>> = LazyLock::new(|| {

@@ -13,13 +13,14 @@ use freshet_format::Damaged;
 use freshet_model::{Vector, VectorAttribute};
 use zerocopy::IntoBytes;
 
+use crate::Part;
 use crate::best::Best;
 use crate::candidates::{Candidates, list_range};
 use crate::codes::{Codes, NEGLIGIBLE_LENGTH, RoundedQuery};
 use crate::frame::{COORDINATE_LIMIT, Frame};
+use crate::kernels::MAX_DIMENSIONS;
 use crate::kernels::{Batch, Shape, Width, floats, prefetch, select};
 use crate::rotation::rotate;
-use crate::{MAX_DIMENSIONS, Part};
 
 /// A window's fine codes are at most this large, so that they stay in the processor's cache for
 /// the other searches that share a pass.

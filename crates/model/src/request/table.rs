@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use super::limits::{MAX_ATTRIBUTES, MAX_ID_BYTES, MAX_WRITE_ROWS, MAX_WRITE_VALUES};
-use super::vector::vector_from_literal;
+use super::vector::{vector_from_base64, vector_from_numbers};
 use super::{Literal, check_attribute_name};
 use crate::{AttributeId, Document, Error, Id, Scalar, ScalarType, Value, Vector, refuse};
 
@@ -167,6 +167,15 @@ impl Column {
     pub fn vectors(&self) -> Result<&[Vector], Error> {
         let read = || self.values().map(|value| vector_from_literal(&self.name, value)).collect();
         self.vectors.get_or_init(read).as_deref().map_err(Error::clone)
+    }
+}
+
+fn vector_from_literal(name: &str, literal: &Literal) -> Result<Vector, Error> {
+    match literal {
+        Literal::Vector(vector) => Ok(vector.clone()),
+        Literal::Numbers(text) => vector_from_numbers(name, text),
+        Literal::String(text) => vector_from_base64(name, text),
+        _ => refuse!("vector `{name}` must be an array of numbers or base64, but got {literal}"),
     }
 }
 

@@ -8,7 +8,6 @@ use half::f16;
 use half::slice::HalfFloatSliceExt;
 use zerocopy::IntoBytes;
 
-use super::Literal;
 use super::limits::MAX_DIMENSIONS;
 use crate::{Error, Precision, Vector, VectorAttribute, refuse};
 
@@ -58,15 +57,6 @@ fn base64_engine() -> &'static impl Engine {
 #[cfg(not(target_arch = "x86_64"))]
 fn base64_engine() -> &'static impl Engine {
     &base64::engine::general_purpose::STANDARD
-}
-
-pub(super) fn vector_from_literal(name: &str, literal: &Literal) -> Result<Vector, Error> {
-    match literal {
-        Literal::Vector(vector) => Ok(vector.clone()),
-        Literal::Numbers(text) => vector_from_numbers(name, text),
-        Literal::String(text) => vector_from_base64(name, text),
-        _ => refuse!("vector `{name}` must be an array of numbers or base64, but got {literal}"),
-    }
 }
 
 pub(super) fn check_dimensions(name: &str, dimensions: usize) -> Result<(), Error> {

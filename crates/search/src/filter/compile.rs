@@ -8,13 +8,13 @@ use std::ops::Range;
 use freshet_format::{Damaged, ReadError, Reader};
 
 use super::plan::{Plan, Rule};
-use super::predicate::{Predicate, Test, complement};
 use crate::bitmap;
+use crate::blocks::{Blocks, ensure};
+use crate::dictionary::Finder;
+use crate::index::column::{Column, Frequent, Shape, Step, StoredBitmap};
 use crate::key::Cut;
-use crate::segment::bitmap::StoredBitmap;
-use crate::segment::column::{Column, Frequent, Shape, Step};
-use crate::segment::dictionary::Finder;
-use crate::segment::{Access, Blocks, Segment, ensure};
+use crate::predicate::{Predicate, Test, complement};
+use crate::segment::{Access, Segment};
 
 /// Reading a stored bitmap costs about as much as the postings of one row in this many.
 const BITMAP_AS_POSTINGS_ONE_IN: u32 = 256;

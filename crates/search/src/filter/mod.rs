@@ -1,12 +1,10 @@
 //! Filters over segments. Every plan agrees with `Filter::matches`, which is the definition.
 //!
-//! A query's filter is reduced once to a [`Predicate`]. For each segment that is compiled to a
+//! A query's filter is reduced once to a [`Predicate`](crate::predicate::Predicate). For each segment that is compiled to a
 //! `Plan`, which holds the blocks it needs and is evaluated only on the rows that are asked about.
 
 mod compile;
 mod plan;
-mod predicate;
 mod selection;
 
-pub(crate) use predicate::{Predicate, Prepared, Test};
 pub(crate) use selection::{Matches, Selection};

@@ -3,7 +3,7 @@
 //! Evaluation *refines* a mask of some of the segment's words: it clears the rows that do not
 //! match. So stored bitmaps are read only where a search looks.
 
-use crate::segment::bitmap::LoadedBitmap;
+use crate::index::column::LoadedBitmap;
 use crate::{Hidden, bitmap};
 
 /// Working masks are on the stack: small ones for a cluster, which must start quickly, and larger

@@ -7,12 +7,12 @@ use freshet_model::{Field, Schema};
 
 use super::compile::Compiler;
 use super::plan::Plan;
-use super::{Predicate, Prepared, Test};
 use crate::Hidden;
 use crate::bitmap;
+use crate::predicate::{Predicate, Prepared, Test};
 use crate::scan::{RowScan, Window};
+use crate::segment::LiveSegment;
 use crate::segment::{Access, Segment};
-use crate::snapshot::LiveSegment;
 use freshet_vector::Candidates;
 
 /// A cluster on its own costs a cache miss in every bitmap, where a pass over all rows streams.

@@ -6,7 +6,7 @@ use freshet_format::{ReadError, Reader};
 use freshet_model::{Aggregate, Answer, Field, Number, ScalarType};
 
 use super::ordered::POSTINGS_PER_ROW_READ;
-use super::{Scope, SegmentScope, key_in_row, type_of_field};
+use super::scope::{Scope, SegmentScope, key_in_row, type_of_field};
 use crate::key::{Key, float_of, signed_of};
 use crate::scan::{RowScan, Walk};
 use crate::segment::Access;

@@ -4,30 +4,25 @@
 //! does not grow with the number of segments.
 
 mod aggregate;
+mod lookup;
 mod nearest;
 mod ordered;
 mod rows;
+mod scope;
 
 use std::time::Duration;
 
-use freshet_format::{Damaged, ReadError, Reader};
-use freshet_model::{
-    Aggregate, Answer, Document, Field, Filter, Id, Output, Projection, Query, Ranking, Row,
-    ScalarType, Schema,
-};
+use freshet_format::{ReadError, Reader};
+use freshet_model::{Aggregate, Answer, Document, Field, Output, Projection, Query, Ranking, Row};
 
 use self::aggregate::Aggregates;
 use self::nearest::ByDistance;
 use self::ordered::ByField;
-pub(crate) use self::rows::Place;
 use self::rows::{Page, Reading};
+use self::scope::Scope;
 use crate::Snapshot;
-use crate::filter::{Matches, Prepared, Selection, Test};
-use crate::key::Key;
-use crate::scan::Window;
+use crate::predicate::{Prepared, Test};
 use crate::segment::Access;
-use crate::segment::row::StoredRow;
-use crate::snapshot::LiveSegment;
 
 /// Rough warm costs, in nanoseconds, for [`Search::cost`].
 const RETURNED_ROW_NANOS: u64 = 400;
@@ -52,55 +47,6 @@ enum Work {
     Aggregates(Aggregates),
     /// No rows are asked for, or the namespace has no vectors to rank.
     Nothing,
-}
-
-/// The documents that a query is about.
-struct Scope {
-    snapshot: Snapshot,
-    filter: Option<Prepared>,
-    /// One for each segment.
-    selections: Vec<Selection>,
-    window: Window,
-}
-
-/// What a stage needs to work on one segment.
-struct SegmentScope<'a> {
-    schema: &'a Schema,
-    live: &'a LiveSegment,
-    filter: Option<&'a Prepared>,
-    selection: &'a mut Selection,
-    window: &'a mut Window,
-    reader: &'a Reader,
-}
-
-impl Scope {
-    fn new(snapshot: Snapshot, filter: Option<Filter>) -> Self {
-        let segments = snapshot.live_segments().len();
-        Self {
-            filter: filter.map(|filter| Prepared::new(snapshot.schema(), filter)),
-            selections: (0..segments).map(|_| Selection::NEW).collect(),
-            window: Window::shared_by(segments),
-            snapshot,
-        }
-    }
-
-    fn segment<'a>(&'a mut self, index: usize, reader: &'a Reader) -> SegmentScope<'a> {
-        SegmentScope {
-            schema: self.snapshot.schema(),
-            live: &self.snapshot.live_segments()[index],
-            filter: self.filter.as_ref(),
-            selection: &mut self.selections[index],
-            window: &mut self.window,
-            reader,
-        }
-    }
-}
-
-impl SegmentScope<'_> {
-    fn matches(&mut self) -> Result<Matches<'_>, ReadError> {
-        self.selection.prepare(self.filter, self.schema, self.live, self.reader, self.window)?;
-        self.selection.matches(self.live)
-    }
 }
 
 impl Search {
@@ -222,37 +168,4 @@ impl Search {
         self.work = Work::Reading(Box::new(Reading::new(ranked, std::mem::take(page))));
         self.advance(reader)
     }
-}
-
-/// The lowest `limit` ids that match. It keeps no place, so it lets go of no block.
-pub(crate) fn lowest_ids(
-    snapshot: &Snapshot,
-    filter: &Filter,
-    limit: usize,
-    reader: &Reader,
-) -> Result<Vec<Id>, ReadError> {
-    let mut scope = Scope::new(snapshot.clone(), Some(filter.clone()));
-    scope.window = Window::UNBOUNDED;
-    let mut search = ByField::new(Field::Id, false, limit.max(1), scope.selections.len());
-    let mut ids = search.ids(&mut scope, reader)?;
-    ids.truncate(limit);
-    Ok(ids)
-}
-
-fn type_of_field(schema: &Schema, field: Field) -> Option<ScalarType> {
-    match field {
-        Field::Id => Some(schema.id),
-        Field::Attribute(id) => schema.attributes.get(usize::from(id.0)).map(|it| it.element),
-    }
-}
-
-/// The key of the scalar `field` in `row`, unless it is null.
-fn key_in_row<'a>(
-    schema: &Schema,
-    row: StoredRow<'a>,
-    field: Field,
-) -> Result<Option<Key<'a>>, Damaged> {
-    let Field::Attribute(attribute) = field else { return row.id_key(schema).map(Some) };
-    let typed = row.cell(attribute)?.zip(type_of_field(schema, field));
-    typed.map(|(cell, expected)| cell.scalar()?.key(expected)).transpose()
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 use freshet_format::{Damaged, ReadError, Reader};
 use freshet_model::{Projection, Vector, VectorAttribute};
 
-use super::Scope;
 use super::rows::{Place, Ranked, rank};
+use super::scope::Scope;
 use crate::filter::Matches;
-use crate::snapshot::LiveSegment;
+use crate::segment::LiveSegment;
 use crate::tail::TailMatches;
 use crate::{Round, Snapshot, bitmap};
 use freshet_vector::{Candidates, Index, Nearest, Neighbor, Parts, TailVectors};

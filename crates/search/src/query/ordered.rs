@@ -11,13 +11,14 @@ use freshet_format::{ReadError, Reader};
 use freshet_model::{Field, Id};
 
 use super::rows::{Place, Ranked, rank};
-use super::{Scope, SegmentScope, key_in_row};
-use crate::filter::{Predicate, Selection};
+use super::scope::{Scope, SegmentScope, key_in_row};
+use crate::dictionary::Finder;
+use crate::filter::Selection;
+use crate::index::column::Column;
 use crate::key::{Cut, Key, OwnedKey};
+use crate::predicate::Predicate;
 use crate::scan::{RowScan, Walk};
 use crate::segment::Access;
-use crate::segment::column::Column;
-use crate::segment::dictionary::Finder;
 use crate::{Round, bitmap};
 use freshet_vector::{Candidates, Part};
 

@@ -5,9 +5,9 @@ use std::ops::Range;
 use freshet_format::{ReadError, Reader, RowRecord};
 use freshet_model::{Document, Projection, Row};
 
-use super::Scope;
+use super::scope::Scope;
+use crate::row::StoredRow;
 use crate::scan::Window;
-use crate::segment::row::StoredRow;
 use crate::{Round, Snapshot};
 use freshet_vector::Part;
 

@@ -6,12 +6,12 @@
 use freshet_format::{BlockWriter, Damaged, Kinds, ObjectId, RowWriter, Unknown, envelope};
 use freshet_model::{Attribute, AttributeId, Schema};
 
-use super::column::Column;
-use super::dictionary::Dictionary;
-use super::row::{Cell, Items, StoredRow};
 use super::{AttributeIndex, Built, Directory, SegmentInfo, ensure, front};
+use crate::dictionary::Dictionary;
+use crate::index::column::Column;
 use crate::key::Key;
 use crate::postings::Postings;
+use crate::row::{Cell, Items, StoredRow};
 use freshet_vector::{IndexBuilder, VectorEncoder, stored_bytes};
 
 /// What one entry or one segment says of an id.

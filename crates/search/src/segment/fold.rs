@@ -5,9 +5,9 @@ use freshet_model::{Changes, Schema};
 
 use super::Built;
 use super::build::{Version, build};
-use super::row::{self, StoredRow};
 use crate::fit;
 use crate::key::Key;
+use crate::row::{self, StoredRow};
 
 /// Folds consecutive entries' changes, oldest first, into a segment; `None` if nothing is left.
 /// Deterministic, given `object`. Tombstones may be dropped only if there is no older segment.

@@ -7,8 +7,8 @@ use freshet_format::{Block, ObjectId, ReadError, Reader, RowRecord};
 use freshet_model::Schema;
 
 use super::build::{Version, build, survey};
-use super::row::StoredRow;
 use super::{Built, Segment, SegmentInfo, ensure};
+use crate::row::StoredRow;
 use crate::{Hidden, Round, fit};
 use freshet_vector::AllVectors;
 

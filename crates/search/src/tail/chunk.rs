@@ -5,9 +5,9 @@ use std::sync::Arc;
 use freshet_format::Damaged;
 use freshet_model::{AttributeId, Changes, Document, Field, Id, Schema};
 
-use super::column::Columns;
-use crate::filter::Prepared;
-use crate::segment::ensure;
+use crate::blocks::ensure;
+use crate::index::column::Columns;
+use crate::predicate::Prepared;
 use crate::{bitmap, fit};
 use freshet_vector::TailVectors;
 

@@ -4,13 +4,12 @@
 //! proportion to its own rows, plus one pointer for each chunk.
 
 mod chunk;
-mod column;
 
 use freshet_format::Damaged;
 use freshet_model::{Document, Id, Size};
 
 pub use self::chunk::Chunk;
-use crate::filter::Prepared;
+use crate::predicate::Prepared;
 use crate::{Hidden, bitmap};
 
 /// A chunk, and which of its rows later chunks hide.

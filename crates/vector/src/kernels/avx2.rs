@@ -2,7 +2,8 @@
 
 use std::arch::x86_64::*;
 
-use super::{Batch, LANE_BYTES, Weights};
+use super::batch::Batch;
+use super::layout::{LANE_BYTES, Weights};
 
 /// # Safety
 /// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`.

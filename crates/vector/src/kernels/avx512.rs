@@ -2,9 +2,8 @@
 
 use std::arch::x86_64::*;
 
-use super::batch::STEP_ROWS;
-use super::panel::Line;
-use super::{Batch, Factors, LANE_BYTES, LINE_BYTES, Panel, Weights};
+use super::batch::{Batch, Line, PANEL_ROWS, STEP_ROWS};
+use super::layout::{Factors, LANE_BYTES, LINE_BYTES, Weights};
 
 /// # Safety
 /// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`, and
@@ -207,7 +206,7 @@ fn lane_numbers() -> __m512i {
     zerocopy::transmute!([0i32, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15])
 }
 
-/// See [`Panel::nearest`].
+/// See [`super::Panel::nearest`].
 ///
 /// # Safety
 /// Each of `rows` must have `dimensions` values, a multiple of four.
@@ -215,15 +214,15 @@ fn lane_numbers() -> __m512i {
 pub unsafe fn nearest(
     panel: &[Line],
     dimensions: usize,
-    rows: &[Weights<'_>; Panel::ROWS],
-) -> [usize; Panel::ROWS] {
-    let mut least = [_mm512_set1_ps(f32::INFINITY); Panel::ROWS];
-    let mut places = [_mm512_setzero_si512(); Panel::ROWS];
+    rows: &[Weights<'_>; PANEL_ROWS],
+) -> [usize; PANEL_ROWS] {
+    let mut least = [_mm512_set1_ps(f32::INFINITY); PANEL_ROWS];
+    let mut places = [_mm512_setzero_si512(); PANEL_ROWS];
     // SAFETY: a line is an aligned register's worth of bytes.
     let load = |line: &Line| unsafe { _mm512_load_si512(std::ptr::from_ref(line).cast()) };
     for (group, lines) in panel.chunks_exact(dimensions / 4 + 2).enumerate() {
         let [codes @ .., bias, scale] = lines else { continue };
-        let mut sums = [_mm512_setzero_si512(); Panel::ROWS];
+        let mut sums = [_mm512_setzero_si512(); PANEL_ROWS];
         for (word, line) in codes.iter().enumerate() {
             for (sum, row) in sums.iter_mut().zip(rows) {
                 // SAFETY: there is a line for each four of a row's values.
@@ -278,7 +277,7 @@ pub fn list_bits(words: &[u64], first: u32, rows: &mut Vec<u32>) {
     }
 }
 
-/// See [`super::select`].
+/// See [`super::select()`].
 #[target_feature(enable = "avx512f,popcnt")]
 pub fn select(scores: &[f32], (low, high): (f32, f32), places: &mut Vec<u32>) {
     let masks = scores.chunks(16).map(|scores| {

@@ -6,12 +6,20 @@
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 
-use super::{CodeRows, Factors, Shape, Simd, Weights, Width, prefetch, split_row, vectorised};
+use super::layout::{CodeRows, Factors, Shape, Weights, prefetch, split_row};
+use super::simd::{Simd, vectorised};
 
 /// The kernels take this many rows at a time.
 pub(super) const STEP_ROWS: usize = 16;
+/// How many rows are compared with a panel of centroids at a time.
+pub(super) const PANEL_ROWS: usize = 8;
 /// How far ahead of a scan its rows are requested from memory.
 const PREFETCH_BYTES: usize = 3072;
+
+/// Four bytes from each of [`STEP_ROWS`] rows, which fill one register.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+pub(super) struct Line(pub [[u8; 4]; STEP_ROWS]);
 
 pub struct Batch<'a> {
     pub(super) shape: Shape,
@@ -60,46 +68,9 @@ impl<'a> Batch<'a> {
         (0..self.rows_ahead().min(self.starts.len())).for_each(|place| prefetch(self.row(place)));
     }
 
-    /// Adds each row's score to its element of `scores`.
-    pub fn score(&self, weights: Weights<'_>, scores: &mut [f32]) {
-        self.score_on(Simd::fastest(), weights, scores);
-    }
-
-    pub(super) fn score_on(&self, simd: Simd, weights: Weights<'_>, scores: &mut [f32]) {
-        // The kernels' loads and stores rely on these.
-        assert_eq!(weights.values.len(), self.shape.dimensions());
-        assert_eq!(self.starts.len(), scores.len());
-        self.prefetch();
-        match self.shape.width {
-            Width::One => self.score_fields::<8>(simd, weights, scores),
-            Width::Two => self.score_fields::<4>(simd, weights, scores),
-            Width::Four => self.score_fields::<2>(simd, weights, scores),
-            Width::Eight => self.score_fields::<1>(simd, weights, scores),
-        }
-    }
-
     #[inline(always)]
     pub(super) fn rows_ahead(&self) -> usize {
         (PREFETCH_BYTES / self.shape.row_bytes()).max(4)
-    }
-
-    fn score_fields<const FIELDS: usize>(
-        &self,
-        simd: Simd,
-        weights: Weights<'_>,
-        scores: &mut [f32],
-    ) {
-        match simd {
-            Simd::Portable => self.score_fours(weights, scores, |codes| {
-                codes.map(|code| portable_dot::<FIELDS>(weights.values, code))
-            }),
-            // SAFETY: the processor has AVX2, and `score_on` checked the lengths.
-            #[cfg(target_arch = "x86_64")]
-            Simd::Avx2 => unsafe { super::avx2::score::<FIELDS>(self, weights, scores) },
-            // SAFETY: the processor has AVX-512 with VNNI, and `score_on` checked the lengths.
-            #[cfg(target_arch = "x86_64")]
-            Simd::Avx512 => unsafe { super::avx512::score::<FIELDS>(self, weights, scores) },
-        }
     }
 
     /// Scores four rows at a time, given their fields' dot products with the weights.
@@ -139,17 +110,4 @@ vectorised! {
         }
         (furthest as usize + 1) * row_bytes as usize
     }
-}
-
-#[inline(always)]
-fn portable_dot<const FIELDS: usize>(weights: &[i8], code: &[u8]) -> i32 {
-    let bits = 8 / FIELDS;
-    let mut sum = 0i32;
-    for field in 0..FIELDS {
-        for (&byte, &weight) in code.iter().zip(&weights[field * code.len()..]) {
-            let value = (byte >> (field * bits)) & (u8::MAX >> (8 - bits));
-            sum = sum.wrapping_add(i32::from(value) * i32::from(weight));
-        }
-    }
-    sum
 }

@@ -2,7 +2,7 @@
 #![allow(clippy::manual_clamp, reason = "`max` and `min` also get rid of NaN")]
 
 use super::floats::sum;
-use super::{Simd, vectorised};
+use super::simd::{Simd, vectorised};
 
 /// Lengths are raised to this before they divide.
 const MIN_LENGTH: f32 = 1e-18;

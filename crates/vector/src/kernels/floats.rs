@@ -2,7 +2,7 @@
 
 use std::ops::Add;
 
-use super::{Simd, vectorised};
+use super::simd::{Simd, vectorised};
 
 /// Sums are kept in this many independent lanes, whatever the width of the registers.
 pub const LANES: usize = 16;

@@ -3,8 +3,9 @@
 //! With AVX-512 the centroids are interleaved, so that each lane of a register sums one dot product
 //! and no time goes on adding lanes together.
 
-use super::batch::STEP_ROWS;
-use super::{Batch, CodeRows, Simd, Weights, Width};
+use super::batch::{Line, PANEL_ROWS, STEP_ROWS};
+use super::simd::Simd;
+use super::{Batch, CodeRows, Weights, Width};
 
 pub struct Panel<'a> {
     simd: Simd,
@@ -15,13 +16,9 @@ pub struct Panel<'a> {
     scores: Vec<f32>,
 }
 
-#[derive(Clone, Copy)]
-#[repr(C, align(64))]
-pub(super) struct Line([[u8; 4]; STEP_ROWS]);
-
 impl<'a> Panel<'a> {
     /// How many rows [`Self::nearest`] takes.
-    pub const ROWS: usize = 8;
+    pub const ROWS: usize = PANEL_ROWS;
 
     /// Those of `centroids`, which are coded in whole bytes, that `options` lists: at least one.
     pub fn new(centroids: CodeRows<'a>, options: &[u32]) -> Self {

@@ -1,6 +1,11 @@
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use zerocopy::IntoBytes;
+
+use super::layout::split_row;
+use super::select::{list_bits_on, select_on};
+use super::simd::Simd;
 use super::*;
 
 const ROWS: u32 = 50;

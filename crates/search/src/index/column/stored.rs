@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::bitmap::StoredBitmap;
-use super::dictionary::Dictionary;
-use super::{Blocks, LastPage, check_pages, ensure};
+use crate::blocks::{Blocks, LastPage, check_pages, ensure};
+use crate::dictionary::Dictionary;
 use crate::key::Key;
 use crate::postings::Postings;
 use crate::{Round, bitmap};

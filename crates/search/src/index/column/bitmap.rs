@@ -4,8 +4,8 @@ use freshet_format::{Block, BlockRef, BlockWriter, Damaged, ReadError};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use super::Blocks;
 use crate::bitmap::words_for;
+use crate::blocks::{Blocks, check_pages};
 
 /// A million rows, so that a filter looks up one block for each bitmap that it reads.
 const PAGE_WORDS: usize = 16 << 10;
@@ -22,7 +22,7 @@ impl StoredBitmap {
     }
 
     pub fn check(&self, rows: u32) -> Result<(), Damaged> {
-        super::check_pages(&self.pages, words_for(rows), PAGE_WORDS, size_of::<u64>())
+        check_pages(&self.pages, words_for(rows), PAGE_WORDS, size_of::<u64>())
     }
 
     pub fn load(&self, blocks: Blocks<'_>) -> Result<LoadedBitmap, ReadError> {

@@ -10,7 +10,7 @@ use freshet_format::{Block, BlockRef, BlockWriter, Damaged, ReadError};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
-use super::{Blocks, LastPage, ensure, take_array};
+use crate::blocks::{Blocks, LastPage, ensure, take_array};
 use crate::key::{Cut, Key, KeyList, Keys, Side};
 use crate::postings::Postings;
 

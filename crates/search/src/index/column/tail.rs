@@ -7,9 +7,9 @@ use freshet_model::{Document, Field};
 use smallvec::{SmallVec, smallvec};
 
 use crate::bitmap;
-use crate::filter::{Predicate, Test};
 use crate::key::{Cut, Key, Side};
 use crate::postings::Postings;
+use crate::predicate::{Predicate, Test};
 
 /// A set of a chunk's rows, on the stack for a chunk of ordinary size.
 type Mask = SmallVec<[u64; 16]>;
@@ -19,7 +19,7 @@ const STEPS: usize = 16;
 const LEAST_STRIDE: usize = 32;
 
 /// A chunk's columns, ascending by field. A field that is null throughout has none.
-pub(super) struct Columns(Vec<(Field, Column)>);
+pub(crate) struct Columns(Vec<(Field, Column)>);
 
 struct Column {
     postings: Postings,

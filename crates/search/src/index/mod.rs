@@ -1,0 +1,3 @@
+//! The kinds of index, each in a folder of its own.
+
+pub(crate) mod column;

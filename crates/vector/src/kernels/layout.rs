@@ -1,0 +1,120 @@
+//! How coded rows and queries lie in memory, which all the kernels agree on.
+
+use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+/// Beyond the API's limit, and low enough that no integer dot product overflows.
+pub const MAX_DIMENSIONS: usize = 16_384;
+const _: () = assert!(MAX_DIMENSIONS >= freshet_model::request::limits::MAX_DIMENSIONS);
+
+/// A row's code is a whole number of these many bytes.
+pub const LANE_BYTES: usize = 16;
+/// The size of a line of the processor's cache.
+pub(super) const LINE_BYTES: usize = 64;
+
+/// The bits that a code spends on each dimension.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Width {
+    One = 1,
+    Two = 2,
+    Four = 4,
+    Eight = 8,
+}
+
+impl Width {
+    /// The dimensions in each byte. Field `f` of byte `b` holds dimension `f * code_bytes + b`,
+    /// so that one mask exposes a run of consecutive dimensions.
+    pub fn fields(self) -> usize {
+        8 / self as usize
+    }
+
+    /// The largest value of a field. The value `u` stands for the odd number `2u - top`.
+    pub fn top(self) -> i32 {
+        (1 << self as i32) - 1
+    }
+}
+
+/// What turns a row's integer dot product into a distance.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Factors {
+    /// The part of the distance that does not depend on the query.
+    pub bias: f32,
+    /// The length of one unit of the code.
+    pub scale: f32,
+}
+
+/// The layout of a coded row: its code, then its [`Factors`]. Keeping them together makes a row
+/// that a filter picks out cost the fewest cache lines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub width: Width,
+    lanes: usize,
+}
+
+impl Shape {
+    /// The smallest that holds `dimensions`.
+    pub fn new(width: Width, dimensions: usize) -> Self {
+        Self { width, lanes: dimensions.div_ceil(LANE_BYTES * width.fields()) }
+    }
+
+    /// The dimensions that it codes, padding included.
+    pub fn dimensions(self) -> usize {
+        self.code_bytes() * self.width.fields()
+    }
+
+    pub fn code_bytes(self) -> usize {
+        self.lanes * LANE_BYTES
+    }
+
+    pub fn row_bytes(self) -> usize {
+        self.code_bytes() + size_of::<Factors>()
+    }
+}
+
+/// Consecutive coded rows.
+#[derive(Clone, Copy)]
+pub struct CodeRows<'a> {
+    pub shape: Shape,
+    /// The number of the first row.
+    pub first_row: u32,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> CodeRows<'a> {
+    pub(super) fn row(&self, row: u32) -> &'a [u8] {
+        let row_bytes = self.shape.row_bytes();
+        &self.bytes[(row - self.first_row) as usize * row_bytes..][..row_bytes]
+    }
+}
+
+#[inline]
+pub(super) fn split_row(row: &[u8]) -> (&[u8], Factors) {
+    Factors::read_from_suffix(row).expect("a row ends with its factors")
+}
+
+/// The query's side of a score, which is `bias - scale * (gain * dot + margin)`.
+#[derive(Clone, Copy)]
+pub struct Weights<'a> {
+    /// One for each dimension of the codes.
+    pub values: &'a [i8],
+    /// The sum of `values`.
+    pub sum: i32,
+    pub gain: f32,
+    pub margin: f32,
+}
+
+/// Starts to load `bytes` into the processor's cache.
+#[inline(always)]
+pub fn prefetch(bytes: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in 0..bytes.len().div_ceil(LINE_BYTES) + 1 {
+        let byte =
+            bytes.as_ptr().wrapping_add((line * LINE_BYTES).min(bytes.len().saturating_sub(1)));
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch is only a hint, and SSE is part of the baseline.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(byte.cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (bytes, LINE_BYTES);
+}

@@ -1,0 +1,55 @@
+//! Kernels that turn a set of bits, or a test of scores, into a list of positions.
+
+#[cfg(target_arch = "x86_64")]
+use super::avx512;
+use super::simd::Simd;
+
+/// Appends `first` plus the position of each bit that is set in `words`.
+pub fn list_bits(words: &[u64], first: u32, rows: &mut Vec<u32>) {
+    list_bits_on(Simd::fastest(), words, first, rows);
+}
+
+pub(super) fn list_bits_on(simd: Simd, words: &[u64], first: u32, rows: &mut Vec<u32>) {
+    match simd {
+        // SAFETY: the processor has AVX-512, and with it POPCNT.
+        #[cfg(target_arch = "x86_64")]
+        Simd::Avx512 => unsafe { avx512::list_bits(words, first, rows) },
+        _ => {
+            for (mut word, first) in words.iter().copied().zip((first..).step_by(64)) {
+                rows.extend((0..word.count_ones()).map(|_| {
+                    let bit = word.trailing_zeros();
+                    word &= word - 1;
+                    first + bit
+                }));
+            }
+        }
+    }
+}
+
+/// Sets `places` to the indexes of the `scores` that are above `low` and at most `high`.
+pub fn select(scores: &[f32], (low, high): (f32, f32), places: &mut Vec<u32>) {
+    select_on(Simd::fastest(), scores, (low, high), places);
+}
+
+pub(super) fn select_on(
+    simd: Simd,
+    scores: &[f32],
+    (low, high): (f32, f32),
+    places: &mut Vec<u32>,
+) {
+    places.clear();
+    match simd {
+        // SAFETY: the processor has AVX-512, and with it POPCNT.
+        #[cfg(target_arch = "x86_64")]
+        Simd::Avx512 => unsafe { avx512::select(scores, (low, high), places) },
+        _ => {
+            let within = |score: &f32| (low < *score) & (*score <= high);
+            for (scores, first) in scores.chunks(16).zip((0..).step_by(16)) {
+                if scores.iter().fold(false, |any, score| any | within(score)) {
+                    places
+                        .extend((first..).zip(scores).filter(|(_, s)| within(s)).map(|(at, _)| at));
+                }
+            }
+        }
+    }
+}

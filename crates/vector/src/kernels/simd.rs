@@ -1,0 +1,84 @@
+//! Chooses the instruction set that the kernels use.
+
+use std::sync::LazyLock;
+
+/// An instruction set that this processor has. Only [`Simd::available`] makes one.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Simd {
+    /// Plain loops that the compiler vectorises for the target's baseline: NEON or SSE2.
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Avx512,
+}
+
+impl Simd {
+    /// The fastest first.
+    pub fn available() -> Vec<Self> {
+        let mut found = Vec::new();
+        #[cfg(target_arch = "x86_64")]
+        {
+            use std::is_x86_feature_detected as has;
+            if has!("avx512f") && has!("avx512bw") && has!("avx512vl") && has!("avx512vnni") {
+                found.push(Self::Avx512);
+            }
+            if has!("avx2") {
+                found.push(Self::Avx2);
+            }
+        }
+        found.push(Self::Portable);
+        found
+    }
+
+    pub fn fastest() -> Self {
+        static FASTEST: LazyLock<Simd> = LazyLock::new(|| Simd::available()[0]);
+        #[cfg(test)]
+        if let Some(forced) = FORCED.get() {
+            return forced;
+        }
+        *FASTEST
+    }
+}
+
+#[cfg(test)]
+thread_local! {
+    static FORCED: std::cell::Cell<Option<Simd>> = const { std::cell::Cell::new(None) };
+}
+
+/// Runs `test` once for each instruction set that the processor has, with all kernels using it.
+#[cfg(test)]
+pub fn for_each_instruction_set(mut test: impl FnMut()) {
+    for simd in Simd::available() {
+        FORCED.set(Some(simd));
+        test();
+    }
+    FORCED.set(None);
+}
+
+/// Compiles each function once for each instruction set, and calls the fastest.
+macro_rules! vectorised {
+    ($($(#[$doc:meta])* pub fn $name:ident($($arg:ident: $type:ty),* $(,)?) $(-> $out:ty)? $body:block)*) => {$(
+        $(#[$doc])*
+        pub fn $name($($arg: $type),*) $(-> $out)? {
+            #[inline(always)]
+            fn portable($($arg: $type),*) $(-> $out)? $body
+            #[cfg(target_arch = "x86_64")]
+            #[target_feature(enable = "avx2")]
+            fn avx2($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
+            #[cfg(target_arch = "x86_64")]
+            #[target_feature(enable = "avx512f,avx512bw,avx512vl")]
+            fn avx512($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
+            match Simd::fastest() {
+                Simd::Portable => portable($($arg),*),
+                // SAFETY: the processor has AVX2.
+                #[cfg(target_arch = "x86_64")]
+                Simd::Avx2 => unsafe { avx2($($arg),*) },
+                // SAFETY: the processor has AVX-512.
+                #[cfg(target_arch = "x86_64")]
+                Simd::Avx512 => unsafe { avx512($($arg),*) },
+            }
+        }
+    )*};
+}
+pub(super) use vectorised;
