@@ -20,7 +20,8 @@ ever met its own name in the head.
 
 It found no bug in the code. It did show a rule that was written down nowhere: a prepared state must be adopted only once
 (`BUG_ADOPT_TWICE`). The head that confirms a handover stays the same while the successor writes, so a second copy of
-`Prepare` would be confirmed too. The transport never resends a call, and `handover.rs` now says that it relies on that.
+`Prepare` would be confirmed too. The transport never resends a call, so that did no harm, and the successor now
+[chooses the head's token](roles.md#a-repeated-prepare), so that it could not.
 
 ## The searches
 

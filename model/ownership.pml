@@ -36,6 +36,10 @@
 #ifndef LATE_SWAPS
 #define LATE_SWAPS 1
 #endif
+/* Whether a copy of a Prepare message may arrive again, at any later time. */
+#ifndef REPEATS
+#define REPEATS 0
+#endif
 
 #define NOBODY NODES
 
@@ -53,9 +57,14 @@
 
 /* ---- The bucket ---- */
 
+/* Who chose a head's token: its sender, or a successor on the first or a repeated Prepare. */
+#define OWN_TOKEN    0
+#define FIRST_TOKEN  1
+#define REPEAT_TOKEN 2
+
 typedef Head {
   byte revision;    /* Also stands for the tag that a swap expects. */
-  bool by_handover; /* Stands for the token, which tells rival drafts of one revision apart. */
+  byte token;       /* Tells rival drafts of one revision apart. */
   byte owner = NOBODY;
   byte epoch;
   byte position;    /* The log before this is in the index. */
@@ -73,6 +82,9 @@ mtype roster[NODES] = outside;
 byte sent_to[WRITES];       /* The position of each write that has been issued. */
 Head late_swap[NODES + 1];  /* Each node's claim, and then the owner's swap. Revision 0 is none. */
 #define OWNERS_SWAP NODES
+
+Head repeat;                /* A Prepare that is still in the network. Revision 0 is none. */
+byte repeat_state;
 
 /* ---- The nodes ---- */
 
@@ -109,17 +121,17 @@ hidden byte k;      /* A loop counter, used only within one indivisible step. */
 /* ---- Heads ---- */
 
 inline copy(to, from) {
-  to.revision = from.revision; to.by_handover = from.by_handover; to.owner = from.owner;
+  to.revision = from.revision; to.token = from.token; to.owner = from.owner;
   to.epoch = from.epoch; to.position = from.position; to.index = from.index
 }
 
 /* Values that no longer matter are cleared throughout, so that equal states look equal. */
 inline clear(it) {
-  it.revision = 0; it.by_handover = false; it.owner = NOBODY;
+  it.revision = 0; it.token = OWN_TOKEN; it.owner = NOBODY;
   it.epoch = 0; it.position = 0; it.index = 0
 }
 
-inline revise(it) { it.revision++; it.by_handover = false }
+inline revise(it) { it.revision++; it.token = OWN_TOKEN }
 
 inline claimed_by(it, claimant) { it.owner = claimant; it.epoch++ }
 
@@ -139,8 +151,10 @@ inline released(it, end) {
 #elif defined(BUG_ADOPT_BY_REVISION)
 #define IS_CONFIRMED(it) (it.accepted || head.revision == it.prepared.revision)
 #else
-#define IS_CONFIRMED(it) (it.accepted || (head.revision == it.prepared.revision && head.by_handover))
+#define IS_CONFIRMED(it) (it.accepted || (head.revision == it.prepared.revision && head.token == it.prepared.token))
 #endif
+
+#define AWAITS(it, saved) (it.prepared.revision == saved.revision && it.prepared.token == saved.token)
 
 inline forget_prepared(whose) { clear(whose.prepared); whose.prepared_state = 0; whose.accepted = false }
 
@@ -289,12 +303,15 @@ inline replay_or_seal() {
 
 /* The successor loads the index and the tail that the owner names: the owner's final state. */
 inline prepare(it) {
-  copy(it.prepared, my.draft); claimed_by(it.prepared, successor); it.prepared.by_handover = true;
+  copy(it.prepared, my.draft); claimed_by(it.prepared, successor); it.prepared.token = FIRST_TOKEN;
   it.accepted = false;
 #ifdef BUG_PREPARE_WITHOUT_TAIL
   it.prepared_state = my.draft.index
 #else
   it.prepared_state = my.state
+#endif
+#if REPEATS
+  ; if :: copy(repeat, it.prepared); repeat_state = it.prepared_state :: skip fi
 #endif
 }
 
@@ -379,8 +396,8 @@ serve:
   atomic {
     select (successor : 0 .. NODES - 1);
     if
-    :: d_step { HANDOVER && successor != me && roster[successor] != outside && my.draft.epoch < EPOCHS ->
-         prepare(node[successor]) }
+    :: HANDOVER && successor != me && roster[successor] != outside && my.draft.epoch < EPOCHS ->
+       prepare(node[successor])
     :: successor = 0; goto release
     fi };
 
@@ -397,15 +414,15 @@ serve:
 #ifndef BUG_SERVE_THROUGH_HANDOVER
     stop_serving();
 #endif
-    claimed_by(my.draft, successor); my.draft.by_handover = true };
+    claimed_by(my.draft, successor); my.draft.token = FIRST_TOKEN };
   atomic {
     swap_head(OWNERS_SWAP);
     /* The successor may act on our word at any later time or never, as if it were delayed or lost. */
     if
 #ifdef BUG_ACCEPT_UNKNOWN_SWAP
-    :: node[successor].prepared.revision == my.draft.revision -> node[successor].accepted = true
+    :: AWAITS(node[successor], my.draft) -> node[successor].accepted = true
 #else
-    :: saved && node[successor].prepared.revision == my.draft.revision -> node[successor].accepted = true
+    :: saved && AWAITS(node[successor], my.draft) -> node[successor].accepted = true
 #endif
     :: else
     fi;
@@ -435,3 +452,18 @@ give_up:
     saved = false; successor = 0; my.wait = 0; clear(my.draft); stop_serving();
     goto idle }
 }
+
+#if REPEATS
+/* A repeated Prepare loads the old state again, unless that handover or a later one is waiting.
+   The successor draws a new token, which no owner will ever put in a head. */
+active proctype repeater() {
+  do
+  :: d_step { repeat.revision > 0 && node[repeat.owner].prepared.revision < repeat.revision ->
+       copy(node[repeat.owner].prepared, repeat);
+#ifndef BUG_REPEAT_KEEPS_TOKEN
+       node[repeat.owner].prepared.token = REPEAT_TOKEN;
+#endif
+       node[repeat.owner].prepared_state = repeat_state; node[repeat.owner].accepted = false }
+  od
+}
+#endif

@@ -45,6 +45,8 @@ pub struct Network {
     listeners: Mutex<BTreeMap<usize, Listener>>,
     /// The chance that a message is held up, and that a connection is reset.
     trouble: Mutex<f64>,
+    /// The last call that had a successor prepare for a handover.
+    last_preparation: Mutex<Option<(Member, Secret, Bytes)>>,
 }
 
 /// Keeps a link cut in one direction.
@@ -111,6 +113,16 @@ impl World {
     /// How the process at `address` calls its peers, whose addresses are numbers too.
     pub fn transport(self: &Arc<Self>, address: usize) -> Arc<dyn Transport> {
         Arc::new(Dialer { world: self.clone(), address })
+    }
+
+    /// Delivers the last handover's `Prepare` once more, as a transport that resends would.
+    pub async fn repeat_last_preparation(
+        self: &Arc<Self>,
+        from: usize,
+    ) -> Result<Bytes, CallError> {
+        let last = self.network.last_preparation.lock().clone();
+        let (to, secret, body) = last.expect("there has been a handover");
+        self.transport(from).call(&to, &secret, Service::Namespace, body).await
     }
 
     /// One request and its reply. `accept` runs on arrival, and gives the callee's host and work,
@@ -196,13 +208,17 @@ impl Transport for Dialer {
     async fn call(
         &self,
         to: &Member,
-        _: &Secret,
+        secret: &Secret,
         service: Service,
         body: Bytes,
     ) -> Result<Bytes, CallError> {
         let address =
             to.address.parse().map_err(|_| CallError::NotDelivered("no such address".into()))?;
         let (world, incarnation, sent) = (self.world.clone(), to.incarnation, body.clone());
+        if service == Service::Namespace && freshet_ownership::is_preparation(&body) {
+            *world.network.last_preparation.lock() =
+                Some((to.clone(), secret.clone(), body.clone()));
+        }
         let accept = move || {
             let (host, callee) = world.network.listeners.lock().get(&address).cloned()?;
             let work = async move { callee.answer(incarnation, service, body).await };

@@ -152,6 +152,12 @@ impl World {
         Obstructed(self.clone(), obstruction)
     }
 
+    /// Fails every PUT of a log entry by the process at `sender`, until the result is dropped.
+    pub fn refuse_appends(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Append];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
+    }
+
     /// Takes a request past any trap or obstruction. False if it is to fail.
     pub(super) async fn pass(&self, passage: &Passage, phase: Phase) -> bool {
         if let Some(trap) = self.spring_trap(passage, phase) {

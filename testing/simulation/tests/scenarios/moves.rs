@@ -45,3 +45,34 @@ fn requests_are_held_through_a_short_outage_and_refused_at_once_in_a_long_one() 
         },
     );
 }
+
+#[test]
+fn a_repeated_prepare_does_not_bring_back_the_state_of_the_handover() {
+    tell(
+        // With nothing published, the head stays the one that the handover swapped in.
+        |plan| plan.indexers = 0,
+        async |client| {
+            let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+            fleet.cluster(owner).unwrap().set_weight(0).await;
+            sleep(ms(5_000)).await;
+            let successor = fleet.holders(NAME)[0];
+            assert_ne!(successor, owner);
+            succeed(client, successor, remove(1)).await;
+
+            // An entry that cannot be settled makes the successor give up, without a swap.
+            let refusal = fleet.world.refuse_appends(successor);
+            client.try_once(successor, NAME, remove(2), ms(1_000)).await;
+            for _ in 0..2_000 {
+                if fleet.holders(NAME).is_empty() {
+                    break;
+                }
+                sleep(ms(100)).await;
+            }
+            assert_eq!(fleet.holders(NAME), [0; 0]);
+            drop(refusal);
+
+            fleet.world.repeat_last_preparation(owner).await.unwrap();
+            succeed(client, successor, READ).await;
+        },
+    );
+}
