@@ -76,8 +76,8 @@ impl Sweeper {
     /// Whether every marker that falls to this node was dealt with.
     async fn sweep(&self) -> Result<bool, Error> {
         let (registry, context) = (&self.registry, &self.registry.context);
-        let listed = list_all(&context.bucket, paths::CHORES).await?;
-        let listed: Vec<_> = listed.iter().filter_map(|it| paths::parse_chore(&it.key)).collect();
+        let listed = list_all(&context.bucket, paths::MARKERS).await?;
+        let listed: Vec<_> = listed.iter().filter_map(|it| paths::parse_marker(&it.key)).collect();
         let present: BTreeSet<ObjectId> = listed.iter().map(|(_, marker)| *marker).collect();
         self.first_visits.lock().retain(|marker, _| present.contains(marker));
 
@@ -159,7 +159,7 @@ impl Sweeper {
         for marker in others {
             first_visits.lock().entry(marker).or_insert(began);
         }
-        let keys: Vec<String> = watched.iter().map(|marker| paths::chore(name, *marker)).collect();
+        let keys: Vec<String> = watched.iter().map(|marker| paths::marker(name, *marker)).collect();
         Ok(context.bucket.delete(&keys).await.map_err(unreachable)?)
     }
 }

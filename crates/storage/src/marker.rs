@@ -42,7 +42,7 @@ pub async fn put_marker(
     epoch: Epoch,
 ) -> Result<ObjectId, Error> {
     let marker = epoch.object_id(host.token());
-    bucket.put(&paths::chore(name, marker), Bytes::new()).await.map_err(unreachable)?;
+    bucket.put(&paths::marker(name, marker), Bytes::new()).await.map_err(unreachable)?;
     Ok(marker)
 }
 

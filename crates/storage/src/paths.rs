@@ -8,7 +8,7 @@ use crate::position::{Epoch, Position, Slot};
 /// Holds every head.
 pub const HEADS: &str = freshet_cluster::HEADS_PREFIX;
 /// Holds every marker.
-pub const CHORES: &str = "chores/";
+pub const MARKERS: &str = "chores/";
 
 /// The namespace's head.
 pub fn head(name: &Name) -> String {
@@ -16,13 +16,13 @@ pub fn head(name: &Name) -> String {
 }
 
 /// One of the namespace's markers.
-pub fn chore(name: &Name, id: ObjectId) -> String {
-    format!("{CHORES}{name}/{}", file_name(id))
+pub fn marker(name: &Name, id: ObjectId) -> String {
+    format!("{MARKERS}{name}/{}", file_name(id))
 }
 
-/// The inverse of [`chore`].
-pub fn parse_chore(key: &str) -> Option<(Name, ObjectId)> {
-    let (name, file) = key.strip_prefix(CHORES)?.split_once('/')?;
+/// The inverse of [`marker`].
+pub fn parse_marker(key: &str) -> Option<(Name, ObjectId)> {
+    let (name, file) = key.strip_prefix(MARKERS)?.split_once('/')?;
     Some((Name::new(name).ok()?, parse_file_name(file)?))
 }
 
@@ -89,6 +89,6 @@ mod tests {
             assert_eq!(Part::parse(&name, &part.key(&name)), Some(part));
             assert_eq!(Part::parse(&name, &part.key(&longer)), None);
         }
-        assert_eq!(parse_chore(&chore(&name, id)), Some((name, id)));
+        assert_eq!(parse_marker(&marker(&name, id)), Some((name, id)));
     }
 }

@@ -254,7 +254,7 @@ impl Collector {
         warming::forget(context, replaced.collect());
     }
 
-    /// Gives up the marker if there is no chore left.
+    /// Gives up the marker if nothing is left to do.
     async fn take_needless_marker(&self) -> Option<ObjectId> {
         let saved = self.tenure.head.lock().await;
         let _marking = self.marking.lock().await;
@@ -276,7 +276,7 @@ async fn run(collector: Arc<Collector>) {
         let due = collector.take_due(host.now());
         let key = |garbage: &Garbage| match *garbage {
             Garbage::Part(part) => part.key(name),
-            Garbage::Marker(marker) => paths::chore(name, marker),
+            Garbage::Marker(marker) => paths::marker(name, marker),
         };
         let keys: Vec<String> = due.iter().map(key).collect();
         if !keys.is_empty() && Box::pin(context.bucket.delete(&keys)).await.is_err() {
@@ -296,7 +296,7 @@ async fn run(collector: Arc<Collector>) {
         }
         if let Some(marker) = collector.take_needless_marker().await {
             // A marker that stays behind only costs a sweep one listing.
-            let _ = Box::pin(context.bucket.delete(&[paths::chore(name, marker)])).await;
+            let _ = Box::pin(context.bucket.delete(&[paths::marker(name, marker)])).await;
         }
         if ending.is_some() {
             return;
