@@ -44,3 +44,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | The clusters of all segments were ranked together by their centroids' distances. | A row indexed among a bulk import on another subject is far from its own centroid, so a search by its own vector could end before it reached that cluster. | Searching for each row after it was indexed | `a_row_that_was_indexed_among_an_import_on_another_subject_is_found_by_its_own_vector`, in `crates/vector` |
 | The shortlist was cut at about a thousand rows, even when codes could not tell them apart. | Dense points in few dimensions lost neighbours, and paging through identical vectors repeated some rows and skipped others. | Searching points on a map, and paging | `recall_holds_for_points_that_are_closer_together_than_codes_can_tell`, `thousands_of_identical_rows_all_tie` and `paging_through_identical_vectors_neither_repeats_nor_skips`, in `crates/vector` and `crates/search` |
 | A row with a very doubtful estimate could push nearer rows, whose estimates were good, off the shortlist. | Far from tight groups of very different sizes, recall at top 1 fell to 0.71-0.80. | `freshet bench recall`, on unequal clusters | `recall_holds_far_from_tight_groups_of_very_different_sizes`, in `crates/vector` |
+| A second copy of a handover's `Prepare` could be promoted under the head that confirmed the first. | None yet, since the transport never repeats a call. With one that did, a successor that gave up and reopened would lose acknowledged writes from its answers. | Model checking | `a_repeated_prepare_does_not_bring_back_the_state_of_the_handover`, in `moves.rs` |
