@@ -27,6 +27,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const LONGEST_TRANSIT: Duration = Duration::from_secs(2);
 /// A live caller closes an idle link well before this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(120);
+const NEWER_CALL: &str = "it was written by a newer version";
 
 /// The process that links lead to.
 #[derive(Clone)]
@@ -101,6 +102,9 @@ impl Link {
                     self.send(Kind::Declined, call, Bytes::new());
                 }
                 Kind::Call(service) => self.start(service, message),
+                Kind::Unknown => {
+                    self.send(Kind::Declined, call, Bytes::from_static(NEWER_CALL.as_bytes()));
+                }
                 Kind::Ping => self.send(Kind::Reply, call, Bytes::new()),
                 Kind::Cancel => self.cancel(call),
                 Kind::Reply | Kind::Declined | Kind::Failed => {

@@ -186,7 +186,10 @@ impl Link {
             drop(state);
             let _ = waiter.send(match message.kind {
                 Kind::Reply => Ok(message.body),
-                Kind::Declined => Err(CallError::NotDelivered("the peer declined the call".into())),
+                Kind::Declined => Err(declined(&message.body)),
+                Kind::Unknown => {
+                    Err(CallError::NoReply("the reply was written by a newer version".into()))
+                }
                 _ => Err(CallError::NoReply("the call failed at the peer".into())),
             });
         }
@@ -212,4 +215,11 @@ impl Link {
         }
         Ok(())
     }
+}
+
+fn declined(reason: &[u8]) -> CallError {
+    CallError::NotDelivered(match reason {
+        [] => "the peer declined the call".into(),
+        _ => format!("the peer declined the call: {}", String::from_utf8_lossy(reason)),
+    })
 }

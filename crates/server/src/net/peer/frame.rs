@@ -1,6 +1,8 @@
 //! Messages on a link, cut into frames so that a small one never waits for a large one to end.
 //!
-//! A frame is `kind (1) | last (1) | length (4) | call (8) | stamp (8) | callee (16) | bytes`.
+//! A frame is `kind (1) | last (1) | more (1) | length (4) | call (8) | stamp (8) | callee (16)`,
+//! then `more` bytes of fields that a later version may add and this one skips, then its bytes.
+//!
 //! Its stamp is when it became ready to send, **by the callee's clock**. The caller reckons that
 //! clock from the callee's own stamps, and can only err early. So the callee knows an upper
 //! bound on how long each call has been held up, by the network or by a pause at either end.
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
-const HEADER_BYTES: usize = 38;
+const HEADER_BYTES: usize = 39;
 /// The most in one frame, and about the most in one write.
 pub(super) const FRAME_BYTES: usize = 64 << 10;
 
@@ -42,9 +44,11 @@ pub(super) enum Kind {
     Declined,
     /// The call was begun, and has no reply.
     Failed,
+    /// Something that a newer version sent. It is never sent by this one.
+    Unknown,
 }
 
-/// A kind is sent as its place in this list.
+/// A kind is sent as its place in this list, so new ones go at the end.
 const KINDS: [Kind; 9] = [
     Kind::Call(Service::Forward),
     Kind::Reply,
@@ -75,7 +79,7 @@ impl Message {
         let length = self.body.len().min(FRAME_BYTES);
         let last = length == self.body.len();
         let kind = KINDS.iter().position(|kind| *kind == self.kind).expect("every kind is listed");
-        buffer.put_slice(&[kind as u8, last.into()]);
+        buffer.put_slice(&[kind as u8, last.into(), 0]);
         buffer.put_u32_le(length as u32);
         buffer.put_u64_le(self.call.0);
         buffer.put_i64_le(stamp);
@@ -176,21 +180,22 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
     pub(super) async fn next(&mut self) -> io::Result<Frame> {
         self.fill(HEADER_BYTES).await?;
         let mut header = &self.buffer[..HEADER_BYTES];
-        let (kind, last) = (KINDS.get(usize::from(header.get_u8())), header.get_u8() != 0);
+        let kind = KINDS.get(usize::from(header.get_u8())).copied().unwrap_or(Kind::Unknown);
+        let (last, start) = (header.get_u8() != 0, HEADER_BYTES + usize::from(header.get_u8()));
         let length = header.get_u32_le() as usize;
         let (call, stamp) = (CallId(header.get_u64_le()), header.get_i64_le());
         let to = Incarnation {
             admitted: RosterVersion(header.get_u64_le()),
             token: header.get_u64_le(),
         };
-        let Some(&kind) = kind.filter(|_| length <= FRAME_BYTES) else {
+        if length > FRAME_BYTES {
             return Err(io::Error::other("unreadable frame"));
-        };
-        self.fill(HEADER_BYTES + length).await?;
+        }
+        self.fill(start + length).await?;
         // A cancellation ends an unfinished message here too, as if it were its last frame.
         let mut body = self.unfinished.remove(&call).unwrap_or_default();
-        body.extend_from_slice(&self.buffer[HEADER_BYTES..][..length]);
-        self.buffer.advance(HEADER_BYTES + length);
+        body.extend_from_slice(&self.buffer[start..][..length]);
+        self.buffer.advance(start + length);
         if !last {
             self.unfinished.insert(call, body);
             return Ok(Frame { stamp, call, message: None });

@@ -27,8 +27,9 @@ use crate::net::{Binding, Io, Stream, tls, tune};
 use crate::reply::Reply;
 
 pub(in crate::net) const PATH: &str = "/_peer";
-/// Changes with the layout of frames, or of the messages that routers forward.
-const PROTOCOL: &str = "freshet-peer/1";
+/// Frames and messages can grow without changing this. A version that does need another protocol
+/// lists both in its request, and any further fields go in HTTP headers.
+const PROTOCOL: &str = "freshet-peer/2";
 
 type Token = [u8; 32];
 
@@ -37,7 +38,12 @@ pub(in crate::net) fn switch_protocols(
     mut head: Head,
     then: impl FnOnce(OnUpgrade),
 ) -> Response<Bytes> {
-    let ours = head.headers.get(UPGRADE).is_some_and(|protocol| protocol == PROTOCOL);
+    let offered = head.headers.get(UPGRADE).and_then(|list| list.to_str().ok()).unwrap_or_default();
+    let ours = offered.split(',').any(|protocol| protocol.trim() == PROTOCOL);
+    if !ours && offered.starts_with("freshet-peer/") {
+        let reason = format!("written by a newer version, or by 0.1: this one speaks {PROTOCOL}");
+        return Reply::refusal(StatusCode::UPGRADE_REQUIRED, &reason).into_response();
+    }
     let Some(upgrade) = head.extensions.remove::<OnUpgrade>().filter(|_| ours) else {
         return Reply::unauthorized().into_response();
     };

@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 
+use super::frame::{Inbox, Kind};
 use super::{Called, Peers};
 use crate::Keys;
 use crate::net::site::Process;
@@ -302,4 +303,38 @@ async fn strangers_that_keep_asking_cannot_keep_a_full_port() {
         tokio::select! { () = pester() => {}, () = pester() => {} }
     };
     tokio::time::timeout(Duration::from_secs(30), either).await.expect("a stranger is shown out");
+}
+
+#[tokio::test]
+async fn a_newer_peers_fields_are_skipped_and_its_kinds_declined_on_a_link_that_stays_up() {
+    let fixture = Fixture::start(None);
+    let mut link = super::handshake::connect(&fixture.member.address, &SECRET).await.unwrap();
+    let frame = |kind: u8, call: u64, more: &[u8]| {
+        let words = [call, i64::MAX as u64, ME.admitted.0, ME.token].map(u64::to_le_bytes);
+        [&[kind, 1, more.len() as u8, 4, 0, 0, 0], words.as_flattened(), more, b"body"].concat()
+    };
+    link.write_all(&[frame(200, 1, b""), frame(0, 2, b"new field")].concat()).await.unwrap();
+    let mut inbox = Inbox::new(link);
+    let declined = inbox.next().await.unwrap().message.unwrap();
+    assert_eq!((declined.kind, declined.call.0), (Kind::Declined, 1));
+    assert_eq!(declined.body, "it was written by a newer version");
+    let echoed = inbox.next().await.unwrap().message.unwrap();
+    assert_eq!((echoed.kind, echoed.call.0, &echoed.body[..]), (Kind::Reply, 2, &b"body"[..]));
+}
+
+#[tokio::test]
+async fn a_newer_peer_gets_our_protocol_only_if_it_offers_it() {
+    let fixture = Fixture::start(None);
+    for (offered, status) in [("freshet-peer/3, freshet-peer/2", "101"), ("freshet-peer/3", "426")]
+    {
+        let address = fixture.member.address.trim_start_matches("http://");
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        let request = format!(
+            "GET /_peer HTTP/1.1\r\nhost: x\r\nconnection: upgrade\r\nupgrade: {offered}\r\n\r\n"
+        );
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut line = [0; 12];
+        socket.read_exact(&mut line).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&line), format!("HTTP/1.1 {status}"));
+    }
 }
