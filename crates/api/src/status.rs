@@ -26,7 +26,9 @@ pub fn status(error: &Error) -> u16 {
 pub fn retry_after(error: &Error) -> Option<Duration> {
     match error {
         Error::Overloaded { retry_after, .. } => Some(*retry_after),
-        Error::Unavailable(_) | Error::Unsettled(_) => Some(UNAVAILABLE_WAIT),
+        Error::Unavailable(_) | Error::Unsettled(_) | Error::Unsupported(_) => {
+            Some(UNAVAILABLE_WAIT)
+        }
         // There is nothing to wait for, but the SDKs ignore a wait of zero.
         Error::Overtaken => Some(Duration::from_millis(1)),
         _ => None,

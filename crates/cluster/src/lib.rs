@@ -7,6 +7,7 @@
 //! The decisions are synchronous state machines that are told the time; `process` drives them.
 
 mod detector;
+mod features;
 mod lease;
 mod pause;
 mod placement;
@@ -17,6 +18,7 @@ mod stay;
 mod transport;
 mod view;
 
+pub use features::{FeatureError, read_roster, turn_on};
 pub use pause::LastPause;
 pub use process::{AdoptError, Cluster, ClusterConfig, JoinError, NoProof, adopt};
 pub use roster::{

@@ -3,6 +3,7 @@
 //! An incarnation names the version that admitted it, so one that was evicted can never return,
 //! however late or often a change is applied.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_format::envelope::{self, Stored};
@@ -55,6 +56,9 @@ pub struct Member {
     pub role: Role,
     /// Its share of namespaces. Zero for a pure router, and for a node that is draining.
     pub weight: u32,
+    /// The names of the features that it has. Those that are on are left out: every member has them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub features: BTreeSet<String>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -90,6 +94,9 @@ pub struct Roster {
     pub scribe: u64,
     /// Makes every attempt's body unique.
     pub nonce: u64,
+    /// The names of the features that are on. None is ever turned off.
+    #[serde(default)]
+    pub features: BTreeSet<String>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -125,6 +132,7 @@ impl Roster {
             has_lost_nodes: false,
             scribe: 0,
             nonce: 0,
+            features: BTreeSet::new(),
             unknown: Unknown::NONE,
         }
     }
@@ -194,10 +202,15 @@ impl Roster {
         if self.member_with_token(token).is_some() || self.members.iter().any(overtaken) {
             return;
         }
+        // A feature may have been turned on since the applicant looked.
+        if !self.features.is_subset(&applicant.features) {
+            return;
+        }
         self.remove(|member| member.name == applicant.name);
+        let features = &applicant.features - &self.features;
         let incarnation = Incarnation { admitted: self.version, token };
         let place = self.members.partition_point(|member| member.incarnation < incarnation);
-        self.members.insert(place, Member { incarnation, ..applicant.clone() });
+        self.members.insert(place, Member { incarnation, features, ..applicant.clone() });
     }
 
     fn remove(&mut self, is_out: impl Fn(&Member) -> bool) {
@@ -222,6 +235,7 @@ pub(crate) mod tests {
             address: String::new(),
             role: Role::Node,
             weight: 1,
+            features: BTreeSet::new(),
             unknown: Unknown::NONE,
         })
     }

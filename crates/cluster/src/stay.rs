@@ -3,6 +3,7 @@
 //! What it wants is derived afresh from each roster, so a swap of unknown outcome needs no
 //! settling: either a later roster shows the change, or the change is still wanted.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_host::Instant;
@@ -72,13 +73,15 @@ impl Stay {
     /// The change that would make `roster` say of us what it should.
     pub(crate) fn wish(&self, roster: &Roster) -> Option<Change> {
         let ClusterConfig { ref name, ref address, role, weight, .. } = self.config;
+        let may_apply = || !self.is_leaving && self.lacking_feature(roster).is_none();
         match self.phase {
-            Phase::Applying if !self.is_leaving => Some(Change::Admit(Member {
+            Phase::Applying if may_apply() => Some(Change::Admit(Member {
                 incarnation: Incarnation { admitted: roster.version, token: self.token },
                 name: name.clone(),
                 address: address.clone(),
                 role,
                 weight,
+                features: self.feature_names(),
                 unknown: Default::default(),
             })),
             Phase::In { me, .. } if self.is_leaving => Some(Change::Evict { member: me, by: me }),
@@ -87,6 +90,15 @@ impl Stay {
             }
             _ => None,
         }
+    }
+
+    pub(crate) fn feature_names(&self) -> BTreeSet<String> {
+        self.config.features.iter().map(|feature| feature.name.into()).collect()
+    }
+
+    /// A feature that is on in `roster`, and that this build does not have.
+    pub(crate) fn lacking_feature<'a>(&self, roster: &'a Roster) -> Option<&'a str> {
+        roster.feature_beyond(self.config.features)
     }
 
     /// Whether we have been out for long enough, given whether any member answers us.

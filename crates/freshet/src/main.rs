@@ -9,6 +9,7 @@ mod config_file;
 mod dev;
 #[cfg(feature = "dev")]
 mod emulator;
+mod features;
 mod key;
 mod process;
 mod serve;
@@ -46,6 +47,8 @@ enum Command {
     Verify(verify::Arguments),
     /// Make a copy of a cluster's bucket, such as a restored backup, into a cluster of its own.
     Adopt(adopt::Arguments),
+    /// List the features of the stored formats, or turn one on after an upgrade.
+    Features(features::Arguments),
     /// Serve a local stand-in for S3, with injectable faults.
     #[cfg(feature = "dev")]
     Emulator(emulator::Arguments),
@@ -74,6 +77,7 @@ fn main() -> anyhow::Result<()> {
         Command::Status(arguments) => freshet_tools::status::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Adopt(arguments) => adopt::run(arguments),
+        Command::Features(arguments) => features::run(arguments),
         Command::Key(arguments) => key::run(arguments),
     }
 }

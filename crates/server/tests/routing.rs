@@ -83,6 +83,7 @@ impl Fixture {
                 weight: 1,
                 lease,
                 may_create: true,
+                features: freshet_storage::features::ALL,
             };
             let settings = NodeSettings {
                 cluster,

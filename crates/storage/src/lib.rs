@@ -6,6 +6,7 @@
 
 pub mod age;
 pub mod errors;
+pub mod features;
 pub mod head;
 pub mod indexer;
 pub mod job;

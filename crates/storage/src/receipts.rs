@@ -57,9 +57,9 @@ impl Receipt {
 }
 
 #[derive(Serialize, Deserialize)]
-struct ReceiptFile {
+pub(crate) struct ReceiptFile {
     #[serde(with = "freshet_format::packed")]
-    receipts: Vec<Receipt>,
+    pub receipts: Vec<Receipt>,
 }
 
 impl Stored for ReceiptFile {

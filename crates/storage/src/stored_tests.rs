@@ -3,23 +3,30 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, RosterVersion};
-use freshet_model::{Changes, Document, Id, Scalar, ScalarType, Schema, Vector, WriteOutcome};
+use freshet_cluster::{Incarnation, Roster, RosterVersion};
+use freshet_format::{DecodeError, Feature, ObjectId, envelope};
+use freshet_model::{
+    Attribute, AttributeId, Changes, Document, Id, Metric, Precision, Scalar, ScalarType, Schema,
+    Value, ValueType, Vector, VectorAttribute, WriteOutcome,
+};
 use proptest::prelude::*;
 
 use crate::age::Age;
+use crate::features;
 use crate::head::{Contents, Head, ReceiptsInfo};
 use crate::log::{Entry, Record, SEAL_BYTES};
 use crate::paths::Part;
 use crate::position::{Epoch, Position, Slot};
-use crate::receipts::{Applied, Receipt, RequestHash};
+use crate::receipts::{Applied, Receipt, ReceiptFile, RequestHash};
 
 const OWNER: Incarnation = Incarnation { admitted: RosterVersion(3), token: 99 };
 const POSITION: Position = Position { epoch: Epoch(2), slot: Slot(5) };
 const AGE: Age = Age(Duration::from_secs(8));
 
 fn schema() -> Arc<Schema> {
-    Arc::new(Schema::new(ScalarType::Uint, None, Vec::new()))
+    let vector = VectorAttribute::new("vector", 2, Precision::F32, Metric::Cosine);
+    let text = Attribute::new("text", ValueType { element: ScalarType::String, array: false });
+    Arc::new(Schema::new(ScalarType::Uint, Some(vector), vec![text]))
 }
 
 fn head() -> Head {
@@ -47,7 +54,7 @@ fn entry() -> Entry {
 
 /// What an earlier build stored. `FRESHET_WRITE_FIXTURES=1` replaces it with `current`, which is
 /// allowed only until version 0.2.0.
-pub(crate) fn fixture(name: &str, current: &[u8]) -> Vec<u8> {
+fn fixture(name: &str, current: &[u8]) -> Vec<u8> {
     let path = format!("{}/fixtures/{name}.bin", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("FRESHET_WRITE_FIXTURES").is_some() {
         std::fs::write(&path, current).unwrap();
@@ -61,6 +68,87 @@ fn what_earlier_builds_stored_is_read_the_same() {
     assert_eq!(Head::decode(&fixture("head", &head().encode())), Ok(head()));
     for (name, record) in [("entry", Record::Entry(entry())), ("seal", Record::Seal(POSITION))] {
         assert_eq!(Record::decode(&fixture(name, &record.encode()), POSITION), Ok(record));
+    }
+    let (wordy, roster) = (wordy_entry(), roster_with(features::ALL));
+    let stored = fixture("compressed-entry", &wordy.encode_for(&roster));
+    assert_eq!(Record::decode(&stored, POSITION), Ok(wordy));
+    let file = ReceiptFile { receipts: entry().receipts };
+    let stored: ReceiptFile =
+        envelope::decode(&fixture("receipts", &envelope::encode(&file))).unwrap();
+    assert_eq!(stored.receipts, file.receipts);
+}
+
+fn wordy_entry() -> Record {
+    let mut entry = entry();
+    let text = Scalar::String("res ipsa loquitur ".repeat(1000).into());
+    entry.changes.upserts[0].attributes.push((AttributeId(0), Value::Scalar(text)));
+    Record::Entry(entry)
+}
+
+fn roster_with(features: &[Feature]) -> Roster {
+    let stored = include_bytes!("../../cluster/fixtures/roster.bin");
+    let features = features.iter().map(|feature| feature.name.into()).collect();
+    Roster { features, ..envelope::decode(stored).unwrap() }
+}
+
+#[test]
+fn an_entry_is_compressed_only_once_the_feature_is_on_and_never_looks_like_a_seal() {
+    let wordy = wordy_entry();
+    assert_eq!(wordy.encode_for(&roster_with(&[])), wordy.encode());
+    let compressed = wordy.encode_for(&roster_with(features::ALL));
+    assert!((SEAL_BYTES as usize + 1..1000).contains(&compressed.len()));
+    assert!(Record::decode(&compressed, POSITION.next()).is_err());
+}
+
+/// Copies of `value`, each with one more field in one of its maps, and the path to that map.
+fn with_a_new_field(value: &rmpv::Value) -> Vec<(String, rmpv::Value)> {
+    use rmpv::Value::{Array, Map};
+    let mut copies = Vec::new();
+    match value {
+        Map(fields) => {
+            copies.push((String::new(), Map([&fields[..], &[("new".into(), 7.into())]].concat())));
+            for (index, (name, field)) in fields.iter().enumerate() {
+                for (path, changed) in with_a_new_field(field) {
+                    let mut fields = fields.clone();
+                    fields[index].1 = changed;
+                    copies.push((format!(".{}{path}", name.as_str().unwrap()), Map(fields)));
+                }
+            }
+        }
+        Array(items) if !items.is_empty() => {
+            let rebuild = |(path, first)| (path, Array([&[first], &items[1..]].concat()));
+            copies.extend(with_a_new_field(&items[0]).into_iter().map(rebuild));
+        }
+        _ => {}
+    }
+    copies
+}
+
+#[test]
+fn a_new_field_anywhere_in_a_head_is_written_back_or_refused_as_newer() {
+    const VALUE_START: usize = 7;
+    let value_of = |bytes: &[u8]| rmpv::decode::read_value(&mut &bytes[VALUE_START..]).unwrap();
+    let built = freshet_search::fold(ObjectId(1), &schema(), vec![entry().changes], true);
+    let mut head = head();
+    head.contents.as_mut().unwrap().segments.push(built.unwrap().unwrap().info);
+    let (sound, mut kept) = (head.encode(), Vec::new());
+    for (path, newer) in with_a_new_field(&value_of(&sound)) {
+        let mut bytes = sound[..VALUE_START].to_vec();
+        rmpv::encode::write_value(&mut bytes, &newer).unwrap();
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        match Head::decode(&bytes) {
+            Ok(read) => {
+                assert_eq!(value_of(&read.encode()), newer, "{path}");
+                kept.push(path);
+            }
+            Err(DecodeError::Unsupported(_)) => {}
+            Err(error) => panic!("{path}: {error}"),
+        }
+    }
+    let schema = ".contents.schema";
+    let parts = [format!("{schema}.vector"), format!("{schema}.attributes")];
+    for path in ["", schema, &parts[0], &parts[1], ".contents.segments"] {
+        assert!(kept.iter().any(|kept| kept == path), "{path} is not among {kept:?}");
     }
 }
 
@@ -128,5 +216,6 @@ proptest! {
             prop_assert!(head.revised(1).released(end).claimed_by(OWNER).epoch > Epoch(0));
         }
         let _ = Record::decode(&mutate(&Record::Entry(entry()).encode()), POSITION);
+        let _ = Record::decode(&mutate(include_bytes!("../fixtures/compressed-entry.bin")), POSITION);
     }
 }

@@ -78,7 +78,7 @@ pub fn purge_deadline(settings: &Settings) -> Duration {
 async fn check_unprompted_purge(workload: &Workload) {
     let client = &workload.client;
     sleep(purge_deadline(&client.fleet.plan.settings)).await;
-    let objects = client.fleet.world.storage.objects.contents();
+    let objects = client.fleet.world.storage.plain_contents();
     let live = read_everything(workload).await;
     if let Some(garbage) = find_stale_row(client, &objects, &live) {
         panic!("garbage: at the deadline, with no request since the faults, {garbage}");
@@ -111,7 +111,7 @@ async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> R
     let deadline = world.now() + purge_deadline(settings);
     let chores_end = world.now() + settings.purge_within + CHORES_LIMIT;
     loop {
-        let objects = world.storage.objects.contents();
+        let objects = world.storage.plain_contents();
         let is_chore = |key: &&String| {
             key.starts_with("chores/") || key.contains("/receipts/") && !is_stray(client, key)
         };

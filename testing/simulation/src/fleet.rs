@@ -89,6 +89,7 @@ impl Fleet {
             weight: 1,
             lease: plan.lease,
             may_create: true,
+            features: freshet_storage::features::ALL,
         };
         if role == Role::Indexer {
             let indexer =

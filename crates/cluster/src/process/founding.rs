@@ -40,6 +40,9 @@ pub(super) async fn find_or_found(
                     let evidence = format!("its roster was made for {}", roster.location);
                     return Err(JoinError::copied(&location, &evidence));
                 }
+                if let Some(feature) = stay.lacking_feature(&roster) {
+                    return Err(JoinError::lacking(feature));
+                }
                 break Reading { sent, roster, tag: object.tag };
             }
             (Ok(None), Some(true)) => {
@@ -80,6 +83,7 @@ fn unreadable(location: &str, error: DecodeError) -> JoinError {
 
 async fn found(host: &Host, bucket: &Bucket, stay: &Stay, lease: Duration) -> Option<Reading> {
     let empty = Roster::empty(lease, Secret::random(host), bucket.location());
+    let empty = Roster { features: stay.feature_names(), ..empty };
     let roster = empty.after(stay.wish(&empty).as_slice(), stay.token(), host.random())?;
     let sent = host.now();
     match bucket.swap(ROSTER_KEY, None, envelope::encode(&roster)).await {

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
+use freshet_format::Feature;
 use freshet_host::{Host, Instant, Task};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -65,6 +66,8 @@ pub struct ClusterConfig {
     pub lease: Duration,
     /// Whether to create a cluster if the bucket holds none. Otherwise that is an error.
     pub may_create: bool,
+    /// What this build has. It joins only if that covers what is on, and creates a cluster with all on.
+    pub features: &'static [Feature],
 }
 
 /// The process cannot join this bucket's cluster.
@@ -73,6 +76,13 @@ pub struct ClusterConfig {
 pub struct JoinError(pub String);
 
 impl JoinError {
+    fn lacking(feature: &str) -> Self {
+        Self(format!(
+            "the cluster's data is written by a newer version of Freshet: the feature `{feature}` \
+             is on, and this build lacks it. Upgrade this process"
+        ))
+    }
+
     fn copied(location: &str, evidence: &str) -> Self {
         Self(format!(
             "{location} holds a copy of another cluster: {evidence}. To make the copy a cluster \
@@ -97,7 +107,7 @@ impl Cluster {
         config: ClusterConfig,
     ) -> Result<Self, JoinError> {
         let joining = async {
-            let address = config.address.clone();
+            let (address, features) = (config.address.clone(), config.features);
             let shared = founding::find_or_found(host.clone(), bucket, transport, config).await?;
             // These two start first, or the time that the check takes would pass for a stall.
             let mut tasks = vec![
@@ -110,7 +120,11 @@ impl Cluster {
             }
             tasks.push(host.spawn(scribe::run(shared.clone())));
             tasks.push(host.spawn(watcher::rejoin(shared.clone())));
-            shared.view_where(|view| view.me.is_some()).await;
+            let is_barred = |view: &View| view.roster.feature_beyond(features).is_some();
+            shared.view_where(|view| view.me.is_some() || is_barred(view)).await;
+            if let Some(feature) = shared.view.load().roster.feature_beyond(features) {
+                return Err(JoinError::lacking(feature));
+            }
             Ok(Self { shared, tasks: Arc::new(Mutex::new(tasks)) })
         };
         let gave_up = |_| JoinError("could not join: the bucket is unreachable".into());

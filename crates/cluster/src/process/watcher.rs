@@ -14,7 +14,7 @@ use super::state::Shared;
 use super::{locality, scribe};
 use crate::detector::{Probe, WITNESS_WAIT};
 use crate::pulse::TICK;
-use crate::{Incarnation, Service};
+use crate::{Incarnation, JoinError, Service};
 
 /// Bounds the probes in flight. Even a late reply is of use: it earns the peer more patience.
 const PROBE_LIMIT: Duration = Duration::from_secs(2);
@@ -56,6 +56,10 @@ pub(super) async fn rejoin(shared: Arc<Shared>) {
         shared.view_where(|view| view.me.is_none()).await;
         shared.host.sleep(shared.host.jitter(KNOCK_INTERVAL)).await;
         let view = shared.view.load_full();
+        if let Some(feature) = shared.lock().0.stay.lacking_feature(&view.roster) {
+            // No feature is ever turned off, so there is nothing to wait for.
+            return tracing::error!(reason = %JoinError::lacking(feature), "cannot rejoin");
+        }
         let (is_due, namesake) = {
             let (state, now) = shared.lock();
             (state.stay.may_return(true, now), state.stay.namesake(&view.roster))

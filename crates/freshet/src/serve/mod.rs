@@ -157,8 +157,15 @@ impl MemberArguments {
         let _ = writeln!(std::io::stdout(), "listening on {}", server.url());
         probe(&host, &bucket).await.with_context(|| format!("cannot use {}", self.bucket))?;
         let lease = self.lease;
-        let config =
-            ClusterConfig { name, address, role, weight, lease, may_create: self.create_cluster };
+        let config = ClusterConfig {
+            name,
+            address,
+            role,
+            weight,
+            lease,
+            may_create: self.create_cluster,
+            features: freshet_storage::features::ALL,
+        };
         Ok(Member { host, bucket, server, keys, config })
     }
 

@@ -125,12 +125,13 @@ async fn append(
     let (position, schema, reserved_bytes) =
         (draft.position, draft.schema.clone(), draft.reserved_bytes);
     let (started, written_at) = (host.now(), host.wall_time());
+    let view = tenure.context.cluster.view();
     let (entry, body, changes) = host
         .compute(Lane::Write, move || {
             let entry = draft.into_entry(written_at);
             let tail_entry = TailEntry::of(&entry, started);
             let record = Record::Entry(entry);
-            let body = record.encode();
+            let body = record.encode_for(&view.roster);
             let Record::Entry(Entry { changes, .. }) = record else { unreachable!("built above") };
             (tail_entry, body, changes)
         })

@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
+use freshet_cluster::Roster;
 use freshet_format::envelope::{self, Stored};
-use freshet_format::{Damaged, DecodeError, packed};
+use freshet_format::{Damaged, DecodeError, Feature, packed};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name, Schema};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::errors::{missing, unreachable, unreadable};
+use crate::features;
 use crate::paths::Part;
 use crate::position::{Position, Slot};
 use crate::receipts::Receipt;
@@ -60,23 +62,78 @@ impl Stored for Record {
     const MAGIC: [u8; 4] = *b"FRLG";
 }
 
-impl Record {
-    /// Pads the record, so that its size tells a seal from an entry.
-    pub fn encode(&self) -> Bytes {
-        let least_bytes = SEAL_BYTES as usize + usize::from(matches!(self, Self::Entry(_)));
-        envelope::encode_padded(self, |bytes| least_bytes.saturating_sub(bytes))
+/// A [`Record`] in any of the forms in which it is stored.
+#[derive(Serialize, Deserialize)]
+enum Form {
+    Entry(Entry),
+    Seal(Position),
+    #[cfg(not(feature = "without-compressed-log"))]
+    Compressed(super::compression::Compressed),
+}
+
+impl Stored for Form {
+    const MAGIC: [u8; 4] = Record::MAGIC;
+    const FEATURES: &[Feature] = features::ALL;
+
+    fn required_features(&self) -> Vec<Feature> {
+        if self.is_plain() { Vec::new() } else { vec![features::COMPRESSED_LOG] }
+    }
+}
+
+impl Form {
+    fn is_plain(&self) -> bool {
+        matches!(self, Self::Entry(_) | Self::Seal(_))
     }
 
-    /// Checks the bytes, and that they were written for the slot at `expected`.
-    pub fn decode(bytes: &[u8], expected: Position) -> Result<Self, DecodeError> {
-        let record = envelope::decode(bytes)?;
-        let (Self::Entry(Entry { position, .. }) | Self::Seal(position)) = &record;
+    fn into_record(self, expected: Position) -> Result<Record, DecodeError> {
+        let record = match self {
+            Self::Entry(entry) => Record::Entry(entry),
+            Self::Seal(position) => Record::Seal(position),
+            #[cfg(not(feature = "without-compressed-log"))]
+            Self::Compressed(compressed) => envelope::decode(&compressed.expand()?)?,
+        };
+        let (Record::Entry(Entry { position, .. }) | Record::Seal(position)) = &record;
         if *position == expected {
             Ok(record)
         } else {
             Err(Damaged::new("written for another slot").into())
         }
     }
+}
+
+impl Record {
+    /// The stored form that every build can read.
+    pub fn encode(&self) -> Bytes {
+        match self {
+            Self::Entry(_) => encode_entry(self),
+            Self::Seal(_) => envelope::encode_padded(self, |bytes| {
+                (SEAL_BYTES as usize).checked_sub(bytes).expect("a seal fits its size")
+            }),
+        }
+    }
+
+    /// The best stored form among those that `roster` has turned on.
+    #[cfg_attr(feature = "without-compressed-log", allow(unused_variables, clippy::let_and_return))]
+    pub fn encode_for(&self, roster: &Roster) -> Bytes {
+        let plain = self.encode();
+        #[cfg(not(feature = "without-compressed-log"))]
+        if let Self::Entry(entry) = self
+            && roster.is_on(features::COMPRESSED_LOG)
+            && let Some(compressed) = super::compression::Compressed::new(&plain, &entry.changes)
+        {
+            return encode_entry(&Form::Compressed(compressed));
+        }
+        plain
+    }
+
+    /// The record that `bytes` hold, provided that it was written for the `expected` slot.
+    pub fn decode(bytes: &[u8], expected: Position) -> Result<Self, DecodeError> {
+        envelope::decode::<Form>(bytes)?.into_record(expected)
+    }
+}
+
+fn encode_entry(entry: &impl Stored) -> Bytes {
+    envelope::encode_padded(entry, |bytes| (SEAL_BYTES as usize + 1).saturating_sub(bytes))
 }
 
 /// What the slot holds, if anything.
@@ -88,9 +145,12 @@ pub async fn read_record(
 ) -> Result<Option<Record>, Error> {
     let key = Part::Log(position).key(name);
     let Some(object) = bucket.get(&key).await.map_err(unreachable)? else { return Ok(None) };
-    let inline = object.body.len() < INLINE_DECODE_BYTES;
-    let decode = move || Record::decode(&object.body, position);
-    let record = if inline { decode() } else { host.compute(Lane::Write, decode).await };
+    let is_small = object.body.len() < INLINE_DECODE_BYTES;
+    let record = match is_small.then(|| envelope::decode::<Form>(&object.body)) {
+        // A compressed entry may be far larger than it looks.
+        Some(Ok(form)) if form.is_plain() => form.into_record(position),
+        _ => host.compute(Lane::Write, move || Record::decode(&object.body, position)).await,
+    };
     record.map(Some).map_err(|error| unreadable(&key, error))
 }
 

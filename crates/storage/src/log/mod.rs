@@ -2,6 +2,8 @@
 //!
 //! An epoch's log is its slots from zero up to the first seal. Entries beyond a seal do not count.
 
+#[cfg(not(feature = "without-compressed-log"))]
+mod compression;
 mod entry;
 mod replay;
 

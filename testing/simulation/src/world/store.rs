@@ -14,6 +14,9 @@ use freshet_bucket::{Bucket, Listed, MemoryStore, Object, Precondition, Store, S
 use freshet_cluster::{Member, ROSTER_KEY, Roster};
 use freshet_format::envelope;
 use freshet_host::Host;
+use freshet_model::Name;
+use freshet_storage::log::Record;
+use freshet_storage::paths::Part;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -131,6 +134,20 @@ impl Storage {
             Some(body) => drop(self.objects.put(key, body, Precondition::None).now_or_never()),
             None => drop(self.objects.delete(&[key.into()]).now_or_never()),
         }
+    }
+
+    /// Every object, with log entries uncompressed, so that a search of the bytes finds every row.
+    pub fn plain_contents(&self) -> BTreeMap<String, Bytes> {
+        let plain = |key: &str, body: &[u8]| {
+            let name = Name::new(key.split('/').nth(1)?).ok()?;
+            let Part::Log(position) = Part::parse(&name, key)? else { return None };
+            Some(Record::decode(body, position).ok()?.encode())
+        };
+        let mut objects = self.objects.contents();
+        for (key, body) in &mut objects {
+            *body = plain(key, body).unwrap_or_else(|| body.clone());
+        }
+        objects
     }
 
     /// The roster at this moment.

@@ -4,6 +4,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod detection;
+mod features;
 mod freshness;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_cluster::{Callee, Cluster, ClusterConfig, Incarnation, JoinError, Role, Service};
+use freshet_format::Feature;
 use freshet_simulation::world::{self, Computer, Temper, World, ms};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -66,6 +68,14 @@ fn measure(label: &str, seeds: u64, story: impl AsyncFn(&mut Members) -> Duratio
 
 impl Members {
     async fn boot(&self, address: usize) -> Result<Process, JoinError> {
+        self.boot_with(address, &[]).await
+    }
+
+    async fn boot_with(
+        &self,
+        address: usize,
+        features: &'static [Feature],
+    ) -> Result<Process, JoinError> {
         let (world, name) = (&self.world, format!("node-{address}"));
         let computer = Computer::new(world, &name, self.temper);
         let (host, lease) = (computer.host(), self.lease);
@@ -76,6 +86,7 @@ impl Members {
             weight: 1,
             lease,
             may_create: true,
+            features,
         };
         let (bucket, transport) = (world.bucket(address, &host), world.transport(address));
         let cluster = host.spawn(Cluster::join(host.clone(), bucket, transport, config)).await?;

@@ -11,7 +11,7 @@ fn traces(client: &Client) -> Vec<String> {
     let holds_row = |body: &[u8]| {
         body.windows(17).any(|mark| mark.starts_with(b"<mark:") && mark.ends_with(b"/0007"))
     };
-    let objects = client.fleet.world.storage.objects.contents().into_iter();
+    let objects = client.fleet.world.storage.plain_contents().into_iter();
     let found = objects.filter(|(key, body)| key.contains(NAME) && holds_row(body));
     found.map(|(key, _)| key).collect()
 }

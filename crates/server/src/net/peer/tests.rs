@@ -76,6 +76,7 @@ impl Fixture {
             address,
             role: Role::Node,
             weight: 1,
+            features: Default::default(),
             unknown: Default::default(),
         };
         Self {

@@ -1,0 +1,55 @@
+//! `freshet features`: lists a cluster's features, and turns one on.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use freshet_bucket::{Bucket, S3Store};
+use freshet_cluster::{Roster, read_roster, turn_on};
+use freshet_host::Host;
+use freshet_storage::features::ALL;
+
+/// The flags of `freshet features`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// s3://bucket or s3://bucket/prefix. The usual AWS_* variables say how to reach it.
+    #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
+    bucket: String,
+    /// Turn this feature on, if every member has it. This cannot be undone: from then on, a build
+    /// that lacks it cannot join the cluster.
+    #[arg(long, value_name = "FEATURE")]
+    enable: Option<String>,
+}
+
+/// Changes the roster if asked to, and then prints a line for each feature.
+pub fn run(Arguments { bucket: url, enable }: Arguments) -> Result<()> {
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let host = Host::system(1);
+        let bucket = Bucket::new(host.clone(), S3Store::from_env(&url)?);
+        if let Some(name) = enable {
+            let feature = ALL.iter().find(|feature| feature.name == name);
+            let feature = feature.with_context(|| format!("this build has no feature `{name}`"))?;
+            let turned_on = turn_on(&host, &bucket, *feature).await;
+            turned_on.with_context(|| format!("cannot turn `{name}` on at {url}"))?;
+        }
+        let (roster, _) = read_roster(&bucket).await.with_context(|| format!("reading {url}"))?;
+        let offered = roster.members.iter().flat_map(|member| &member.features);
+        let in_cluster = roster.features.iter().chain(offered).map(String::as_str);
+        for name in BTreeSet::from_iter(in_cluster.chain(ALL.iter().map(|it| it.name))) {
+            println!("{}", describe(&roster, name));
+        }
+        Ok(())
+    })
+}
+
+fn describe(roster: &Roster, name: &str) -> String {
+    let lacking: Vec<&str> = roster.members_without(name).map(|member| &*member.name).collect();
+    let state = if roster.features.contains(name) {
+        "on".into()
+    } else if lacking.is_empty() {
+        "off, and every member has it".into()
+    } else {
+        format!("off, and these members lack it: {}", lacking.join(", "))
+    };
+    let known = ALL.iter().find(|feature| feature.name == name);
+    format!("{name}: {state}\n  {}", known.map_or("This build does not have it.", |it| it.summary))
+}

@@ -1,0 +1,14 @@
+//! The features that this build has. It announces them in the roster, and writes one only while
+//! the roster says that it is on, so no member ever meets an object that it cannot read.
+
+use freshet_format::Feature;
+
+/// Log entries may be compressed.
+pub const COMPRESSED_LOG: Feature =
+    Feature { name: "compressed-log", summary: "Compresses log entries that hold much text." };
+
+/// Every feature that this build can read, in stored objects or in messages.
+pub const ALL: &[Feature] = &[
+    #[cfg(not(feature = "without-compressed-log"))]
+    COMPRESSED_LOG,
+];

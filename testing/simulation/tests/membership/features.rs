@@ -1,0 +1,63 @@
+//! A feature is never on while a member lacks it.
+
+use std::cell::Cell;
+
+use freshet_cluster::{FeatureError, turn_on};
+use freshet_simulation::world::Place;
+
+use super::*;
+
+const SHARDS: Feature = Feature { name: "shards", summary: "" };
+const OPERATOR: usize = 9;
+
+/// A cluster that an old build created, and in which members 1 and 2 have the feature. Member 0
+/// is the old build.
+async fn half_upgraded(members: &mut Members) {
+    members.start(0..1).await;
+    for address in [1, 2] {
+        let process = members.boot_with(address, &[SHARDS]).await.unwrap();
+        members.processes.insert(address, process);
+    }
+}
+
+async fn try_to_turn_on(members: &Members) -> Result<(), FeatureError> {
+    let computer = Computer::new(&members.world, "operator", members.temper);
+    let host = computer.host();
+    turn_on(&host, &members.world.bucket(OPERATOR, &host), SHARDS).await
+}
+
+#[test]
+fn of_an_old_build_that_joins_and_a_feature_that_is_turned_on_exactly_one_succeeds() {
+    let (joins, refusals) = (Cell::new(0), Cell::new(0));
+    tell(100, async |members| {
+        half_upgraded(members).await;
+        members.cluster(0).leave().await;
+        members.kill(0);
+        let turning_on = async {
+            sleep(members.world.dice.millis(0..=1_500)).await;
+            try_to_turn_on(members).await
+        };
+        let outcome = match tokio::join!(members.boot(3), turning_on) {
+            (Ok(_), Err(FeatureError::Lacking(names))) if names == ["node-3"] => &joins,
+            (Err(JoinError(reason)), Ok(())) if reason.contains("`shards` is on") => &refusals,
+            (joined, turned_on) => panic!("{:?}, {turned_on:?}", joined.map(drop)),
+        };
+        outcome.set(outcome.get() + 1);
+    });
+    assert!(joins.get() > 10 && refusals.get() > 10, "{joins:?}, {refusals:?}");
+}
+
+#[test]
+fn an_old_build_that_was_evicted_before_a_feature_was_turned_on_stays_out() {
+    tell(10, async |members| {
+        half_upgraded(members).await;
+        assert!(matches!(try_to_turn_on(members).await, Err(FeatureError::Lacking(_))));
+        let cut = members.world.sever(Place::Process(0), Place::Bucket);
+        members.world.evict(0);
+        try_to_turn_on(members).await.unwrap();
+        drop(cut);
+        sleep(ms(60_000)).await;
+        assert!(!members.cluster(0).is_ready() && members.cluster(1).is_ready());
+        assert_eq!(members.world.storage.roster().unwrap().members.len(), 2);
+    });
+}
