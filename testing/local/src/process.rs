@@ -49,12 +49,14 @@ pub struct Usage {
 /// A node, an indexer or the emulator. Dropping it kills it.
 pub struct Process {
     recipe: Recipe,
+    /// The recipe's, until it is replaced.
+    binary: Mutex<PathBuf>,
     child: Mutex<Option<Child>>,
 }
 
 impl Process {
     pub(crate) fn new(recipe: Recipe) -> Self {
-        Self { recipe, child: Mutex::new(None) }
+        Self { binary: Mutex::new(recipe.binary.clone()), recipe, child: Mutex::new(None) }
     }
 
     /// Its name in the roster, and its access key at the emulator.
@@ -110,6 +112,11 @@ impl Process {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(())
+    }
+
+    /// From its next start it runs this build, as after an upgrade or a rollback.
+    pub fn set_binary(&self, binary: impl Into<PathBuf>) {
+        *self.binary.lock() = binary.into();
     }
 
     /// Kills it and starts it again.
@@ -192,7 +199,7 @@ impl Process {
 
     fn command(&self) -> Result<Command> {
         let log = std::fs::File::options().create(true).append(true).open(self.log())?;
-        let mut command = Command::new(&self.recipe.binary);
+        let mut command = Command::new(&*self.binary.lock());
         // The user's own AWS settings must not steer a local cluster to a real bucket.
         for (name, _) in std::env::vars_os() {
             if name.as_encoded_bytes().starts_with(b"AWS_") {

@@ -59,6 +59,16 @@ impl Cluster {
         nodes: usize,
         node_flags: &[&str],
     ) -> Self {
+        Self::start_build(BINARY, external_bucket, nodes, node_flags).await
+    }
+
+    /// With every process running `binary`.
+    pub async fn start_build(
+        binary: &str,
+        external_bucket: Option<ExternalBucket>,
+        nodes: usize,
+        node_flags: &[&str],
+    ) -> Self {
         let folder = Folder::new();
         let options = Options {
             nodes,
@@ -66,7 +76,7 @@ impl Cluster {
             latency: Latency::REFERENCE,
             node_flags: node_flags.iter().map(ToString::to_string).collect(),
             environment: vec![("FRESHET_THREADS".into(), "2".into())],
-            ..Options::new(BINARY, folder.0.path())
+            ..Options::new(binary, folder.0.path())
         };
         Self { inner: LocalCluster::start(options).await.unwrap(), _folder: folder }
     }

@@ -26,4 +26,6 @@ mod serving;
 mod status_command;
 mod table;
 mod tool;
+mod upgrade;
 mod verify;
+mod versions;

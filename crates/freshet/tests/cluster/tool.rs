@@ -36,6 +36,10 @@ pub async fn tool(cluster: &Cluster, line: &str) -> Ran {
 }
 
 pub async fn tool_with_input(cluster: &Cluster, line: &str, input: &str) -> Ran {
+    tool_of_build(BINARY, cluster, line, input).await
+}
+
+pub async fn tool_of_build(binary: &str, cluster: &Cluster, line: &str, input: &str) -> Ran {
     let variables = [
         ("FRESHET_URL", cluster.node(0).url()),
         ("FRESHET_API_KEY", cluster.api_key().into()),
@@ -44,7 +48,7 @@ pub async fn tool_with_input(cluster: &Cluster, line: &str, input: &str) -> Ran 
         ("AWS_ACCESS_KEY_ID", "tool".into()),
         ("AWS_SECRET_ACCESS_KEY", cluster.bucket_secret().into()),
     ];
-    let mut command = tokio::process::Command::new(BINARY);
+    let mut command = tokio::process::Command::new(binary);
     command.args(line.split(' ')).env_clear().envs(variables).kill_on_drop(true);
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();

@@ -9,18 +9,18 @@ use crate::table::Table;
 use crate::tool::tool;
 
 /// Replaces the object at `key`, which starts with the bucket's name. `None` deletes it.
-async fn plant(cluster: &Cluster, key: &str, bytes: Option<Vec<u8>>) {
+pub async fn plant(cluster: &Cluster, key: &str, bytes: Option<Vec<u8>>) {
     let (method, path) =
         (if bytes.is_some() { "PUT" } else { "DELETE" }, format!("/_control/objects/{key}"));
     cluster.control().send(method, &path, bytes.unwrap_or_default()).await.unwrap().ok().unwrap();
 }
 
-async fn keys(cluster: &Cluster, prefix: &str) -> Vec<String> {
+pub async fn keys(cluster: &Cluster, prefix: &str) -> Vec<String> {
     cluster.objects(prefix).await.unwrap().into_keys().collect()
 }
 
 /// A namespace with one segment, receipts and three entries, and no process left to change it.
-async fn stilled() -> Cluster {
+pub async fn stilled() -> Cluster {
     let cluster = Cluster::start(1, &["--grace=200"]).await;
     let (client, mut table) = (cluster.client(0), Table::new("still", 16));
     table.upsert(&client, 0..2000, 1).await;

@@ -2,9 +2,11 @@
 //!
 //! `FRESHET_WRITE_FIXTURES=1` writes the file anew, which is allowed only until version 0.2.0.
 
-use freshet_format::{ObjectId, envelope};
+use std::sync::Arc;
+
+use freshet_format::{Block, HEADER_BYTES, ObjectId, ReadError, Reader, envelope};
 use freshet_model::{AttributeId, Changes, Document, Id, ScalarType, Schema, Value, Vector};
-use freshet_search::{Built, Snapshot, fold};
+use freshet_search::{Built, Segment, SegmentInfo, Snapshot, fold};
 
 use crate::generate::{Generator, TYPES, attribute, scalar};
 use crate::oracle;
@@ -14,7 +16,7 @@ const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/segme
 const ROWS: u32 = 150;
 
 #[derive(serde::Serialize, serde::Deserialize)]
-struct Fixture(freshet_search::SegmentInfo, #[serde(with = "freshet_format::packed")] Vec<u8>);
+struct Fixture(SegmentInfo, #[serde(with = "freshet_format::packed")] Vec<u8>);
 
 impl envelope::Stored for Fixture {
     const MAGIC: [u8; 4] = *b"TEST";
@@ -60,14 +62,52 @@ fn build(schema: &Schema) -> Built {
 
 #[test]
 fn a_stored_segment_answers_queries() {
-    let mut generator = generator();
     if std::env::var_os("FRESHET_WRITE_FIXTURES").is_some() {
-        let Built { info, bytes } = build(&generator.schema);
+        let Built { info, bytes } = build(&generator().schema);
         std::fs::write(FIXTURE, envelope::encode(&Fixture(info, bytes))).unwrap();
     }
     let Fixture(info, bytes) = envelope::decode(&std::fs::read(FIXTURE).unwrap()).unwrap();
     assert_eq!((info.rows, info.tombstones), (ROWS, 10));
+    check_answers(Built { info, bytes });
+}
 
+/// The segment as a newer build might write it, with one name in its directory changed throughout.
+fn with_unknown_name(name: &[u8]) -> Built {
+    let Built { info, mut bytes } = build(&generator().schema);
+    let stored = bytes.split_off(info.directory.offset as usize);
+    let mut directory = stored[HEADER_BYTES..].to_vec();
+    let places = (0..directory.len()).filter(|&at| directory[at..].starts_with(name));
+    let places: Vec<_> = places.collect();
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| directory[at] = b'X');
+    let (body, checksum) = directory.split_last_chunk_mut().unwrap();
+    *checksum = crc32fast::hash(body).to_le_bytes();
+    Block::store(info.directory.key(info.contents), &directory, &mut bytes);
+    Built { info, bytes }
+}
+
+#[test]
+fn a_segment_whose_indexes_are_of_an_unknown_kind_answers_from_its_rows() {
+    check_answers(with_unknown_name(b"Column"));
+}
+
+#[test]
+fn a_segment_that_cannot_do_without_an_unknown_variant_is_not_damaged() {
+    let built = with_unknown_name(b"Scalar");
+    let mut table = Table::new(generator().schema);
+    table.objects.put(&built);
+    let opened = Segment::open(&built.info, &Reader::new(Arc::new(table.objects.blocks)));
+    assert!(matches!(opened, Err(ReadError::Unsupported(_))));
+}
+
+#[test]
+fn a_segments_bytes_can_be_read_under_another_name() {
+    let Built { info, bytes } = build(&generator().schema);
+    check_answers(Built { info: SegmentInfo { object: ObjectId(77), ..info }, bytes });
+}
+
+fn check_answers(Built { info, bytes }: Built) {
+    let mut generator = generator();
     generator.schema.attributes.iter_mut().for_each(|attribute| attribute.filterable = true);
     let mut table = Table::new(generator.schema.clone());
     table.objects.put(&Built { info: info.clone(), bytes });

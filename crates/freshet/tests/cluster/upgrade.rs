@@ -1,0 +1,202 @@
+//! Two real builds that differ in a stored feature, side by side under load.
+//!
+//! No request is ever resent: each must succeed at once, and every answer is compared with a map.
+
+use std::cell::Cell;
+
+use freshet_local::{Client, Process};
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tokio::sync::RwLock;
+
+use crate::fixture::{BINARY, Cluster, until_true};
+use crate::table::{Table, page_from, versions};
+use crate::tool::{tool, tool_of_build};
+use crate::verify::keys;
+
+const NODES: usize = 3;
+const TENANTS: usize = 9;
+const IDS: u64 = 200;
+const BATCH_ROWS: u64 = 20;
+
+/// Sends requests to the nodes in turn, leaving out one that is being restarted.
+struct Balancer {
+    nodes: Vec<RwLock<Client>>,
+    turn: Cell<usize>,
+}
+
+impl Balancer {
+    async fn send(&self, path: &str, body: &Value) -> Value {
+        let client = loop {
+            self.turn.set(self.turn.get() + 1);
+            if let Ok(client) = self.nodes[self.turn.get() % NODES].try_read() {
+                break client;
+            }
+        };
+        let reply = client.send("POST", &format!("/v2/namespaces/{path}"), body.to_string()).await;
+        reply.unwrap().ok().unwrap()
+    }
+}
+
+struct Load {
+    balancer: Balancer,
+    /// How many writes each tenant has made and read back.
+    rounds: [Cell<u64>; TENANTS],
+    is_over: Cell<bool>,
+}
+
+/// Long and repetitive, so that an entry is compressed if it may be.
+fn text(id: u64, version: u64) -> String {
+    format!("The court held, in opinion {id} as amended {version} times, that ").repeat(12)
+}
+
+fn batch_with_text(table: &Table, ids: impl Iterator<Item = u64>, version: u64) -> Value {
+    let mut batch = table.batch(ids, version);
+    for row in batch["upsert_rows"].as_array_mut().unwrap() {
+        row["text"] = json!(text(row["id"].as_u64().unwrap(), version));
+    }
+    batch
+}
+
+fn whole_table() -> Value {
+    let mut query = page_from(0);
+    query["include_attributes"] = json!(["version", "text"]);
+    query
+}
+
+fn assert_whole(table: &Table, reply: &Value) {
+    table.assert_rows(&versions(reply));
+    for row in reply["rows"].as_array().unwrap() {
+        let id = row["id"].as_u64().unwrap();
+        assert_eq!(row["text"], text(id, table.rows[&id]));
+    }
+}
+
+impl Load {
+    /// Writes through one node and reads back through another, until the load is over.
+    async fn tenant(&self, number: usize) -> Table {
+        let mut table = Table::new(&format!("tenant-{number}"), 8);
+        let query_path = format!("{}/query", table.name);
+        while !self.is_over.get() {
+            let version = self.rounds[number].get() + 1;
+            let ids = (0..BATCH_ROWS).map(|row| (version * 13 + row) % IDS);
+            let mut batch = batch_with_text(&table, ids.clone(), version);
+            let deleted = (version * 13 + IDS / 2) % IDS;
+            batch["deletes"] = json!([deleted]);
+            self.balancer.send(&table.name, &batch).await;
+            table.expect(ids.clone(), version);
+            table.rows.remove(&deleted);
+
+            assert_whole(&table, &self.balancer.send(&query_path, &whole_table()).await);
+            let newest = ids.clone().next_back().unwrap();
+            let rank_by = json!(["vector", "ANN", table.vector(newest, version)]);
+            let search = json!({"rank_by": rank_by, "top_k": 1});
+            assert_eq!(self.balancer.send(&query_path, &search).await["rows"][0]["id"], newest);
+            self.rounds[number].set(version);
+        }
+        table
+    }
+
+    /// Returns once every tenant has been served by the cluster as it is now.
+    async fn until_all_are_served(&self) {
+        let goals = self.rounds.each_ref().map(|rounds| rounds.get() + 3);
+        let are_served = async || self.rounds.iter().zip(goals).all(|(at, goal)| at.get() >= goal);
+        until_true("every tenant is served", are_served).await;
+    }
+
+    /// Restarts members as `binary`, one at a time. The one after the last node is the indexer.
+    async fn roll(&self, cluster: &Cluster, members: &[usize], binary: &str) {
+        for &member in members {
+            match self.balancer.nodes.get(member) {
+                Some(client) => {
+                    let mut client = client.write().await;
+                    restart_as(&cluster.node(member), binary).await;
+                    *client = cluster.client(member);
+                }
+                None => restart_as(&cluster.indexer(0), binary).await,
+            }
+            self.until_all_are_served().await;
+        }
+    }
+}
+
+async fn restart_as(process: &Process, binary: &str) {
+    process.terminate().await;
+    process.set_binary(binary);
+    process.start().await.unwrap();
+}
+
+/// How many of the entries now in the log are compressed, and how many are there.
+async fn compressed_entries(cluster: &Cluster) -> (usize, usize) {
+    let mut keys = keys(cluster, "namespaces/").await;
+    keys.retain(|key| key.contains("/log/"));
+    let read =
+        async |key| cluster.control().get(&format!("/_control/objects/{key}")).await.unwrap();
+    let is_compressed = |body: &[u8]| body.windows(14).any(|name| name == b"compressed-log");
+    let entries = join_all(keys.iter().map(read)).await;
+    (entries.iter().filter(|entry| is_compressed(&entry.body)).count(), entries.len())
+}
+
+async fn upgrade(cluster: &Cluster, load: &Load, older: &str) {
+    const ENABLE: &str = "features --enable compressed-log";
+    const EVERY_MEMBER: [usize; 4] = [0, 1, 2, NODES];
+    load.until_all_are_served().await;
+    load.roll(cluster, &[0, 1], BINARY).await;
+    tool(cluster, ENABLE).await.failed("upgrade them first: node-2, indexer-0");
+    load.roll(cluster, &[2, NODES], BINARY).await;
+    assert!(tool(cluster, "features").await.ok().stdout.contains("off, and every member has it"));
+    assert!(matches!(compressed_entries(cluster).await, (0, 1..)));
+
+    load.roll(cluster, &EVERY_MEMBER, older).await;
+    tool_of_build(older, cluster, "verify", "").await.ok();
+
+    load.roll(cluster, &[NODES, 2, 1, 0], BINARY).await;
+    assert!(tool(cluster, ENABLE).await.ok().stdout.contains("compressed-log: on"));
+    until_true("entries are compressed", async || compressed_entries(cluster).await.0 > 0).await;
+
+    let latecomer = cluster.define_node(&[]).unwrap();
+    latecomer.set_binary(older);
+    let refusal = latecomer.start().await.unwrap_err().to_string();
+    assert!(refusal.contains("the feature `compressed-log` is on"), "{refusal}");
+    load.roll(cluster, &[0], BINARY).await;
+    // With no indexer, compressed entries stay in the log for what follows.
+    cluster.indexer(0).kill().await;
+    load.until_all_are_served().await;
+    load.is_over.set(true);
+}
+
+#[tokio::test]
+#[ignore = "needs a second build; `scripts/test rust` makes it"]
+async fn a_cluster_is_upgraded_rolled_back_and_upgraded_again_without_a_failed_request() {
+    let older = std::env::var("FRESHET_TEST_OLDER_BUILD").expect("the older build's path");
+    let cluster = Cluster::start_build(&older, None, NODES, &[]).await;
+    let nodes = cluster.clients().into_iter().map(RwLock::new).collect();
+    let balancer = Balancer { nodes, turn: Cell::new(0) };
+    let load = Load { balancer, rounds: Default::default(), is_over: Cell::new(false) };
+    let tenants = join_all((0..TENANTS).map(|number| load.tenant(number)));
+    let (tables, ()) = tokio::join!(tenants, upgrade(&cluster, &load, &older));
+    println!("{} writes were read back", load.rounds.iter().map(Cell::get).sum::<u64>());
+
+    let unread = tool_of_build(&older, &cluster, "verify", "").await.failed("0 damaged and 9 not");
+    assert!(unread.stdout.contains("written by a newer version"), "{unread:?}");
+    tool(&cluster, "verify").await.ok();
+
+    // Compressed entries are replayed from the bucket, and then indexed.
+    cluster.node(NODES).set_binary(BINARY);
+    cluster.restart_nodes(|node| node.wipe().unwrap()).await;
+    let client = cluster.client(0);
+    let check = async |table: &Table| {
+        assert_whole(table, &table.query(&client, &whole_table()).await);
+        table.until_indexed(&client).await;
+        assert_whole(table, &table.query(&client, &whole_table()).await);
+    };
+    join_all(tables.iter().map(check)).await;
+}
+
+#[tokio::test]
+async fn a_new_cluster_has_every_feature_on() {
+    let cluster = Cluster::start(1, &[]).await;
+    let listed = tool(&cluster, "features").await.ok().stdout;
+    assert!(listed.contains("compressed-log: on") && !listed.contains(": off"), "{listed}");
+    tool(&cluster, "features --enable teleport").await.failed("no feature `teleport`");
+}
