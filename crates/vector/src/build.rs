@@ -129,7 +129,7 @@ impl<'a> IndexBuilder<'a> {
         for ranges in ranges.chunks(BLOCKS_AT_ONCE) {
             for (codes, lengths) in map_tasks(numbers, ranges.to_vec(), |rows| self.encode(rows)) {
                 self.directory.code_error += codes.total_error / self.order.len() as f32;
-                writer.push(codes.rows().bytes);
+                self.directory.codes().write_block(codes.rows().bytes, writer);
                 radii.extend(lengths);
             }
         }

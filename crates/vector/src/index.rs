@@ -22,6 +22,8 @@ use crate::strip::Strip;
 
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
+/// About the least that a disk reads, since a selective filter leaves a row or two in a cluster.
+const CODE_PIECE_BYTES: usize = 4 << 10;
 
 /// Vectors this short are no larger than their codes, and their codes' errors are far from normally
 /// distributed. This few of them are scanned, which keeps a small search exact.
@@ -85,6 +87,7 @@ impl Directory {
     pub(crate) fn codes(&self) -> Strip {
         let row_bytes = self.code_shape().row_bytes();
         Strip::new(self.codes_offset, self.rows(), row_bytes, CODE_BLOCK_BYTES)
+            .in_pieces(CODE_PIECE_BYTES)
     }
 }
 

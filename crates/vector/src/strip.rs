@@ -1,9 +1,13 @@
 //! Rows of one size in consecutive blocks, so that a row's place is a matter of arithmetic and a
 //! directory does not grow with its segment.
+//!
+//! The blocks of a strip may be cut into *pieces*: records of a few rows, which can be read alone.
 
 use std::ops::Range;
 
-use freshet_format::{BlockRef, Damaged};
+use freshet_format::{Block, BlockRef, BlockWriter, Damaged, HEADER_BYTES, RecordRef};
+
+use crate::kernels::Gaps;
 
 /// The shape of a strip.
 #[derive(Clone, Copy, Debug)]
@@ -14,13 +18,70 @@ pub struct Strip {
     row_bytes: u32,
     /// Each block but the last has two to this power of rows.
     shift: u32,
+    /// The same for pieces, if it has them.
+    piece_shift: Option<u32>,
+}
+
+/// Some rows of a strip that can be read without the rest of their block.
+pub struct Piece {
+    /// Its place among the pieces of its block.
+    pub number: usize,
+    pub rows: Range<u32>,
+    pub place: RecordRef,
 }
 
 impl Strip {
     /// Blocks hold as many rows as fit in `block_bytes`, rounded down to a power of two.
     pub fn new(offset: u64, rows: u32, row_bytes: usize, block_bytes: usize) -> Self {
         let shift = (block_bytes / row_bytes).max(1).ilog2();
-        Self { offset, rows, row_bytes: row_bytes as u32, shift }
+        Self { offset, rows, row_bytes: row_bytes as u32, shift, piece_shift: None }
+    }
+
+    /// The strip with its blocks cut into pieces, by the same rule.
+    pub fn in_pieces(self, piece_bytes: usize) -> Self {
+        let piece_shift = (piece_bytes / self.row_bytes as usize).max(1).ilog2().min(self.shift);
+        Self { piece_shift: Some(piece_shift), ..self }
+    }
+
+    /// Where the rows of one of its blocks are interrupted by the header of a piece.
+    pub fn gaps(&self) -> Gaps {
+        self.piece_shift.map_or(Gaps::NONE, |shift| Gaps { shift, bytes: HEADER_BYTES as u32 })
+    }
+
+    /// Writes the next block, given its rows end to end.
+    pub fn write_block(&self, rows: &[u8], writer: &mut BlockWriter) {
+        let Some(piece_shift) = self.piece_shift else {
+            writer.push(rows);
+            return;
+        };
+        let mut payload = Vec::with_capacity(self.block_bytes(1 << self.shift) as usize);
+        for piece in rows.chunks((self.row_bytes as usize) << piece_shift) {
+            Block::store(writer.record_key(payload.len()), piece, &mut payload);
+        }
+        writer.push(&payload);
+    }
+
+    /// The size of the payload of a block of so many rows.
+    fn block_bytes(&self, rows: u32) -> u32 {
+        let gaps = self.gaps();
+        rows * self.row_bytes + rows.div_ceil(1 << gaps.shift) * gaps.bytes
+    }
+
+    /// How many pieces a full block has.
+    pub fn pieces_in_block(&self) -> usize {
+        1 << (self.shift - self.piece_shift.expect("the strip has pieces"))
+    }
+
+    /// The piece that holds `row`.
+    pub fn piece_of(&self, row: u32) -> Result<Piece, Damaged> {
+        let shift = self.piece_shift.expect("the strip has pieces");
+        let (block, block_rows) = (self.block_of(row)?, self.rows_around(row));
+        let first_row = row >> shift << shift;
+        let rows = (block_rows.end - first_row).min(1 << shift);
+        let start = self.block_bytes(first_row - block_rows.start) as usize + HEADER_BYTES;
+        let place = RecordRef::within(block, start..start + (rows * self.row_bytes) as usize)?;
+        let number = ((first_row - block_rows.start) >> shift) as usize;
+        Ok(Piece { number, rows: first_row..first_row + rows, place })
     }
 
     /// The size of all the rows together.
@@ -49,10 +110,10 @@ impl Strip {
             return Err(Damaged::new("row beyond the end of its segment"));
         }
         let stride =
-            BlockRef { offset: 0, payload_bytes: self.row_bytes << self.shift }.range().end;
+            BlockRef { offset: 0, payload_bytes: self.block_bytes(1 << self.shift) }.range().end;
         Ok(BlockRef {
             offset: self.offset.saturating_add(u64::from(row >> self.shift) * stride),
-            payload_bytes: self.rows_around(row).len() as u32 * self.row_bytes,
+            payload_bytes: self.block_bytes(self.rows_around(row).len() as u32),
         })
     }
 

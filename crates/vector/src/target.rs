@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cell::OnceCell;
 
-use freshet_format::{Block, Damaged, ReadError, Reader};
+use freshet_format::{Block, Damaged, ReadError, Reader, Record, Round, Tier};
 
 use crate::best::Best;
 use crate::candidates::{Candidates, list_range};
@@ -12,16 +12,25 @@ use crate::index::Index;
 use crate::kernels::{Batch, CodeRows, Shape};
 use crate::rotation::rotate;
 use crate::strip::Strip;
-use freshet_format::Round;
 
 pub struct Target<'a> {
     pub segment: u32,
     pub index: &'a Index,
     pub candidates: &'a dyn Candidates,
     pub query: RoundedQuery,
-    /// Each block of codes is looked up at most once. `None` is one that is not in memory.
-    blocks: Vec<OnceCell<Option<Cow<'a, Block>>>>,
+    /// Each block of codes is looked up at most once.
+    blocks: Vec<OnceCell<CodeBlock<'a>>>,
     reader: &'a Reader,
+}
+
+/// What a search has of one block of codes.
+#[derive(Clone)]
+enum CodeBlock<'a> {
+    Whole(Cow<'a, Block>),
+    /// It is on disk, and its pieces are looked up as they are needed. `None` has been asked for.
+    InPieces(Box<[OnceCell<Option<Record<'a>>>]>),
+    /// It has been asked for.
+    Missing,
 }
 
 impl<'a> Target<'a> {
@@ -84,19 +93,67 @@ impl<'a> Target<'a> {
     /// Sets `batch` to the codes of ascending `rows`.
     pub fn gather<'t>(&'t self, rows: &[u32], batch: &mut Batch<'t>) -> Result<(), ReadError> {
         let (strip, shape) = (&self.index.codes, self.index.directory.code_shape());
-        let mut outcome = Ok(());
+        let mut round = Round::default();
         batch.reset(shape);
         for run in strip.runs(rows) {
             let cell = &self.blocks[strip.block_number(run[0])];
-            if cell.get().is_none() {
-                let block = self.index.block(strip, run[0], self.reader);
-                if block.is_err() {
-                    self.index.rows.want_location(run[0], self.reader);
+            let block = match cell.get() {
+                Some(block) => block,
+                None => self.look_up(run[0]).map(|block| cell.get_or_init(|| block))?,
+            };
+            round.attempt(match block {
+                CodeBlock::Whole(block) => {
+                    batch.push_with_gaps(view(strip, shape, run[0], block), strip.gaps(), run);
+                    Ok(())
                 }
-                let _ = cell.set(Round::default().attempt(block)?);
+                CodeBlock::InPieces(pieces) => self.gather_pieces(pieces, run, batch),
+                CodeBlock::Missing => Err(ReadError::Missing),
+            })?;
+        }
+        round.finish()
+    }
+
+    /// Finds the block that holds the code of `row`, or decides how to ask for it.
+    fn look_up(&self, row: u32) -> Result<CodeBlock<'a>, ReadError> {
+        let Self { index, reader, .. } = *self;
+        let place = index.codes.block_of(row)?;
+        if let Some(block) = reader.find(index.object, place)? {
+            return Ok(CodeBlock::Whole(block));
+        }
+        if reader.tier(index.object, place.offset) == Tier::Disk {
+            return Ok(CodeBlock::InPieces(
+                vec![OnceCell::new(); index.codes.pieces_in_block()].into(),
+            ));
+        }
+        // It may have arrived since it was looked for, so this can succeed.
+        let Some(block) = Round::default().attempt(reader.borrow(index.object, place))? else {
+            index.rows.want_location(row, reader);
+            return Ok(CodeBlock::Missing);
+        };
+        Ok(CodeBlock::Whole(block))
+    }
+
+    /// Appends the codes of ascending `rows`, which lie in the block that has these `pieces`.
+    fn gather_pieces<'t>(
+        &self,
+        pieces: &'t [OnceCell<Option<Record<'a>>>],
+        mut rows: &[u32],
+        batch: &mut Batch<'t>,
+    ) -> Result<(), ReadError> {
+        let (shape, mut outcome) = (self.index.directory.code_shape(), Ok(()));
+        while let Some(&row) = rows.first() {
+            let piece = self.index.codes.piece_of(row)?;
+            let run;
+            (run, rows) = rows.split_at(rows.partition_point(|&row| row < piece.rows.end));
+            let cell = &pieces[piece.number];
+            if cell.get().is_none() {
+                let record = self.reader.record_alone(self.index.object, piece.place);
+                let _ = cell.set(Round::default().attempt(record)?);
             }
             match cell.get() {
-                Some(Some(block)) => batch.push(view(strip, shape, run[0], block), run),
+                Some(Some(bytes)) => {
+                    batch.push(CodeRows { shape, first_row: piece.rows.start, bytes }, run);
+                }
                 _ => outcome = Err(ReadError::Missing),
             }
         }

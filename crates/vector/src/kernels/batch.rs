@@ -21,6 +21,17 @@ const PREFETCH_BYTES: usize = 3072;
 #[repr(C, align(64))]
 pub(super) struct Line(pub [[u8; 4]; STEP_ROWS]);
 
+/// Says that `bytes` of something else come before every two to the power of `shift` rows.
+#[derive(Clone, Copy)]
+pub struct Gaps {
+    pub shift: u32,
+    pub bytes: u32,
+}
+
+impl Gaps {
+    pub const NONE: Self = Self { shift: 0, bytes: 0 };
+}
+
 pub struct Batch<'a> {
     pub(super) shape: Shape,
     /// Each points to a whole row of `shape` that lives for `'a`.
@@ -42,10 +53,16 @@ impl<'a> Batch<'a> {
     /// Appends `rows`, which must be among `codes`.
     #[inline]
     pub fn push(&mut self, codes: CodeRows<'a>, rows: &[u32]) {
+        self.push_with_gaps(codes, Gaps::NONE, rows);
+    }
+
+    /// As [`Self::push`], for codes that do not lie end to end.
+    #[inline]
+    pub fn push_with_gaps(&mut self, codes: CodeRows<'a>, gaps: Gaps, rows: &[u32]) {
         assert_eq!(codes.shape, self.shape);
         self.starts.reserve(rows.len());
         let room = &mut self.starts.spare_capacity_mut()[..rows.len()];
-        let end = locate(codes, rows, room);
+        let end = locate(codes, gaps, rows, room);
         assert!(rows.is_empty() || end <= codes.bytes.len(), "row outside its codes");
         // SAFETY: `locate` wrote a start for each row.
         unsafe { self.starts.set_len(self.starts.len() + rows.len()) };
@@ -100,14 +117,18 @@ impl<'a> Batch<'a> {
 
 vectorised! {
     /// Writes where each of `rows` starts, and returns the offset at which the furthest ends.
-    pub fn locate(codes: CodeRows<'_>, rows: &[u32], starts: &mut [MaybeUninit<*const u8>]) -> usize {
+    pub fn locate(codes: CodeRows<'_>, gaps: Gaps, rows: &[u32], starts: &mut [MaybeUninit<*const u8>]) -> usize {
         let row_bytes = codes.shape.row_bytes() as u32;
+        let offset = |index: u32| {
+            index as usize * row_bytes as usize + (index >> gaps.shift) as usize * gaps.bytes as usize
+                + gaps.bytes as usize
+        };
         let mut furthest = 0;
         for (start, row) in starts.iter_mut().zip(rows) {
             let index = row.wrapping_sub(codes.first_row);
             furthest = furthest.max(index);
-            start.write(codes.bytes.as_ptr().wrapping_add(index as usize * row_bytes as usize));
+            start.write(codes.bytes.as_ptr().wrapping_add(offset(index)));
         }
-        (furthest as usize + 1) * row_bytes as usize
+        offset(furthest) + row_bytes as usize
     }
 }

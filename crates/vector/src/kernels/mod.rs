@@ -19,7 +19,7 @@ mod simd;
 #[cfg(test)]
 mod tests;
 
-pub use batch::Batch;
+pub use batch::{Batch, Gaps};
 pub use layout::{CodeRows, Factors, MAX_DIMENSIONS, Shape, Weights, Width, prefetch};
 pub use panel::Panel;
 pub use select::{list_bits, select};
