@@ -164,6 +164,12 @@ impl Index {
         self.centroids.blocks().chain(self.codes.blocks()).collect()
     }
 
+    /// Where the codes lie.
+    pub fn code_range(&self) -> Range<u64> {
+        let last = self.codes.block_of(self.rows.rows().saturating_sub(1));
+        self.codes.offset..last.map_or(self.codes.offset, |block| block.range().end)
+    }
+
     /// One row's vector, as it was written.
     pub fn vector(&self, row: u32, reader: &Reader) -> Result<Vector, ReadError> {
         let record = self.rows.get(row, RowRecord::Vector, reader)?;

@@ -175,6 +175,11 @@ impl Segment {
         blocks
     }
 
+    /// Where its vectors' codes lie.
+    pub fn code_range(&self) -> Range<u64> {
+        self.vectors.as_ref().map_or(0..0, vector::Index::code_range)
+    }
+
     pub(crate) fn rows(&self) -> u32 {
         self.info.rows
     }

@@ -1,5 +1,7 @@
 //! Recall, warm time and cold reads, for each class of filter.
 
+use std::sync::Arc;
+
 use anyhow::{Result, bail, ensure};
 use freshet_bench::data::filter::{CLASSES, Class};
 use freshet_format::{ReadError, Reader};
@@ -11,6 +13,7 @@ use rayon::prelude::*;
 use rustix::time::ClockId;
 
 use crate::table::Table;
+use crate::tiers::{Memory, Reads};
 use crate::{Options, timed};
 
 /// The classes take turns this many times, and the fastest turn of each counts.
@@ -54,6 +57,12 @@ pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
     trials.iter().try_for_each(|trial| trial.report(table))?;
     let seconds: f64 = trials.iter().map(|trial| trial.seconds).sum();
     println!("{:28} {:8.1}", "mean", 1e6 * seconds / (trials.len() * options.samples) as f64);
+    for &state in &options.states {
+        let state_name = format!("{state:?}");
+        println!("{state_name:13} recall  rounds   reads      KB (4 KiB sectors)      us");
+        let memory = Memory::new(table, state);
+        trials.iter().try_for_each(|trial| trial.report_reads(table, &memory))?;
+    }
     Ok(())
 }
 
@@ -88,6 +97,27 @@ impl Trial {
             poor += f64::from(2 * right < truth.len());
         }
         Ok((total / self.queries.len() as f64, poor / self.queries.len() as f64))
+    }
+
+    fn report_reads(&self, table: &Table, memory: &Arc<Memory>) -> Result<()> {
+        let (mut reads, mut recall, mut seconds) = (Reads::default(), 0.0, f64::INFINITY);
+        for _ in 0..TURNS {
+            reads = Reads::default();
+            let answer_all = || self.recall(|query| memory.answer(table, query, &mut reads));
+            let (outcome, spent) = timed(ClockId::ThreadCPUTime, answer_all);
+            (recall, seconds) = (outcome?.0, seconds.min(spent));
+        }
+        let each = |total: f64| total / self.queries.len() as f64;
+        println!(
+            "{:13} {recall:6.3} {:7.2} {:7.1} {:7.0} {:15.0} {:7.1}",
+            self.name,
+            each(reads.rounds as f64),
+            each(reads.requests as f64),
+            each(reads.small_sector_bytes as f64 / 1e3),
+            each(reads.large_sector_bytes as f64 / 1e3),
+            each(1e6 * seconds),
+        );
+        Ok(())
     }
 
     fn report(&self, table: &Table) -> Result<()> {

@@ -7,6 +7,7 @@ mod classes;
 mod rows;
 mod scan;
 mod table;
+mod tiers;
 
 use std::path::PathBuf;
 
@@ -60,6 +61,12 @@ struct Options {
     /// Only these classes of filter.
     #[arg(long, value_delimiter = ',')]
     classes: Vec<String>,
+    /// Give each row this much text, which queries return.
+    #[arg(long, default_value_t = 0)]
+    text_bytes: usize,
+    /// Also measure each class with its data in each of these states.
+    #[arg(long, value_delimiter = ',')]
+    states: Vec<tiers::State>,
     /// Compare the tail's scan, alone and shared, with a scan of full vectors.
     #[arg(long)]
     scan: bool,

@@ -24,6 +24,7 @@ pub struct Table {
     pub blocks: Arc<Blocks>,
     /// What a cold open would have fetched.
     pub fronts: Arc<Blocks>,
+    has_text: bool,
 }
 
 impl Table {
@@ -73,7 +74,7 @@ impl Table {
             infos.iter().map(|info| Segment::open(info, &reader)).collect();
         let snapshot = Snapshot::open(schema.clone(), segments?, &reader)?
             .append(schema, &chunks?, &reader)?;
-        Ok(Self { data, snapshot, blocks, fronts })
+        Ok(Self { data, snapshot, blocks, fronts, has_text: options.text_bytes > 0 })
     }
 
     /// The query that a client would make, with `ANN` or `kNN` as its `kind`.
@@ -88,8 +89,10 @@ impl Table {
             Filter::All => String::new(),
             filter => format!(r#","filters":{filter}"#),
         };
-        let body =
-            format!(r#"{{"rank_by":["vector","{kind}",{vector:?}],"top_k":{top_k}{filters}}}"#);
+        let returned = if self.has_text { r#","include_attributes":["text"]"# } else { "" };
+        let body = format!(
+            r#"{{"rank_by":["vector","{kind}",{vector:?}],"top_k":{top_k}{filters}{returned}}}"#
+        );
         let (request, _) = freshet_api::parse_query(body.as_bytes())?;
         request.bind(self.snapshot.schema())?.pop().context("no query")
     }
@@ -102,12 +105,19 @@ fn write(
     ids: Range<u32>,
     schema: Option<&Arc<Schema>>,
 ) -> Result<(Arc<Schema>, Vec<Document>)> {
+    let (text, declared) = match options.text_bytes {
+        0 => (String::new(), ""),
+        bytes => (
+            format!(r#","text":"{}""#, "x".repeat(bytes)),
+            r#""schema":{"text":{"type":"string","filterable":false}},"#,
+        ),
+    };
     let rows = ids.map(|id| {
         let (vector, attributes) = options.distortions.row(data, id);
-        format!(r#"{{"id":{id},"vector":{vector:?},{attributes}}}"#)
+        format!(r#"{{"id":{id},"vector":{vector:?},{attributes}{text}}}"#)
     });
     let (rows, metric) = (rows.collect::<Vec<_>>().join(","), options.metric.wire_name());
-    let body = format!(r#"{{"distance_metric":"{metric}","upsert_rows":[{rows}]}}"#);
+    let body = format!(r#"{{"distance_metric":"{metric}",{declared}"upsert_rows":[{rows}]}}"#);
     let freshet_api::Write::Batch(request) = freshet_api::parse_write(body.as_bytes())? else {
         bail!("not a write of rows");
     };
