@@ -28,6 +28,8 @@ pub struct Options {
     pub binary: PathBuf,
     /// Holds the bucket, the caches and the logs.
     pub data: PathBuf,
+    /// Holds the nodes' caches instead, so that they can be on another drive than the bucket.
+    pub caches: Option<PathBuf>,
     /// How many nodes to start with.
     pub nodes: usize,
     /// How many indexers to start with.
@@ -67,6 +69,7 @@ impl Options {
         Self {
             binary: binary.into(),
             data: data.into(),
+            caches: None,
             nodes: 3,
             indexers: 1,
             port: 0,
@@ -270,6 +273,9 @@ impl LocalCluster {
             first => Some(u16::try_from(usize::from(first) + nodes.len()).context("no such port")?),
         };
         let mut recipe = self.member_recipe("node", nodes.len(), port)?;
+        if let Some(caches) = &self.options.caches {
+            recipe.directory = caches.join(&recipe.name);
+        }
         recipe.arguments.extend(["--cache-dir".into(), recipe.directory.clone().into()]);
         recipe.arguments.extend(self.options.node_flags.iter().map(OsString::from));
         recipe.arguments.extend(flags.iter().map(OsString::from));

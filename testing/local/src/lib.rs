@@ -14,7 +14,7 @@ mod seaweed;
 
 pub use cluster::{BUCKET_NAME, ExternalBucket, LocalCluster, Options};
 pub use freshet_client::{Client, Reply};
-pub use freshet_emulator::{EVERYONE, Faults, KeyKind, Latency, Profile, Stats, Traffic};
+pub use freshet_emulator::{Counts, EVERYONE, Faults, KeyKind, Latency, Profile, Stats, Traffic};
 pub use launch::die_with_launcher;
 pub use process::{Process, Usage};
 pub use seaweed::Seaweed;

@@ -1,5 +1,6 @@
 //! One member of a local cluster, through all its deaths and restarts.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -44,6 +45,10 @@ pub struct Usage {
     pub resident_bytes: u64,
     /// The most that has been resident.
     pub peak_resident_bytes: u64,
+    /// Bytes read from storage devices, which leaves out what the page cache supplied.
+    pub read_bytes: u64,
+    /// Bytes written to storage devices, or waiting in the page cache to be.
+    pub written_bytes: u64,
 }
 
 /// A node, an indexer or the emulator. Dropping it kills it.
@@ -52,11 +57,18 @@ pub struct Process {
     /// The recipe's, until it is replaced.
     binary: Mutex<PathBuf>,
     child: Mutex<Option<Child>>,
+    /// These override the recipe's.
+    variables: Mutex<BTreeMap<String, String>>,
 }
 
 impl Process {
     pub(crate) fn new(recipe: Recipe) -> Self {
-        Self { binary: Mutex::new(recipe.binary.clone()), recipe, child: Mutex::new(None) }
+        Self {
+            binary: Mutex::new(recipe.binary.clone()),
+            recipe,
+            child: Mutex::new(None),
+            variables: Mutex::default(),
+        }
     }
 
     /// Its name in the roster, and its access key at the emulator.
@@ -87,6 +99,11 @@ impl Process {
     /// Its id when it last ran.
     pub(crate) fn last_pid(&self) -> Option<u32> {
         self.child.lock().as_ref().map(Child::id)
+    }
+
+    /// Sets a variable of its environment, from its next start on.
+    pub fn set_variable(&self, name: &str, value: impl ToString) {
+        self.variables.lock().insert(name.to_owned(), value.to_string());
     }
 
     /// Starts it unless it is alive, without waiting for it to be ready.
@@ -169,7 +186,9 @@ impl Process {
         let pid = self.pid().with_context(|| format!("{} is not running", self.name()))?;
         let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
         let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-        parse_usage(&stat, &status).context("unexpected text in /proc")
+        // Some kernels are built without these counts.
+        let io = std::fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+        parse_usage(&stat, &status, &io).context("unexpected text in /proc")
     }
 
     /// The end of its log.
@@ -207,6 +226,7 @@ impl Process {
             }
         }
         command.args(&self.recipe.arguments).envs(self.recipe.environment.iter().cloned());
+        command.envs(&*self.variables.lock());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // Ctrl-C must reach only the launcher, which stops the nodes before their bucket.
         command.process_group(0);
@@ -227,17 +247,18 @@ fn is_alive(child: &mut Child) -> bool {
     matches!(child.try_wait(), Ok(None))
 }
 
-fn parse_usage(stat: &str, status: &str) -> Option<Usage> {
+fn parse_usage(stat: &str, status: &str, io: &str) -> Option<Usage> {
     // User and system time are the 12th and 13th fields after the command's name.
     let mut times = stat.rsplit_once(')')?.1.split_whitespace().skip(11);
     let ticks = times.next()?.parse::<u64>().ok()? + times.next()?.parse::<u64>().ok()?;
-    let bytes = |field: &str| {
-        let kibibytes = status.split_once(field)?.1.split_whitespace().next()?;
-        Some(kibibytes.parse::<u64>().ok()? << 10)
+    let number = |text: &str, field: &str| {
+        text.split_once(field)?.1.split_whitespace().next()?.parse::<u64>().ok()
     };
     Some(Usage {
         cpu: Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()),
-        resident_bytes: bytes("VmRSS:")?,
-        peak_resident_bytes: bytes("VmHWM:")?,
+        resident_bytes: number(status, "VmRSS:")? << 10,
+        peak_resident_bytes: number(status, "VmHWM:")? << 10,
+        read_bytes: number(io, "\nread_bytes:").unwrap_or(0),
+        written_bytes: number(io, "\nwrite_bytes:").unwrap_or(0),
     })
 }
