@@ -4,6 +4,7 @@
 //! `cargo run --release -p freshet-bench --example search -- --help`
 
 mod classes;
+mod peer;
 mod rows;
 mod scan;
 mod table;
@@ -70,6 +71,9 @@ struct Options {
     /// Compare the tail's scan, alone and shared, with a scan of full vectors.
     #[arg(long)]
     scan: bool,
+    /// Take turns with another engine, whose script finds the same rows and queries in this folder.
+    #[arg(long, value_name = "DIR")]
+    peer: Option<PathBuf>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -85,7 +89,11 @@ fn main() -> Result<()> {
         None => Source::Generated { dimensions },
     };
     let rows = options.segments.iter().sum::<u32>() + options.tail;
-    let table = Table::load(Dataset::new(&source, vec![rows], options.seed)?, &options)?;
+    let data = Dataset::new(&source, vec![rows], options.seed)?;
+    if let Some(folder) = &options.peer {
+        return peer::take_turns(data, &options, folder);
+    }
+    let table = Table::load(data, &options)?;
     if options.scan {
         return scan::compare(&table, &options);
     }
