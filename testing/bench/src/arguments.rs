@@ -87,8 +87,8 @@ pub struct LoadArguments {
     #[arg(long)]
     pub query_rate: Option<f64>,
     /// The exponent of Zipf's law, by which requests are spread over namespaces. With 0, evenly.
-    #[arg(long, default_value_t = 1.0)]
-    pub zipf: f64,
+    #[arg(long)]
+    pub zipf: Option<f64>,
     /// Batches a second into the largest namespace.
     #[arg(long)]
     pub write_rate: Option<f64>,
@@ -106,6 +106,9 @@ pub struct LoadArguments {
     /// For `recall`: leave out the cold queries, which take most of its time.
     #[arg(long)]
     pub warm_only: bool,
+    /// For `first-query`: how many times each namespace is made cold.
+    #[arg(long, default_value_t = 6)]
+    pub rounds: usize,
     /// Threads that offer load [default: by the rates].
     #[arg(long)]
     pub threads: Option<usize>,
@@ -136,6 +139,15 @@ pub struct ClusterArguments {
     /// Of each bucket request, as MIN-MAX in milliseconds.
     #[arg(long, default_value_t = Latency::REFERENCE)]
     pub latency: Latency,
+    /// A folder on the drive that the nodes' disk caches should use [default: beside the bucket].
+    #[arg(long, value_name = "DIR", conflicts_with = "urls")]
+    pub cache_dir: Option<PathBuf>,
+    /// For the scenarios beyond memory: the memory cache, as a share of the stored segments.
+    #[arg(long, value_name = "SHARE")]
+    pub memory_share: Option<f64>,
+    /// The same for the disk cache.
+    #[arg(long, value_name = "SHARE")]
+    pub disk_share: Option<f64>,
     /// Further arguments for each local node, such as "--lease 0".
     #[arg(long, default_value = "", allow_hyphen_values = true)]
     pub node_flags: String,

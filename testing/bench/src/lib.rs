@@ -14,6 +14,7 @@ mod client;
 mod clock;
 #[doc(hidden)]
 pub mod data;
+mod drive;
 mod load;
 mod meter;
 mod plan;

@@ -1,16 +1,27 @@
-//! What a stretch of work cost: CPU, memory and bucket traffic.
+//! What a stretch of work cost: CPU, memory, and the traffic of the cache disk and the bucket.
 
 use std::sync::Arc;
 
 use anyhow::Result;
-use freshet_local::{KeyKind, LocalCluster, Process, Stats, Usage};
+use freshet_local::{Counts, KeyKind, LocalCluster, Process, Stats, Usage};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::clock::{self, Micros};
+use crate::drive::DeviceReads;
 use crate::report::Run;
 use crate::target::Target;
 
 const MEBIBYTE: f64 = (1 << 20) as f64;
+
+/// Names of the figures that scenarios read back from a run. Freshness probes count as queries, and
+/// the work done for writes is included.
+pub const CPU_MS_A_QUERY: &str = "node CPU ms a query";
+pub const DISK_KB_A_QUERY: &str = "KB read from disk a query";
+pub const DISK_READS_A_QUERY: &str = "device reads a query";
+pub const DEVICE_SHARE: &str = "nodes' share of the bytes read from the device";
+pub const GETS_A_QUERY: &str = "segment GETs a query";
+pub const BUCKET_KB_A_QUERY: &str = "segment KB fetched a query";
+pub const PEAK_NODE_MIB: &str = "peak node MiB";
 
 /// The counters at one moment.
 pub struct Reading {
@@ -26,6 +37,19 @@ struct ClusterReading {
     emulator: Group,
     bucket: Stats,
     hot_log_puts: u64,
+    /// The nodes' requests for segments, which leaves out the indexers'.
+    segments: Counts,
+    device: Option<DeviceReads>,
+}
+
+/// What the nodes have asked of segments in the bucket. Only the GETs are filled in.
+pub fn segment_reads(cluster: &LocalCluster, stats: &Stats) -> Counts {
+    let mut sum = Counts::default();
+    for traffic in cluster.nodes().iter().filter_map(|node| stats.by_client.get(node.name())) {
+        sum.get += traffic.of(KeyKind::Segments).get;
+        sum.get_bytes += traffic.of(KeyKind::Segments).get_bytes;
+    }
+    sum
 }
 
 /// Each live process's id and usage.
@@ -36,9 +60,13 @@ impl Group {
         Self(processes.iter().filter_map(|it| Some((it.pid()?, it.usage().ok()?))).collect())
     }
 
-    /// `None` if a process has ended since, taking its counters with it.
     fn cpu_seconds_since(&self, earlier: &Self) -> Option<f64> {
-        let total = |group: &Self| group.0.iter().map(|it| it.1.cpu.as_secs_f64()).sum::<f64>();
+        self.growth_since(earlier, |usage| usage.cpu.as_secs_f64())
+    }
+
+    /// `None` if a process has ended since, taking its counters with it.
+    fn growth_since(&self, earlier: &Self, counter: fn(&Usage) -> f64) -> Option<f64> {
+        let total = |group: &Self| group.0.iter().map(|it| counter(&it.1)).sum::<f64>();
         let survives = |(pid, _): &(u32, Usage)| self.0.iter().any(|now| now.0 == *pid);
         earlier.0.iter().all(survives).then(|| total(self) - total(earlier))
     }
@@ -54,11 +82,14 @@ impl Reading {
         let generator_cpu_seconds = own.tv_sec as f64 + own.tv_nsec as f64 / 1e9;
         let mut reading = Self { time: clock::now(), generator_cpu_seconds, cluster: None };
         if let Some(cluster) = cluster {
+            let bucket = cluster.stats().await?;
             reading.cluster = Some(ClusterReading {
+                segments: segment_reads(cluster, &bucket),
+                device: cluster.nodes().first().and_then(|it| DeviceReads::under(it.directory())),
                 nodes: Group::read(&cluster.nodes()),
                 indexers: Group::read(&cluster.indexers()),
                 emulator: Group::read(&[cluster.bucket()]),
-                bucket: cluster.stats().await?,
+                bucket,
                 hot_log_puts: cluster.traffic(&target.wire.name(0)).await?.of(KeyKind::Log).put,
             });
         }
@@ -91,7 +122,7 @@ impl Reading {
         run.note("indexer cores", indexers);
         let answered = run.per_second(run.queries_in_time);
         run.note("queries/s per core", nodes.zip(indexers).map(|(a, b)| answered / (a + b)));
-        run.note("peak node MiB", now.nodes.peak_mebibytes());
+        run.note(PEAK_NODE_MIB, now.nodes.peak_mebibytes());
         run.note("peak indexer MiB", now.indexers.peak_mebibytes());
         let (all, before) = (&now.bucket.all, &then.bucket.all);
         run.note("bucket GET/s", (all.total.get - before.total.get) as f64 / seconds);
@@ -104,5 +135,30 @@ impl Reading {
         run.note("hot log PUT/s", (now.hot_log_puts - then.hot_log_puts) as f64 / seconds);
         let rows = run.series.iter().map(|series| series.total.rows_accepted).sum();
         run.note("write amplification", self.write_amplification(earlier, rows, target));
+        now.account_for_each_query(then, run);
+    }
+}
+
+impl ClusterReading {
+    fn account_for_each_query(&self, earlier: &Self, run: &mut Run) {
+        let queries = (run.queries().answered() + run.probes_answered()) as f64;
+        if queries == 0.0 {
+            return;
+        }
+        let cpu_seconds = self.nodes.cpu_seconds_since(&earlier.nodes);
+        run.note(CPU_MS_A_QUERY, cpu_seconds.map(|seconds| 1e3 * seconds / queries));
+        let fetched = self.segments.get_bytes - earlier.segments.get_bytes;
+        run.note(GETS_A_QUERY, (self.segments.get - earlier.segments.get) as f64 / queries);
+        run.note(BUCKET_KB_A_QUERY, fetched as f64 / 1e3 / queries);
+        let bytes = self.nodes.growth_since(&earlier.nodes, |usage| usage.read_bytes as f64);
+        let Some(bytes) = bytes.filter(|bytes| *bytes > 0.0) else { return };
+        run.note(DISK_KB_A_QUERY, bytes / 1e3 / queries);
+        // Linux counts reads for each device but not for each process, so the nodes are charged
+        // with the share of the reads that they have of the bytes.
+        if let Some((now, then)) = self.device.zip(earlier.device) {
+            let share = (bytes / (now.bytes - then.bytes) as f64).min(1.0);
+            run.note(DISK_READS_A_QUERY, share * (now.reads - then.reads) as f64 / queries);
+            run.note(DEVICE_SHARE, share);
+        }
     }
 }

@@ -19,10 +19,14 @@ pub struct Plan {
     /// Flags that the scenario needs on every node.
     pub node_flags: &'static str,
     pub namespaces: usize,
+    /// `--scale` leaves at least this many namespaces.
+    pub min_namespaces: usize,
     pub rows: u64,
     /// The rows of the hot namespace.
     pub largest: u64,
     pub dimensions: usize,
+    /// Whether each row has about a kilobyte of text, which queries return.
+    pub has_text: bool,
     /// Queries a second, over all namespaces.
     pub query_rate: f64,
     /// The exponent of Zipf's law, by which they are spread.
@@ -33,6 +37,8 @@ pub struct Plan {
     pub rows_per_batch: f64,
     pub seconds: f64,
     pub warm_up_seconds: f64,
+    /// Recall is computed for at most this many of the answers sampled in each stratum.
+    pub recall_samples: usize,
 }
 
 impl Plan {
@@ -41,9 +47,11 @@ impl Plan {
         indexers: 2,
         node_flags: "",
         namespaces: 1_000,
+        min_namespaces: 1,
         rows: 5_000_000,
         largest: 1_000_000,
         dimensions: 128,
+        has_text: false,
         query_rate: 20_000.0,
         zipf: 1.0,
         top_k: 10,
@@ -51,6 +59,7 @@ impl Plan {
         rows_per_batch: 2.5,
         seconds: 60.0,
         warm_up_seconds: 5.0,
+        recall_samples: usize::MAX,
     };
 
     /// The headline's writes and 2,000 queries a second, all to one namespace.
@@ -75,7 +84,7 @@ impl Plan {
         let plan = self.scaled(data.scale);
         let namespaces = (plan.namespaces as f64 * data.scale).ceil() as usize;
         let rows = data.rows.unwrap_or(plan.rows);
-        let namespaces = data.namespaces.unwrap_or(namespaces).max(1);
+        let namespaces = data.namespaces.unwrap_or(namespaces.max(plan.min_namespaces)).max(1);
         let largest_share =
             if namespaces == 1 { 1.0 } else { self.largest as f64 / self.rows as f64 };
         Self {
@@ -86,7 +95,7 @@ impl Plan {
             largest: data.largest.unwrap_or((rows as f64 * largest_share).round() as u64),
             dimensions: data.dimensions.map_or(plan.dimensions, usize::from),
             query_rate: load.query_rate.unwrap_or(plan.query_rate),
-            zipf: load.zipf,
+            zipf: load.zipf.unwrap_or(plan.zipf),
             top_k: load.top_k,
             write_rate: load.write_rate.unwrap_or(plan.write_rate),
             rows_per_batch: load.rows_per_batch,

@@ -39,14 +39,23 @@ pub struct Session {
     loaded: Vec<(Corpus, u32, Arc<Target>)>,
     /// Holds a local cluster's data unless that is to be kept.
     scratch: Option<TempDir>,
+    /// Holds the nodes' disk caches, if they are apart from the other data. It is never kept.
+    caches: Option<TempDir>,
 }
 
 impl Session {
     /// Starts a local cluster, unless the arguments name a running one.
     pub async fn open(plan: Plan, arguments: Arguments, cache_memory_bytes: u64) -> Result<Self> {
         let report = Report { plan: format!("{plan:?}"), ..Report::default() };
-        let mut session =
-            Self { arguments, plan, report, cluster: None, loaded: Vec::new(), scratch: None };
+        let mut session = Self {
+            arguments,
+            plan,
+            report,
+            cluster: None,
+            loaded: Vec::new(),
+            scratch: None,
+            caches: None,
+        };
         if let Some(directory) = &session.arguments.data.keep {
             std::fs::create_dir_all(directory)?;
         }
@@ -71,7 +80,12 @@ impl Session {
             ("FRESHET_CACHE_MEMORY", cache_memory_bytes),
             ("FRESHET_CACHE_DISK", CACHE_DISK_BYTES),
         ];
+        if let Some(parent) = &wanted.cache_dir {
+            std::fs::create_dir_all(parent)?;
+            self.caches = Some(TempDir::with_prefix_in("freshet-caches-", parent)?);
+        }
         let options = Options {
+            caches: self.caches.as_ref().map(|folder| folder.path().to_owned()),
             environment: caches.map(share).into(),
             nodes: self.plan.nodes,
             indexers: self.plan.indexers,
@@ -105,10 +119,11 @@ impl Session {
             None if data.gaussian => Source::Gaussian { dimensions },
             None => Source::Generated { dimensions },
         };
-        match data.copies {
+        let source = match data.copies {
             Some(rows) => source.copied(Copies { rows, spread: data.copy_spread }),
             None => source,
-        }
+        };
+        if self.plan.has_text { Source::WithText(source.into()) } else { source }
     }
 
     /// Loads the plan's namespaces, and waits until they are indexed.
@@ -169,10 +184,12 @@ impl Session {
             None => format!("{}-{seed}-", corpus.label),
         };
         let encoding = self.arguments.load.encoding;
+        let data = Dataset::new(&corpus.source, corpus.sizes.clone(), seed.into())?;
+        let returns_text = data.has_text();
         Ok(Target {
             nodes: Nodes::new(&urls)?,
-            wire: Wire { api_key, prefix, metric: corpus.metric, encoding },
-            data: Dataset::new(&corpus.source, corpus.sizes.clone(), seed.into())?,
+            wire: Wire { api_key, prefix, metric: corpus.metric, encoding, returns_text },
+            data,
             ledgers: ledgers.into_iter().map(RwLock::new).collect(),
             shard: self.arguments.load.shard,
         })
@@ -213,7 +230,7 @@ impl Session {
             never = show_progress(name, &running) => match never {},
         };
         let seen = block_in_place(|| running.finish())?;
-        let mut run = block_in_place(|| Run::new(name, &seen, target));
+        let mut run = block_in_place(|| Run::new(name, &seen, target, self.plan.recall_samples));
         after.account(&before, &mut run, target);
         Ok(Measured { run: self.report.runs.push_mut(run), seen, event })
     }

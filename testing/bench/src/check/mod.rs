@@ -8,6 +8,7 @@ pub mod ledger;
 pub mod recall;
 
 use std::fmt;
+use std::hash::{DefaultHasher, Hasher};
 
 use serde::Deserialize;
 
@@ -34,6 +35,20 @@ pub struct Hit {
     #[serde(rename = "$dist")]
     pub distance: f64,
     pub version: u32,
+    pub text: Option<Fingerprint>,
+}
+
+/// A hash that stands for a row's text, so that sampled answers take little memory.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(from = "String")]
+pub struct Fingerprint(u64);
+
+impl From<String> for Fingerprint {
+    fn from(text: String) -> Self {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(text.as_bytes());
+        Self(hasher.finish())
+    }
 }
 
 /// Why an answer is wrong.
@@ -55,6 +70,10 @@ pub enum Wrong {
         id: u32,
         reported: f64,
         actual: f64,
+    },
+    /// The row's text is missing, or is not that of its version.
+    Text {
+        id: u32,
     },
     NeverWritten {
         id: u32,
@@ -93,7 +112,7 @@ pub struct Answered {
 }
 
 impl Answered {
-    /// The checks that need no ledger: count, order, duplicates, filter and distances.
+    /// The checks that need no ledger: count, order, duplicates, filter, text and distances.
     pub fn check_rows(&self, data: &Dataset, metric: Metric) -> Result<(), Wrong> {
         if self.hits.len() > self.query.top_k {
             return Err(Wrong::TooManyRows);
@@ -108,9 +127,12 @@ impl Answered {
             return Err(Wrong::OutOfOrder { id: pair[1].id });
         }
         let mut vector = Vec::with_capacity(data.dimensions());
-        for &Hit { id, distance: reported, version } in &self.hits {
+        for &Hit { id, distance: reported, version, text } in &self.hits {
             if !self.matches(data, id, Some(version)) {
                 return Err(Wrong::FilterNotMet { id });
+            }
+            if text != data.text(self.key(id, version)).map(Fingerprint::from) {
+                return Err(Wrong::Text { id });
             }
             data.vector(self.key(id, version), &mut vector);
             let actual = f64::from(metric.distance(&self.query.vector, &vector));

@@ -18,7 +18,8 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let data = Dataset::new(&Source::Generated { dimensions: 20 }, vec![ROWS], 3).unwrap();
+        let source = Source::WithText(Source::Generated { dimensions: 20 }.into());
+        let data = Dataset::new(&source, vec![ROWS], 3).unwrap();
         Self { data, ledger: Ledger::new(ROWS) }
     }
 
@@ -44,7 +45,8 @@ impl Fixture {
     fn hit(&self, answer: &Answered, id: u32, version: u32) -> Hit {
         let mut vector = Vec::new();
         self.data.vector(answer.key(id, version), &mut vector);
-        Hit { id, version, distance: METRIC.distance(&answer.query.vector, &vector).into() }
+        let text = self.data.text(answer.key(id, version)).map(Fingerprint::from);
+        Hit { id, version, text, distance: METRIC.distance(&answer.query.vector, &vector).into() }
     }
 
     fn write(&mut self, id: u32, deletes: bool, begun: u64, fate: Fate) {
@@ -63,6 +65,16 @@ impl Fixture {
 
     fn recall(&self, answer: &Answered) -> Option<f64> {
         recall::recalls(&self.data, METRIC, &self.ledger, &[answer])[0]
+    }
+}
+
+#[test]
+fn text_that_is_missing_or_of_another_version_is_wrong() {
+    let fixture = Fixture::new();
+    let mut answer = fixture.showing(7, Some(0));
+    for text in [None, fixture.hit(&answer, 7, 1).text] {
+        answer.hits[0].text = text;
+        assert_eq!(fixture.check(&answer), Err(Wrong::Text { id: 7 }));
     }
 }
 

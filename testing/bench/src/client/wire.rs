@@ -30,6 +30,8 @@ pub struct Wire {
     pub prefix: String,
     pub metric: Metric,
     pub encoding: Encoding,
+    /// Whether queries ask for each row's text.
+    pub returns_text: bool,
 }
 
 impl Wire {
@@ -44,7 +46,9 @@ impl Wire {
     /// A query for the rows that follow the first `offset`.
     pub fn page(&self, query: &Query, offset: usize) -> Vec<u8> {
         let mut body = Vec::with_capacity(OVERHEAD_BYTES + 6 * query.vector.len());
-        body.extend_from_slice(br#"{"include_attributes":["version"],"rank_by":["vector","ANN","#);
+        let text = if self.returns_text { r#","text""# } else { "" };
+        put(&mut body, format_args!(r#"{{"include_attributes":["version"{text}],"#));
+        body.extend_from_slice(br#""rank_by":["vector","ANN","#);
         self.put_vector(&mut body, &query.vector);
         put(&mut body, format_args!(r#"],"top_k":{}"#, query.top_k));
         if offset > 0 {
@@ -60,11 +64,17 @@ impl Wire {
     pub fn write(&self, data: &Dataset, namespace: usize, changes: &[Change]) -> Vec<u8> {
         let mut body = Vec::with_capacity(changes.len() * (OVERHEAD_BYTES + 6 * data.dimensions()));
         put(&mut body, format_args!(r#"{{"distance_metric":"{}""#, self.metric.wire_name()));
+        if data.has_text() {
+            body.extend_from_slice(br#","schema":{"text":{"type":"string","filterable":false}}"#);
+        }
         let mut vector = Vec::new();
         let mut opening = r#","upsert_rows":["#;
         for &Change { id, version, .. } in changes.iter().filter(|change| !change.deletes) {
             let key = RowKey { namespace, id, version };
             put(&mut body, format_args!(r#"{opening}{{"id":{id},"version":{version},"#));
+            if let Some(text) = data.text(key) {
+                put(&mut body, format_args!(r#""text":"{text}","#));
+            }
             put(&mut body, format_args!(r#"{},"vector":"#, data.attributes(key)));
             data.vector(key, &mut vector);
             self.put_vector(&mut body, &vector);

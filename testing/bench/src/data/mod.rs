@@ -10,6 +10,7 @@ mod generated;
 pub mod hard;
 pub mod layout;
 pub mod metric;
+mod text;
 
 use std::path::PathBuf;
 
@@ -24,6 +25,7 @@ use file::FileVectors;
 use filter::FarTopics;
 use generated::Topics;
 use hard::{Copies, Shape, Shaped};
+use text::Vocabulary;
 
 /// Every vector belongs to one of this many regions of the space, named by a `u8`.
 pub const TOPICS: usize = 256;
@@ -49,17 +51,23 @@ pub enum Source {
     Shaped { dimensions: usize, shape: Shape },
     /// Another source, some of whose rows are repeated in place of the others.
     Copied { originals: Box<Source>, copies: Copies },
+    /// Another source, each of whose rows also has about a kilobyte of text.
+    WithText(Box<Source>),
 }
 
 impl Source {
     /// The same source with these copies, in place of any that it had.
     pub fn copied(self, copies: Copies) -> Self {
+        if let Self::WithText(source) = self {
+            return Self::WithText(source.copied(copies).into());
+        }
         Self::Copied { originals: Box::new(self.originals().clone()), copies }
     }
 
     fn originals(&self) -> &Self {
         match self {
             Self::Copied { originals, .. } => originals,
+            Self::WithText(source) => source.originals(),
             source => source,
         }
     }
@@ -99,7 +107,9 @@ impl Vectors {
                     [(); 2].map(|()| normals(dimensions, (dimensions as f32).powf(-0.5), rng));
                 Self::Shaped(Shaped { shape, topics: Topics::new(dimensions, rng), offsets })
             }
-            Source::Copied { ref originals, .. } => Self::new(originals, rng)?,
+            Source::Copied { ref originals, .. } | Source::WithText(ref originals) => {
+                Self::new(originals, rng)?
+            }
         })
     }
 }
@@ -113,11 +123,16 @@ pub struct Dataset {
     sizes: Vec<u32>,
     noise: Noise,
     far_topics: FarTopics,
+    vocabulary: Option<Vocabulary>,
 }
 
 impl Dataset {
     pub fn new(source: &Source, sizes: Vec<u32>, seed: u64) -> Result<Self> {
         let mut rng = SmallRng::seed_from_u64(seed);
+        if let Source::WithText(source) = source {
+            let vocabulary = Some(Vocabulary::new(&mut rng));
+            return Ok(Self { vocabulary, ..Self::new(source, sizes, seed)? });
+        }
         let vectors = Vectors::new(source, &mut rng)?;
         let copies = match source {
             Source::Copied { copies, .. } => Some(*copies),
@@ -130,7 +145,8 @@ impl Dataset {
             Vectors::Gaussian { .. } => generated::orthants(),
             Vectors::File(file) => file.centres().to_vec(),
         });
-        Ok(Self { seed, vectors, copies, sizes, noise: Noise::new(&mut rng), far_topics })
+        let noise = Noise::new(&mut rng);
+        Ok(Self { seed, vectors, copies, sizes, noise, far_topics, vocabulary: None })
     }
 
     pub fn dimensions(&self) -> usize {
@@ -170,6 +186,15 @@ impl Dataset {
             _ => u32::from(topic / 8),
         };
         Attributes::draw(topic, source, &mut draws)
+    }
+
+    pub fn has_text(&self) -> bool {
+        self.vocabulary.is_some()
+    }
+
+    /// The row's text, if rows have any. It needs no escaping in JSON.
+    pub fn text(&self, key: RowKey) -> Option<String> {
+        Some(self.vocabulary.as_ref()?.passage(&mut self.draws(key).fork().fork()))
     }
 
     /// Replaces `vector` with the row's.

@@ -20,7 +20,10 @@ use crate::data::filter::CLASSES;
 use crate::load::Work;
 use crate::load::observations::{Descriptions, Observations, Purpose, Record, Stratum};
 use crate::target::Target;
+pub use plot::{Chart, Line};
 use tally::{Histogram, Tally};
+
+const PROBES: &str = "freshness probes";
 
 /// Named numbers, in the order they are shown. A quantile that fell among misses has no value.
 pub type Figures = Vec<(String, Option<f64>)>;
@@ -37,6 +40,12 @@ pub struct Report {
     pub recall: Vec<recall::RecallRow>,
     /// What concerns no single run.
     pub figures: Figures,
+    /// Plots that the scenario has made up of its runs.
+    #[serde(default)]
+    pub charts: Vec<Chart>,
+    /// Whether the text gives a line to each run, because the figures say what matters.
+    #[serde(default)]
+    pub is_brief: bool,
 }
 
 /// One stretch of load.
@@ -121,7 +130,7 @@ impl Series {
 
 impl Run {
     /// Sums up a run, and computes the recall of its samples by brute force.
-    pub fn new(name: &str, seen: &Observations, target: &Target) -> Self {
+    pub fn new(name: &str, seen: &Observations, target: &Target, recall_samples: usize) -> Self {
         let mut series = Vec::new();
         let is_queries = |(_, work): &&(_, Work)| matches!(work, Work::Queries { .. });
         if seen.streams.iter().filter(is_queries).count() > 1 {
@@ -132,7 +141,7 @@ impl Run {
                 usize::from(record.stream) == index && record.purpose != Purpose::Probe
             }));
         }
-        series.push(Series::new("freshness probes", seen, |it| it.purpose == Purpose::Probe));
+        series.push(Series::new(PROBES, seen, |it| it.purpose == Purpose::Probe));
         let mut lateness = Histogram::default();
         seen.records.iter().for_each(|record| lateness.add(record.lateness));
         let in_time =
@@ -142,7 +151,7 @@ impl Run {
             name: name.to_owned(),
             seconds: clock::seconds(seen.span.end - seen.span.start),
             series,
-            classes: classes(seen, target),
+            classes: classes(seen, target, recall_samples),
             lateness,
             misses: seen.misses.clone(),
             wrong_answers: seen.wrong_answers.clone(),
@@ -152,6 +161,24 @@ impl Run {
 
     pub fn note(&mut self, name: impl Into<String>, value: impl Into<Option<f64>>) {
         self.figures.push((name.into(), value.into()));
+    }
+
+    /// The value of the figure that was noted under this name.
+    pub fn figure(&self, name: &str) -> Option<f64> {
+        self.figures.iter().find(|figure| figure.0 == name)?.1
+    }
+
+    /// The mean recall of each class of filter that was sampled, over all namespaces.
+    pub fn recalls(&self) -> impl Iterator<Item = f64> {
+        self.classes.iter().filter_map(|class| {
+            let mut recall = class.hot_recall;
+            recall.absorb(class.other_recall);
+            recall.value()
+        })
+    }
+
+    pub fn probes_answered(&self) -> u64 {
+        self.series.iter().filter(|it| it.name == PROBES).map(|it| it.total.answered()).sum()
     }
 
     /// Every scheduled query.
@@ -189,7 +216,7 @@ impl Run {
     }
 }
 
-fn classes(seen: &Observations, target: &Target) -> Vec<Class> {
+fn classes(seen: &Observations, target: &Target, recall_samples: usize) -> Vec<Class> {
     let class = |name: &str| Class {
         name: name.to_owned(),
         queries: Tally::default(),
@@ -202,7 +229,7 @@ fn classes(seen: &Observations, target: &Target) -> Vec<Class> {
             classes[usize::from(class)].queries.add(record);
         }
     }
-    for (stratum, mean) in sampled_recalls(seen, target) {
+    for (stratum, mean) in sampled_recalls(seen, target, recall_samples) {
         let class = &mut classes[usize::from(stratum.class)];
         let recall = if stratum.is_hot { &mut class.hot_recall } else { &mut class.other_recall };
         recall.absorb(Mean { mean, samples: 1 });
@@ -210,10 +237,10 @@ fn classes(seen: &Observations, target: &Target) -> Vec<Class> {
     classes
 }
 
-fn sampled_recalls(seen: &Observations, target: &Target) -> Vec<(Stratum, f64)> {
+fn sampled_recalls(seen: &Observations, target: &Target, limit: usize) -> Vec<(Stratum, f64)> {
     let mut by_namespace: BTreeMap<usize, (Vec<Stratum>, Vec<&Answered>)> = BTreeMap::new();
     for (stratum, sample) in &seen.samples {
-        for answer in &sample.answers {
+        for answer in sample.answers.iter().take(limit) {
             by_namespace.entry(answer.query.namespace).or_default().extend([(*stratum, answer)]);
         }
     }

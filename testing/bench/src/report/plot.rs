@@ -1,9 +1,12 @@
-//! SVG plots: latency over time for each run, and latency against load across runs.
+//! SVG plots: latency over time for each run, latency against load across runs, and a
+//! scenario's own charts.
 
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::Result;
 use plotters::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::tally::Tally;
 use super::{Report, Run};
@@ -22,31 +25,52 @@ const COLOURS: [RGBColor; 7] = [
     RGBColor(90, 90, 90),
 ];
 
-struct Line {
-    name: String,
-    points: Vec<(f64, f64)>,
+#[derive(Serialize, Deserialize)]
+pub struct Line {
+    pub name: String,
+    pub points: Vec<(f64, f64)>,
+}
+
+/// Lines over a linear horizontal axis and a logarithmic vertical one.
+#[derive(Serialize, Deserialize)]
+pub struct Chart {
+    pub title: String,
+    /// The labels of the two axes.
+    pub across: String,
+    pub up: String,
+    /// The vertical axis. Points beyond it are drawn at its ends.
+    pub heights: Range<f64>,
+    pub lines: Vec<Line>,
+}
+
+impl Chart {
+    pub fn of_latency(title: &str, across: &str, lines: Vec<Line>) -> Self {
+        let up = "milliseconds (misses are drawn at the top)".into();
+        Self { title: title.into(), across: across.into(), up, heights: LOWEST_MS..MISS_MS, lines }
+    }
 }
 
 pub fn draw_all(report: &Report, directory: &Path) -> Result<()> {
     for run in &report.runs {
-        let file = run.name.replace(|character: char| !character.is_ascii_alphanumeric(), "-");
         let title = format!("{}: p99 of each second", run.name);
-        draw(&directory.join(format!("{file}.svg")), &title, "seconds", over_time(run))?;
+        draw(directory, &run.name, &Chart::of_latency(&title, "seconds", over_time(run)))?;
     }
+    report.charts.iter().try_for_each(|chart| draw(directory, &chart.title, chart))?;
     let lines = against_load(&report.runs);
     let spans_a_range = |line: &Line| match &line.points[..] {
         [first, .., last] => last.0 > 1.2 * first.0,
         _ => false,
     };
     if lines.iter().any(spans_a_range) {
-        let path = directory.join("latency-against-load.svg");
-        draw(&path, "Query latency against load", "queries offered a second", lines)?;
+        let chart =
+            Chart::of_latency("Query latency against load", "queries offered a second", lines);
+        draw(directory, "latency-against-load", &chart)?;
     }
     Ok(())
 }
 
 fn height(tally: &Tally, quantile: f64) -> f64 {
-    tally.quantile_ms(quantile).unwrap_or(MISS_MS).max(LOWEST_MS)
+    tally.quantile_ms(quantile).unwrap_or(MISS_MS)
 }
 
 fn over_time(run: &Run) -> Vec<Line> {
@@ -70,29 +94,33 @@ fn against_load(runs: &[Run]) -> Vec<Line> {
     super::summary::QUANTILES[..3].iter().map(line).collect()
 }
 
-fn draw(path: &Path, title: &str, across: &str, lines: Vec<Line>) -> Result<()> {
+fn draw(directory: &Path, name: &str, chart: &Chart) -> Result<()> {
+    let Chart { title, across, up, heights, lines } = chart;
+    let file = name.replace(|character: char| !character.is_ascii_alphanumeric(), "-");
+    let path = directory.join(format!("{file}.svg"));
     let width = lines.iter().flat_map(|line| &line.points).map(|point| point.0).fold(1.0, f64::max);
-    let canvas = SVGBackend::new(path, SIZE).into_drawing_area();
+    let canvas = SVGBackend::new(&path, SIZE).into_drawing_area();
     canvas.fill(&WHITE)?;
     let mut chart = ChartBuilder::on(&canvas)
         .caption(title, ("sans-serif", 20))
         .margin(16)
         .x_label_area_size(40)
         .y_label_area_size(60)
-        .build_cartesian_2d(0.0..width, (LOWEST_MS..1.5 * MISS_MS).log_scale())?;
+        .build_cartesian_2d(0.0..width, (heights.start..1.5 * heights.end).log_scale())?;
     chart
         .configure_mesh()
         .max_light_lines(0)
         .x_desc(across)
-        .y_desc("milliseconds (misses are drawn at the top)")
+        .y_desc(up)
         .x_label_formatter(&|value| format!("{value}"))
-        .y_label_formatter(&|value| format!("{}", (value * 10.0).round() / 10.0))
+        .y_label_formatter(&|value| format!("{}", (value * 1000.0).round() / 1000.0))
         .draw()?;
-    for (line, colour) in lines.into_iter().zip(COLOURS.iter().cycle()) {
+    for (line, colour) in lines.iter().zip(COLOURS.iter().cycle()) {
         let style = colour.stroke_width(2);
+        let points = line.points.iter().map(|(x, y)| (*x, y.clamp(heights.start, heights.end)));
         chart
-            .draw_series(LineSeries::new(line.points, style))?
-            .label(line.name)
+            .draw_series(LineSeries::new(points, style))?
+            .label(&line.name)
             .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
     }
     let mut legend = chart.configure_series_labels();

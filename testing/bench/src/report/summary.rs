@@ -10,6 +10,16 @@ pub const QUANTILES: [(&str, f64); 4] =
 
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        if self.is_brief {
+            write_header(out, "queries of each run")?;
+            for run in &self.runs {
+                run.write_row(out, &run.name, &run.queries())?;
+                run.write_troubles(out)?;
+            }
+            let wrong: u64 = self.runs.iter().map(|run| run.wrong_answers.total()).sum();
+            writeln!(out, "wrong answers: {wrong}\n")?;
+            return write_figures(out, &self.figures);
+        }
         if let [run] = &self.runs[..] {
             write_classes(out, run)?;
         }
@@ -22,18 +32,11 @@ impl Display for Report {
 impl Display for Run {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(out, "\n== {}, {:.0} s", self.name, self.seconds)?;
-        write!(out, "{:<20}{:>10}{:>10}{:>9}", "", "offered/s", "done/s", "missed")?;
-        QUANTILES.iter().try_for_each(|(name, _)| write!(out, "{name:>6} ms"))?;
-        writeln!(out, "{:>9}", "rows/s")?;
+        write_header(out, "")?;
         for series in self.series.iter().filter(|series| series.total.offered > 0) {
             self.write_row(out, &series.name, &series.total)?;
         }
-        for (description, count) in &self.misses.0 {
-            writeln!(out, "missed {count}: {description}")?;
-        }
-        for (description, count) in &self.wrong_answers.0 {
-            writeln!(out, "WRONG {count}: {description}")?;
-        }
+        self.write_troubles(out)?;
         self.write_lowest_recall(out, "hot", |class| class.hot_recall)?;
         self.write_lowest_recall(out, "other", |class| class.other_recall)?;
         let [median, tail] =
@@ -45,6 +48,16 @@ impl Display for Run {
 }
 
 impl Run {
+    fn write_troubles(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        for (description, count) in &self.misses.0 {
+            writeln!(out, "missed {count}: {description}")?;
+        }
+        for (description, count) in &self.wrong_answers.0 {
+            writeln!(out, "WRONG {count}: {description}")?;
+        }
+        Ok(())
+    }
+
     fn write_row(&self, out: &mut Formatter<'_>, name: &str, tally: &Tally) -> fmt::Result {
         let [offered, done] = [tally.offered, tally.answered()].map(|count| self.per_second(count));
         write!(out, "{name:<20}{offered:>10.0}{done:>10.0}{:>9}", tally.missed())?;
@@ -67,6 +80,12 @@ impl Run {
         let (name, samples) = (&class.name, recall(class).samples);
         writeln!(out, "lowest {namespaces} recall: {lowest:.3} ({name}, {samples} samples)")
     }
+}
+
+fn write_header(out: &mut Formatter<'_>, label: &str) -> fmt::Result {
+    write!(out, "{label:<20}{:>10}{:>10}{:>9}", "offered/s", "done/s", "missed")?;
+    QUANTILES.iter().try_for_each(|(name, _)| write!(out, "{name:>6} ms"))?;
+    writeln!(out, "{:>9}", "rows/s")
 }
 
 fn write_classes(out: &mut Formatter<'_>, run: &Run) -> fmt::Result {

@@ -1,6 +1,7 @@
 //! Nodes and the bucket failing, coming and going under load.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::client::nodes::resolve;
 use crate::clock::{self, Micros, SECOND};
+use crate::load::Stream;
 use crate::load::bulk::Bulk;
 use crate::load::observations::{Outcome, Record};
 use crate::plan::Plan;
@@ -66,6 +68,18 @@ pub async fn failover(session: &mut Session) -> Result<()> {
         }
         Bulk::new(target.clone()).await_indexing().await?;
     }
+    Ok(())
+}
+
+/// Kills the hot namespace's owner under `streams`, and adds the run to the report.
+pub async fn kill_hot_owner(
+    session: &mut Session,
+    target: &Arc<Target>,
+    streams: Vec<Stream>,
+) -> Result<()> {
+    let cluster = session.cluster()?;
+    let event = fail(&cluster, target, Fault::Kill, |node, owners| owners[0] == node.name());
+    describe(session.measure_during("failover", target, streams, event).await?);
     Ok(())
 }
 

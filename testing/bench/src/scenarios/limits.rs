@@ -1,4 +1,4 @@
-//! What a node's memory and the bucket come to under pressure.
+//! What the bucket comes to hold under constant overwriting.
 
 use std::time::Duration;
 
@@ -11,29 +11,11 @@ use crate::load::{Popularity, Stream, Work};
 use crate::plan::Plan;
 use crate::session::Session;
 
-/// With the 64 MiB that queries may pin, these add up to 384 MiB of memory.
-const SMALL_NODE: &str = "--cache-memory 256MiB --backlog-limit 32MiB --node-backlog-limit 32MiB \
-    --body-memory 32MiB --cache-disk 3GiB --threads 4 --grace 3000";
-
 /// An hour passes in three minutes, so the grace period is a twentieth of its default too.
 const SPED_UP_NODE: &str = "--grace 1500";
 const SPACE_POLL: Duration = Duration::from_millis(500);
 /// Long enough for the merge that follows the last write, and for its inputs to be collected.
 const SETTLING: Duration = Duration::from_secs(20);
-
-pub fn beyond_memory_plan() -> Plan {
-    Plan {
-        nodes: 1,
-        indexers: 1,
-        node_flags: SMALL_NODE,
-        namespaces: 4,
-        rows: 2_200_000,
-        query_rate: 100.0,
-        write_rate: 400.0,
-        seconds: 30.0,
-        ..Plan::HEADLINE
-    }
-}
 
 /// In real time, 200 rows a second: every row is overwritten 14 times in the hour.
 pub fn space_plan() -> Plan {

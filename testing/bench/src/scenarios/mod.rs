@@ -1,5 +1,6 @@
 //! The benchmarks: for each, its sizes and the story it tells.
 
+mod caches;
 mod capacity;
 mod churn;
 mod cold;
@@ -32,8 +33,14 @@ pub enum Scenario {
     Churn,
     /// Full write load while the indexers are paused, and the draining afterwards.
     StalledIndexers,
-    /// Queries and writes on one node, over four times the data that its memory cache holds.
+    /// One node with memory for 10% and for 5% of its data: what a query costs, and the highest rate.
     BeyondMemory,
+    /// Writes to one namespace turn the cache disk over five times. The others should not notice.
+    Turnover,
+    /// A cache disk for a quarter of the data, other sizes, and a failover onto a full node.
+    SmallDisk,
+    /// The first query and the first write to namespaces of 130,000 rows and of a million.
+    FirstQuery,
     /// What the bucket holds during and after an hour's worth of overwrites, sped up.
     Space,
     /// The headline, then the same with twelve times the rows offered to the hot namespace.
@@ -77,7 +84,10 @@ impl Scenario {
             Self::Recall => recall::plan(),
             Self::Churn => churn::plan(),
             Self::StalledIndexers => Plan { seconds: 90.0, ..Plan::one_namespace(200_000) },
-            Self::BeyondMemory => limits::beyond_memory_plan(),
+            Self::BeyondMemory => caches::PLAN,
+            Self::Turnover => caches::turnover::PLAN,
+            Self::SmallDisk => caches::small_disk::PLAN,
+            Self::FirstQuery => caches::first_query::PLAN,
             Self::Space => limits::space_plan(),
             Self::Surge | Self::Handover => Plan { seconds: 30.0, ..headline },
             Self::Sweep | Self::Overload => Plan { seconds: 10.0, ..headline },
@@ -99,8 +109,11 @@ impl Scenario {
             | Self::Headline768
             | Self::Hot768
             | Self::Writes
-            | Self::BeyondMemory
             | Self::LargeNamespace => ingestion::steady(session).await,
+            Self::BeyondMemory => caches::beyond_memory::play(session).await,
+            Self::Turnover => caches::turnover::play(session).await,
+            Self::SmallDisk => caches::small_disk::play(session).await,
+            Self::FirstQuery => caches::first_query::play(session).await,
             Self::Recall => recall::hard_data(session).await,
             Self::Churn => churn::matrix(session).await,
             Self::StalledIndexers => ingestion::stalled_indexers(session).await,
