@@ -1,13 +1,12 @@
 //! The async shell around synchronous work on segments: run it, fetch what it lacked, run it again.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_cache::Fetched;
-use freshet_format::{BlockRef, ObjectId, ReadError, Reader};
+use freshet_format::{BlockRef, ReadError, Reader};
 use freshet_host::Lane;
 use freshet_model::{Error, Name};
-use freshet_search::{Segment, SegmentInfo};
+use freshet_search::{Purpose, Segment, SegmentInfo, ranges_to_open};
 use freshet_storage::errors::{damaged, unreadable};
 use freshet_storage::paths::{self, Part};
 use futures::future::try_join_all;
@@ -15,13 +14,6 @@ use futures::future::try_join_all;
 use crate::context::Context;
 use crate::failure::fetch_failed;
 use crate::pins::Charge;
-
-/// Segments up to this much in all are read whole when opened: it takes the same one round trip,
-/// and saves the first query two more. Enough for 10,000 rows of 768 dimensions.
-const WHOLE_READ_BYTES: u64 = 48 << 20;
-/// The oldest segment is most of a small namespace, so up to this size it is read whole even if
-/// the newer ones have used up that allowance.
-const WHOLE_OLDEST_BYTES: u64 = 40 << 20;
 
 /// Every round fetches something new, so only a scan of terabytes could come near this.
 const MAX_ROUNDS: usize = 1 << 20;
@@ -65,10 +57,11 @@ impl<'a> Loader<'a> {
     pub async fn open<T: Send + 'static>(
         &mut self,
         segments: &[SegmentInfo],
+        purpose: Purpose,
         mut step: impl FnMut(Vec<Arc<Segment>>, &Reader) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
         let (cache, name) = (&self.context.cache, self.name);
-        let ranges = ranges_to_open(segments, WHOLE_READ_BYTES.min(cache.memory_bytes() / 8));
+        let ranges = ranges_to_open(segments, purpose, cache.memory_bytes() / 8);
         let fetches = ranges.into_iter().map(|(object, range)| async move {
             let key = Part::Segment(object).key(name);
             cache.fetch_range(&key, object, range).await.map_err(|error| fetch_failed(&key, error))
@@ -196,51 +189,5 @@ impl<'a> Loader<'a> {
             reader.pin(blocks);
         }
         Ok(())
-    }
-}
-
-/// What to read of `segments`, which come oldest first: all of those that fit in `allowance_bytes`,
-/// and the fronts of the others.
-fn ranges_to_open(
-    segments: &[SegmentInfo],
-    mut allowance_bytes: u64,
-) -> Vec<(ObjectId, Range<u64>)> {
-    let mut ranges = Vec::new();
-    for (index, info) in segments.iter().enumerate().rev() {
-        if info.bytes <= allowance_bytes || (index == 0 && info.bytes <= WHOLE_OLDEST_BYTES) {
-            allowance_bytes = allowance_bytes.saturating_sub(info.bytes);
-            ranges.push((info.object, 0..info.bytes));
-        } else {
-            ranges.extend(info.front.iter().map(|range| (info.object, range.clone())));
-        }
-    }
-    ranges
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The MiB that opening reads of each segment, given their sizes in MiB and fronts of 1 MiB.
-    fn mebibytes_read(sizes: &[u64]) -> Vec<u64> {
-        let segment = |size: &u64| SegmentInfo {
-            object: ObjectId(0),
-            contents: ObjectId(0),
-            bytes: size << 20,
-            rows: 1,
-            tombstones: 0,
-            index_offset: 0,
-            directory: BlockRef { offset: 0, payload_bytes: 0 },
-            front: Vec::from_iter(std::iter::once(0..1 << 20)),
-            unknown: Default::default(),
-        };
-        let ranges = ranges_to_open(&Vec::from_iter(sizes.iter().map(segment)), WHOLE_READ_BYTES);
-        ranges.iter().rev().map(|(_, range)| range.end >> 20).collect()
-    }
-
-    #[test]
-    fn beyond_the_allowance_only_a_small_oldest_segment_is_read_whole() {
-        assert_eq!(mebibytes_read(&[39, 35, 30, 10]), [39, 1, 30, 10]);
-        assert_eq!(mebibytes_read(&[500, 35, 30, 10]), [1, 1, 30, 10]);
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use freshet_format::Damaged;
 use freshet_host::{Instant, Lane};
 use freshet_model::{Document, Error, Id, Name, Schema};
-use freshet_search::{Chunk, Segment, Snapshot};
+use freshet_search::{Chunk, Purpose, Segment, Snapshot};
 use freshet_storage::errors::{damaged, not_found};
 use freshet_storage::head::{Contents, Head};
 use freshet_storage::log::{Entry, Logged};
@@ -115,11 +115,17 @@ impl Documents {
 
 impl Live {
     /// The documents in a head's segments.
-    pub async fn open(context: &Context, name: &Name, contents: &Contents) -> Result<Self, Error> {
+    pub async fn open(
+        context: &Context,
+        name: &Name,
+        contents: &Contents,
+        purpose: Purpose,
+    ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at } = contents.clone();
         let mut loader = Loader::new(context, name);
-        let opened = loader
-            .open(&segments, move |opened, reader| Snapshot::open(schema.clone(), opened, reader));
+        let opened = loader.open(&segments, purpose, move |opened, reader| {
+            Snapshot::open(schema.clone(), opened, reader)
+        });
         Ok(Self { snapshot: opened.await?, created_at, updated_at })
     }
 
@@ -193,9 +199,10 @@ impl State {
         context: &Context,
         name: &Name,
         head: &Head,
+        purpose: Purpose,
     ) -> Result<Option<Live>, Error> {
         let Some(contents) = &head.contents else { return Ok(None) };
-        Live::open(context, name, contents).await.map(Some)
+        Live::open(context, name, contents, purpose).await.map(Some)
     }
 
     /// The state at the start of `head`'s epoch: its segments followed by the whole log.

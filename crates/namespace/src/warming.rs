@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use freshet_host::{Instant, Lane};
 use freshet_model::{Error, Name};
-use freshet_search::{Segment, SegmentInfo};
+use freshet_search::{Purpose, Segment, SegmentInfo};
 use parking_lot::Mutex;
 
 use crate::context::{Context, MAX_PREFETCH_OPENING_BYTES};
@@ -62,7 +62,7 @@ pub(crate) async fn prefetch(
     let bytes = segments.iter().map(|info| info.bytes).fold(0, u64::saturating_add);
     let bytes = bytes.min(MAX_PREFETCH_OPENING_BYTES.into()) as u32;
     let turn = context.prefetch_bytes.acquire_many(bytes).await;
-    let opened = loader.open(segments, |opened, _| Ok(opened)).await?;
+    let opened = loader.open(segments, Purpose::Query, |opened, _| Ok(opened)).await?;
     drop(turn);
     loader.warm(&opened).await?;
     Ok(opened)
@@ -88,7 +88,8 @@ pub(crate) async fn load_built(
 ) -> Result<Arc<Segment>, Error> {
     context.cache.hold_back(info.contents, info.bytes);
     let mut loader = Loader::new(context, name);
-    let segment = loader.open(&[info], |mut opened, _| Ok(opened.remove(0))).await?;
+    let segment =
+        loader.open(&[info], Purpose::Query, |mut opened, _| Ok(opened.remove(0))).await?;
     let claimed_bytes = match predecessor()? {
         Predecessor::Unused => 0,
         Predecessor::Tail => u64::MAX,

@@ -19,6 +19,7 @@ use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{Context, Failure, Owner, Replica, no_longer_owner};
+use freshet_search::Purpose;
 use freshet_storage::errors::{not_found, unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::log::Replay;
@@ -119,13 +120,17 @@ pub(crate) async fn take(
     replica: Replica,
     found: Option<SavedHead>,
     Claim { me, quarantine_ends }: Claim,
+    purpose: Purpose,
     preview: oneshot::Sender<Replica>,
 ) -> Result<Owner, Error> {
     let (context, name) = (replica.context(), replica.name());
     let (found, expected) =
         found.map_or((Head::unwritten(), None), |saved| (saved.head, Some(saved.tag)));
     let head = found.revised(context.host.random()).claimed_by(me);
-    let (tag, state) = swap_and_load(context, name, (&found, expected), &head, preview).await?;
+    // A namespace that was not released was in use, and its queries will follow.
+    let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
+    let (tag, state) =
+        swap_and_load(context, name, (&found, expected), &head, purpose, preview).await?;
     tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
     if planted("early-release") {
         crate::planted::release_if_unwanted(context, name, &head, &tag, quarantine_ends).await?;
@@ -148,6 +153,7 @@ async fn swap_and_load(
     name: &Name,
     (found, expected): (&Head, Option<Tag>),
     head: &Head,
+    purpose: Purpose,
     preview: oneshot::Sender<Replica>,
 ) -> Result<(Tag, State), Error> {
     let Context { host, bucket, .. } = &**context;
@@ -166,7 +172,7 @@ async fn swap_and_load(
         Ok::<_, Error>((tag, replay.seal_all(host, bucket, name).await?))
     };
     let segments = async {
-        let indexed = State::load_segments(context, name, head).await;
+        let indexed = State::load_segments(context, name, head, purpose).await;
         if let (Ok(Some(live)), true) = (&indexed, found.has_open_log()) {
             let state = State::replay(context, name, head, Some(live.clone()), vec![]).await?;
             let _ = preview.send(Replica::new(context.clone(), name.clone()).with_state(state));

@@ -11,7 +11,7 @@ use freshet_host::planted;
 use freshet_model::{Affected, Error, Name, WriteOutcome};
 use freshet_namespace::state::{Documents, Live, State, TailEntry};
 use freshet_namespace::{Call, Failure, Identity, Owner, Replacement, no_longer_owner};
-use freshet_search::SegmentInfo;
+use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::Contents;
 use freshet_storage::indexer::Indexer;
@@ -69,7 +69,8 @@ pub(crate) async fn copy(
     identity: Identity,
 ) -> Result<WriteOutcome, Failure> {
     let (context, name) = (&registry.context, &call.name);
-    let intent = Intent { may_claim: call.may_claim, creation: Creation::Always };
+    let intent =
+        Intent { may_claim: call.may_claim, creation: Creation::Always, ..Intent::default() };
     let owned = registry.open(name, intent, call.deadline).await?;
     let owner = &owned.owner;
     let _in_use = owner.replica().usage().begin_long_request();
@@ -122,10 +123,8 @@ async fn build(
     let built = products.iter().filter_map(|product| product.segment.as_ref());
     let segments: Vec<SegmentInfo> = built.map(|segment| segment.info().clone()).collect();
     let now = context.host.wall_time();
-    let live =
-        Live::open(context, name, &Contents { schema, segments, created_at: now, updated_at: now })
-            .await
-            .map_err(overtaken)?;
+    let contents = Contents { schema, segments, created_at: now, updated_at: now };
+    let live = Live::open(context, name, &contents, Purpose::Write).await.map_err(overtaken)?;
     let upserted = Some(Affected { rows: size.rows, ids: Vec::new() });
     Ok(Replacement {
         documents: Documents::Live(live),

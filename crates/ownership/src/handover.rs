@@ -18,6 +18,7 @@ use freshet_cluster::Incarnation;
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{Ending, Owner, no_longer_owner};
+use freshet_search::Purpose;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::log::{read_entries, seal};
@@ -78,7 +79,7 @@ pub(crate) async fn prepare(
     }
     let entries = read_entries(host, &context.bucket, name, tail);
     let (indexed, entries) =
-        futures::try_join!(State::load_segments(context, name, &head), entries)?;
+        futures::try_join!(State::load_segments(context, name, &head, Purpose::Query), entries)?;
     let log = entries.into_iter().map(Ok).collect();
     let state = State::replay(context, name, &head, indexed, log).await?;
     let replica = registry.standbys.take(context, name).with_state(state);

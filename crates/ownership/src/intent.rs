@@ -4,12 +4,15 @@
 //! for a request that will create it. Otherwise every typing mistake would stay in the bucket.
 
 use freshet_namespace::FirstBinding;
+use freshet_search::Purpose;
 
 #[derive(Clone, Default)]
 pub(crate) struct Intent {
     /// Placement chose this node.
     pub may_claim: bool,
     pub creation: Creation,
+    /// What is worth reading beside the claim.
+    pub purpose: Purpose,
 }
 
 /// Whether a namespace that does not exist is worth owning.
@@ -25,7 +28,7 @@ pub(crate) enum Creation {
 impl Intent {
     /// For a request that needs the namespace to exist already.
     pub fn existing(may_claim: bool) -> Self {
-        Self { may_claim, creation: Creation::Never }
+        Self { may_claim, ..Self::default() }
     }
 
     pub async fn may_create(&self) -> bool {
@@ -40,6 +43,7 @@ impl Intent {
     /// to ask again if it turns out that only it would create the namespace.
     pub fn join(&mut self, other: &Self) {
         self.may_claim |= other.may_claim;
+        self.purpose = self.purpose.max(other.purpose);
         if matches!(self.creation, Creation::Never) || matches!(other.creation, Creation::Always) {
             self.creation = other.creation.clone();
         }

@@ -13,6 +13,7 @@ use freshet_model::{Error, Metadata, Name, NamePage, QueryOutcome, Recall, Size,
 use freshet_namespace::{
     Call, Context, Failure, FirstBinding, Identity, Settings, no_longer_owner,
 };
+use freshet_search::Purpose;
 use freshet_storage::errors::unavailable;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::list;
@@ -91,8 +92,11 @@ impl Namespaces {
         call: &Call,
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
-        let answer =
-            async { self.open(call).await?.for_request().query(call, request, true).await };
+        let answer = async {
+            let intent = Intent { purpose: Purpose::Query, ..Intent::existing(call.may_claim) };
+            let owned = self.registry.open(&call.name, intent, call.deadline).await?;
+            owned.for_request().query(call, request, true).await
+        };
         // It goes on beside the real search, which then shares the reads that it has in flight.
         let rehearsal = async {
             if let Some(preview) = self.registry.preview(&call.name).await {
@@ -128,8 +132,9 @@ impl Namespaces {
     ) -> Result<WriteOutcome, Failure> {
         let host = self.registry.context.host.clone();
         let first = FirstBinding::new(host, call.name.clone(), request.clone());
-        let intent =
-            Intent { may_claim: call.may_claim, creation: Creation::ByWrite(first.clone()) };
+        let purpose = if request.reads_rows() { Purpose::Query } else { Purpose::Write };
+        let creation = Creation::ByWrite(first.clone());
+        let intent = Intent { may_claim: call.may_claim, creation, purpose };
         match self.registry.open(&call.name, intent, call.deadline).await {
             Ok(owned) => owned.for_request().write(call, request, identity, Some(first)).await,
             Err(Failure::Error(Error::NotFound(_))) => {

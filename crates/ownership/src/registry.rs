@@ -231,7 +231,8 @@ impl Registry {
         let claim = claim::decide(facts).into_claim(name)?;
         // What was prepared for a handover is out of date once we claim.
         self.prepared.cancel(name);
-        let owner = claim::take(self.standbys.take(context, name), found, claim, preview).await?;
+        let replica = self.standbys.take(context, name);
+        let owner = claim::take(replica, found, claim, intent.purpose, preview).await?;
         Ok(Arc::new(Owned::new(owner, false)))
     }
 

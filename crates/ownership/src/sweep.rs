@@ -135,7 +135,7 @@ impl Sweeper {
             host.sleep(MIN_PAUSE).await;
         }
         let deadline = host.now() + OPEN_LIMIT;
-        let intent = Intent { may_claim, creation: Creation::Always };
+        let intent = Intent { may_claim, creation: Creation::Always, ..Intent::default() };
         let owned = registry.open(name, intent, deadline).await?;
         let _visiting = owned.begin_visit();
         let (tenure, collector) = (owned.owner.tenure(), owned.owner.collector());

@@ -28,7 +28,9 @@ use std::ops::Range;
 use freshet_format::Round;
 pub use hidden::Hidden;
 pub use query::Search;
-pub use segment::{Built, Segment, SegmentInfo, check, fold, merge};
+pub use segment::{
+    Built, Front, Purpose, Segment, SegmentInfo, check, fold, merge, ranges_to_open,
+};
 pub use snapshot::Snapshot;
 pub use tail::Chunk;
 

@@ -51,6 +51,11 @@ pub struct Directory {
 }
 
 impl Directory {
+    /// The blocks of codes, which lie end to end and but for the last have one size.
+    pub fn code_blocks(&self) -> Vec<BlockRef> {
+        self.codes().blocks().collect()
+    }
+
     pub(crate) fn code_shape(&self) -> Shape {
         Shape::new(self.width, self.frame.center.len())
     }
@@ -162,12 +167,6 @@ impl Index {
     /// Its blocks, those that queries need most first.
     pub fn code_blocks(&self) -> Vec<BlockRef> {
         self.centroids.blocks().chain(self.codes.blocks()).collect()
-    }
-
-    /// Where the codes lie.
-    pub fn code_range(&self) -> Range<u64> {
-        let last = self.codes.block_of(self.rows.rows().saturating_sub(1));
-        self.codes.offset..last.map_or(self.codes.offset, |block| block.range().end)
     }
 
     /// One row's vector, as it was written.

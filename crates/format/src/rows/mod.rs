@@ -107,9 +107,11 @@ impl RowTable {
         (0..self.rows()).step_by(PAGE_ROWS as usize).map(|row| self.page_of(row))
     }
 
-    /// Notes that `row` is likely to be read two rounds from now, so that it can be located by then.
-    pub fn want_location(&self, row: u32, reader: &Reader) {
-        reader.want(self.object, self.page_of(row));
+    /// Notes that some of `rows` may be read two rounds from now, so that they can be located by then.
+    pub fn want_locations(&self, rows: Range<u32>, reader: &Reader) {
+        for row in (rows.start / PAGE_ROWS * PAGE_ROWS..rows.end).step_by(PAGE_ROWS as usize) {
+            reader.want(self.object, self.page_of(row));
+        }
     }
 
     /// One record of `row`.

@@ -70,6 +70,16 @@ impl WriteRequest {
         Ok(Self(operations))
     }
 
+    /// Whether applying it takes more than the ids of the rows that are already there.
+    pub fn reads_rows(&self) -> bool {
+        let operations = &self.0;
+        operations.patches.is_some()
+            || operations.patch_by_filter.is_some()
+            || operations.delete_by_filter.is_some()
+            || operations.upsert_condition.is_some()
+            || operations.delete_condition.is_some()
+    }
+
     /// Checks the write against `schema` (`None`: the namespace does not exist) and infers what it
     /// adds. `Ok(None)` means that it neither creates the namespace nor fails: the reply is then
     /// [`Self::empty_outcome`]. Borrowed, because a write is bound again if its owner changes.

@@ -62,8 +62,9 @@ pub(super) fn build(
     let table = write_rows(schema, in_order, &mut writer);
     let index_offset = writer.offset();
     let table = table.finish(&mut writer);
+    let ends = index_offset..writer.offset();
     index.iter_mut().for_each(|index| index.write_front(&mut writer));
-    let vector_front = index_offset..writer.offset();
+    let vector_front = ends.end..writer.offset();
     let tombstones = Dictionary::write(&Postings::new(tombstones), &mut writer)?;
     let ids = Postings::new(ids.into_iter().zip(row_numbers.iter().copied()).collect());
     let ids = Column::write(rows, &ids, None, &mut writer)?;
@@ -81,7 +82,7 @@ pub(super) fn build(
         tombstones: directory.tombstones.end().code,
         index_offset,
         directory: directory_block,
-        front: front::choose(&directory, vector_front, directory_block),
+        front: front::choose(&directory, ends, vector_front, directory_block),
         unknown: Unknown::NONE,
     };
     Ok(Some(Built { info, bytes: writer.finish() }))

@@ -1,50 +1,79 @@
-//! Chooses a segment's front: the bytes that a cold open fetches before it has read anything.
+//! Chooses a segment's front: the bytes that are worth fetching before anything has been read.
 //!
 //! The choice costs or saves round trips, and never changes an answer.
 
 use std::ops::Range;
 
-use freshet_format::BlockRef;
+use freshet_format::{BlockRef, Unknown};
+use serde::{Deserialize, Serialize};
 
 use super::Directory;
 
-/// A segment up to this size is fetched whole: in parallel parts, that beats two more rounds.
-const WHOLE_BYTES: u64 = 8 << 20;
-/// Larger segments get this much for each row, or [`WHOLE_BYTES`] if that is more.
-const BYTES_PER_ROW: u64 = 32;
+/// Apart from its codes, a front has this much for each row, or the least if that is more.
+const BYTES_PER_ROW: u64 = 64;
+const MIN_BUDGET_BYTES: u64 = 8 << 20;
 /// Each range is a request, and an entry in the head.
-const MOST_RANGES: usize = 8;
+const MAX_RANGES: usize = 8;
 
+/// Whole-block ranges of a segment's index part, which the head records so that
+/// [opening](super::ranges_to_open) can read them at once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Front {
+    /// The directory, and what it takes to find a row by its id.
+    pub for_writes: Vec<Range<u64>>,
+    /// Those, and what the first step of a typical query needs: centroids and filter indexes.
+    pub for_queries: Vec<Range<u64>>,
+    /// The codes, unless they are few enough to be among those.
+    pub codes: Range<u64>,
+    /// The size of each block of the codes but the last, so that they can be read in parts.
+    pub code_block_bytes: u32,
+    /// What a newer version added, to be written back as it was.
+    #[serde(flatten)]
+    pub unknown: Unknown,
+}
+
+/// `ends` is where the pages that locate rows lie.
 pub(super) fn choose(
     directory: &Directory,
+    ends: Range<u64>,
     vector_front: Range<u64>,
     directory_block: BlockRef,
-) -> Vec<Range<u64>> {
-    let whole = 0..directory_block.range().end;
-    if whole.end <= WHOLE_BYTES {
-        return vec![whole];
-    }
+) -> Front {
     let entries = u64::from(directory.rows) + u64::from(directory.tombstones.end().code);
-    let budget = WHOLE_BYTES.max(entries * BYTES_PER_ROW);
+    let budget = MIN_BUDGET_BYTES.max(entries * BYTES_PER_ROW);
 
-    // A missing dictionary of one page leaves a filter with no estimate, and missing ids cost a
-    // round of their own. The rest can be fetched beside the codes.
+    let ids =
+        [cover(directory.tombstones.pages.iter().copied()), cover(directory.ids.lookup_blocks())];
+    let for_writes = widen(vec![directory_block.range()], ids, budget);
+
+    // A missing dictionary of one page leaves a filter with no estimate. The rest of a column can
+    // be fetched beside the codes, or else costs a round of its own.
     let small = directory.columns().filter(|column| column.dictionary.pages.len() == 1);
-    let wishes = [cover(directory.tombstones.pages.iter().copied())]
-        .into_iter()
-        .chain([cover(directory.ids.lookup_blocks())])
-        .chain(small.map(|column| column.dictionary.pages[0].range()))
-        .chain(directory.columns().map(|it| cover(it.lookup_blocks().chain(it.bitmap_blocks()))));
+    let whole = directory.columns().map(|it| cover(it.lookup_blocks().chain(it.bitmap_blocks())));
+    let wishes = small.map(|column| column.dictionary.pages[0].range()).chain(whole);
+    let needed = with(with(for_writes.clone(), ends), vector_front.clone());
+    let for_queries = widen(needed, wishes, budget);
 
-    let mut front = with(with(Vec::new(), vector_front), directory_block.range());
+    let codes = directory.vectors.iter().flat_map(|vectors| vectors.code_blocks());
+    let mut codes = codes.filter(|block| !vector_front.contains(&block.offset)).peekable();
+    let code_block_bytes = codes.peek().map_or(0, |first| first.range().end - first.offset) as u32;
+    Front { for_writes, for_queries, codes: cover(codes), code_block_bytes, unknown: Unknown::NONE }
+}
+
+/// Adds to `ranges` each of `wishes` that leaves them within `budget` bytes.
+fn widen(
+    mut ranges: Vec<Range<u64>>,
+    wishes: impl IntoIterator<Item = Range<u64>>,
+    budget: u64,
+) -> Vec<Range<u64>> {
     for wish in wishes {
-        let wider = with(front.clone(), wish);
+        let wider = with(ranges.clone(), wish);
         let bytes: u64 = wider.iter().map(|range| range.end - range.start).sum();
-        if bytes <= budget && wider.len() <= MOST_RANGES {
-            front = wider;
+        if bytes <= budget && wider.len() <= MAX_RANGES {
+            ranges = wider;
         }
     }
-    front
+    ranges
 }
 
 /// The range of `blocks`, which lie end to end.

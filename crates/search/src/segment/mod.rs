@@ -9,6 +9,7 @@ mod fold;
 mod front;
 mod live;
 mod merge;
+mod opening;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,8 +22,10 @@ use freshet_model::{AttributeId, Field, Vector};
 use serde::{Deserialize, Serialize};
 
 pub use self::fold::fold;
+pub use self::front::Front;
 pub(crate) use self::live::LiveSegment;
 pub use self::merge::{check, merge};
+pub use self::opening::{Purpose, ranges_to_open};
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Dictionary;
 use crate::index::column::{Column, Shape};
@@ -46,9 +49,8 @@ pub struct SegmentInfo {
     pub index_offset: u64,
     /// The object's last block, which says where the others are.
     pub directory: BlockRef,
-    /// Whole-block ranges that a cold open fetches at once: the directory, and what opening and
-    /// the first step of a typical query need (ids, centroids, filter indexes, small codes).
-    pub front: Vec<Range<u64>>,
+    /// What is worth reading when it is opened.
+    pub front: Front,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -173,11 +175,6 @@ impl Segment {
         blocks.extend(&directory.tombstones.pages);
         blocks.extend(self.table.pages().chain(self.table.blocks()));
         blocks
-    }
-
-    /// Where its vectors' codes lie.
-    pub fn code_range(&self) -> Range<u64> {
-        self.vectors.as_ref().map_or(0..0, vector::Index::code_range)
     }
 
     pub(crate) fn rows(&self) -> u32 {

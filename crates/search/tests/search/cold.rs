@@ -7,7 +7,7 @@ use freshet_model::{
     Aggregate, Answer, AttributeId, Document, Field, Filter, Id, Output, Projection, Query,
     Ranking, Scalar, ScalarType, Schema, Value, Vector,
 };
-use freshet_search::{Segment, Snapshot, fold};
+use freshet_search::{Chunk, Purpose, Segment, Snapshot, fold};
 use rand::RngExt;
 
 use crate::generate::{Generator, attribute, field, rows, scalar};
@@ -56,8 +56,8 @@ fn open(table: &Table, count: usize, memory: Arc<Memory>) -> usize {
 #[test]
 fn the_fronts_are_modest_and_enough_to_open_a_namespace() {
     let info = LARGE.snapshot.segments().next().unwrap().0.info();
-    let front_bytes: u64 = info.front.iter().map(|range| range.end - range.start).sum();
-    assert!(front_bytes <= 8 << 20 && info.bytes > 60 << 20, "{front_bytes} of {}", info.bytes);
+    let front_bytes: u64 = info.front.for_queries.iter().map(|range| range.end - range.start).sum();
+    assert!(front_bytes <= 13 << 20 && info.bytes > 60 << 20, "{front_bytes} of {}", info.bytes);
     assert_eq!(open(&LARGE, 3, LARGE.fronts()), 0);
 }
 
@@ -68,7 +68,7 @@ fn a_middling_segment_is_not_all_front_merely_because_it_keeps_no_tombstones() {
     let changes = vec![freshet_model::Changes { upserts, deletes: Vec::new() }];
     let built = fold(freshet_format::ObjectId(1), &generator.schema, changes, false);
     let info = built.unwrap().unwrap().info;
-    let front_bytes: u64 = info.front.iter().map(|range| range.end - range.start).sum();
+    let front_bytes: u64 = info.front.for_queries.iter().map(|range| range.end - range.start).sum();
     assert!((9 << 20..40 << 20).contains(&info.bytes), "{} bytes", info.bytes);
     assert!(front_bytes <= 8 << 20, "{front_bytes} of {}", info.bytes);
 }
@@ -80,15 +80,47 @@ fn opening_one_segment_reads_only_its_directory() {
 }
 
 #[test]
-fn a_small_namespace_is_all_front() {
+fn a_small_namespace_is_read_whole_for_a_query() {
     let mut generator = generator();
     let mut table = Table::new(generator.schema.clone());
     table.write(generator.changes(10_000, 0.0).0, Vec::new());
     table.fold_all();
-    let fronts = table.fronts();
+    let (fronts, _) = table.opened(Purpose::Query, u64::MAX);
     (0..20).for_each(|_| {
         assert_eq!(table.query_from(fronts.clone(), &generator.query(true)).1.rounds, 0)
     });
+}
+
+#[test]
+fn opening_for_a_write_reads_enough_to_apply_it_and_little_else() {
+    let (memory, bytes) = LARGE.opened(Purpose::Write, u64::MAX);
+    assert!(bytes < 3 << 20, "{bytes} bytes");
+    assert_eq!(open(&LARGE, 3, memory.clone()), 0);
+    let (upserts, deletes) = generator().changes(100, 0.2);
+    let chunk = Chunk::new(&LARGE.schema, freshet_model::Changes { upserts, deletes }).unwrap();
+    let append =
+        |it: &_| LARGE.snapshot.append(LARGE.schema.clone(), std::slice::from_ref(&chunk), it);
+    assert_eq!(LARGE.objects.try_read_from(memory, append).unwrap().1.rounds, 0);
+}
+
+#[test]
+fn each_depth_that_opening_can_afford_saves_a_query_a_round() {
+    let nearest = Ranking::Nearest { vector: random_vector(&mut generator()), exact: false };
+    let query = rows(None, nearest, 10);
+    for (allowance_bytes, rounds) in [(60 << 20, 1), (16 << 20, 2), (1 << 20, 3)] {
+        let (memory, bytes) = LARGE.opened(Purpose::Query, allowance_bytes);
+        assert!(bytes as u64 <= allowance_bytes, "{bytes} bytes");
+        assert_eq!(LARGE.query_from(memory, &query).1.rounds, rounds, "within {allowance_bytes}");
+    }
+}
+
+#[test]
+fn looking_up_documents_reads_only_their_rows() {
+    let ids = Vec::from_iter(LARGE.documents.keys().step_by(10_000).cloned());
+    let look_up = |reader: &_| LARGE.snapshot.documents(&ids, reader);
+    let (found, fetches) = LARGE.objects.try_read_from(LARGE.fronts(), look_up).unwrap();
+    assert!(found.iter().flatten().eq(ids.iter().map(|id| &LARGE.documents[id])));
+    assert!(fetches.rounds == 1 && fetches.bytes < 500 * ids.len(), "{fetches:?}");
 }
 
 #[test]

@@ -6,9 +6,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use freshet_format::{Block, BlockKey, Damaged, ObjectId, ReadError, Reader, RecordRef, encoding};
+use freshet_format::{
+    Block, BlockKey, Damaged, HEADER_BYTES, ObjectId, ReadError, Reader, RecordRef, encoding,
+};
 use freshet_model::{Answer, Changes, Document, Id, Query, Schema};
-use freshet_search::{Built, Chunk, Search, Segment, SegmentInfo, Snapshot, fold, merge};
+use freshet_search::{
+    Built, Chunk, Purpose, Search, Segment, SegmentInfo, Snapshot, fold, merge, ranges_to_open,
+};
 
 /// More than any test needs: a computation that goes on longer makes no progress.
 const MOST_ROUNDS: usize = 200;
@@ -178,15 +182,36 @@ impl Table {
         self.snapshot = self.objects.read(|it| opened.append(self.schema.clone(), &chunks, it));
     }
 
-    /// The blocks of the segments' fronts.
+    /// The blocks of the segments' fronts, without the codes of large ones.
     pub fn fronts(&self) -> Arc<Memory> {
-        let in_front = |key: &BlockKey| {
-            let mut infos = self.snapshot.segments().map(|(segment, _)| segment.info());
-            let info = infos.find(|info| info.contents == key.object);
-            info.is_some_and(|info| info.front.iter().any(|range| range.contains(&key.offset)))
-        };
-        let blocks = self.objects.blocks.iter().filter(|(key, _)| in_front(key));
-        Arc::new(blocks.map(|(key, block)| (*key, block.clone())).collect())
+        let infos = self.snapshot.segments().map(|(segment, _)| segment.info());
+        self.read(
+            infos.flat_map(|it| {
+                it.front.for_queries.iter().map(|range| (it.contents, range.clone()))
+            }),
+        )
+    }
+
+    /// The blocks that opening it for `purpose` reads, and their size.
+    pub fn opened(&self, purpose: Purpose, allowance_bytes: u64) -> (Arc<Memory>, usize) {
+        let infos = Vec::from_iter(self.snapshot.segments().map(|(it, _)| it.info().clone()));
+        let blocks = self.read(ranges_to_open(&infos, purpose, allowance_bytes).into_iter());
+        let bytes = blocks.values().map(|block| block.len()).sum();
+        (blocks, bytes)
+    }
+
+    /// The blocks of `ranges`, each of which must start and end with one.
+    fn read(&self, ranges: impl Iterator<Item = (ObjectId, Range<u64>)>) -> Arc<Memory> {
+        let mut blocks = Memory::default();
+        for (object, Range { start: mut offset, end }) in ranges {
+            while offset != end {
+                let key = BlockKey { object, offset };
+                let block = self.objects.blocks[&key].clone();
+                offset += (HEADER_BYTES + block.len()) as u64;
+                assert!(blocks.insert(key, block).is_none(), "a block is read twice");
+            }
+        }
+        Arc::new(blocks)
     }
 
     pub fn query_from(&self, memory: Arc<Memory>, query: &Query) -> (Answer, Fetches) {

@@ -51,7 +51,7 @@ impl Table {
                 built.info.bytes >> 20
             );
             for (key, block) in Block::split(BlockKey { object, offset: 0 }, &built.bytes)? {
-                if built.info.front.iter().any(|range| range.contains(&key.offset)) {
+                if built.info.front.for_queries.iter().any(|range| range.contains(&key.offset)) {
                     fronts.insert(key, block.clone());
                 }
                 blocks.insert(key, block);

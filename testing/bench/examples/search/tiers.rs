@@ -58,7 +58,8 @@ impl Memory {
         let mut blocks = Blocks::default();
         for (segment, _) in table.snapshot.segments() {
             let info = segment.info();
-            let codes = if let State::CodesOnDisk = state { segment.code_range() } else { 0..0 };
+            let codes =
+                if let State::CodesOnDisk = state { info.front.codes.clone() } else { 0..0 };
             let is_kept = |key: &BlockKey| {
                 key.object == info.contents
                     && info.index_part().contains(&key.offset)
