@@ -1,22 +1,165 @@
-//! The narrow interface to a cache disk. Nothing it says is trusted.
+//! The narrow interface to a cache disk, and the time limits around it.
+//!
+//! Nothing that a disk says is trusted, and no call to it is awaited for long. A disk that stalls
+//! or fails is left alone for a while, and the bucket serves in its place.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_format::BlockKey;
+use freshet_host::{Backoff, Host, Instant};
+use metrics::counter;
+use parking_lot::Mutex;
 
-/// A place for blocks in their stored form, which may lose, mix up or damage any of them.
-/// Every call ends in bounded time.
+use crate::budget::{Reservation, Space};
+use crate::part::{FileName, whole_pages};
+
+/// The bucket would have answered several times over.
+const MAX_READ_TIME: Duration = Duration::from_secs(1);
+const MAX_WRITE_TIME: Duration = Duration::from_secs(20);
+/// How long a disk that failed a read is not read.
+const READ_BACK_OFF: Duration = Duration::from_secs(1);
+/// After a failed write the back-off doubles, since each attempt costs a download.
+const WRITE_BACK_OFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(300));
+
+/// Some bytes of a file.
+#[derive(Clone, Debug)]
+pub struct Read {
+    /// The file.
+    pub file: Arc<FileName>,
+    /// Counted from the start of the file.
+    pub range: Range<u64>,
+}
+
+/// A place for files that are written once. It may lose, mix up or damage any of them, or hang.
 #[async_trait]
 pub trait Disk: Send + Sync + 'static {
-    /// About how many bytes can be written before the first of them are pushed out. 0 while
-    /// the disk takes no writes.
-    fn writable_bytes(&self) -> u64;
-    /// Whether reading the block is worth a try. Does no I/O.
-    fn may_hold(&self, key: BlockKey) -> bool;
-    /// What is stored under each key, in order.
-    async fn read(&self, keys: Vec<BlockKey>) -> Vec<Option<Bytes>>;
-    /// Stores the blocks, in place of any earlier copies, or gives up.
-    async fn write(&self, blocks: Vec<(BlockKey, Bytes)>);
-    /// Says that the blocks will not be read again, so their space should be reused first. Does no I/O.
-    fn discard(&self, keys: Vec<BlockKey>);
+    /// How much its files may take in all. It can change. Does no I/O.
+    fn capacity_bytes(&self) -> u64;
+    /// The files that an earlier process finished.
+    async fn list(&self) -> Vec<FileName>;
+    /// Makes the reads side by side. `None` is for a file that is missing, short or unreadable.
+    /// An error says nothing about the files.
+    async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Bytes>>>;
+    /// Starts a file.
+    async fn create(&self, file: &FileName) -> io::Result<Box<dyn NewFile>>;
+    /// Removes a file, ahead of any later `create`. Does not wait.
+    fn remove(&self, file: &FileName);
+}
+
+/// A file that is being written. Dropped unfinished, it leaves nothing behind.
+#[async_trait]
+pub trait NewFile: Send {
+    /// Adds bytes at the end.
+    async fn append(&mut self, bytes: Bytes) -> io::Result<()>;
+    /// Gives the file its name. A loss of power may still damage it.
+    async fn finish(self: Box<Self>) -> io::Result<()>;
+}
+
+/// A [`Disk`], or the lack of one, whose calls end in bounded time.
+pub(crate) struct DiskTier {
+    host: Host,
+    disk: Option<Arc<dyn Disk>>,
+    /// Has no capacity until the old files have been accounted for.
+    pub space: Space,
+    health: Mutex<Health>,
+}
+
+struct Health {
+    reads_resume: Instant,
+    writes_resume: Instant,
+    write_back_off: Backoff,
+}
+
+impl DiskTier {
+    pub(crate) fn new(host: Host, disk: Option<Arc<dyn Disk>>) -> Self {
+        let (reads_resume, writes_resume) = Default::default();
+        let health = Health { reads_resume, writes_resume, write_back_off: WRITE_BACK_OFF };
+        Self { host, disk, space: Space::new(0), health: Mutex::new(health) }
+    }
+
+    pub(crate) async fn list(&self) -> Vec<FileName> {
+        let Some(disk) = &self.disk else { return Vec::new() };
+        disk.list().await
+    }
+
+    pub(crate) fn update_capacity(&self) {
+        self.space.set_capacity(self.disk.as_ref().map_or(0, |disk| disk.capacity_bytes()));
+    }
+
+    pub(crate) fn is_readable(&self) -> bool {
+        self.host.now() >= self.health.lock().reads_resume
+    }
+
+    pub(crate) fn is_writable(&self) -> bool {
+        self.host.now() >= self.health.lock().writes_resume
+    }
+
+    /// Room for a file of `bytes`, if there is any and the disk takes writes.
+    pub(crate) fn reserve(&self, bytes: u64) -> Option<Reservation> {
+        self.is_writable().then(|| self.space.reserve(whole_pages(bytes)))?
+    }
+
+    /// As [`Disk::read`], but `None` if the disk as a whole gave no answer.
+    pub(crate) async fn read(&self, reads: Vec<Read>) -> Option<Vec<Option<Bytes>>> {
+        let disk = self.disk.as_ref().filter(|_| self.is_readable())?;
+        let count = reads.len();
+        match self.host.timeout(MAX_READ_TIME, disk.read(reads)).await {
+            Ok(Ok(found)) if found.len() == count => Some(found),
+            _ => {
+                counter!("freshet_cache_disk_failures_total", "operation" => "read").increment(1);
+                self.health.lock().reads_resume = self.host.now() + READ_BACK_OFF;
+                None
+            }
+        }
+    }
+
+    pub(crate) async fn create(&self, file: &FileName) -> Option<Box<dyn NewFile>> {
+        self.write(self.disk.as_ref()?.create(file)).await
+    }
+
+    /// Gives the file back if it may be continued.
+    pub(crate) async fn append(
+        &self,
+        mut file: Box<dyn NewFile>,
+        bytes: Bytes,
+    ) -> Option<Box<dyn NewFile>> {
+        counter!("freshet_cache_disk_written_bytes_total").increment(bytes.len() as u64);
+        self.write(file.append(bytes)).await.map(|()| file)
+    }
+
+    /// Whether the file now exists.
+    pub(crate) async fn finish(&self, file: Box<dyn NewFile>, name: &FileName) -> bool {
+        let is_finished = self.write(file.finish()).await.is_some();
+        if is_finished {
+            self.health.lock().write_back_off = WRITE_BACK_OFF;
+        } else {
+            // A stalled disk may yet finish it, and nobody would account for it then.
+            self.remove(name);
+        }
+        is_finished
+    }
+
+    pub(crate) fn remove(&self, file: &FileName) {
+        self.disk.iter().for_each(|disk| disk.remove(file));
+    }
+
+    async fn write<T>(&self, step: impl Future<Output = io::Result<T>>) -> Option<T> {
+        let error = match self.host.timeout(MAX_WRITE_TIME, step).await {
+            Ok(Ok(output)) => return Some(output),
+            Ok(Err(error)) => error,
+            Err(_) => io::ErrorKind::TimedOut.into(),
+        };
+        counter!("freshet_cache_disk_failures_total", "operation" => "write").increment(1);
+        let (now, mut health) = (self.host.now(), self.health.lock());
+        // Files that were being written side by side fail together, and count as one failure.
+        if now >= health.writes_resume {
+            tracing::warn!(%error, "the cache disk is full, failing or stalled");
+            health.writes_resume = now + health.write_back_off.next_pause();
+        }
+        None
+    }
 }

@@ -1,174 +1,283 @@
-//! Loading blocks for a request that is waiting: everything at once, each byte once.
+//! Loading what a waiting request lacks: everything at once, from the fastest tier that has it.
+//!
+//! All that is on disk is read in one batch, across segments. Everything read is verified, from
+//! disk as from the bucket, and what the disk fails to supply comes from the bucket instead.
+//!
+//! Records are never admitted to memory: the next query will want others, and they would only push
+//! out the index blocks that every query reads.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_format::{BlockKey, BlockRef, ObjectId};
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, TryStreamExt};
+use bytes::Bytes;
+use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId, RecordRef, Tier};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join, try_join_all};
 use tokio::sync::oneshot;
 
-use crate::budget::Budget;
-use crate::range::end_of;
-use crate::runs::{batches, runs, span_bytes, stored_bytes};
-use crate::sharing::{Load, LoadId, Offer, Wanted};
-use crate::{Cache, FetchError, Fetched, Tiers};
+use crate::disk::Read;
+use crate::entry::Entry;
+use crate::fetched::{Blocks, FetchError, Fetched};
+use crate::part::{FileName, Part, length};
+use crate::runs::{BUCKET_GAP_BYTES, DISK_GAP_BYTES, runs, span};
+use crate::sharing::{Load, Offer, Wanted};
+use crate::tiers::count_loaded;
 
-/// Small enough that one query's reads from disk are verified on several threads.
-const DISK_BATCH_BYTES: u64 = 1 << 20;
-
-/// What one load reads.
-enum Job {
-    Disk(Vec<BlockRef>),
-    Run(Vec<BlockRef>),
-    Range(Range<u64>),
+/// Blocks or records of one part of one segment, in order.
+struct Group {
+    segment: ObjectId,
+    part: Part,
+    /// Where to read them, if not in the bucket.
+    file: Option<Arc<FileName>>,
+    are_records: bool,
+    pieces: Vec<BlockRef>,
 }
 
-impl Cache {
-    /// For a waiting request: the blocks (sorted) of the object stored at `key`, from memory, disk
-    /// or the bucket, in one parallel round. Neighbours are read together; concurrent fetches share.
-    pub async fn fetch(
-        &self,
-        key: &str,
-        object: ObjectId,
-        blocks: &[BlockRef],
-    ) -> Result<Fetched, FetchError> {
-        let (mut fetched, loads) = self.0.join_or_start(key, object, blocks);
-        let mut loads: FuturesUnordered<Load> = loads.into_values().collect();
-        while let Some(loaded) = loads.try_next().await? {
-            fetched.append(loaded);
-        }
-        Ok(fetched)
-    }
+/// The blocks and records, both sorted, in one parallel round.
+pub(crate) async fn fetch(
+    entry: &Arc<Entry>,
+    blocks: &[(ObjectId, BlockRef)],
+    records: &[(ObjectId, RecordRef)],
+) -> Result<Fetched, FetchError> {
+    let mut fetched = Fetched::default();
+    let groups = locate(entry, blocks, records, &mut fetched.blocks);
+    let (on_disk, in_bucket): (Vec<_>, _) = groups.into_iter().partition(|it| it.file.is_some());
+    let from_disk = async {
+        let (found, lost) = read_disk(entry, on_disk).await;
+        Ok((found, read_bucket(entry, lost).await?))
+    };
+    let ((found, replaced), from_bucket) =
+        try_join(from_disk, read_bucket(entry, in_bucket)).await?;
+    fetched.blocks.extend(found);
+    fetched.add_from_bucket(replaced);
+    fetched.add_from_bucket(from_bucket);
+    Ok(fetched)
+}
 
-    /// For a waiting request: every block in a whole-block range, whose boundaries are not yet
-    /// known, in one parallel round; from the caches as far as they hold it.
-    pub async fn fetch_range(
-        &self,
-        key: &str,
-        object: ObjectId,
-        mut range: Range<u64>,
-    ) -> Result<Fetched, FetchError> {
-        let mut fetched = Fetched::default();
-        while !range.is_empty() {
-            let next = BlockKey { object, offset: range.start };
-            let Some(block) = self.0.at_hand(next) else { break };
-            range.start = end_of(next, &block);
-            fetched.blocks.push((next, block));
+/// Every block in some whole-block ranges, whose boundaries are not yet known, in one round trip.
+/// A segment whose index is cached is skipped: there is no round trip to save.
+pub(crate) async fn read_ahead(
+    entry: &Arc<Entry>,
+    ranges: Vec<(ObjectId, Range<u64>)>,
+) -> Result<Fetched, FetchError> {
+    let (mut fetched, mut loads) = (Fetched::default(), Vec::new());
+    for (object, mut range) in ranges {
+        let index =
+            entry.holdings.read().segments.get(&object).map(|it| it.part(Part::Index).tier());
+        if index.is_some_and(|tier| tier != Tier::Bucket) {
+            continue;
         }
+        fetched.blocks.extend(take_at_hand(entry, object, &mut range));
         if !range.is_empty() {
-            let wanted = Wanted::Range(object, range.clone());
-            let (_, load) = {
-                let mut loads = self.0.loads.lock();
-                let load = |offer| self.0.load(key, object, Job::Range(range), offer);
-                loads.join(&wanted).unwrap_or_else(|| loads.start(vec![wanted], load))
-            };
-            fetched.append(load.await?);
+            let (wanted, start) = (Wanted::Range(object, range.clone()), range.start);
+            let split = move |body: &[u8]| Block::split(BlockKey { object, offset: start }, body);
+            let load = |offer| load(entry, object, range, offer, split);
+            let mut table = entry.loads.lock();
+            loads.push(table.join(&wanted).unwrap_or_else(|| table.start(vec![wanted], load)).1);
         }
-        Ok(fetched)
+    }
+    try_join_all(loads).await?.into_iter().for_each(|blocks| fetched.add_from_bucket(blocks));
+    Ok(fetched)
+}
+
+/// Takes from the front of `range` the blocks that are in memory.
+pub(crate) fn take_at_hand(entry: &Entry, object: ObjectId, range: &mut Range<u64>) -> Blocks {
+    let mut blocks = Vec::new();
+    while !range.is_empty() {
+        let key = BlockKey { object, offset: range.start };
+        let Some(block) = entry.peek(key) else { break };
+        range.start =
+            BlockRef { offset: key.offset, payload_bytes: block.len() as u32 }.range().end;
+        blocks.push((key, block));
+    }
+    blocks
+}
+
+/// Groups what is wanted by where it is. What has come into memory meanwhile goes to `at_hand`.
+fn locate(
+    entry: &Entry,
+    blocks: &[(ObjectId, BlockRef)],
+    records: &[(ObjectId, RecordRef)],
+    at_hand: &mut Blocks,
+) -> Vec<Group> {
+    let holdings = entry.holdings.read();
+    let blocks = blocks.iter().map(|(object, block)| (*object, *block, None));
+    let records = records.iter().map(|(object, it)| (*object, it.block, Some(it.record)));
+    let mut groups = BTreeMap::new();
+    for (object, block, record) in blocks.chain(records) {
+        let (key, segment) = (block.key(object), holdings.segments.get(&object));
+        let shelved = segment.and_then(|segment| segment.shelved(block.offset));
+        if let Some(found) = shelved.or_else(|| entry.tiers.memory.blocks.peek(&key)) {
+            at_hand.push((key, found));
+            continue;
+        }
+        let part = segment.map_or(Part::Index, |segment| segment.part_at(block.offset));
+        let file = segment.and_then(|segment| segment.part(part).file.as_ref());
+        let is_within =
+            |file: Range<u64>| file.start <= block.offset && block.range().end <= file.end;
+        let file = file.map(|file| &file.name).filter(|file| is_within(file.range()));
+        // From the bucket, a block of the index costs no more requests than its records would,
+        // and can be kept for the next query.
+        let record = record.filter(|_| part == Part::Rows || file.is_some());
+        let are_records = record.is_some();
+        let new =
+            || Group { segment: object, part, file: file.cloned(), are_records, pieces: vec![] };
+        let group = groups.entry((object, part, are_records, file.is_some())).or_insert_with(new);
+        group.pieces.push(record.unwrap_or(block));
+    }
+    let mut groups: Vec<Group> = groups.into_values().collect();
+    for Group { pieces, .. } in &mut groups {
+        pieces.sort_unstable();
+        pieces.dedup();
+    }
+    groups
+}
+
+/// What the disk holds intact, and the groups that it failed to supply.
+async fn read_disk(entry: &Arc<Entry>, groups: Vec<Group>) -> (Blocks, Vec<Group>) {
+    let mut reads = Vec::new();
+    for Group { file, pieces, .. } in &groups {
+        let file = file.as_ref().expect("these groups are on disk");
+        for Range { start, end } in runs(pieces, DISK_GAP_BYTES).map(span) {
+            reads.push(Read { file: file.clone(), range: start - file.start..end - file.start });
+        }
+    }
+    if reads.is_empty() {
+        return Default::default();
+    }
+    let (tiers, bytes) = (&entry.tiers, reads.iter().map(|read| length(&read.range)).sum());
+    let _loan = tiers.disk_reads.take(bytes).await;
+    let Some(found) = tiers.disk.read(reads).await else { return (Vec::new(), groups) };
+    count_loaded("disk", bytes);
+    let entry = entry.clone();
+    tiers.process(bytes, move || verify_disk(&entry, groups, found)).await
+}
+
+fn verify_disk(
+    entry: &Entry,
+    groups: Vec<Group>,
+    found: Vec<Option<Bytes>>,
+) -> (Blocks, Vec<Group>) {
+    let (mut found, mut intact, mut lost) = (found.into_iter(), Vec::new(), Vec::new());
+    for group in groups {
+        let (mut blocks, mut is_sound) = (Vec::with_capacity(group.pieces.len()), true);
+        for (run, body) in runs(&group.pieces, DISK_GAP_BYTES).zip(&mut found) {
+            is_sound &=
+                body.is_some_and(|body| verify(group.segment, run, &body, &mut blocks).is_ok());
+        }
+        if !is_sound {
+            group.file.iter().for_each(|file| entry.lose(file));
+            lost.push(group);
+            continue;
+        }
+        // Whole blocks of rows are read by scans, which the disk serves well enough.
+        if group.part == Part::Index && !group.are_records {
+            entry.admit(&blocks);
+        }
+        intact.append(&mut blocks);
+    }
+    (intact, lost)
+}
+
+async fn read_bucket(entry: &Arc<Entry>, groups: Vec<Group>) -> Result<Blocks, FetchError> {
+    let mut loads = Vec::new();
+    for Group { segment, pieces, are_records, .. } in groups {
+        if are_records {
+            let read = |run: &[BlockRef]| read_records(entry, segment, run.to_vec()).boxed();
+            loads.extend(runs(&pieces, BUCKET_GAP_BYTES).map(read));
+        } else {
+            loads.extend(join_or_start(entry, segment, pieces).into_iter().map(FutureExt::boxed));
+        }
+    }
+    Ok(try_join_all(loads).await?.into_iter().flatten().collect())
+}
+
+async fn read_records(
+    entry: &Entry,
+    segment: ObjectId,
+    run: Vec<BlockRef>,
+) -> Result<Blocks, FetchError> {
+    let range = span(&run);
+    let _loan = entry.tiers.bucket_reads.take(length(&range)).await;
+    read_verified(entry, segment, range, verifier(segment, run)).await
+}
+
+/// The loads that will bring the blocks: those under way, and new ones for the rest.
+fn join_or_start(entry: &Arc<Entry>, segment: ObjectId, mut blocks: Vec<BlockRef>) -> Vec<Load> {
+    let wanted = |block: &BlockRef| Wanted::Block(segment, block.offset);
+    let mut awaited = BTreeMap::new();
+    let mut table = entry.loads.lock();
+    // An insertion replaces only another handle on the same load, so it never drops the last.
+    blocks.retain(|block| {
+        table.join(&wanted(block)).map(|(id, it)| awaited.insert(id, it)).is_none()
+    });
+    for run in runs(&blocks, BUCKET_GAP_BYTES) {
+        let load = |offer| load(entry, segment, span(run), offer, verifier(segment, run.to_vec()));
+        awaited.extend([table.start(run.iter().map(wanted).collect(), load)]);
+    }
+    drop(table);
+    awaited.into_values().collect()
+}
+
+/// Waits for memory to read into, then reads in a task of its own: once a read is paid for, it
+/// ends in the block cache even if its callers have gone.
+fn load(
+    entry: &Arc<Entry>,
+    segment: ObjectId,
+    range: Range<u64>,
+    offer: Offer,
+    split: impl FnOnce(&[u8]) -> Result<Blocks, Damaged> + Send + 'static,
+) -> BoxFuture<'static, Result<Blocks, FetchError>> {
+    let entry = entry.clone();
+    Box::pin(async move {
+        let loan = entry.tiers.bucket_reads.take(length(&range)).await;
+        let (sender, receiver) = oneshot::channel();
+        entry.tiers.host.clone().detach(async move {
+            let loaded = read_verified(&entry, segment, range, split).await;
+            loaded.iter().for_each(|blocks| entry.admit(blocks));
+            // Only now, so that a later caller finds either the load or its blocks.
+            drop((offer, loan));
+            let _ = sender.send(loaded);
+        });
+        receiver.await.unwrap_or_else(|_| Err(FetchError::stopping()))
+    })
+}
+
+/// The blocks that `split` finds in a range of the bucket's copy.
+async fn read_verified(
+    entry: &Entry,
+    segment: ObjectId,
+    range: Range<u64>,
+    split: impl FnOnce(&[u8]) -> Result<Blocks, Damaged> + Send + 'static,
+) -> Result<Blocks, FetchError> {
+    let (key, body) = entry.tiers.read_bucket(&entry.keys(segment), range).await?;
+    let blocks = entry.tiers.process(body.len() as u64, move || split(&body)).await;
+    blocks.map_err(|error| FetchError::Damaged(key, error))
+}
+
+fn verifier(
+    segment: ObjectId,
+    run: Vec<BlockRef>,
+) -> impl FnOnce(&[u8]) -> Result<Blocks, Damaged> {
+    move |body| {
+        let mut blocks = Vec::with_capacity(run.len());
+        verify(segment, &run, body, &mut blocks).map(|()| blocks)
     }
 }
 
-impl Tiers {
-    /// The blocks at hand, and the loads that will bring the rest.
-    fn join_or_start(
-        self: &Arc<Self>,
-        key: &str,
-        object: ObjectId,
-        blocks: &[BlockRef],
-    ) -> (Fetched, BTreeMap<LoadId, Load>) {
-        let (mut at_hand, mut awaited) = (Fetched::default(), BTreeMap::new());
-        let (mut on_disk, mut in_bucket) = (Vec::new(), Vec::new());
-        let mut loads = self.loads.lock();
-        for &block in blocks {
-            let name = block.key(object);
-            if let Some(found) = self.at_hand(name) {
-                at_hand.blocks.push((name, found));
-            } else if let Some((id, load)) = loads.join(&Wanted::Block(name)) {
-                // Replaces only another handle on the same load, so never drops the last.
-                awaited.insert(id, load);
-            } else if self.disk_may_hold(name) {
-                on_disk.push(block);
-            } else {
-                in_bucket.push(block);
-            }
-        }
-        in_bucket.sort_unstable();
-        let from_disk =
-            batches(&on_disk, DISK_BATCH_BYTES).map(|batch| (batch, Job::Disk(batch.into())));
-        let from_bucket = runs(&in_bucket).map(|run| (run, Job::Run(run.into())));
-        for (blocks, job) in from_disk.chain(from_bucket) {
-            let brings = blocks.iter().map(|block| Wanted::Block(block.key(object))).collect();
-            awaited.extend([loads.start(brings, |offer| self.load(key, object, job, offer))]);
-        }
-        (at_hand, awaited)
+/// Checks the blocks of a run in `body`, which holds the run's span, and appends them to `blocks`.
+fn verify(
+    segment: ObjectId,
+    run: &[BlockRef],
+    body: &[u8],
+    blocks: &mut Blocks,
+) -> Result<(), Damaged> {
+    for block in run {
+        let (key, Range { start, end }) = (block.key(segment), block.range());
+        let stored = body.get((start - run[0].offset) as usize..(end - run[0].offset) as usize);
+        let stored = stored.ok_or_else(|| Damaged::new("truncated block"))?;
+        blocks.push((key, Block::copy_of(Block::verify(key, stored)?)));
     }
-
-    /// Waits for memory to read into, then does `job` in a task of its own: once a read is paid
-    /// for, it ends in the cache even if its callers have gone.
-    fn load(
-        self: &Arc<Self>,
-        key: &str,
-        object: ObjectId,
-        job: Job,
-        offer: Offer,
-    ) -> BoxFuture<'static, Result<Fetched, FetchError>> {
-        let (tiers, key) = (self.clone(), key.to_owned());
-        async move {
-            let (budget, bytes) = tiers.cost(&job);
-            let loan = budget.take(bytes).await;
-            let (sender, receiver) = oneshot::channel();
-            tiers.host.clone().detach(async move {
-                let fetched = tiers.read(&key, object, job).await;
-                if let Ok(fetched) = &fetched {
-                    tiers.keep(fetched);
-                }
-                // Only now, so that a later caller finds either the load or its blocks.
-                drop((offer, loan));
-                let _ = sender.send(fetched);
-            });
-            let ended =
-                || Err(freshet_bucket::Unreachable("the process is stopping".into()).into());
-            receiver.await.unwrap_or_else(|_| ended())
-        }
-        .boxed()
-    }
-
-    fn cost(&self, job: &Job) -> (&Budget, u64) {
-        match job {
-            Job::Disk(blocks) => (&self.disk_reads, stored_bytes(blocks)),
-            Job::Run(run) => (&self.bucket_reads, span_bytes(run)),
-            Job::Range(range) => (&self.bucket_reads, range.end - range.start),
-        }
-    }
-
-    /// Those from the bucket come last.
-    async fn read(
-        self: &Arc<Self>,
-        key: &str,
-        object: ObjectId,
-        job: Job,
-    ) -> Result<Fetched, FetchError> {
-        let (mut blocks, from_bucket) = match job {
-            Job::Run(run) => (Vec::new(), self.read_run(key, object, &run).await?),
-            Job::Disk(wanted) => {
-                let mut lost = Vec::new();
-                let found = self.read_disk_noting_losses(object, wanted, &mut lost).await;
-                (found, self.read_runs(key, object, lost).await?)
-            }
-            Job::Range(range) => self.read_range(key, object, range).await?,
-        };
-        let count = from_bucket.len();
-        blocks.extend(from_bucket);
-        Ok(Fetched { blocks, from_bucket: count })
-    }
-
-    /// Puts blocks in memory, and those from the bucket on disk too.
-    fn keep(self: &Arc<Self>, fetched: &Fetched) {
-        self.memory.insert(&fetched.blocks);
-        let new = &fetched.blocks[fetched.blocks.len() - fetched.from_bucket..];
-        self.write_disk_behind(new);
-    }
+    Ok(())
 }

@@ -1,153 +1,89 @@
-//! The memory tier: a hard limit in bytes, and a lookup that takes only a shard's read lock.
+//! The memory tier, which has two halves under one hard limit.
 //!
-//! A block read once is evicted before any that was read again, so a scan spares the hot set.
+//! *Resident* parts of segments are held whole, for as long as their namespace's place in memory
+//! lasts. Whatever they leave is a *block cache* for the other namespaces, which keeps what all of a
+//! namespace's queries read, such as centroids. There, a block that was read once is evicted before
+//! any that was read again, so a scan spares the rest.
+//!
 //! Hashing is unseeded, so that a simulation replays; keys are random and not a client's to choose.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
-use foldhash::HashMap;
 use foldhash::fast::FixedState;
-use freshet_format::{Block, BlockKey, BlockRef, BlockSource, ObjectId, Shelf};
-use parking_lot::RwLock;
-use quick_cache::sync::Cache;
-use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
+use freshet_format::{Block, BlockKey};
+use parking_lot::Mutex;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
 
-/// Each shard has its own share of the limit, which must hold several of the largest blocks.
-const LEAST_SHARD_BYTES: u64 = 32 << 20;
-const MOST_SHARDS: u64 = 256;
-/// The rest is where new blocks wait to be read again.
+use crate::budget::Space;
+
+/// Each shard has its own share of the block cache, which even at its smallest must hold several
+/// of the largest blocks.
+const MIN_SHARD_BYTES: u64 = 128 << 20;
+const MAX_SHARDS: u64 = 256;
+/// The rest of the block cache is where new blocks wait to be read again.
 const HOT_SHARE: f64 = 0.9;
 /// A block's reference counts, padding and entry in the table.
 const OVERHEAD_BYTES: u64 = 224;
 
-/// One request for a shelf in this many is declined, so that the cache still learns what is in use.
-const SAMPLING: usize = 16;
+/// The most that resident parts may take, and the same for young segments on top of that.
+const RESIDENT_SHARE: f64 = 0.92;
+const YOUNG_SHARE: f64 = 0.04;
+/// The allocator rounds sizes up, by a sixteenth on average.
+const ROUNDING: f64 = 17.0 / 16.0;
 
 #[derive(Clone)]
-struct Footprint;
+pub(crate) struct Footprint;
 
 impl Weighter<BlockKey, Block> for Footprint {
     fn weight(&self, _: &BlockKey, block: &Block) -> u64 {
-        // The allocator rounds sizes up, by a sixteenth on average.
-        (block.len() + block.len() / 16) as u64 + OVERHEAD_BYTES
-    }
-}
-
-/// The shelves of objects that were wholly in memory when last warmed. One goes as soon as any of its
-/// blocks is evicted, so shelves hold no memory beyond the limit.
-#[derive(Clone, Default)]
-struct Shelves(Arc<RwLock<HashMap<ObjectId, Shelved>>>);
-
-/// A shelf, and how often it has been asked for.
-type Shelved = (Arc<Shelf>, AtomicUsize);
-
-impl Shelves {
-    fn remove(&self, object: ObjectId) {
-        if self.0.read().contains_key(&object) {
-            // Freed outside the lock.
-            let shelf = self.0.write().remove(&object);
-            drop(shelf);
-        }
-    }
-}
-
-impl Lifecycle<BlockKey, Block> for Shelves {
-    type RequestState = Vec<Block>;
-
-    fn on_evict(&self, to_free: &mut Vec<Block>, key: BlockKey, block: Block) {
-        self.remove(key.object);
-        to_free.push(block);
+        (block.len() as f64 * ROUNDING) as u64 + OVERHEAD_BYTES
     }
 }
 
 pub(crate) struct Memory {
-    blocks: Cache<BlockKey, Block, Footprint, FixedState, Shelves>,
-    shelves: Shelves,
+    /// For the parts of namespaces that have a place in memory, in stored bytes.
+    pub resident: Space,
+    /// For new segments of other namespaces, while it is too early to write them to disk.
+    pub young: Space,
+    pub blocks: Cache<BlockKey, Block, Footprint, FixedState>,
+    limit_bytes: u64,
+    resizing: Mutex<()>,
 }
 
 impl Memory {
     pub(crate) fn new(limit_bytes: u64) -> Self {
-        let shards = 1 << (limit_bytes / LEAST_SHARD_BYTES).clamp(1, MOST_SHARDS).ilog2();
+        let shards = 1 << (limit_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARDS).ilog2();
         let options = OptionsBuilder::new()
             .weight_capacity(limit_bytes)
             .shards(shards)
             .hot_allocation(HOT_SHARE)
             .build()
             .expect("the options are complete");
-        let shelves = Shelves::default();
-        let blocks =
-            Cache::with_options(options, Footprint, FixedState::default(), shelves.clone());
-        Self { blocks, shelves }
-    }
-
-    /// Gives the object a shelf, if all of `blocks` are here.
-    pub(crate) fn shelve(&self, object: ObjectId, blocks: &[BlockRef]) {
-        let found = blocks.iter().map(|block| Some((block.offset, self.peek(block.key(object))?)));
-        let Some(shelf) = found.collect::<Option<Shelf>>() else { return };
-        let replaced =
-            self.shelves.0.write().insert(object, (Arc::new(shelf), AtomicUsize::new(0)));
-        drop(replaced);
-        // An eviction since we looked found no shelf to remove.
-        if !blocks.iter().all(|block| self.blocks.contains_key(&block.key(object))) {
-            self.shelves.remove(object);
+        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
+        let space = |share: f64| Space::new((limit_bytes as f64 * share / ROUNDING) as u64);
+        Self {
+            resident: space(RESIDENT_SHARE),
+            young: space(YOUNG_SHARE),
+            blocks: Cache::with_options(options, Footprint, hasher, lifecycle),
+            limit_bytes,
+            resizing: Mutex::new(()),
         }
     }
 
-    /// The block, without counting this as a use of it.
-    pub(crate) fn peek(&self, key: BlockKey) -> Option<Block> {
-        self.blocks.peek(&key)
-    }
-
-    /// Keeps the blocks, evicting others if need be.
-    pub(crate) fn insert(&self, blocks: &[(BlockKey, Block)]) {
-        for (key, block) in blocks {
-            self.blocks.insert(*key, block.clone());
+    /// Gives the block cache what is not reserved. Call this before using a new reservation.
+    pub(crate) fn resize_block_cache(&self) {
+        let _in_turn = self.resizing.lock();
+        let capacity_bytes = self.limit_bytes.saturating_sub(self.reserved_bytes());
+        // Shards round their shares up.
+        if capacity_bytes.abs_diff(self.blocks.capacity()) >= self.blocks.num_shards() as u64 {
+            self.blocks.set_capacity(capacity_bytes);
         }
-        self.report();
     }
 
-    /// Keeps the blocks as if they had been read again, so that they outlast idle ones.
-    pub(crate) fn insert_as_used(&self, blocks: &[(BlockKey, Block)]) {
-        for (key, block) in blocks {
-            if self.blocks.get(key).is_none() {
-                self.blocks.insert(*key, block.clone());
-                self.blocks.get(key);
-            }
-        }
-        self.report();
+    pub(crate) fn used_bytes(&self) -> u64 {
+        self.reserved_bytes() + self.blocks.weight()
     }
 
-    /// Whether `bytes` more would fit with nothing evicted, leaving slack for uneven shards.
-    pub(crate) fn has_room_for(&self, bytes: u64) -> bool {
-        (self.blocks.weight() + bytes) as f64 <= self.blocks.capacity() as f64 * HOT_SHARE
-    }
-
-    pub(crate) fn remove(&self, keys: impl Iterator<Item = BlockKey>) {
-        for key in keys {
-            self.shelves.remove(key.object);
-            self.blocks.remove(&key);
-        }
-        self.report();
-    }
-
-    pub(crate) fn resident_bytes(&self) -> u64 {
-        self.blocks.weight()
-    }
-
-    fn report(&self) {
-        metrics::gauge!("freshet_cache_memory_bytes").set(self.resident_bytes() as f64);
-    }
-}
-
-impl BlockSource for Memory {
-    fn get(&self, key: BlockKey) -> Option<Block> {
-        self.blocks.get(&key)
-    }
-
-    fn shelf(&self, object: ObjectId) -> Option<Arc<Shelf>> {
-        let shelves = self.shelves.0.read();
-        let (shelf, requests) = shelves.get(&object)?;
-        (!requests.fetch_add(1, Ordering::Relaxed).is_multiple_of(SAMPLING)).then(|| shelf.clone())
+    fn reserved_bytes(&self) -> u64 {
+        ((self.resident.used_bytes() + self.young.used_bytes()) as f64 * ROUNDING) as u64
     }
 }

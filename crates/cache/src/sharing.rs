@@ -7,14 +7,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use freshet_format::{BlockKey, ObjectId};
+use freshet_format::ObjectId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{FetchError, Fetched};
+use crate::fetched::{Blocks, FetchError};
 
-type Loading = BoxFuture<'static, Result<Fetched, FetchError>>;
+type Loading = BoxFuture<'static, Result<Blocks, FetchError>>;
 
 /// A waiter's handle on a load.
 pub(crate) type Load = Shared<Loading>;
@@ -26,7 +26,8 @@ pub(crate) struct LoadId(u64);
 /// Something that a load will bring.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Wanted {
-    Block(BlockKey),
+    /// The block at an offset of the object.
+    Block(ObjectId, u64),
     Range(ObjectId, Range<u64>),
 }
 
@@ -53,10 +54,6 @@ pub(crate) struct LockedLoads<'a> {
 }
 
 impl LockedLoads<'_> {
-    pub(crate) fn is_loading(&self, wanted: &Wanted) -> bool {
-        self.table.loads.contains_key(wanted)
-    }
-
     pub(crate) fn join(&self, wanted: &Wanted) -> Option<(LoadId, Load)> {
         let (id, load) = self.table.loads.get(wanted)?;
         Some((*id, load.upgrade()?))

@@ -92,22 +92,34 @@ impl Block {
 
     /// Verifies the whole blocks in `bytes`, which were read from `start`.
     pub fn split(start: BlockKey, mut bytes: &[u8]) -> Result<Vec<(BlockKey, Self)>, Damaged> {
-        let truncated = || Damaged::new("truncated block");
         let mut key = start;
         let mut blocks = Vec::new();
         while !bytes.is_empty() {
-            let (length, rest) = bytes.split_first_chunk().ok_or_else(truncated)?;
-            let (stored, rest) = rest.split_first_chunk().ok_or_else(truncated)?;
-            let length = u32::from_le_bytes(*length) as usize;
-            let (payload, rest) = rest.split_at_checked(length).ok_or_else(truncated)?;
-            if checksum(key, payload) != u32::from_le_bytes(*stored) {
-                return Err(Damaged::new("block checksum mismatch"));
-            }
-            blocks.push((key, Self::copy_of(payload)));
-            key.offset += (HEADER_BYTES + length) as u64;
+            let whole = Self::stored_bytes(bytes).and_then(|length| bytes.split_at_checked(length));
+            let (stored, rest) = whole.ok_or_else(|| Damaged::new("truncated block"))?;
+            blocks.push((key, Self::copy_of(Self::verify(key, stored)?)));
+            key.offset += stored.len() as u64;
             bytes = rest;
         }
         Ok(blocks)
+    }
+
+    /// The stored size of the block that `bytes` start with, if they hold its header. Not verified.
+    pub fn stored_bytes(bytes: &[u8]) -> Option<usize> {
+        let length = bytes.get(..HEADER_BYTES)?.first_chunk()?;
+        Some(HEADER_BYTES + u32::from_le_bytes(*length) as usize)
+    }
+
+    /// The payload of the block named `key`, if `stored` is exactly that block.
+    pub fn verify(key: BlockKey, stored: &[u8]) -> Result<&[u8], Damaged> {
+        if Self::stored_bytes(stored) != Some(stored.len()) {
+            return Err(Damaged::new("block differs in size from its reference"));
+        }
+        let (header, payload) = stored.split_at(HEADER_BYTES);
+        match header.ends_with(&checksum(key, payload).to_le_bytes()) {
+            true => Ok(payload),
+            false => Err(Damaged::new("block checksum mismatch")),
+        }
     }
 
     /// Appends the stored form of the block named `key` to `out`.

@@ -9,18 +9,10 @@ use freshet_cache::Cache;
 use freshet_cluster::Cluster;
 use freshet_host::Host;
 use freshet_model::Error;
-use tokio::sync::Semaphore;
 
 use crate::Settings;
 use crate::inherited_receipts::InheritedReceipts;
 use crate::pins::Pins;
-
-/// Namespaces warmed in the background at once. More would only share the same bandwidth.
-const CONCURRENT_WARMINGS: usize = 8;
-
-/// Opening reads small segments whole, and as urgently as a query would. A hundred handovers at once
-/// would take every core and the queries' share of the bucket, so only this much is opened at a time.
-pub(crate) const MAX_PREFETCH_OPENING_BYTES: u32 = 32 << 20;
 
 /// How long an owner tries to settle a write to the bucket before it gives the namespace up.
 const SETTLE_LIMIT: Duration = Duration::from_secs(120);
@@ -34,15 +26,14 @@ pub struct Context {
     pub host: Host,
     /// Where everything durable is.
     pub bucket: Bucket,
-    pub(crate) cache: Cache,
+    /// The segments that are in memory or on disk.
+    pub cache: Cache,
     /// The other members, and the proof that this node is one.
     pub cluster: Cluster,
     /// What the operator chose.
     pub settings: Settings,
     /// The sum of the namespaces' backlogs.
     pub backlog_bytes: Arc<AtomicU64>,
-    pub(crate) warming: Semaphore,
-    pub(crate) prefetch_bytes: Semaphore,
     pub(crate) pins: Pins,
     pub(crate) inherited_receipts: InheritedReceipts,
 }
@@ -56,21 +47,10 @@ impl Context {
         cluster: Cluster,
         settings: Settings,
     ) -> Self {
-        let (backlog_bytes, warming) = (Arc::default(), Semaphore::new(CONCURRENT_WARMINGS));
+        let backlog_bytes = Arc::default();
         let pins = Pins::new(cache.memory_bytes());
         let inherited_receipts = InheritedReceipts::default();
-        Self {
-            host,
-            bucket,
-            cache,
-            cluster,
-            settings,
-            backlog_bytes,
-            pins,
-            warming,
-            prefetch_bytes: Semaphore::new(MAX_PREFETCH_OPENING_BYTES as usize),
-            inherited_receipts,
-        }
+        Self { host, bucket, cache, cluster, settings, backlog_bytes, pins, inherited_receipts }
     }
 
     /// Repeats `attempt` for as long as the bucket is unreachable, up to the settling limit.

@@ -35,10 +35,10 @@ pub(crate) fn unsettled() -> Error {
     Error::Unsettled("the write was not confirmed, and may or may not have been applied".into())
 }
 
-pub(crate) fn fetch_failed(key: &str, error: FetchError) -> Error {
+pub(crate) fn fetch_failed(error: FetchError) -> Error {
     match error {
         FetchError::Unreachable(error) => unreachable(error),
-        FetchError::Gone(_) => missing(key),
-        FetchError::Damaged(error) => damaged(key, error),
+        FetchError::Gone(key) => missing(&key),
+        FetchError::Damaged(key, error) => damaged(&key, error),
     }
 }

@@ -57,7 +57,7 @@ pub(crate) async fn change_head(
         assert!(infos.eq(saved.head.segments()), "the replica follows the head");
     }
 
-    collector.discard_replaced(&old, &saved.head, &entries, documents.segments());
+    collector.discard_replaced(&old, &saved.head, &entries);
     if matches!(documents, Documents::Damaged(_)) {
         // We never learnt which log entries there are. The next sweep lists them.
         collector.leave_to_sweep();

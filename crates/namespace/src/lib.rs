@@ -39,4 +39,5 @@ pub use owner::Owner;
 pub use replica::{Activity, Freshness, LongRequest, Replica, Usage};
 pub use settings::Settings;
 pub use tenure::{Ending, Tenure};
+pub use warming::audit_cache;
 pub use write::{FirstBinding, Identity, NumberedAttempt, Replacement};

@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use freshet_cache::Fetched;
-use freshet_format::{BlockRef, ReadError, Reader};
+use freshet_cache::{FetchError, Fetched, NamespaceCache, SegmentRef};
+use freshet_format::{ReadError, Reader};
 use freshet_host::Lane;
 use freshet_model::{Error, Name};
 use freshet_search::{Purpose, Segment, SegmentInfo, ranges_to_open};
 use freshet_storage::errors::{damaged, unreadable};
 use freshet_storage::paths::{self, Part};
-use futures::future::try_join_all;
 
 use crate::context::Context;
 use crate::failure::fetch_failed;
@@ -22,8 +21,9 @@ const MAX_ROUNDS: usize = 1 << 20;
 pub(crate) struct Loader<'a> {
     context: &'a Context,
     name: &'a Name,
+    cache: NamespaceCache,
     is_query: bool,
-    /// Blocks that were not in memory.
+    /// Blocks and records that were not in memory.
     pub fetched: usize,
     /// Those that were not on disk either.
     pub from_bucket: usize,
@@ -31,17 +31,18 @@ pub(crate) struct Loader<'a> {
 
 impl<'a> Loader<'a> {
     pub fn new(context: &'a Context, name: &'a Name) -> Self {
-        Self { context, name, is_query: false, fetched: 0, from_bucket: 0 }
+        let cache = context.cache.namespace(name);
+        Self { context, name, cache, is_query: false, fetched: 0, from_bucket: 0 }
     }
 
-    /// A loader that waits its turn for memory, since nothing else bounds the number of queries.
-    pub fn for_query(context: &'a Context, name: &'a Name) -> Self {
-        Self { is_query: true, ..Self::new(context, name) }
+    /// A loader that waits its turn for much memory, since nothing else bounds what queries take.
+    pub fn for_query(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
+        Self { context, name, cache, is_query: true, fetched: 0, from_bucket: 0 }
     }
 
     /// A reader over what is in memory, for [`Self::run_rounds`].
     pub fn reader(&self) -> Reader {
-        self.context.cache.reader()
+        self.cache.reader()
     }
 
     /// Runs `step` until it lacks no block: on `lane`, or with `None` on this thread.
@@ -50,7 +51,7 @@ impl<'a> Loader<'a> {
         lane: Option<Lane>,
         step: impl FnMut(&Reader) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
-        self.run_with(self.context.cache.reader(), lane, step).await
+        self.run_with(self.reader(), lane, step).await
     }
 
     /// Opens segments in one round trip, then runs `step` on them with their fronts at hand.
@@ -60,39 +61,23 @@ impl<'a> Loader<'a> {
         purpose: Purpose,
         mut step: impl FnMut(Vec<Arc<Segment>>, &Reader) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
-        let (cache, name) = (&self.context.cache, self.name);
-        let ranges = ranges_to_open(segments, purpose, cache.memory_bytes() / 8);
-        let fetches = ranges.into_iter().map(|(object, range)| async move {
-            let key = Part::Segment(object).key(name);
-            cache.fetch_range(&key, object, range).await.map_err(|error| fetch_failed(&key, error))
-        });
-        let mut reader = cache.reader();
-        self.fetch_round(&mut reader, fetches.collect()).await?;
+        let (cache, opening) = (self.cache.clone(), Arc::new(()));
+        let refs: Vec<_> = segments.iter().map(|info| segment_ref(self.name, info)).collect();
+        refs.iter().for_each(|segment| cache.hold(segment, Arc::<()>::downgrade(&opening)));
+        let allowance_bytes = self.context.cache.memory_bytes() / 8;
+        let (mut reader, ranges) =
+            (self.reader(), ranges_to_open(segments, purpose, allowance_bytes));
+        self.fetch_round(&mut reader, cache.read_ahead(ranges)).await?;
         let segments = segments.to_vec();
         self.run_with(reader, Some(Lane::Write), move |reader| {
             let opened: Vec<_> = segments.iter().map(|info| Segment::open(info, reader)).collect();
-            step(opened.into_iter().collect::<Result<_, _>>()?, reader)
+            let opened: Vec<_> = opened.into_iter().collect::<Result<_, _>>()?;
+            for (segment, holder) in refs.iter().zip(&opened) {
+                cache.hold(segment, Arc::<Segment>::downgrade(holder));
+            }
+            step(opened, reader)
         })
         .await
-    }
-
-    /// Brings whole segments into the caches, without hurry.
-    pub async fn warm(&self, segments: &[Arc<Segment>]) -> Result<(), Error> {
-        for segment in segments {
-            self.warm_claiming(segment, 0).await?;
-        }
-        Ok(())
-    }
-
-    /// The same for one segment, whose most useful `claimed_bytes` go to memory even if it is full.
-    pub async fn warm_claiming(&self, segment: &Segment, claimed_bytes: u64) -> Result<(), Error> {
-        let object = segment.info().object;
-        let key = Part::Segment(object).key(self.name);
-        let (cache, blocks) = (self.context.cache.clone(), segment.blocks());
-        let warmed = cache.warm(&key, object, &blocks, claimed_bytes).await;
-        warmed.map_err(|error| fetch_failed(&key, error))?;
-        self.context.host.compute(Lane::Write, move || cache.shelve(object, &blocks)).await;
-        Ok(())
     }
 
     async fn run_with<T: Send + 'static, S>(
@@ -121,7 +106,7 @@ impl<'a> Loader<'a> {
         mut work: W,
         round: impl Fn(W, Reader) -> F,
     ) -> Result<T, Error> {
-        let mut charge = None;
+        let mut charge = self.context.pins.charge();
         for _ in 0..MAX_ROUNDS {
             let result;
             (result, work, reader) = round(work, reader).await;
@@ -140,54 +125,46 @@ impl<'a> Loader<'a> {
     async fn fetch_missing(
         &mut self,
         mut reader: Reader,
-        charge: &mut Option<Charge<'a>>,
+        charge: &mut Charge<'a>,
     ) -> Result<Reader, Error> {
-        let (cache, name) = (&self.context.cache, self.name);
-        let missing = reader.take_missing();
+        let (records, blocks) = (reader.take_missing_records(), reader.take_missing());
         reader.return_shelves();
-        if self.is_query && charge.is_none() {
-            *charge = Some(self.context.pins.admit(&self.context.host).await?);
+        if self.is_query {
+            let wanted = blocks.iter().map(|it| it.1).chain(records.iter().map(|it| it.1.record));
+            let wanted_bytes: u64 = wanted.map(|block| u64::from(block.payload_bytes)).sum();
+            charge.raise_to(reader.pinned_bytes() + wanted_bytes).await;
         }
-        if let Some(charge) = charge {
-            let wanted_bytes: u64 =
-                missing.iter().map(|(_, block)| u64::from(block.payload_bytes)).sum();
-            charge.set(reader.pinned_bytes() + wanted_bytes);
-        }
-        let mut fetches = Vec::new();
-        for of_one_object in missing.chunk_by(|a, b| a.0 == b.0) {
-            let object = of_one_object[0].0;
-            let blocks: Vec<BlockRef> = of_one_object.iter().map(|(_, block)| *block).collect();
-            fetches.push(async move {
-                let key = Part::Segment(object).key(name);
-                cache.fetch(&key, object, &blocks).await.map_err(|error| fetch_failed(&key, error))
-            });
-        }
-        self.fetch_round(&mut reader, fetches).await?;
+        let cache = self.cache.clone();
+        self.fetch_round(&mut reader, cache.fetch(&blocks, &records)).await?;
         Ok(reader)
     }
 
-    /// Runs the fetches side by side, and pins what they bring.
+    /// Pins what `fetch` brings.
     async fn fetch_round(
         &mut self,
         reader: &mut Reader,
-        fetches: Vec<impl Future<Output = Result<Fetched, Error>>>,
+        fetch: impl Future<Output = Result<Fetched, FetchError>>,
     ) -> Result<(), Error> {
         let began = self.context.host.now();
-        let fetched = try_join_all(fetches).await?;
-        let blocks = || fetched.iter().flat_map(|it| &it.blocks);
+        let Fetched { blocks, from_bucket } = fetch.await.map_err(fetch_failed)?;
         tracing::debug!(
             namespace = %self.name,
             for_query = self.is_query,
-            blocks = blocks().count(),
-            bytes = blocks().map(|(_, block)| block.len()).sum::<usize>(),
+            blocks = blocks.len(),
+            from_bucket,
+            bytes = blocks.iter().map(|(_, block)| block.len()).sum::<usize>(),
             took = ?self.context.host.now() - began,
             "fetched a round"
         );
-        for Fetched { blocks, from_bucket } in fetched {
-            self.fetched += blocks.len();
-            self.from_bucket += from_bucket;
-            reader.pin(blocks);
-        }
+        self.fetched += blocks.len();
+        self.from_bucket += from_bucket;
+        reader.pin(blocks);
         Ok(())
     }
+}
+
+/// A segment of the namespace `name`, as the cache knows it.
+pub(crate) fn segment_ref(name: &Name, info: &SegmentInfo) -> SegmentRef {
+    let key = Part::Segment(info.object).key(name).into();
+    SegmentRef { id: info.contents, key, index: info.index_part(), rows: info.row_part() }
 }

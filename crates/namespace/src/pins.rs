@@ -1,26 +1,20 @@
 //! Bounds the blocks that running queries have pinned, which the cache cannot evict.
 //!
-//! A query that misses memory waits its turn here before its first fetch. Once in, it never waits
-//! again, however much more it fetches: so queries cannot deadlock, and what one takes beyond the
-//! limit only keeps others out for longer. Warm queries never come here.
+//! Most queries that miss memory pin a few dozen rows, and pass here without waiting. One that needs
+//! more, such as a scan or a cold query, waits its turn, and is never refused. Once in, it never
+//! waits again, however much more it fetches: so queries cannot deadlock, and what one takes beyond
+//! the limit only keeps other large ones out for longer.
 
-use std::time::Duration;
-
-use freshet_host::Host;
-use freshet_model::Error;
 use tokio::sync::{Mutex, watch};
 
 /// The limit is this fraction of the memory cache, on top of it.
 const CACHE_FRACTION: u64 = 8;
-/// Even a tiny cache should have some dozens of cold queries in flight.
+/// Even a tiny cache should have some cold queries in flight.
 const MIN_LIMIT_BYTES: u64 = 64 << 20;
-/// A query's first fetch is often its smallest, and must not make it look harmless.
-const MIN_CHARGE_BYTES: u64 = 2 << 20;
+/// A query may pin this much without a turn. The bound on requests in flight bounds the sum.
+const MAX_UNCHARGED_BYTES: u64 = 1 << 20;
 /// No query is charged more than this fraction of the limit, so one long scan cannot shut out all.
 const MAX_CHARGE_FRACTION: u64 = 4;
-/// Half of a query's time. Let in any later, it would likely time out with its reads paid for.
-const MAX_WAIT: Duration = Duration::from_secs(5);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Pins {
     limit_bytes: u64,
@@ -32,6 +26,7 @@ pub(crate) struct Pins {
 /// One query's share, returned when dropped.
 pub(crate) struct Charge<'a> {
     pins: &'a Pins,
+    /// Zero until the query has had its turn.
     bytes: u64,
 }
 
@@ -41,29 +36,29 @@ impl Pins {
         Self { limit_bytes, charged_bytes: watch::Sender::new(0), front: Mutex::new(()) }
     }
 
-    /// Waits, in order of asking, until there is room for one more query.
-    pub async fn admit(&self, host: &Host) -> Result<Charge<'_>, Error> {
-        let turn = async {
-            let _front = self.front.lock().await;
-            let mut charged = self.charged_bytes.subscribe();
-            drop(charged.wait_for(|&bytes| bytes < self.limit_bytes).await);
-            let mut charge = Charge { pins: self, bytes: 0 };
-            charge.set(0);
-            charge
-        };
-        host.timeout(MAX_WAIT, turn).await.map_err(|_| {
-            metrics::counter!("freshet_query_memory_refusals_total").increment(1);
-            let reason = "too many queries are waiting for data that is not in memory".into();
-            Error::Overloaded { reason, retry_after: RETRY_AFTER }
-        })
+    /// The share of a query that has pinned nothing yet.
+    pub fn charge(&self) -> Charge<'_> {
+        Charge { pins: self, bytes: 0 }
     }
 }
 
 impl Charge<'_> {
-    /// Notes that the query holds, or is about to hold, this much.
-    pub fn set(&mut self, pinned_bytes: u64) {
-        let most = self.pins.limit_bytes / MAX_CHARGE_FRACTION;
-        let bytes = pinned_bytes.clamp(MIN_CHARGE_BYTES, most);
+    /// Waits, in order of asking, until the query may hold this much.
+    pub async fn raise_to(&mut self, pinned_bytes: u64) {
+        if self.bytes > 0 {
+            self.set(pinned_bytes);
+        } else if pinned_bytes > MAX_UNCHARGED_BYTES {
+            let pins = self.pins;
+            let _front = pins.front.lock().await;
+            let mut charged = pins.charged_bytes.subscribe();
+            drop(charged.wait_for(|&bytes| bytes < pins.limit_bytes).await);
+            self.set(pinned_bytes);
+        }
+    }
+
+    fn set(&mut self, pinned_bytes: u64) {
+        let max_bytes = self.pins.limit_bytes / MAX_CHARGE_FRACTION;
+        let bytes = pinned_bytes.clamp(MAX_UNCHARGED_BYTES, max_bytes);
         self.pins.charged_bytes.send_modify(|total| *total = *total - self.bytes + bytes);
         self.bytes = bytes;
     }
@@ -71,7 +66,9 @@ impl Charge<'_> {
 
 impl Drop for Charge<'_> {
     fn drop(&mut self) {
-        self.pins.charged_bytes.send_modify(|total| *total -= self.bytes);
+        if self.bytes > 0 {
+            self.pins.charged_bytes.send_modify(|total| *total -= self.bytes);
+        }
     }
 }
 
@@ -81,19 +78,22 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn newcomers_wait_while_earlier_queries_fill_the_limit() {
-        let (host, pins) = (Host::virtual_time(0), Pins::new(0));
+    #[tokio::test]
+    async fn while_scans_fill_the_limit_large_queries_wait_and_small_ones_do_not() {
+        let pins = Pins::new(0);
         let mut scans = Vec::new();
         for _ in 0..MAX_CHARGE_FRACTION {
-            scans.push_mut(pins.admit(&host).await.unwrap()).set(u64::MAX);
+            scans.push_mut(pins.charge()).raise_to(u64::MAX).await;
         }
-        assert!(matches!(pins.admit(&host).await, Err(Error::Overloaded { .. })));
-
-        let mut waiting = Box::pin(pins.admit(&host));
+        let (mut small, mut large) = (pins.charge(), pins.charge());
+        let mut waiting = Box::pin(large.raise_to(MAX_UNCHARGED_BYTES + 1));
         assert!((&mut waiting).now_or_never().is_none());
+        assert!(small.raise_to(MAX_UNCHARGED_BYTES).now_or_never().is_some());
+        assert!(scans[0].raise_to(u64::MAX).now_or_never().is_some(), "who is in never waits");
+
         scans.pop();
-        drop((waiting.await.unwrap(), scans));
+        waiting.await;
+        drop((small, large, scans));
         assert_eq!(*pins.charged_bytes.borrow(), 0);
     }
 }

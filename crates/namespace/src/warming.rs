@@ -1,4 +1,4 @@
-//! Bringing segments into the caches before a query needs them, and letting replaced ones go.
+//! Telling the cache which segments a namespace has, so that it can keep those and drop the rest.
 //!
 //! This changes only what is cached, so it can cost time but never affect an answer. Together with
 //! the [`Loader`], it is all that a namespace knows of the cache.
@@ -6,116 +6,76 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Instant, Lane};
+use freshet_cache::NamespaceCache;
 use freshet_model::{Error, Name};
 use freshet_search::{Purpose, Segment, SegmentInfo};
-use parking_lot::Mutex;
+use freshet_storage::head::SavedHead;
+use futures::{StreamExt, stream};
 
-use crate::context::{Context, MAX_PREFETCH_OPENING_BYTES};
-use crate::loader::Loader;
+use crate::context::Context;
+use crate::failure::fetch_failed;
+use crate::loader::{Loader, segment_ref};
+use crate::state::Documents;
 
-/// A namespace that does not fit the caches must not be warmed over and over.
-const WARMING_INTERVAL: Duration = Duration::from_secs(60);
+/// A cached namespace that is not open here has its head read this many times in the period within
+/// which deleted rows are purged, and at least once in the longest interval.
+const AUDITS_PER_PURGE: u32 = 4;
+const MIN_AUDIT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_AUDIT_INTERVAL: Duration = Duration::from_secs(900);
+/// How late an audit may start, as a fraction of its interval.
+const AUDIT_DELAY_FRACTION: u32 = 8;
+const MAX_CONCURRENT_AUDITS: usize = 16;
 
-/// Longer than all but the slowest queries, which would only have to fetch the blocks again.
-const FORGET_DELAY: Duration = Duration::from_secs(1);
-
-/// Warms the segments that one replica is already searching.
-#[derive(Default)]
-pub(crate) struct BackgroundWarming {
-    allowed_from: Mutex<Instant>,
+/// Says that `documents` are now the namespace's.
+pub(crate) fn adopt(cache: &NamespaceCache, name: &Name, documents: &Documents) {
+    let segments = documents.segments();
+    cache.set_segments(&Vec::from_iter(segments.iter().map(|it| segment_ref(name, it.info()))));
 }
 
-impl BackgroundWarming {
-    /// Starts, unless that was done lately. `segments` is asked only once this namespace has its
-    /// turn, by when they may have changed.
-    pub fn start(
-        &self,
-        context: &Arc<Context>,
-        name: &Name,
-        segments: impl FnOnce() -> Vec<Arc<Segment>> + Send + 'static,
-    ) {
-        let now = context.host.now();
-        let mut allowed_from = self.allowed_from.lock();
-        if now < *allowed_from {
-            return;
-        }
-        *allowed_from = now + WARMING_INTERVAL;
-        let (host, context, name) = (&context.host, context.clone(), name.clone());
-        host.detach(async move {
-            let _turn = context.warming.acquire().await;
-            if let Err(error) = Loader::new(&context, &name).warm(&segments()).await {
-                tracing::debug!(namespace = %name, %error, "warming stopped");
-            }
-        });
-    }
-}
-
-/// Opens and warms segments that this node does not search yet, but may have to.
+/// Caches segments that this node does not search yet but may have to, as far as there is room.
 pub(crate) async fn prefetch(
     context: &Context,
     name: &Name,
     segments: &[SegmentInfo],
-) -> Result<Vec<Arc<Segment>>, Error> {
-    segments.iter().for_each(|info| context.cache.hold_back(info.contents, info.bytes));
-    let mut loader = Loader::new(context, name);
-    let bytes = segments.iter().map(|info| info.bytes).fold(0, u64::saturating_add);
-    let bytes = bytes.min(MAX_PREFETCH_OPENING_BYTES.into()) as u32;
-    let turn = context.prefetch_bytes.acquire_many(bytes).await;
-    let opened = loader.open(segments, Purpose::Query, |opened, _| Ok(opened)).await?;
-    drop(turn);
-    loader.warm(&opened).await?;
-    Ok(opened)
+) -> Result<(), Error> {
+    let cache = context.cache.namespace(name);
+    cache.set_segments(&Vec::from_iter(segments.iter().map(|info| segment_ref(name, info))));
+    cache.expect_queries();
+    context.cache.settle(&cache).await.map_err(fetch_failed)
 }
 
-/// What queries now search in place of a segment that is about to be published.
-pub(crate) enum Predecessor {
-    /// Nobody is searching the namespace.
-    Unused,
-    /// The tail, all of which is in memory.
-    Tail,
-    /// The inputs of a merge.
-    Segments(Vec<Arc<Segment>>),
-}
-
-/// Opens and warms a segment that has just been built, so that publishing it slows no query.
-/// It may take from others as much memory as queries now find there of its predecessor.
+/// Caches and opens a segment that has just been built, so that publishing it slows no query.
 pub(crate) async fn load_built(
     context: &Context,
     name: &Name,
     info: SegmentInfo,
-    predecessor: impl FnOnce() -> Result<Predecessor, Error>,
 ) -> Result<Arc<Segment>, Error> {
-    context.cache.hold_back(info.contents, info.bytes);
-    let mut loader = Loader::new(context, name);
-    let segment =
-        loader.open(&[info], Purpose::Query, |mut opened, _| Ok(opened.remove(0))).await?;
-    let claimed_bytes = match predecessor()? {
-        Predecessor::Unused => 0,
-        Predecessor::Tail => u64::MAX,
-        Predecessor::Segments(inputs) => {
-            let cache = context.cache.clone();
-            let resident = move |input: &Arc<Segment>| {
-                cache.resident_bytes_of(input.info().contents, &input.blocks())
-            };
-            context.host.compute(Lane::Write, move || inputs.iter().map(resident).sum()).await
-        }
-    };
-    loader.warm_claiming(&segment, claimed_bytes).await?;
-    Ok(segment)
+    let (cache, segment, loading) =
+        (context.cache.namespace(name), segment_ref(name, &info), Arc::new(()));
+    cache.hold(&segment, Arc::<()>::downgrade(&loading));
+    cache.prepare(&segment).await.map_err(fetch_failed)?;
+    Loader::new(context, name)
+        .open(&[info], Purpose::Query, |mut opened, _| Ok(opened.remove(0)))
+        .await
 }
 
-/// Frees the cache space of replaced segments, once the queries that hold them have had time to finish.
-pub(crate) fn forget(context: &Context, segments: Vec<Arc<Segment>>) {
-    if segments.is_empty() {
-        return;
+/// Drops cached segments that were merged away or deleted while this node was down, or while another
+/// node owned their namespace. Runs for ever.
+pub async fn audit_cache(context: Arc<Context>) {
+    let interval = context.settings.purge_within / AUDITS_PER_PURGE;
+    let interval = interval.clamp(MIN_AUDIT_INTERVAL, MAX_AUDIT_INTERVAL);
+    loop {
+        let due = stream::iter(context.cache.unconfirmed(interval));
+        due.for_each_concurrent(MAX_CONCURRENT_AUDITS, |name| audit(&context, name)).await;
+        context.host.sleep(interval / AUDIT_DELAY_FRACTION).await;
     }
-    let (host, cache) = (context.host.clone(), context.cache.clone());
-    context.host.detach(async move {
-        host.sleep(FORGET_DELAY).await;
-        let forget = move || {
-            segments.iter().for_each(|old| cache.forget(old.info().contents, &old.blocks()))
-        };
-        host.compute(Lane::Background, forget).await;
-    });
+}
+
+/// A head that cannot be read leaves the namespace unconfirmed, and so is tried again.
+async fn audit(context: &Context, name: Name) {
+    if let Ok(saved) = SavedHead::read(&context.bucket, &name).await {
+        let listed = saved.iter().flat_map(|saved| saved.head.segments());
+        let listed: Vec<_> = listed.map(|info| info.contents).collect();
+        context.cache.namespace(&name).retain_segments(&listed);
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
-use freshet_cache::Cache;
+use freshet_cache::{Cache, Load, Residency};
 use freshet_cluster::Cluster;
 use freshet_format::envelope;
 use freshet_host::Host;
@@ -41,6 +41,9 @@ pub struct Status {
     pub segments: usize,
     /// How much it holds.
     pub size: Size,
+    /// What the node's caches hold of it.
+    #[serde(default)]
+    pub cache: Residency,
 }
 
 /// The namespaces that this node owns. Cheap to clone.
@@ -66,8 +69,14 @@ impl Namespaces {
         let (shedder, sweeper) = (Shedder::new(registry.clone()), Sweeper::new(registry.clone()));
         host.detach(housekeeping::run(registry.clone()));
         host.detach(shedder.clone().run());
+        host.detach(freshet_namespace::audit_cache(registry.context.clone()));
         host.detach(sweeper.clone().run());
         Self { registry, shedder, sweeper, local_indexer }
+    }
+
+    /// How much is asked of this node's caches.
+    pub fn cache_load(&self) -> Load {
+        self.registry.context.cache.load()
     }
 
     /// Whether this node owns `name` or is opening it.
@@ -196,6 +205,7 @@ impl Namespaces {
                 epoch,
                 segments: snapshot.segments().count(),
                 size: snapshot.size(),
+                cache: owned.owner.replica().residency(),
             })
         };
         self.registry.all_serving().into_iter().filter_map(status).collect()

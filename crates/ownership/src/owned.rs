@@ -79,7 +79,7 @@ impl Owned {
 
     /// Brings the record up to date, and gives a copy.
     pub fn update_record(&self, now: Instant) -> Record {
-        let activity = self.owner.replica().usage().take_activity(now);
+        let activity = self.owner.replica().usage().take_activity();
         let mut record = self.record.lock();
         record.add(activity, now);
         record.clone()

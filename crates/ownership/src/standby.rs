@@ -30,7 +30,7 @@ impl Standbys {
         name: &Name,
         segments: Vec<SegmentInfo>,
     ) -> Result<(), Error> {
-        let mut standby = self.take(context, name);
+        let standby = self.take(context, name);
         standby.prefetch(segments).await?;
         let mut standbys = self.0.lock();
         if standbys.len() >= MAX_STANDBYS {

@@ -284,6 +284,7 @@ impl Node {
             search_seconds_total: self.owner().admission.busy().as_secs_f64(),
             queries: self.0.queries.recent(now),
             writes: self.0.writes.recent(now),
+            cache: self.namespaces().cache_load(),
         };
         Report::new(traffic, self.namespaces().status())
     }

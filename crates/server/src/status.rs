@@ -44,6 +44,8 @@ pub(crate) struct Traffic {
     /// Of the requests that clients sent to this node, wherever they were answered.
     pub(crate) queries: Recent,
     pub(crate) writes: Recent,
+    #[serde(default)]
+    pub(crate) cache: freshet_cache::Load,
 }
 
 impl Wire for Report {}
@@ -116,5 +118,6 @@ fn describe_namespace(owner: &Member, status: &Status) -> Value {
         "logical_bytes": status.size.logical_bytes,
         "backlog_rows": status.size.unindexed_rows,
         "backlog_bytes": status.size.unindexed_bytes,
+        "cache": status.cache,
     })
 }

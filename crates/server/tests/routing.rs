@@ -73,7 +73,7 @@ impl Fixture {
         let (host, network) = (Host::virtual_time(1), Arc::<Mutex<Network>>::default());
         let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new()));
         for index in 0..3 {
-            let cache = Cache::new(host.clone(), bucket.clone(), 64 << 20, None);
+            let cache = Cache::start(host.clone(), bucket.clone(), 64 << 20, None).await;
             let transport = Arc::new(Wire(index, network.clone()));
             let (name, lease) = (index.to_string(), Duration::from_secs(1));
             let cluster = ClusterConfig {

@@ -97,7 +97,7 @@ impl Fleet {
             return indexer.await.map(Program::Indexer);
         }
         let disk = plan.has_disks.then(|| self.disk(address) as Arc<dyn Disk>);
-        let cache = Cache::new(host.clone(), bucket.clone(), plan.cache_bytes, disk);
+        let cache = Cache::start(host.clone(), bucket.clone(), plan.cache_bytes, disk).await;
         let namespaces = plan.settings.clone();
         let settings =
             NodeSettings { cluster, namespaces, keys: Keys::open(), limits: Limits::default() };

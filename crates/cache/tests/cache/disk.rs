@@ -1,164 +1,202 @@
-//! The cache on real disks: restarted, damaged, overfull and unusable.
+//! The cache on real disks, in every mode of I/O: restarted, damaged, overfull and unusable.
 
 use std::fs::{self, File};
-use std::iter::repeat_n;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 
 use freshet_bucket::Bucket;
-use freshet_cache::Cache;
+use freshet_cache::{Cache, IoMode, LocalDisk, State};
 use freshet_host::Host;
+use freshet_scripted::{Fate, Scripted, ms};
 use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::segment::{MIB, Segment};
-use freshet_scripted::{Fate, Scripted, ms};
+
+/// Where the system refuses one, the disk uses the next, which must work as well.
+const MODES: [IoMode; 3] = [IoMode::Uring, IoMode::Threads, IoMode::Buffered];
 
 struct Machine {
     store: Arc<Scripted>,
     bucket: Bucket,
     directory: TempDir,
+    mode: IoMode,
 }
 
 impl Machine {
-    fn new() -> Self {
+    fn new(mode: IoMode) -> Self {
         let (store, bucket) = Scripted::on(Host::system(2));
         store.weather(|_| Fate::Takes(ms(0)));
-        Self { store, bucket, directory: TempDir::new().unwrap() }
+        Self { store, bucket, directory: TempDir::new().unwrap(), mode }
     }
 
-    async fn start_in(&self, directory: &Path, disk_bytes: u64) -> Cache {
-        Cache::open(self.store.host.clone(), self.bucket.clone(), 16 * MIB, directory, disk_bytes)
-            .await
-    }
-
-    /// Starts a cache once the last one, whose tasks may linger, has let go of the directory.
+    /// Starts a cache once the last one, whose threads may linger, has let go of the directory.
     async fn start(&self, disk_bytes: u64) -> Cache {
         File::create(self.directory.path().join("lock")).unwrap().lock().unwrap();
-        self.start_in(self.directory.path(), disk_bytes).await
+        let disk = LocalDisk::open(self.directory.path(), disk_bytes, self.mode).unwrap();
+        let (host, bucket) = (self.store.host.clone(), self.bucket.clone());
+        let cache = Cache::start(host, bucket, 4 * MIB, Some(Arc::new(disk))).await;
+        self.until("the disk is listed", async || cache.load().disk.capacity_bytes > 0).await;
+        cache
     }
 
-    fn regions(&self) -> impl Iterator<Item = File> {
-        let files = fs::read_dir(self.directory.path().join("regions")).unwrap();
-        files.map(|file| File::options().write(true).open(file.unwrap().path()).unwrap())
+    fn paths(&self) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.directory.path().join("segments")).unwrap();
+        files.map(|file| file.unwrap().path()).collect()
     }
 
     fn disk_bytes(&self) -> u64 {
-        self.regions().map(|region| region.metadata().unwrap().len()).sum()
+        self.paths().iter().filter_map(|path| path.metadata().ok()).map(|file| file.len()).sum()
     }
 
-    /// About 70 MB, four times the memory, in blocks of every size, on the disk of a stopped cache.
+    async fn until(&self, what: &str, is_so: impl AsyncFn() -> bool) {
+        let host = &self.store.host;
+        let waiting = async {
+            while !is_so().await {
+                host.sleep(ms(50)).await;
+            }
+        };
+        host.timeout(ms(120_000), waiting).await.expect(what);
+    }
+
+    /// Reads all of the segment until none of it comes from the bucket. A busy machine can stall the
+    /// disk for long enough that some does, so a test that needs no download counts bytes instead.
+    async fn until_served_from_disk(&self, cache: &Cache, segment: &Segment) {
+        self.until("the disk serves everything", async || segment.scan(cache).await == 0).await;
+    }
+
+    /// Ten times the memory, in blocks of every size, on the disk of a stopped cache.
     async fn warmed(&self) -> Segment {
-        let awkward = [0, 1, 4096, (512 << 10) - 137, (512 << 10) - 136, 1 << 20, 20 << 20];
-        let sizes = awkward.into_iter().chain((0..1000).map(|index| 100 + index * 97));
-        let segment = Segment::plant(&self.store, "a", 1, sizes).await;
+        let awkward = [0, 1, 4088, 4096, (512 << 10) - 8, 1 << 20, 20 << 20];
+        let sizes = awkward.into_iter().chain((0..400).map(|index| 100 + index * 97));
+        let segment = Segment::plant(&self.store, "a", 1, 10_000_000, sizes).await;
         segment.warm(&self.start(256 * MIB).await).await;
         segment
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_burst_of_blocks_of_any_size_reaches_the_disk_whole_and_survives_a_restart() {
-    let machine = Machine::new();
-    let segment = machine.warmed().await;
-    assert_eq!(segment.scan(&machine.start(256 * MIB).await).await, 0);
+/// Whether the caller should go on: limits bind a whole process, so a test that sets one runs itself
+/// again in a process of its own.
+fn is_alone(test: &str) -> bool {
+    const ALONE: &str = "FRESHET_TEST_ALONE";
+    let is_alone = std::env::var_os(ALONE).is_some();
+    if !is_alone {
+        let mut alone = Command::new(std::env::current_exe().unwrap());
+        let output = alone.arg(test).env(ALONE, "1").output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+    }
+    is_alone
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn what_a_query_fetched_is_on_disk_after_closing() {
-    let machine = Machine::new();
-    let segment = Segment::plant(&machine.store, "a", 1, repeat_n(30_000, 200)).await;
-    let young = Segment::plant(&machine.store, "b", 2, repeat_n(30_000, 10)).await;
+async fn blocks_of_any_size_reach_the_disk_whole_and_survive_a_restart_in_another_mode() {
+    for (written, read) in MODES.into_iter().zip(MODES.into_iter().cycle().skip(1)) {
+        let mut machine = Machine::new(written);
+        let segment = machine.warmed().await;
+        machine.mode = read;
+        let cache = machine.start(256 * MIB).await;
+        // Nothing is queried, so nothing that was lost would be downloaded again.
+        assert_eq!(segment.open(&cache).residency().state, State::Disk);
+        machine.until_served_from_disk(&cache, &segment).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_young_segment_is_on_disk_after_closing() {
+    let machine = Machine::new(IoMode::Uring);
+    let young = Segment::typical(&machine.store, "a", 1, 1).await;
     let cache = machine.start(64 * MIB).await;
-    cache.hold_back(young.object, young.bytes);
-    assert_eq!((segment.fetch_range(&cache).await, young.scan(&cache).await), (200, 10));
+    young.hold(&cache);
+    cache.namespace(&young.namespace).prepare(&young.place).await.unwrap();
+    young.open(&cache);
     cache.close().await;
     drop(cache);
     let cache = machine.start(64 * MIB).await;
-    assert_eq!((segment.scan(&cache).await, young.scan(&cache).await), (0, 0));
+    young.open(&cache);
+    machine.until_served_from_disk(&cache, &young).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_disk_costs_only_reads_from_the_bucket() {
     let scatter =
-        |file: &File| (0..160).for_each(|step| file.write_all_at(b"????", step * 100_003).unwrap());
+        |file: &File| (0..90).for_each(|step| file.write_all_at(b"????", step * 100_003).unwrap());
     let page_starts = |file: &File| {
-        (0..1300).for_each(|step| file.write_all_at(&[0xff; 8], step * 3 * 4096).unwrap())
+        (0..800).for_each(|step| file.write_all_at(&[0xff; 8], step * 3 * 4096).unwrap())
     };
-    let truncate = |file: &File| file.set_len(10 * MIB + 17).unwrap();
-    let damages: [&dyn Fn(&File); 3] = [&scatter, &page_starts, &truncate];
-    for (damage, while_running) in
-        damages.into_iter().flat_map(|damage| [(damage, false), (damage, true)])
-    {
-        let machine = Machine::new();
+    let truncate = |file: &File| file.set_len(5 * MIB + 17).unwrap();
+    let lose_power = |file: &File| file.write_all_at(&vec![0; 1 << 20], 8 * MIB).unwrap();
+    let damages: [&dyn Fn(&File); 4] = [&scatter, &page_starts, &truncate, &lose_power];
+    let cases = damages.into_iter().flat_map(|damage| [(damage, false), (damage, true)]);
+    for ((damage, while_running), mode) in cases.zip(MODES.into_iter().cycle()) {
+        let machine = Machine::new(mode);
         let segment = machine.warmed().await;
         let running = if while_running { Some(machine.start(256 * MIB).await) } else { None };
-        machine.regions().for_each(|region| damage(&region));
+        machine
+            .paths()
+            .iter()
+            .for_each(|it| damage(&File::options().write(true).open(it).unwrap()));
         let cache = match running {
             Some(cache) => cache,
             None => machine.start(256 * MIB).await,
         };
+        segment.hold(&cache);
+        segment.open(&cache);
         assert!(segment.scan(&cache).await > 0, "the damage must have been met");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_disk_written_under_another_limit_is_harmless_and_shrinks_to_the_new_one() {
-    let machine = Machine::new();
+async fn a_disk_that_is_emptied_while_in_use_is_filled_again() {
+    let machine = Machine::new(IoMode::Uring);
     let segment = machine.warmed().await;
-    segment.scan(&machine.start(32 * MIB).await).await;
-    assert!(machine.disk_bytes() <= 32 * MIB);
+    let cache = machine.start(256 * MIB).await;
+    fs::remove_dir_all(machine.directory.path().join("segments")).unwrap();
+    segment.open(&cache).expect_queries();
+    assert!(segment.scan(&cache).await > 0, "the loss must have been met");
+    machine.until_served_from_disk(&cache, &segment).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_full_cache_stays_within_its_limit_and_keeps_the_newest() {
-    let machine = Machine::new();
+async fn a_disk_written_under_another_limit_shrinks_to_the_new_one_and_loses_its_strays() {
+    let machine = Machine::new(IoMode::Uring);
+    let segment = machine.warmed().await;
+    let stray = machine.directory.path().join("segments/partial-0");
+    fs::write(&stray, "left by a crash").unwrap();
+    let cache = machine.start(36 * MIB).await;
+    segment.hold(&cache);
+    segment.scan(&cache).await;
+    machine.until("the disk shrinks", async || machine.disk_bytes() <= 36 * MIB).await;
+    assert!(!stray.exists() && machine.paths().len() == 1, "the index alone fits");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_stays_within_its_limit_and_keeps_the_busiest() {
+    let machine = Machine::new(IoMode::Uring);
     let cache = machine.start(32 * MIB).await;
     let mut segments = Vec::new();
-    for id in 0..10 {
-        let segment =
-            Segment::plant(&machine.store, &id.to_string(), id, repeat_n(50_000, 200)).await;
+    for id in 0..8 {
+        let segment = Segment::typical(&machine.store, &format!("n{id}"), id, 10).await;
+        let namespace = segment.open(&cache);
+        (0..3 << (2 * id)).for_each(|_| namespace.note_query());
         segment.warm(&cache).await;
+        assert!(machine.disk_bytes() <= 32 * MIB);
         segments.push(segment);
     }
-    drop(cache);
-    let cache = machine.start(32 * MIB).await;
-    assert_eq!(segments[9].scan(&cache).await, 0);
-    assert_eq!(segments[0].scan(&cache).await, 200);
-    assert!(machine.disk_bytes() <= 32 * MIB);
+    machine.until_served_from_disk(&cache, &segments[7]).await;
+    assert!(segments[0].state(&cache) < State::Disk);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn forgotten_objects_make_way_before_older_ones_that_are_still_wanted() {
-    let machine = Machine::new();
-    let cache = machine.start(64 * MIB).await;
-    let old = Segment::plant(&machine.store, "old", 0, repeat_n(50_000, 600)).await;
-    old.warm(&cache).await;
-    for id in 1..15 {
-        let brief =
-            Segment::plant(&machine.store, &id.to_string(), id, repeat_n(50_000, 200)).await;
-        brief.warm(&cache).await;
-        cache.forget(brief.object, &brief.blocks);
-    }
-    let lost = old.scan(&cache).await;
-    assert!(lost < 80, "{lost} lost: more than share a region with forgotten blocks");
-}
-
-/// Writes are made to fail by a limit on file sizes. That binds a whole process, so the test runs
-/// itself again in one of its own.
+/// Writes are made to fail by a limit on file sizes.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_disk_that_runs_out_of_space_costs_only_time_and_is_used_again_once_there_is_some() {
-    const ALONE: &str = "FRESHET_TEST_ALONE";
-    if std::env::var_os(ALONE).is_none() {
-        let mut alone = Command::new(std::env::current_exe().unwrap());
-        let output = alone.arg("runs_out_of_space").env(ALONE, "1").output().unwrap();
-        return assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+    if !is_alone("runs_out_of_space") {
+        return;
     }
-    let machine = Machine::new();
-    let segment = Segment::plant(&machine.store, "a", 1, repeat_n(50_000, 1400)).await;
+    let machine = Machine::new(IoMode::Uring);
+    let segment = Segment::typical(&machine.store, "a", 1, 70).await;
     let cache = machine.start(256 * MIB).await;
     let _not_fatal = signal(SignalKind::from_raw(Signal::XFSZ.as_raw())).unwrap();
     setrlimit(Resource::Fsize, Rlimit { current: Some(4 * MIB), maximum: None }).unwrap();
@@ -166,35 +204,36 @@ async fn a_disk_that_runs_out_of_space_costs_only_time_and_is_used_again_once_th
     assert!(segment.scan(&cache).await > 0, "writes must have failed");
 
     setrlimit(Resource::Fsize, Rlimit { current: None, maximum: None }).unwrap();
-    let host = &machine.store.host;
-    let refill = async {
-        while segment.scan(&cache).await > 0 {
-            host.sleep(ms(500)).await;
-            segment.warm(&cache).await;
-        }
-    };
-    host.timeout(ms(120_000), refill).await.expect("the disk is never written again");
-    if let Ok(files) = fs::read_dir("/proc/self/fd") {
-        let is_region =
-            |path: &std::path::PathBuf| path.starts_with(machine.directory.path().join("regions"));
-        let open = files.flatten().flat_map(|file| fs::read_link(file.path())).filter(is_region);
-        assert_eq!(open.count(), machine.regions().count(), "the failed engine's files stay open");
+    machine.until_served_from_disk(&cache, &segment).await;
+    assert_eq!(machine.paths().len(), 2, "the failed writes left something behind");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn more_files_than_descriptors_are_all_read() {
+    if !is_alone("than_descriptors") {
+        return;
+    }
+    setrlimit(Resource::Nofile, Rlimit { current: Some(128), maximum: Some(128) }).unwrap();
+    let machine = Machine::new(IoMode::Uring);
+    let cache = machine.start(256 * MIB).await;
+    let mut segments = Vec::new();
+    for id in 0..200 {
+        segments.push(Segment::plant(&machine.store, &format!("n{id}"), id, 200_000, [9]).await);
+        segments[id as usize].warm(&cache).await;
+    }
+    drop(cache);
+    let cache = machine.start(256 * MIB).await;
+    for segment in &segments {
+        segment.open(&cache);
+        machine.until_served_from_disk(&cache, segment).await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn without_a_usable_directory_or_a_limit_the_cache_runs_on_memory_alone() {
-    let machine = Machine::new();
-    let root = machine.directory.path();
-    let segment = Segment::plant(&machine.store, "a", 1, repeat_n(1000, 10)).await;
-    let holder = machine.start(32 * MIB).await;
-    segment.warm(&holder).await;
-    // In use by another cache, under a file, and turned off.
-    for (directory, limit) in
-        [(root.into(), 32 * MIB), (root.join("lock/below"), 32 * MIB), (root.join("off"), 0)]
-    {
-        let cache = machine.start_in(&directory, limit).await;
-        assert_eq!((segment.scan(&cache).await, segment.scan(&cache).await), (10, 0));
+async fn a_directory_that_is_in_use_or_under_a_file_is_refused() {
+    let machine = Machine::new(IoMode::Uring);
+    let (root, _holder) = (machine.directory.path(), machine.start(32 * MIB).await);
+    for directory in [root.into(), root.join("lock/below")] {
+        assert!(LocalDisk::open(&directory, 32 * MIB, IoMode::Uring).is_err());
     }
-    assert!(!root.join("off").exists());
 }

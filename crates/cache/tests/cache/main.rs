@@ -1,6 +1,8 @@
-//! The cache through its public interface: on virtual time over a scripted store, and on real disks.
-#![allow(clippy::unwrap_used, reason = "a test's helpers may panic")]
+//! The cache over a scripted bucket: fetching and residency on virtual time, and real disks.
+#![cfg(test)]
 
-mod cache;
 mod disk;
+mod fetching;
+mod map_disk;
+mod residency;
 mod segment;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use freshet_cache::Cache;
+use freshet_cache::{Cache, Disk, IoMode, LocalDisk};
 use freshet_cluster::Role;
 use freshet_namespace::Settings;
 use freshet_server::net::{Peers, Server};
@@ -14,8 +14,6 @@ use freshet_server::{Limits, Node, NodeSettings, Parts};
 
 use super::{Member, MemberArguments};
 use crate::{allocator, process, units};
-
-const LARGEST_DEFAULT_CACHE_DISK_BYTES: u64 = 64 << 30;
 
 /// The flags of `freshet node`.
 #[derive(clap::Args)]
@@ -28,9 +26,12 @@ pub struct NodeArguments {
     /// The size of the memory cache [default: a quarter of the machine's memory].
     #[arg(long, env = "FRESHET_CACHE_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
     cache_memory: Option<u64>,
-    /// The size of the disk cache [default: a quarter of the room on its disk, up to 64 GiB].
+    /// The size of the disk cache [default: nine tenths of the room on its disk].
     #[arg(long, env = "FRESHET_CACHE_DISK", value_name = "BYTES", value_parser = units::bytes)]
     cache_disk: Option<u64>,
+    /// How the disk cache is read. If the system refuses one way, the next is used.
+    #[arg(long, env = "FRESHET_CACHE_IO", value_name = "MODE", default_value = "io-uring")]
+    cache_io: CacheIo,
     /// Divides the default cache sizes among this many nodes, and leaves more of the disk for
     /// the emulated bucket that such nodes usually share it with.
     #[arg(long, env = "FRESHET_NODES_ON_MACHINE", value_name = "N")]
@@ -79,6 +80,26 @@ pub struct NodeArguments {
     network_threads: Option<u16>,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum CacheIo {
+    /// Direct I/O, in batches through io_uring.
+    IoUring,
+    /// Direct I/O, on a pool of threads.
+    Threads,
+    /// Through the page cache, on a pool of threads.
+    Buffered,
+}
+
+impl From<CacheIo> for IoMode {
+    fn from(flag: CacheIo) -> Self {
+        match flag {
+            CacheIo::IoUring => Self::Uring,
+            CacheIo::Threads => Self::Threads,
+            CacheIo::Buffered => Self::Buffered,
+        }
+    }
+}
+
 /// Searching is about half of a node's work; the rest is routing, which shedding cannot move.
 const SHED_ABOVE_SHARE: f64 = 0.35;
 
@@ -100,13 +121,8 @@ impl NodeArguments {
         let nodes = self.nodes_on_machine.map_or(1, u64::from);
         let memory_bytes = self.cache_memory.unwrap_or_else(|| default_cache_memory() / nodes);
         allocator::suit(memory_bytes);
-        let cache = match &self.cache_dir {
-            Some(folder) => {
-                let disk_bytes = self.cache_disk.unwrap_or_else(|| self.default_cache_disk(folder));
-                Cache::open(host.clone(), bucket.clone(), memory_bytes, folder, disk_bytes).await
-            }
-            None => Cache::new(host.clone(), bucket.clone(), memory_bytes, None),
-        };
+        let cache =
+            Cache::start(host.clone(), bucket.clone(), memory_bytes, self.open_disk()).await;
         let transport = Arc::new(Peers::new(host.clone()));
         let limits = Limits {
             max_body_bytes: self.max_body,
@@ -122,9 +138,26 @@ impl NodeArguments {
         self.network_threads.map_or_else(|| self.member.threads().div_ceil(4).max(2), usize::from)
     }
 
+    /// The cache disk, unless there is to be none or it cannot be used.
+    fn open_disk(&self) -> Option<Arc<dyn Disk>> {
+        let folder = self.cache_dir.as_ref()?;
+        let limit_bytes = self.cache_disk.unwrap_or_else(|| self.default_cache_disk(folder));
+        if limit_bytes == 0 {
+            return None;
+        }
+        let disk = LocalDisk::open(folder, limit_bytes, self.cache_io.into()).inspect_err(|error| {
+            metrics::counter!("freshet_cache_disk_failures_total", "operation" => "open").increment(1);
+            tracing::warn!(%error, directory = %folder.display(), "running without a disk cache");
+        });
+        Some(Arc::new(disk.ok()?))
+    }
+
     fn default_cache_disk(&self, folder: &Path) -> u64 {
-        let parts = self.nodes_on_machine.map_or(4, |nodes| nodes.get().saturating_mul(8));
-        (process::disk_room_bytes(folder) / parts).min(LARGEST_DEFAULT_CACHE_DISK_BYTES)
+        let room_bytes = process::disk_room_bytes(folder);
+        match self.nodes_on_machine {
+            None => room_bytes / 10 * 9,
+            Some(nodes) => room_bytes / nodes.get().saturating_mul(8),
+        }
     }
 
     fn settings(&self) -> Settings {

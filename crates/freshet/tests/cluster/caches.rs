@@ -25,7 +25,11 @@ fn disk_bytes(folder: &Path) -> u64 {
 
 /// Vectors of 1 KiB each.
 async fn indexed_table(client: &Client, mebibytes: u64) -> Table {
-    let mut table = Table::new("cached", 256);
+    named_table(client, "cached", mebibytes).await
+}
+
+async fn named_table(client: &Client, name: &str, mebibytes: u64) -> Table {
+    let mut table = Table::new(name, 256);
     for first in (0..mebibytes * 1024).step_by(4096) {
         table.upsert(client, first..first + 4096, 1).await;
     }
@@ -53,7 +57,11 @@ async fn data_four_times_the_memory_cache_is_served_from_disk() {
 #[tokio::test]
 async fn data_larger_than_both_caches_is_served_within_the_disk_limit() {
     let cluster = Cluster::start(1, &["--cache-memory=4MiB", "--cache-disk=16MiB"]).await;
+    // One namespace that can never fit, and three that compete for the room.
     indexed_table(&cluster.client(0), 32).await;
+    for name in ["first", "second", "third"] {
+        named_table(&cluster.client(0), name, 8).await;
+    }
     let used = disk_bytes(cluster.node(0).directory());
     assert!((4 << 20..=16 << 20).contains(&used), "{used} bytes on disk");
 }

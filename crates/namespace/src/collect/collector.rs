@@ -11,7 +11,6 @@ use freshet_bucket::{Bucket, Doubt};
 use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
 use freshet_model::Error;
-use freshet_search::Segment;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, ReceiptsInfo};
 use freshet_storage::marker::{last_time_to_put, put_marker, put_while_watched, watch_period};
@@ -23,7 +22,6 @@ use tokio::sync::{Mutex as AsyncMutex, Notify};
 use crate::failure::no_longer_owner;
 use crate::state::TailEntry;
 use crate::tenure::{Ending, Tenure};
-use crate::warming;
 
 /// Garbage that falls due within this share of the grace period is deleted in one request.
 const DELETIONS_PER_GRACE: u32 = 8;
@@ -225,14 +223,8 @@ impl Collector {
     }
 
     /// Discards what `old` needed and the saved head `new` does not: the log `entries` that it
-    /// passed, segments and receipts. `segments` are those of `old`.
-    pub(crate) fn discard_replaced(
-        &self,
-        old: &Head,
-        new: &Head,
-        entries: &[TailEntry],
-        segments: Vec<Arc<Segment>>,
-    ) {
+    /// passed, segments and receipts.
+    pub(crate) fn discard_replaced(&self, old: &Head, new: &Head, entries: &[TailEntry]) {
         let context = &self.tenure.context;
         let mut parts: Vec<Part> = entries.iter().map(|entry| Part::Log(entry.position)).collect();
         assert!(
@@ -250,8 +242,6 @@ impl Collector {
         let markers = std::mem::take(&mut self.ledger.lock().offered_markers);
         let markers = markers.into_iter().map(Garbage::Marker);
         self.schedule(context.host.now() + context.settings.grace, markers);
-        let replaced = segments.into_iter().filter(|segment| is_replaced(&segment.info().object));
-        warming::forget(context, replaced.collect());
     }
 
     /// Gives up the marker if nothing is left to do.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_cluster::{Role, Service};
-use freshet_format::{ObjectId, envelope};
+use freshet_format::envelope;
 use freshet_model::{Error, Name};
 use freshet_search::Segment;
 use freshet_storage::errors::unavailable;
@@ -14,7 +14,7 @@ use freshet_storage::paths::Part;
 
 use crate::collect::{Collector, Output};
 use crate::tenure::Tenure;
-use crate::warming::{Predecessor, load_built};
+use crate::warming::load_built;
 
 /// A job's segment, loaded and ready to publish. Dropping it abandons the segment.
 pub struct Product {
@@ -35,7 +35,6 @@ pub(crate) async fn build(
     let (context, time_limit, kind) = (&tenure.context, work.time_limit(), work.kind());
     let mut output = collector.new_output(Part::Segment);
     collector.ensure_marker().await?;
-    let merged = work.merged_objects();
     let job = Job {
         source: source.clone(),
         target: tenure.name.clone(),
@@ -51,7 +50,7 @@ pub(crate) async fn build(
     output.take_over(markers);
     let segment = match segment {
         Some(info) if info.object == output.id() => {
-            Some(load_built(context, &tenure.name, info, || predecessor(tenure, &merged)).await?)
+            Some(load_built(context, &tenure.name, info).await?)
         }
         Some(_) => return Err(unavailable("the indexer built another segment")),
         None => None,
@@ -73,17 +72,4 @@ async fn send(tenure: &Tenure, job: Job, fallback: Option<&Indexer>) -> Result<D
     let reply = context.cluster.call(indexer, Service::Job, envelope::encode(&job)).await;
     let JobReply(result) = envelope::decode(&reply.map_err(unavailable)?).map_err(unavailable)?;
     result.map_err(unavailable)
-}
-
-/// What queries search until a job's segment is published. `merged` is empty for a fold.
-fn predecessor(tenure: &Tenure, merged: &[ObjectId]) -> Result<Predecessor, Error> {
-    if !tenure.replica.usage().is_being_searched(tenure.context.host.now()) {
-        return Ok(Predecessor::Unused);
-    }
-    if merged.is_empty() {
-        return Ok(Predecessor::Tail);
-    }
-    let mut inputs = tenure.replica.read(|state| state.documents.segments())?;
-    inputs.retain(|segment| merged.contains(&segment.info().object));
-    Ok(Predecessor::Segments(inputs))
 }

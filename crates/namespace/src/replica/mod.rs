@@ -20,8 +20,9 @@ mod usage;
 
 use std::sync::Arc;
 
+use freshet_cache::{NamespaceCache, Residency};
 use freshet_model::{Error, Name};
-use freshet_search::{Segment, SegmentInfo};
+use freshet_search::SegmentInfo;
 use parking_lot::RwLock;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
@@ -33,7 +34,7 @@ pub use self::usage::{Activity, LongRequest, Usage};
 use crate::context::Context;
 use crate::failure::no_longer_owner;
 use crate::state::{Documents, State};
-use crate::warming::{self, BackgroundWarming};
+use crate::warming;
 
 /// One node's copy of one namespace.
 pub struct Replica {
@@ -44,9 +45,7 @@ pub struct Replica {
     /// Held while the next state is derived from the current one. Queries never wait for it.
     updating: AsyncMutex<()>,
     updated: watch::Sender<()>,
-    /// Segments that are kept warm although no state names them yet.
-    prefetched: Vec<Arc<Segment>>,
-    warming: BackgroundWarming,
+    cache: NamespaceCache,
     scans: Arc<SharedScans>,
     usage: Arc<Usage>,
 }
@@ -59,8 +58,7 @@ impl Replica {
             state: RwLock::new(None),
             updating: AsyncMutex::new(()),
             updated: watch::Sender::new(()),
-            prefetched: Vec::new(),
-            warming: BackgroundWarming::default(),
+            cache: context.cache.namespace(&name),
             scans: Arc::new(SharedScans::new(context.host.clone(), usage.clone())),
             usage,
             context,
@@ -71,16 +69,18 @@ impl Replica {
     /// The replica, holding `state`. A replica that is shared cannot be given one, which is why
     /// [stopping](Self::stop) is final.
     pub fn with_state(self, state: State) -> Self {
-        Self { state: RwLock::new(Some(state)), prefetched: Vec::new(), ..self }
+        warming::adopt(&self.cache, &self.name, &state.documents);
+        Self { state: RwLock::new(Some(state)), ..self }
     }
 
-    /// Warms `segments`, and lets go of those prefetched before that are not among them.
-    pub async fn prefetch(&mut self, mut segments: Vec<SegmentInfo>) -> Result<(), Error> {
-        let replaced = self.prefetched.extract_if(.., |old| !segments.contains(old.info()));
-        warming::forget(&self.context, replaced.collect());
-        segments.retain(|info| self.prefetched.iter().all(|old| old.info() != info));
-        self.prefetched.extend(warming::prefetch(&self.context, &self.name, &segments).await?);
-        Ok(())
+    /// Caches `segments` as far as there is room, in place of any that were cached before.
+    pub async fn prefetch(&self, segments: Vec<SegmentInfo>) -> Result<(), Error> {
+        warming::prefetch(&self.context, &self.name, &segments).await
+    }
+
+    /// What the node's caches hold of it.
+    pub fn residency(&self) -> Residency {
+        self.cache.residency()
     }
 
     /// What it shares with the node's other namespaces.
@@ -125,6 +125,9 @@ impl Replica {
         let _updating = self.updating.lock().await;
         let before = self.documents()?;
         let after = context.persist(|| update.documents_after(context, name, &before)).await?;
+        if !matches!(update, Update::Append { .. }) {
+            warming::adopt(&self.cache, name, &after);
+        }
         let entries = {
             let mut state = self.state.write();
             update.install(state.as_mut().ok_or_else(no_longer_owner)?, after)
@@ -138,11 +141,9 @@ impl Replica {
         self.updated.subscribe()
     }
 
-    /// Brings the segments into the caches in the background, unless that was done lately.
-    pub fn start_warming(self: &Arc<Self>) {
-        let replica = self.clone();
-        let segments = move || replica.read(|state| state.documents.segments()).unwrap_or_default();
-        self.warming.start(&self.context, &self.name, segments);
+    /// Brings the segments into the caches in the background, as far as there is room.
+    pub fn start_warming(&self) {
+        self.cache.expect_queries();
     }
 
     /// Frees what queries that were given up have left behind. Call it now and then.

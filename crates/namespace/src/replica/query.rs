@@ -47,13 +47,11 @@ impl Replica {
         was_cold: bool,
     ) -> Result<QueryOutcome, Failure> {
         let snapshot = self.fresh(freshness, deadline).await?.snapshot;
-        let mut loader = Loader::for_query(&self.context, &self.name);
+        let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
+        self.cache.note_query();
         let mut answers = Vec::new();
         for query in request.bind(snapshot.schema())? {
             answers.push(self.search(freshness, deadline, &mut loader, &snapshot, query).await?);
-        }
-        if was_cold || loader.from_bucket > 0 {
-            self.start_warming();
         }
         let missed = loader.from_bucket as f64 / (loader.fetched + TYPICAL_BLOCKS) as f64;
         let cache_hit_ratio = if was_cold { 0.0 } else { 1.0 - missed };
@@ -82,7 +80,7 @@ impl Replica {
     /// away, so the state need not be fresh.
     pub async fn rehearse(&self, request: &QueryRequest) -> Result<(), Error> {
         let snapshot = self.documents()?.into_live(&self.name)?.snapshot;
-        let mut loader = Loader::for_query(&self.context, &self.name);
+        let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
         for query in request.bind(snapshot.schema())? {
             let mut search = plan(&self.context, snapshot.clone(), query).await;
             loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;

@@ -35,7 +35,7 @@ pub(crate) async fn measure_recall(
 ) -> Result<Recall, Failure> {
     let snapshot = replica.fresh(freshness, deadline).await?.snapshot;
     let (filter, own_query) = request.bind(snapshot.schema())?;
-    let mut loader = Loader::for_query(&replica.context, &replica.name);
+    let mut loader = Loader::for_query(&replica.context, &replica.name, replica.cache.clone());
     let max_copies = if own_query.is_some() { 0 } else { MAX_COPIES };
     let vectors = match own_query {
         Some(vector) => vec![vector],

@@ -1,13 +1,9 @@
 //! How much a replica is used. A request only adds to counters, so it takes no lock here.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use freshet_host::{Host, Instant};
-use parking_lot::Mutex;
-
-/// For this long after a search, another is expected.
-const SEARCHED_LATELY: Duration = Duration::from_secs(30);
+use freshet_host::Host;
 
 /// Counts one replica's requests and the time spent searching it.
 #[derive(Default)]
@@ -15,8 +11,6 @@ pub struct Usage {
     /// These three are since the activity was last taken.
     requests: AtomicU64,
     search_nanos: AtomicU64,
-    was_searched: AtomicBool,
-    last_searched: Mutex<Option<Instant>>,
     /// Requests that may take minutes, and would have to start again after a change of owner.
     long_requests: AtomicU64,
 }
@@ -64,20 +58,11 @@ impl Usage {
         let started = host.now();
         let output = search();
         self.search_nanos.fetch_add((host.now() - started).as_nanos() as u64, Ordering::Relaxed);
-        self.was_searched.store(true, Ordering::Relaxed);
         output
     }
 
-    pub(crate) fn is_being_searched(&self, now: Instant) -> bool {
-        self.was_searched.load(Ordering::Relaxed)
-            || self.last_searched.lock().is_some_and(|then| now < then + SEARCHED_LATELY)
-    }
-
     /// Reads the counters and sets them back to zero.
-    pub fn take_activity(&self, now: Instant) -> Activity {
-        if self.was_searched.swap(false, Ordering::Relaxed) {
-            *self.last_searched.lock() = Some(now);
-        }
+    pub fn take_activity(&self) -> Activity {
         Activity {
             requests: self.requests.swap(0, Ordering::Relaxed),
             searching: Duration::from_nanos(self.search_nanos.swap(0, Ordering::Relaxed)),

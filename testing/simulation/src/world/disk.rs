@@ -1,78 +1,147 @@
-//! A cache disk, which outlives its process and may lose, mix up or damage any block.
+//! A cache disk, which outlives its process and may lose, mix up or damage any file, fill up or stall.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_cache::Disk;
-use freshet_format::BlockKey;
+use freshet_cache::{Disk, FileName, NewFile, Read};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{World, ms};
 
-const CAPACITY_BYTES: u64 = 1 << 30;
+/// The smaller ones hold only some of a workload's segments.
+const CAPACITIES_BYTES: [u64; 4] = [32 << 10, 256 << 10, 1 << 30, 1 << 30];
+/// Longer than the cache waits for a read, or for a write.
+const MAX_TROUBLE: Duration = Duration::from_secs(30);
 
-/// Blocks in a map.
+/// Files in a map. Cheap to clone.
+#[derive(Clone)]
 pub struct CacheDisk {
     world: Arc<World>,
-    blocks: Mutex<BTreeMap<BlockKey, Bytes>>,
+    capacity_bytes: u64,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Default)]
+struct State {
+    files: BTreeMap<FileName, Bytes>,
+    stalled_until: Option<Instant>,
+    failing_until: Option<Instant>,
 }
 
 impl CacheDisk {
     /// An empty disk.
     pub fn new(world: &Arc<World>) -> Arc<Self> {
-        Arc::new(Self { world: world.clone(), blocks: Mutex::default() })
+        let capacity_bytes = world.dice.pick(&CAPACITIES_BYTES);
+        Arc::new(Self { world: world.clone(), capacity_bytes, state: Arc::default() })
     }
 
     /// Loses everything.
     pub fn wipe(&self) {
-        self.blocks.lock().clear();
+        self.state.lock().files.clear();
     }
 
-    /// Spoils about half of the blocks: a flipped bit, a lost end, or another block's bytes.
+    /// The files that it holds.
+    pub fn files(&self) -> Vec<FileName> {
+        self.state.lock().files.keys().cloned().collect()
+    }
+
+    /// Spoils about half of the files: a flipped bit, a lost end, zeroes as after a loss of power, or
+    /// another file's bytes. It may also stall, or fail every call, for a while.
     pub fn damage(&self) {
         let (dice, mut neighbour) = (&self.world.dice, Bytes::new());
-        for block in self.blocks.lock().values_mut().filter(|block| !block.is_empty()) {
-            let (sound, place) = (block.clone(), dice.within(0..=block.len() as u64 - 1) as usize);
-            match dice.within(0..=5) {
-                0 => block.truncate(place),
-                1 => *block = neighbour,
-                2 => {
-                    let mut bytes = block.to_vec();
-                    bytes[place] ^= 1;
-                    *block = bytes.into();
-                }
+        let mut state = self.state.lock();
+        for file in state.files.values_mut().filter(|file| !file.is_empty()) {
+            let (mut bytes, place) =
+                (file.to_vec(), dice.within(0..=file.len() as u64 - 1) as usize);
+            match dice.within(0..=7) {
+                0 => bytes.truncate(place),
+                1 => bytes = neighbour.to_vec(),
+                2 => bytes[place] ^= 1,
+                3 => bytes[place..].fill(0),
                 _ => {}
             }
-            neighbour = sound;
+            neighbour = std::mem::replace(file, bytes.into());
+        }
+        let until = Some(Instant::now() + dice.span(MAX_TROUBLE));
+        match dice.within(0..=3) {
+            0 => state.stalled_until = until,
+            1 => state.failing_until = until,
+            _ => {}
+        }
+    }
+
+    /// Takes as long as one call does, and says whether the call works.
+    async fn call(&self) -> io::Result<()> {
+        sleep(self.world.dice.span(ms(10))).await;
+        let stalled_until = self.state.lock().stalled_until;
+        sleep_until(stalled_until.unwrap_or_else(Instant::now)).await;
+        match self.state.lock().failing_until {
+            Some(until) if Instant::now() < until => Err(io::Error::other("the disk is failing")),
+            _ => Ok(()),
         }
     }
 }
 
 #[async_trait]
 impl Disk for CacheDisk {
-    fn writable_bytes(&self) -> u64 {
-        CAPACITY_BYTES
+    fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
     }
 
-    fn may_hold(&self, key: BlockKey) -> bool {
-        self.blocks.lock().contains_key(&key)
+    async fn list(&self) -> Vec<FileName> {
+        let _ = self.call().await;
+        self.files()
     }
 
-    async fn read(&self, keys: Vec<BlockKey>) -> Vec<Option<Bytes>> {
-        sleep(self.world.dice.span(ms(10))).await;
-        let blocks = self.blocks.lock();
-        keys.iter().map(|key| blocks.get(key).cloned()).collect()
+    async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Bytes>>> {
+        self.call().await?;
+        let state = self.state.lock();
+        let read = |Read { file, range }| {
+            let (start, end) = (range.start as usize, range.end as usize);
+            state
+                .files
+                .get(&file)
+                .filter(|file| end <= file.len())
+                .map(|file| file.slice(start..end))
+        };
+        Ok(reads.into_iter().map(read).collect())
     }
 
-    async fn write(&self, blocks: Vec<(BlockKey, Bytes)>) {
-        sleep(self.world.dice.span(ms(10))).await;
-        self.blocks.lock().extend(blocks);
+    async fn create(&self, file: &FileName) -> io::Result<Box<dyn NewFile>> {
+        self.call().await?;
+        Ok(Box::new(Draft { disk: self.clone(), name: file.clone(), bytes: Vec::new() }))
     }
 
-    fn discard(&self, keys: Vec<BlockKey>) {
-        keys.iter().for_each(|key| drop(self.blocks.lock().remove(key)));
+    fn remove(&self, file: &FileName) {
+        self.state.lock().files.remove(file);
+    }
+}
+
+struct Draft {
+    disk: CacheDisk,
+    name: FileName,
+    bytes: Vec<u8>,
+}
+
+#[async_trait]
+impl NewFile for Draft {
+    async fn append(&mut self, bytes: Bytes) -> io::Result<()> {
+        self.disk.call().await.map(|()| self.bytes.extend_from_slice(&bytes))
+    }
+
+    async fn finish(self: Box<Self>) -> io::Result<()> {
+        let Self { disk, name, bytes } = *self;
+        disk.call().await?;
+        assert_eq!(bytes.len() as u64, name.bytes, "a file is finished only once it is whole");
+        let mut state = disk.state.lock();
+        state.files.insert(name, bytes.into());
+        let used_bytes: u64 = state.files.keys().map(FileName::stored_bytes).sum();
+        assert!(used_bytes <= disk.capacity_bytes, "the cache keeps within the disk's capacity");
+        Ok(())
     }
 }

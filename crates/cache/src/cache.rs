@@ -1,0 +1,202 @@
+//! A node's cache: its namespaces' entries, and the task that keeps them in line with the plan.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use freshet_bucket::Bucket;
+use freshet_host::{Host, Instant, Lane};
+use freshet_model::Name;
+use futures::future::{join_all, try_join_all};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{Notify, oneshot};
+
+use crate::disk::Disk;
+use crate::entry::Entry;
+use crate::fetched::FetchError;
+use crate::holdings::OnDisk;
+use crate::keeper::{Keeper, Occasion, start_fills};
+use crate::namespace::NamespaceCache;
+use crate::part::FileName;
+use crate::plan::Level;
+use crate::report::Load;
+use crate::tiers::Tiers;
+
+/// The pause between passes, unless somebody is waiting for one.
+const PASS_INTERVAL: Duration = Duration::from_millis(250);
+/// A pass costs a microsecond or two for each namespace, so this keeps it to a small part of a core.
+const MIN_PAUSE_PER_NAMESPACE: Duration = Duration::from_micros(100);
+/// A process starts, or stops, after this long even if its disk is still busy.
+const MAX_LISTING_WAIT: Duration = Duration::from_secs(2);
+const MAX_CLOSING_TIME: Duration = Duration::from_secs(10);
+
+/// Segments in memory and on disk, within hard limits. Cheap to clone.
+#[derive(Clone)]
+pub struct Cache(Arc<Shared>);
+
+struct Shared {
+    tiers: Arc<Tiers>,
+    memory_bytes: u64,
+    /// Those that are open here or have something cached. Others are removed at each pass.
+    entries: RwLock<BTreeMap<Name, Arc<Entry>>>,
+    is_disk_known: AtomicBool,
+    load: Mutex<Load>,
+    /// Those who wait for the next pass to end.
+    waiting: Mutex<Vec<oneshot::Sender<()>>>,
+    wake: Arc<Notify>,
+}
+
+impl Cache {
+    /// A cache that uses at most `memory_bytes`, buffers included, over `disk` if there is one, with
+    /// whatever an earlier process left there.
+    pub async fn start(
+        host: Host,
+        bucket: Bucket,
+        memory_bytes: u64,
+        disk: Option<Arc<dyn Disk>>,
+    ) -> Self {
+        let cache = Self(Arc::new(Shared {
+            tiers: Arc::new(Tiers::new(host.clone(), bucket, memory_bytes, disk)),
+            memory_bytes,
+            entries: RwLock::default(),
+            is_disk_known: AtomicBool::new(false),
+            load: Mutex::default(),
+            waiting: Mutex::default(),
+            wake: Arc::default(),
+        }));
+        let mut recovering = host.spawn(cache.clone().recover());
+        if host.timeout(MAX_LISTING_WAIT, &mut recovering).await.is_err() {
+            recovering.forget();
+        }
+        host.detach(keep(Arc::downgrade(&cache.0), Keeper::new(cache.0.tiers.clone())));
+        cache
+    }
+
+    /// One namespace's share of the cache.
+    pub fn namespace(&self, name: &Name) -> NamespaceCache {
+        if let Some(entry) = self.0.entries.read().get(name) {
+            return NamespaceCache(entry.clone());
+        }
+        let new = || Arc::new(Entry::new(name.clone(), self.0.tiers.clone()));
+        NamespaceCache(self.0.entries.write().entry(name.clone()).or_insert_with(new).clone())
+    }
+
+    /// Waits for the namespace to be ranked, and for its segments to reach whatever tiers it is given.
+    pub async fn settle(&self, namespace: &NamespaceCache) -> Result<(), FetchError> {
+        let (sender, passed) = oneshot::channel();
+        self.0.waiting.lock().push(sender);
+        self.0.wake.notify_one();
+        passed.await.map_err(|_| FetchError::stopping())?;
+        try_join_all(start_fills(&namespace.0, Occasion::Requested, None)).await.map(drop)
+    }
+
+    /// The namespaces that have something cached and are not open here, and whose segments have not
+    /// been confirmed for `period`. Another node may have replaced or deleted them meanwhile.
+    pub fn unconfirmed(&self, period: Duration) -> Vec<Name> {
+        let now = self.0.tiers.host.now();
+        let is_due = |entry: &Arc<Entry>| {
+            let holdings = entry.holdings.read();
+            holdings.confirmed_at.is_none_or(|then| now >= then + period) && holdings.has_parts()
+        };
+        self.0.entries().into_iter().filter(is_due).map(|entry| entry.name.clone()).collect()
+    }
+
+    /// Writes to disk what belongs there and is only in memory, for the next process to find.
+    pub async fn close(&self) {
+        let mut fillings = Vec::new();
+        for entry in self.0.entries() {
+            let mut holdings = entry.holdings.write();
+            holdings.segments.values_mut().for_each(|it| it.young_until = Instant::default());
+            drop(holdings);
+            fillings.extend(start_fills(&entry, Occasion::Closing, None));
+        }
+        let _ = self.0.tiers.host.timeout(MAX_CLOSING_TIME, join_all(fillings)).await;
+    }
+
+    /// The memory limit.
+    pub fn memory_bytes(&self) -> u64 {
+        self.0.memory_bytes
+    }
+
+    /// What the blocks now in memory take up.
+    pub fn resident_bytes(&self) -> u64 {
+        self.0.tiers.memory.used_bytes()
+    }
+
+    /// How much is asked of each tier, as of the last pass.
+    pub fn load(&self) -> Load {
+        *self.0.load.lock()
+    }
+
+    /// Takes over the files of an earlier process. They keep their places until others need them.
+    async fn recover(self) {
+        let disk = &self.0.tiers.disk;
+        let files = disk.list().await;
+        let cache = self.clone();
+        let adopt_all = move || files.into_iter().for_each(|file| cache.adopt(file));
+        self.0.tiers.host.compute(Lane::Write, adopt_all).await;
+        disk.update_capacity();
+        self.0.is_disk_known.store(true, Ordering::Release);
+    }
+
+    fn adopt(&self, file: FileName) {
+        let (disk, NamespaceCache(entry)) = (&self.0.tiers.disk, self.namespace(&file.namespace));
+        let mut holdings = entry.holdings.write();
+        holdings.disk.level = holdings.disk.level.max(Level::of(file.part));
+        // If the namespace has been opened already, its list of segments is the better one.
+        let is_list_unknown = holdings.confirmed_at.is_none();
+        let segment = holdings.segments.entry(file.segment).or_default();
+        segment.is_listed |= is_list_unknown;
+        let is_described = !segment.keys.is_empty();
+        let cached = segment.part_mut(file.part);
+        if cached.file.is_some() {
+            return disk.remove(&file);
+        }
+        if !is_described {
+            cached.range = file.range();
+        }
+        let _reservation = disk.space.account_for(file.stored_bytes());
+        cached.file = Some(OnDisk { name: Arc::new(file), _reservation });
+    }
+}
+
+impl Shared {
+    fn entries(&self) -> Vec<Arc<Entry>> {
+        self.entries.read().values().cloned().collect()
+    }
+
+    /// Gives the number of entries that it went over.
+    fn pass(&self, keeper: &mut Keeper) -> usize {
+        let waiting = std::mem::take(&mut *self.waiting.lock());
+        let is_disk_known = self.is_disk_known.load(Ordering::Acquire);
+        let entries = self.entries();
+        let load = keeper.pass(&entries, is_disk_known);
+        *self.load.lock() = load;
+        let count = entries.len();
+        let unused = entries.into_iter().filter(|entry| entry.holdings.read().is_unused());
+        for name in unused.map(|entry| entry.name.clone()).collect::<Vec<_>>() {
+            let mut entries = self.entries.write();
+            // Under this lock nobody can get a new handle, so the count cannot rise.
+            let is_unused =
+                |it: &Arc<Entry>| Arc::strong_count(it) == 1 && it.holdings.read().is_unused();
+            if entries.get(&name).is_some_and(is_unused) {
+                entries.remove(&name);
+            }
+        }
+        waiting.into_iter().for_each(|sender| _ = sender.send(()));
+        count
+    }
+}
+
+/// Makes passes for as long as the cache exists.
+async fn keep(cache: Weak<Shared>, mut keeper: Keeper) {
+    while let Some(shared) = cache.upgrade() {
+        let (host, wake) = (shared.tiers.host.clone(), shared.wake.clone());
+        let count;
+        (count, keeper) =
+            host.compute(Lane::Write, move || (shared.pass(&mut keeper), keeper)).await;
+        host.sleep(MIN_PAUSE_PER_NAMESPACE * count as u32).await;
+        let _ = host.timeout(PASS_INTERVAL, wake.notified()).await;
+    }
+}

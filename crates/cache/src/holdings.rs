@@ -1,0 +1,226 @@
+//! What the cache holds of one namespace, and what it knows of its segments. No I/O.
+//!
+//! A segment is *live* while the namespace's latest known head lists it, or while anything in this
+//! process holds it: a snapshot, a running query, or a job that has yet to be published. Once it is
+//! neither, it is dead, and its memory and its files are freed at the next plan.
+
+use std::any::Any;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use freshet_format::{Block, BlockKey, ObjectId, Shelf, Tier};
+use freshet_host::Instant;
+use futures::future::{BoxFuture, Shared};
+
+use crate::budget::Reservation;
+use crate::fetched::{Blocks, FetchError};
+use crate::part::{FileName, Part, SegmentRef, length};
+use crate::plan::{Heat, Level, Place};
+use crate::report::{Residency, State};
+use crate::tiers::Keys;
+
+/// Older keys of a segment are needed only by queries that began before it was replaced.
+const MAX_KEYS: usize = 4;
+
+/// Anything whose life shows that a segment is in use.
+pub type Holder = Weak<dyn Any + Send + Sync>;
+
+/// The end of a part's way into a tier.
+pub(crate) type Filling = Shared<BoxFuture<'static, Result<(), FetchError>>>;
+
+#[derive(Default)]
+pub(crate) struct Holdings {
+    pub segments: BTreeMap<ObjectId, CachedSegment>,
+    pub memory: Place,
+    pub disk: Place,
+    pub heat: Heat,
+    /// When its list of segments was last known to be right. `None` if it comes from an old disk.
+    pub confirmed_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(crate) struct CachedSegment {
+    /// Empty for a segment that is known only by its files.
+    pub keys: Keys,
+    pub is_listed: bool,
+    holders: Vec<Holder>,
+    /// Until then it is too likely to be merged away to be worth writing to disk.
+    pub young_until: Instant,
+    parts: [CachedPart; 2],
+    /// The blocks of its parts that are in memory.
+    pub shelf: Option<Arc<Shelf>>,
+    /// The offsets of the blocks that it has had in the block cache.
+    pub loose_blocks: BTreeSet<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct CachedPart {
+    pub range: Range<u64>,
+    pub memory: Option<InMemory>,
+    pub file: Option<OnDisk>,
+    pub filling: Option<Filling>,
+    /// Set after the bucket failed to supply it.
+    pub retry_at: Instant,
+}
+
+pub(crate) struct InMemory {
+    pub _reservation: Reservation,
+    /// It has this memory for being young, and not for its namespace's sake.
+    pub is_young: bool,
+}
+
+pub(crate) struct OnDisk {
+    pub name: Arc<FileName>,
+    pub _reservation: Reservation,
+}
+
+impl Holdings {
+    /// Notes where a segment is in the bucket.
+    pub(crate) fn describe(&mut self, segment: &SegmentRef) -> &mut CachedSegment {
+        let cached = self.segments.entry(segment.id).or_default();
+        if cached.keys.first() != Some(&segment.key) {
+            let older = cached.keys.iter().filter(|key| **key != segment.key);
+            cached.keys = [&segment.key].into_iter().chain(older).take(MAX_KEYS).cloned().collect();
+        }
+        Part::BOTH.into_iter().for_each(|part| cached.part_mut(part).range = segment.range(part));
+        cached
+    }
+
+    pub(crate) fn listed(&self) -> impl Iterator<Item = &CachedSegment> {
+        self.segments.values().filter(|segment| segment.is_listed)
+    }
+
+    /// Whether this process has the namespace open in any way.
+    pub(crate) fn is_held(&self) -> bool {
+        self.segments.values().any(CachedSegment::is_held)
+    }
+
+    /// Whether there is nothing to remember of the namespace.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.segments.is_empty()
+    }
+
+    /// Whether any part is in memory or on disk, or on its way there.
+    pub(crate) fn has_parts(&self) -> bool {
+        let mut parts = self.segments.values().flat_map(|segment| &segment.parts);
+        parts.any(|part| part.memory.is_some() || part.file.is_some() || part.filling.is_some())
+    }
+
+    /// The size of that part of the listed segments, counting only those that `counts`.
+    pub(crate) fn bytes(&self, part: Part, counts: impl Fn(&CachedPart) -> bool) -> u64 {
+        let parts = self.listed().map(|segment| segment.part(part)).filter(|part| counts(part));
+        parts.map(CachedPart::bytes).fold(0, u64::saturating_add)
+    }
+
+    pub(crate) fn note_uses(&mut self, queries: u64, writes: u64) {
+        self.heat.0 += queries as f64 + writes as f64;
+        for Place { rent, .. } in [&mut self.memory, &mut self.disk] {
+            rent.queries = rent.queries.saturating_add(queries);
+            rent.writes = rent.writes.saturating_add(writes);
+        }
+    }
+
+    /// Whether either tier is to hold the part.
+    pub(crate) fn wants(&self, part: Part) -> bool {
+        self.memory.level.max(self.disk.level) >= Level::of(part)
+    }
+
+    pub(crate) fn residency(&self) -> Residency {
+        let slowest = |part| self.listed().map(|segment| segment.part(part).tier()).max();
+        let state = match Part::BOTH.map(|part| slowest(part).unwrap_or(Tier::Memory)) {
+            [Tier::Bucket, _] => State::Cold,
+            [_, Tier::Bucket] => State::Index,
+            [Tier::Memory, Tier::Memory] => State::Memory,
+            _ => State::Disk,
+        };
+        let sum = |counts: fn(&CachedPart) -> bool| {
+            self.bytes(Part::Index, counts).saturating_add(self.bytes(Part::Rows, counts))
+        };
+        Residency {
+            state,
+            index_bytes: self.bytes(Part::Index, |_| true),
+            row_bytes: self.bytes(Part::Rows, |_| true),
+            memory_bytes: sum(|part| part.memory.is_some()),
+            disk_bytes: sum(|part| part.file.is_some()),
+            heat: self.heat.0,
+        }
+    }
+}
+
+impl CachedSegment {
+    pub(crate) fn part(&self, part: Part) -> &CachedPart {
+        &self.parts[part as usize]
+    }
+
+    pub(crate) fn part_mut(&mut self, part: Part) -> &mut CachedPart {
+        &mut self.parts[part as usize]
+    }
+
+    /// The part that holds `offset`.
+    pub(crate) fn part_at(&self, offset: u64) -> Part {
+        if self.part(Part::Rows).range.contains(&offset) { Part::Rows } else { Part::Index }
+    }
+
+    pub(crate) fn hold(&mut self, holder: Holder) {
+        self.holders.retain(|holder| holder.strong_count() > 0);
+        self.holders.push(holder);
+    }
+
+    pub(crate) fn is_held(&self) -> bool {
+        self.holders.iter().any(|holder| holder.strong_count() > 0)
+    }
+
+    pub(crate) fn is_live(&self) -> bool {
+        self.is_listed || self.is_held()
+    }
+
+    pub(crate) fn is_filling(&self) -> bool {
+        self.parts.iter().any(|part| part.filling.is_some())
+    }
+
+    pub(crate) fn shelved(&self, offset: u64) -> Option<Block> {
+        self.shelf.as_ref()?.get(&offset).cloned()
+    }
+
+    /// Adds a part's blocks. A shelf never changes, so this makes a new one.
+    pub(crate) fn shelve(&mut self, part: Part, blocks: Blocks, memory: InMemory) {
+        let mut shelf = self.shelf.as_deref().cloned().unwrap_or_default();
+        shelf.extend(blocks.into_iter().map(|(key, block)| (key.offset, block)));
+        self.shelf = Some(Arc::new(shelf));
+        self.part_mut(part).memory = Some(memory);
+    }
+
+    /// Takes a part out of memory. Gives the old shelf, which is slow to free.
+    pub(crate) fn unshelve(&mut self, part: Part) -> Option<Arc<Shelf>> {
+        self.part_mut(part).memory.take()?;
+        let old = self.shelf.take()?;
+        let kept = old.iter().filter(|(offset, _)| self.part_at(**offset) != part);
+        let kept: Shelf = kept.map(|(offset, block)| (*offset, block.clone())).collect();
+        self.shelf = (!kept.is_empty()).then(|| Arc::new(kept));
+        Some(old)
+    }
+
+    /// Forgets which blocks of `range` are in the block cache, and gives their keys.
+    pub(crate) fn take_loose(&mut self, object: ObjectId, range: Range<u64>) -> Vec<BlockKey> {
+        let offsets = self.loose_blocks.extract_if(range, |_| true);
+        offsets.map(|offset| BlockKey { object, offset }).collect()
+    }
+}
+
+impl CachedPart {
+    pub(crate) fn bytes(&self) -> u64 {
+        length(&self.range)
+    }
+
+    /// The fastest tier that has it.
+    pub(crate) fn tier(&self) -> Tier {
+        if self.memory.is_some() || self.range.is_empty() {
+            Tier::Memory
+        } else if self.file.is_some() {
+            Tier::Disk
+        } else {
+            Tier::Bucket
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! Keeping the tiers in line with the [plan](crate::plan), several times a second.
+//!
+//! Each pass first frees what is dead, then ranks the namespaces, evicts what has lost its place,
+//! and starts fills for what has gained one. So live data never makes way while dead data is held.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use freshet_format::{ObjectId, Shelf};
+use freshet_host::Instant;
+use metrics::{counter, gauge};
+
+use crate::budget::Space;
+use crate::entry::Entry;
+use crate::fill::{self, Fill};
+use crate::holdings::{CachedPart, CachedSegment, Filling, Holdings, InMemory};
+use crate::part::Part;
+use crate::plan::{Candidate, Heat, Level, Place, Rent, allot, usable_bytes};
+use crate::report::{Load, State, TierLoad};
+use crate::tiers::Tiers;
+
+/// Fills in the background take turns, so that the busiest namespaces are done first instead of all
+/// being done last. At most 4 large parts or 64 small ones of each kind are under way.
+const TURNS_BYTES: u64 = 128 << 20;
+const MIN_TURN_BYTES: u64 = 2 << 20;
+const MAX_TURN_BYTES: u64 = 32 << 20;
+
+/// The state that passes share.
+pub(crate) struct Keeper {
+    tiers: Arc<Tiers>,
+    last_pass: Instant,
+    /// One for each kind of part, so that an index never waits for rows.
+    turns: [Space; 2],
+}
+
+/// Who a fill is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Occasion<'a> {
+    /// It must have been paid for, and waits for one of these turns.
+    Background(&'a [Space; 2]),
+    /// Somebody has asked for it and is waiting.
+    Requested,
+    /// The process is stopping. Only what is in memory is worth writing to disk.
+    Closing,
+}
+
+impl Keeper {
+    pub(crate) fn new(tiers: Arc<Tiers>) -> Self {
+        let turns = Part::BOTH.map(|_| Space::new(TURNS_BYTES));
+        Self { last_pass: tiers.host.now(), tiers, turns }
+    }
+
+    /// One pass over all the entries. The disk is planned only once its old files are known.
+    pub(crate) fn pass(&mut self, entries: &[Arc<Entry>], is_disk_known: bool) -> Load {
+        let (tiers, now) = (&*self.tiers, self.tiers.host.now());
+        let decay = Heat::decay(now - std::mem::replace(&mut self.last_pass, now));
+        let (for_memory, for_disk): (Vec<_>, Vec<_>) =
+            entries.iter().map(|entry| survey(entry, decay)).unzip();
+        let memory_levels = allot(tiers.memory.resident.capacity_bytes(), &for_memory);
+        let disk_levels = is_disk_known.then(|| {
+            tiers.disk.update_capacity();
+            allot(tiers.disk.space.capacity_bytes(), &for_disk)
+        });
+
+        let mut states = BTreeMap::from(State::ALL.map(|state| (state, 0_u32)));
+        for (index, entry) in entries.iter().enumerate() {
+            let mut holdings = entry.holdings.write();
+            assign(&mut holdings.memory, for_memory[index].place.level, memory_levels[index]);
+            if let Some(levels) = &disk_levels {
+                assign(&mut holdings.disk, for_disk[index].place.level, levels[index]);
+            }
+            let evicted = evict(tiers, &mut holdings);
+            if holdings.is_held() {
+                holdings.confirmed_at = Some(now);
+                *states.entry(holdings.residency().state).or_default() += 1;
+            }
+            drop(holdings);
+            drop(evicted);
+        }
+        tiers.memory.resize_block_cache();
+
+        let mut busiest_first: Vec<_> = entries.iter().zip(&for_disk).collect();
+        busiest_first.sort_by(|(_, a), (_, b)| b.value(Part::Rows).total_cmp(&a.value(Part::Rows)));
+        for (entry, _) in busiest_first {
+            start_fills(entry, Occasion::Background(&self.turns), None);
+        }
+        let load = load(tiers, &for_disk);
+        report(tiers, load, &states);
+        load
+    }
+}
+
+/// Frees a namespace's dead segments, brings its heat up to date, and describes it for the plans
+/// of memory and of the disk.
+fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
+    let mut dead = Vec::new();
+    let mut holdings = entry.holdings.write();
+    holdings.heat.0 *= decay;
+    holdings.note_uses(entry.new_queries.swap(0, Ordering::Relaxed), 0);
+    // Of a closed namespace with no part cached, only blocks are left, which nothing would confirm.
+    if holdings.heat.is_idle() && !holdings.is_held() && !holdings.has_parts() {
+        holdings.segments.values_mut().for_each(|segment| segment.is_listed = false);
+    }
+    dead.extend(holdings.segments.extract_if(.., |_, it| !it.is_live() && !it.is_filling()));
+    if holdings.heat.is_idle() {
+        (holdings.memory.rent, holdings.disk.rent) = Default::default();
+    }
+    let [index_bytes, row_bytes] = Part::BOTH.map(|part| holdings.bytes(part, |_| true));
+    let candidate = |place| Candidate { place, heat: holdings.heat, index_bytes, row_bytes };
+    let candidates = (candidate(holdings.memory), candidate(holdings.disk));
+    for (_, segment) in &dead {
+        let files = Part::BOTH.into_iter().filter_map(|part| segment.part(part).file.as_ref());
+        files.for_each(|file| entry.tiers.disk.remove(&file.name));
+    }
+    drop(holdings);
+    for (id, mut segment) in dead {
+        let loose = segment.take_loose(id, 0..u64::MAX);
+        loose.iter().for_each(|key| drop(entry.tiers.memory.blocks.remove(key)));
+    }
+    candidates
+}
+
+/// Moves a namespace from the level that it had when it was surveyed to the one allotted.
+fn assign(place: &mut Place, surveyed: Level, allotted: Level) {
+    if allotted < surveyed {
+        // It must pay for the place again, which bounds what losing it over and over can cost.
+        place.rent = Rent::default();
+        counter!("freshet_cache_evictions_total").increment(1);
+    }
+    // A namespace that got its first segment meanwhile has a level that this plan knew nothing of.
+    if place.level == surveyed {
+        place.level = allotted;
+    }
+}
+
+/// Takes out of each tier what has no place there. Gives old shelves, to be freed without the lock.
+fn evict(tiers: &Tiers, holdings: &mut Holdings) -> Vec<Arc<Shelf>> {
+    let (memory, disk) = (holdings.memory.level, holdings.disk.level);
+    let mut shelves = Vec::new();
+    for segment in holdings.segments.values_mut() {
+        for part in Part::BOTH {
+            let cached = segment.part_mut(part);
+            if let Some(file) = cached.file.take_if(|_| !disk.includes(part)) {
+                tiers.disk.remove(&file.name);
+            }
+            let is_young = cached.memory.as_ref().is_some_and(|memory| memory.is_young);
+            if is_young && memory.includes(part) {
+                cached.memory = reserve_resident(tiers, cached).or(cached.memory.take());
+            }
+            // A part that is moving from memory to disk stays readable all the way.
+            let awaits_disk = disk.includes(part)
+                && cached.file.is_none()
+                && (cached.filling.is_some() || tiers.disk.reserve(cached.bytes()).is_some());
+            if !memory.includes(part) && !awaits_disk {
+                shelves.extend(segment.unshelve(part));
+            }
+        }
+    }
+    shelves
+}
+
+/// Starts bringing the listed segments, or `only` one, into the tiers where their namespace has a place, as far as
+/// there is room. Gives all their fills that are under way.
+pub(crate) fn start_fills(
+    entry: &Arc<Entry>,
+    occasion: Occasion<'_>,
+    only: Option<ObjectId>,
+) -> Vec<Filling> {
+    let (tiers, now) = (&*entry.tiers, entry.tiers.host.now());
+    let mut holdings = entry.holdings.write();
+    let mut fillings = Vec::new();
+    let is_chosen = |id, it: &CachedSegment| only.map_or(it.is_listed, |only| only == id);
+    for part in Part::BOTH {
+        let wanted = Wanted::of(&holdings, part, occasion);
+        for (id, segment) in holdings.segments.iter_mut().filter(|(id, it)| is_chosen(**id, it)) {
+            let (is_young, is_described) = (now < segment.young_until, !segment.keys.is_empty());
+            let cached = segment.part_mut(part);
+            let mut fill = Fill { segment: *id, part, memory: None, disk: None, turn: None };
+            if is_described && cached.filling.is_none() && !cached.range.is_empty() {
+                wanted.reserve(tiers, cached, is_young, &mut fill);
+            }
+            if let Occasion::Background(turns) = occasion {
+                let turn_bytes = cached.bytes().clamp(MIN_TURN_BYTES, MAX_TURN_BYTES);
+                fill.turn = turns[part as usize].reserve(turn_bytes);
+                if fill.turn.is_none() || now < cached.retry_at {
+                    continue;
+                }
+            }
+            fillings.extend(fill::start(entry, cached, fill));
+        }
+    }
+    fillings
+}
+
+/// Where one part of a namespace's segments belongs.
+struct Wanted {
+    in_memory: bool,
+    on_disk: bool,
+    /// Whether what each tier lacks is worth reading. A namespace may have kept its place while
+    /// another node replaced its segments, and one query must not then download them all.
+    is_memory_paid: bool,
+    is_disk_paid: bool,
+}
+
+impl Wanted {
+    fn of(holdings: &Holdings, part: Part, occasion: Occasion<'_>) -> Self {
+        let is_paid = |place: Place, lacks: fn(&CachedPart) -> bool| match occasion {
+            Occasion::Background(_) => place.rent.pays_for(part, holdings.bytes(part, lacks)),
+            Occasion::Requested => true,
+            Occasion::Closing => false,
+        };
+        Self {
+            in_memory: holdings.memory.level.includes(part),
+            on_disk: holdings.disk.level.includes(part),
+            is_memory_paid: is_paid(holdings.memory, |it| it.memory.is_none()),
+            is_disk_paid: is_paid(holdings.disk, |it| it.memory.is_none() && it.file.is_none()),
+        }
+    }
+
+    fn reserve(&self, tiers: &Tiers, cached: &CachedPart, is_young: bool, fill: &mut Fill) {
+        let lacks_file = self.on_disk && cached.file.is_none();
+        if cached.memory.is_none() {
+            if self.in_memory && self.is_memory_paid {
+                fill.memory = reserve_resident(tiers, cached);
+            }
+            if fill.memory.is_none() && lacks_file && is_young && self.is_disk_paid {
+                let reserved = tiers.memory.young.reserve(cached.bytes());
+                fill.memory = reserved.map(|_reservation| InMemory { _reservation, is_young });
+            }
+        }
+        let memory = fill.memory.as_ref().or(cached.memory.as_ref());
+        let can_wait = is_young && memory.is_some_and(|it| self.in_memory || it.is_young);
+        if lacks_file && !can_wait && (memory.is_some() || self.is_disk_paid) {
+            fill.disk = tiers.disk.reserve(cached.bytes());
+        }
+    }
+}
+
+fn reserve_resident(tiers: &Tiers, cached: &CachedPart) -> Option<InMemory> {
+    let _reservation = tiers.memory.resident.reserve(cached.bytes())?;
+    Some(InMemory { _reservation, is_young: false })
+}
+
+fn load(tiers: &Tiers, candidates: &[Candidate]) -> Load {
+    let in_use = || candidates.iter().filter(|candidate| candidate.is_in_use());
+    let index_bytes = in_use().map(|it| it.index_bytes).fold(0, u64::saturating_add);
+    let all_bytes = in_use().map(|it| it.row_bytes).fold(index_bytes, u64::saturating_add);
+    let of = |space: &Space, demand_bytes| TierLoad {
+        capacity_bytes: usable_bytes(space.capacity_bytes()),
+        used_bytes: space.used_bytes(),
+        demand_bytes,
+    };
+    Load { memory: of(&tiers.memory.resident, index_bytes), disk: of(&tiers.disk.space, all_bytes) }
+}
+
+fn report(tiers: &Tiers, load: Load, states: &BTreeMap<State, u32>) {
+    gauge!("freshet_cache_memory_bytes").set(tiers.memory.used_bytes() as f64);
+    gauge!("freshet_cache_disk_bytes").set(load.disk.used_bytes as f64);
+    for (tier, load) in [("memory", load.memory), ("disk", load.disk)] {
+        gauge!("freshet_cache_capacity_bytes", "tier" => tier).set(load.capacity_bytes as f64);
+        gauge!("freshet_cache_demand_bytes", "tier" => tier).set(load.demand_bytes as f64);
+    }
+    for (state, count) in states {
+        gauge!("freshet_cache_namespaces", "state" => state.label()).set(*count);
+    }
+}

@@ -1,0 +1,118 @@
+//! The cache as one namespace sees it. It makes no difference whether this node owns the namespace.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use freshet_format::{BlockRef, ObjectId, Reader, RecordRef};
+use futures::future::try_join_all;
+
+use crate::entry::Entry;
+use crate::fetch;
+use crate::fetched::{FetchError, Fetched};
+use crate::holdings::Holder;
+use crate::keeper::{Occasion, start_fills};
+use crate::part::{Part, SegmentRef, length};
+use crate::plan::{Level, RENT_BYTES};
+use crate::report::Residency;
+
+/// How long a new segment is kept off the disk if there is memory for it. Under steady writes most
+/// are merged away sooner. It is also what a crash can cost the disk cache.
+const YOUTH: Duration = Duration::from_secs(30);
+/// A new segment that is cached more slowly than this is published all the same, so that a slow disk
+/// cannot hold up indexing.
+const MIN_PREPARING_TIME: Duration = Duration::from_secs(5);
+const MIN_PREPARING_BYTES_PER_SECOND: u64 = 20 << 20;
+
+/// A handle on one namespace's share of the cache. Cheap to clone.
+#[derive(Clone)]
+pub struct NamespaceCache(pub(crate) Arc<Entry>);
+
+impl NamespaceCache {
+    /// A reader of the blocks in memory. Costs no allocation.
+    pub fn reader(&self) -> Reader {
+        Reader::new(self.0.clone())
+    }
+
+    /// Counts a query towards the namespace's place in the cache.
+    pub fn note_query(&self) {
+        self.0.new_queries.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Says which segments the namespace now has. Any others leave the cache once nothing holds them.
+    pub fn set_segments(&self, segments: &[SegmentRef]) {
+        let mut holdings = self.0.holdings.write();
+        holdings.segments.values_mut().for_each(|segment| segment.is_listed = false);
+        segments.iter().for_each(|segment| holdings.describe(segment).is_listed = true);
+        holdings.confirmed_at = Some(self.0.tiers.host.now());
+    }
+
+    /// Drops the segments that a head no longer lists, and learns of no new ones. It does nothing if
+    /// the namespace is open here, because the head may then be out of date.
+    pub fn retain_segments(&self, listed: &[ObjectId]) {
+        let mut holdings = self.0.holdings.write();
+        if !holdings.is_held() {
+            holdings.segments.iter_mut().for_each(|(id, it)| it.is_listed &= listed.contains(id));
+            holdings.confirmed_at = Some(self.0.tiers.host.now());
+        }
+    }
+
+    /// Keeps a segment readable through this cache for as long as `holder` lives, listed or not.
+    pub fn hold(&self, segment: &SegmentRef, holder: Holder) {
+        self.0.holdings.write().describe(segment).hold(holder);
+    }
+
+    /// Brings a new segment, which is [held](Self::hold), into the tiers where its namespace is, so
+    /// that publishing it slows no query down.
+    pub async fn prepare(&self, segment: &SegmentRef) -> Result<(), FetchError> {
+        let host = &self.0.tiers.host;
+        {
+            let mut holdings = self.0.holdings.write();
+            // A namespace that starts here has nothing to download, and so is wholly cached. It
+            // stays so as it grows, until it loses its place.
+            if holdings.listed().next().is_none() {
+                (holdings.memory.level, holdings.disk.level) =
+                    (Level::Everything, Level::Everything);
+            }
+            holdings.note_uses(0, 1);
+            holdings.describe(segment).young_until = host.now() + YOUTH;
+        }
+        let filled = try_join_all(start_fills(&self.0, Occasion::Requested, Some(segment.id)));
+        let bytes = length(&segment.index).saturating_add(length(&segment.rows));
+        let limit =
+            MIN_PREPARING_TIME + Duration::from_secs(bytes / MIN_PREPARING_BYTES_PER_SECOND);
+        host.timeout(limit, filled).await.map_or(Ok(()), |filled| filled.map(drop))
+    }
+
+    /// Says that queries are expected: counts as just enough of them to pay for all the segments.
+    pub fn expect_queries(&self) {
+        let mut holdings = self.0.holdings.write();
+        let [index_bytes, row_bytes] = Part::BOTH.map(|part| holdings.bytes(part, |_| true));
+        holdings.note_uses(index_bytes.max(row_bytes) / RENT_BYTES + 2, 0);
+    }
+
+    /// For a waiting request: the blocks and records, from memory, disk or the bucket, in one
+    /// parallel round. Neighbours are read together, and concurrent fetches of a block share a read.
+    pub async fn fetch(
+        &self,
+        blocks: &[(ObjectId, BlockRef)],
+        records: &[(ObjectId, RecordRef)],
+    ) -> Result<Fetched, FetchError> {
+        fetch::fetch(&self.0, blocks, records).await
+    }
+
+    /// For a request that is about to open segments: every block in some whole-block ranges, in one
+    /// round trip. Ranges of a segment whose index is cached are left out.
+    pub async fn read_ahead(
+        &self,
+        ranges: Vec<(ObjectId, Range<u64>)>,
+    ) -> Result<Fetched, FetchError> {
+        fetch::read_ahead(&self.0, ranges).await
+    }
+
+    /// What the cache holds of the namespace.
+    pub fn residency(&self) -> Residency {
+        self.0.holdings.read().residency()
+    }
+}

@@ -1,0 +1,215 @@
+//! Which namespaces have a place in a tier, and for which parts. No I/O.
+//!
+//! A query needs rows from all of its namespace's segments, so a namespace that is half cached is
+//! about as slow as one that is not. Places therefore go to whole namespaces, and to those with the
+//! most recent use for their bytes. Memory and disk are planned by the same rules.
+//!
+//! Three things keep a tier from thrashing when more is in use than it holds. A namespace that has
+//! a place keeps it against any that is not much busier. The tier is filled to less than it may
+//! hold before anything is evicted. And a place must be paid for first: see [`Rent`].
+
+use std::time::Duration;
+
+use crate::part::Part;
+
+/// A newcomer is admitted only if the tier would then be at most this full.
+const ADMIT_SHARE: f64 = 0.86;
+/// Places are taken away only beyond this. The rest is for merges, whose output is cached while
+/// their inputs are still in use.
+const KEEP_SHARE: f64 = 0.92;
+/// To take a namespace's place, another must be this many times as busy for its bytes.
+const INCUMBENT_WEIGHT: f64 = 2.0;
+/// A query saves about this many times as much by finding its index in a tier as by finding its
+/// rows there. Being small as well, indexes nearly always come first.
+const INDEX_WEIGHT: f64 = 16.0;
+
+/// Uses count for half as much after this long.
+const HALF_LIFE: Duration = Duration::from_secs(120);
+/// A namespace is idle below this heat, which one query leaves behind for a quarter of an hour.
+const IDLE_HEAT: f64 = 0.005;
+/// A query that reads its rows from the bucket makes about as many requests as it takes to
+/// download this much.
+pub(crate) const RENT_BYTES: u64 = 64 << 20;
+
+/// How much of a namespace belongs in a tier.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Level {
+    #[default]
+    Nothing,
+    Index,
+    Everything,
+}
+
+impl Level {
+    /// The lowest level that includes `part`.
+    pub(crate) fn of(part: Part) -> Self {
+        match part {
+            Part::Index => Self::Index,
+            Part::Rows => Self::Everything,
+        }
+    }
+
+    pub(crate) fn includes(self, part: Part) -> bool {
+        self >= Self::of(part)
+    }
+}
+
+/// The uses of a namespace since it was last idle or evicted.
+///
+/// Whether to download a namespace is the ski-rental problem: buy once the rent paid equals the
+/// price, and the total is never more than twice the best possible, whatever comes next.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Rent {
+    pub queries: u64,
+    /// New segments. Writes read only the index.
+    pub writes: u64,
+}
+
+impl Rent {
+    /// Whether `bytes` of the part are worth downloading. One query never pays for rows.
+    pub(crate) fn pays_for(self, part: Part, bytes: u64) -> bool {
+        let uses = match part {
+            Part::Index => self.queries.saturating_add(self.writes),
+            Part::Rows => self.queries.saturating_sub(1),
+        };
+        uses.saturating_mul(RENT_BYTES) >= bytes.max(1)
+    }
+}
+
+/// A count of uses in which older ones count for less.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Heat(pub f64);
+
+impl Heat {
+    /// What is left of a use after `elapsed`.
+    pub(crate) fn decay(elapsed: Duration) -> f64 {
+        (-elapsed.div_duration_f64(HALF_LIFE)).exp2()
+    }
+
+    pub(crate) fn is_idle(self) -> bool {
+        self.0 < IDLE_HEAT
+    }
+}
+
+/// A namespace's standing in one tier.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Place {
+    pub level: Level,
+    pub rent: Rent,
+}
+
+/// What planning one tier needs to know of a namespace.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Candidate {
+    pub place: Place,
+    pub heat: Heat,
+    pub index_bytes: u64,
+    pub row_bytes: u64,
+}
+
+impl Candidate {
+    fn bytes(&self, part: Part) -> u64 {
+        match part {
+            Part::Index => self.index_bytes,
+            Part::Rows => self.row_bytes,
+        }
+    }
+
+    /// What keeping the part is worth for each byte. Never more for the rows than for the index.
+    pub(crate) fn value(&self, part: Part) -> f64 {
+        let (weight, bytes) = match part {
+            Part::Index => (INDEX_WEIGHT, self.index_bytes),
+            Part::Rows => (1.0, self.index_bytes.saturating_add(self.row_bytes)),
+        };
+        let bonus = if self.place.level.includes(part) { INCUMBENT_WEIGHT } else { 1.0 };
+        self.heat.0 * weight * bonus / bytes.max(1) as f64
+    }
+
+    /// Whether its recent queries have paid for its rows. One that was queried once is not in use.
+    pub(crate) fn is_in_use(&self) -> bool {
+        Rent { queries: self.heat.0 as u64, writes: 0 }.pays_for(Part::Rows, self.row_bytes)
+    }
+
+    fn may_have(&self, part: Part) -> bool {
+        self.place.level.includes(part) || self.place.rent.pays_for(part, self.bytes(part))
+    }
+}
+
+/// The level of each candidate in a tier of `capacity_bytes`.
+pub(crate) fn allot(capacity_bytes: u64, candidates: &[Candidate]) -> Vec<Level> {
+    let mut claims = Vec::new();
+    for (index, candidate) in candidates.iter().enumerate() {
+        let parts = Part::BOTH.into_iter().filter(|part| candidate.may_have(*part));
+        claims.extend(parts.map(|part| (candidate.value(part), part, index)));
+    }
+    claims.sort_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)));
+
+    let (mut levels, mut used_bytes) = (vec![Level::Nothing; candidates.len()], 0_u64);
+    for (_, part, index) in claims {
+        let candidate = &candidates[index];
+        let share = if candidate.place.level.includes(part) { KEEP_SHARE } else { ADMIT_SHARE };
+        let with_it = used_bytes.saturating_add(candidate.bytes(part));
+        let has_index = part == Part::Index || levels[index] == Level::Index;
+        if has_index && with_it as f64 <= capacity_bytes as f64 * share {
+            (levels[index], used_bytes) = (Level::of(part), with_it);
+        }
+    }
+    levels
+}
+
+/// What a tier of `capacity_bytes` admits before it has to evict.
+pub(crate) fn usable_bytes(capacity_bytes: u64) -> u64 {
+    (capacity_bytes as f64 * ADMIT_SHARE) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Level::{Everything, Index, Nothing};
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    /// A namespace of 1 GiB of rows, which has paid for them.
+    fn busy(heat: f64, level: Level) -> Candidate {
+        let place = Place { level, rent: Rent { queries: 1000, writes: 0 } };
+        Candidate { place, heat: Heat(heat), index_bytes: GIB / 20, row_bytes: GIB }
+    }
+
+    #[test]
+    fn every_index_comes_before_the_rows_of_the_busiest() {
+        let candidates = [busy(10.0, Nothing), busy(500.0, Nothing), busy(20.0, Nothing)];
+        assert_eq!(allot(GIB / 2, &candidates), [Index; 3]);
+        assert_eq!(allot(2 * GIB, &candidates), [Index, Everything, Index]);
+        assert_eq!(allot(GIB / 8, &candidates), [Nothing, Index, Index]);
+    }
+
+    #[test]
+    fn only_a_much_busier_namespace_takes_a_place() {
+        let contest = |heat| allot(2 * GIB, &[busy(100.0, Everything), busy(heat, Index)]);
+        assert_eq!(contest(190.0), [Everything, Index]);
+        assert_eq!(contest(210.0), [Index, Everything]);
+    }
+
+    #[test]
+    fn a_namespace_that_barely_fits_is_neither_evicted_nor_admitted() {
+        let capacity_bytes = GIB * 118 / 100;
+        assert_eq!(allot(capacity_bytes, &[busy(9.0, Everything)]), [Everything]);
+        assert_eq!(allot(capacity_bytes, &[busy(9.0, Index)]), [Index]);
+    }
+
+    #[test]
+    fn rows_are_bought_once_queries_have_paid_for_them_and_writes_buy_only_the_index() {
+        let after = |queries, writes| {
+            let place = Place { level: Nothing, rent: Rent { queries, writes } };
+            allot(100 * GIB, &[Candidate { place, ..busy(1.0, Nothing) }])[0]
+        };
+        assert_eq!([after(0, 0), after(1, 0), after(0, 99)], [Nothing, Index, Index]);
+        assert_eq!([after(16, 0), after(17, 0)], [Index, Everything]);
+    }
+
+    #[test]
+    fn an_idle_namespace_keeps_its_place_until_another_needs_it() {
+        assert_eq!(allot(2 * GIB, &[busy(0.0, Everything)]), [Everything]);
+        assert_eq!(allot(2 * GIB, &[busy(0.0, Everything), busy(1.0, Index)]), [Index, Everything]);
+    }
+}
