@@ -78,4 +78,4 @@ on a machine that others kept at a load of 40-50:
 | Both at once, so under the same noise | 1.44, 1.71, 1.85, 1.48 | 1.47, 1.67, 1.83, 1.57 | 1.01 |
 
 That shows no difference, and cannot exclude one of a few percent. The p99 ranged from 1.3 to 266 ms with the machine's load, and was
-higher after the change in six pairs of the nine, so latency needs a quiet machine to judge.
+higher after the change in seven pairs of the nine, so latency needs a quiet machine to judge.
