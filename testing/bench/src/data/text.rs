@@ -1,5 +1,6 @@
 //! Passages of made-up words, with the statistics of prose that matter to storage: lengths that
-//! vary, word frequencies that follow Zipf's law, and so about as much to gain from compression.
+//! vary, and word frequencies that follow Zipf's law. No phrases recur, so it compresses less than
+//! real text: DEFLATE leaves 57% of a passage, and 42% of a contract's clause of the same length.
 
 use std::ops::Range;
 

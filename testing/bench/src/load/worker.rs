@@ -15,7 +15,7 @@ use tokio::time::timeout_at;
 
 use super::alarm::Alarm;
 use super::observations::{Observations, Outcome, Purpose, Record, Stratum};
-use super::{MAX_IN_FLIGHT, Shared, Work};
+use super::{MAX_IN_FLIGHT, Popularity, Shared, Work};
 use crate::check::ledger::{Batch, Change, Fate, Mix, Window};
 use crate::check::{Answered, Query, Wrong};
 use crate::client::http::{Failure, Pool};
@@ -169,8 +169,12 @@ impl Worker {
         };
         ledger.write().settle(&batch, fate);
         self.record(record, reply.err());
-        let probed_share = PROBES_PER_SECOND / self.shared.streams[arrival.stream].rate;
-        if fate != Fate::Unknown && arrival.rng.random::<f64>() < probed_share {
+        let stream = &self.shared.streams[arrival.stream];
+        // A namespace that is to get one request must not get a probe as its second.
+        let may_probe =
+            fate != Fate::Unknown && !matches!(stream.popularity, Popularity::OnceEach { .. });
+        let probed_share = PROBES_PER_SECOND / stream.rate;
+        if may_probe && arrival.rng.random::<f64>() < probed_share {
             self.probe(arrival, &batch, fate, window.sent).await;
         }
     }

@@ -16,7 +16,6 @@ use super::stage::{Stage, await_steady};
 use super::{DISK_SHARE, MEMORY_SHARE, MIX, traffic};
 use crate::check::Answered;
 use crate::check::recall::recalls;
-use crate::load::observations::Purpose;
 use crate::load::{Popularity, Stream, Work};
 use crate::plan::Plan;
 use crate::report::tally::Tally;
@@ -139,7 +138,7 @@ async fn round(
     let seen = session.measure_during(name, &stage.target, streams, settled).await?.seen;
 
     let mut asked = BTreeSet::new();
-    for record in seen.records.iter().filter(|record| record.purpose != Purpose::Probe) {
+    for record in &seen.records {
         if cold.contains(&(record.namespace as usize)) {
             firsts.requests.add(record);
             asked.insert(stage.target.wire.name(record.namespace as usize));

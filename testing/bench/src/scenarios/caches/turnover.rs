@@ -35,6 +35,7 @@ pub async fn play(session: &mut Session) -> Result<()> {
     stage.restart(given.memory_share.unwrap_or(MEMORY_SHARE), disk_share).await?;
     stage.warm(session, "warming", MAX_WARMING).await?;
     let target = &stage.target;
+    let fetches_warming = others_fetches(&stage).await?;
     let before = others_p99(session.measure("before", target, traffic(&plan, 1.0)).await?);
     let fetches_before = others_fetches(&stage).await?;
 
@@ -54,7 +55,11 @@ pub async fn play(session: &mut Session) -> Result<()> {
     report.note("others' p99 ms meanwhile", during);
     report.note("others' p99 ms after", after);
     report.note("others' p99 after over before", after.zip(before).map(|(a, b)| a / b));
-    report.note("others' segment GETs", (others_fetches(&stage).await? - fetches_before) as f64);
+    report.note("others' segment GETs before", (fetches_before - fetches_warming) as f64);
+    report.note(
+        "others' segment GETs meanwhile and after",
+        (others_fetches(&stage).await? - fetches_before) as f64,
+    );
     Ok(())
 }
 
