@@ -35,6 +35,8 @@ pub struct Plan {
     /// Batches a second into the hot namespace.
     pub write_rate: f64,
     pub rows_per_batch: f64,
+    /// Freshness probes a second for each stream of writes, at most. They are beyond `query_rate`.
+    pub probe_rate: f64,
     pub seconds: f64,
     pub warm_up_seconds: f64,
     /// Recall is computed for at most this many of the answers sampled in each stratum.
@@ -57,6 +59,7 @@ impl Plan {
         top_k: 10,
         write_rate: 4_000.0,
         rows_per_batch: 2.5,
+        probe_rate: 100.0,
         seconds: 60.0,
         warm_up_seconds: 5.0,
         recall_samples: usize::MAX,

@@ -214,8 +214,13 @@ impl Session {
         event: impl Future<Output = Result<T>>,
     ) -> Result<Measured<'_, T>> {
         let warm_up = clock::micros(self.plan.warm_up_seconds);
-        let running =
-            Running::start(target.clone(), streams, self.arguments.load.threads, warm_up)?;
+        let running = Running::start(
+            target.clone(),
+            streams,
+            self.plan.probe_rate,
+            self.arguments.load.threads,
+            warm_up,
+        )?;
         let measure = async {
             tokio::time::sleep_until(clock::instant(running.measured_from())).await;
             let before = self.read_meters(target).await?;

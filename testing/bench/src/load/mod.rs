@@ -52,6 +52,8 @@ struct Shared {
     target: Arc<Target>,
     streams: Vec<Stream>,
     threads: usize,
+    /// Each stream of writes is followed by at most this many probes a second.
+    probe_rate: f64,
     /// Requests due before this are checked but not measured.
     measured_from: Micros,
     ends_at: AtomicU64,
@@ -71,6 +73,7 @@ impl Running {
     pub fn start(
         target: Arc<Target>,
         streams: Vec<Stream>,
+        probe_rate: f64,
         threads: Option<usize>,
         warm_up: Micros,
     ) -> Result<Self> {
@@ -82,6 +85,7 @@ impl Running {
             target,
             streams,
             threads,
+            probe_rate,
             measured_from: clock::now() + warm_up,
             ends_at: AtomicU64::new(Micros::MAX),
             connections: Semaphore::new(MAX_IN_FLIGHT),

@@ -34,8 +34,6 @@ const LONGEST_WAIT_TO_SEND: Micros = 5 * SECOND;
 const SHORTEST_SLEEP: Micros = 100;
 /// The schedule is looked at this often at least, to notice its end.
 const LONGEST_SLEEP: Micros = 50 * MILLISECOND;
-/// Each stream of writes is followed by at most this many probes a second, beyond the load asked for.
-const PROBES_PER_SECOND: f64 = 100.0;
 const PROBE_TOP_K: usize = 10;
 /// An unfiltered probe must find its row only this long after the write was sent. Later the row may
 /// have been indexed, and the search for it is no longer promised to be exact.
@@ -173,7 +171,7 @@ impl Worker {
         // A namespace that is to get one request must not get a probe as its second.
         let may_probe =
             fate != Fate::Unknown && !matches!(stream.popularity, Popularity::OnceEach { .. });
-        let probed_share = PROBES_PER_SECOND / stream.rate;
+        let probed_share = self.shared.probe_rate / stream.rate;
         if may_probe && arrival.rng.random::<f64>() < probed_share {
             self.probe(arrival, &batch, fate, window.sent).await;
         }

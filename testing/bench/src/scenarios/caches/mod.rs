@@ -33,6 +33,8 @@ pub const PLAN: Plan = Plan {
     query_rate: 250.0,
     zipf: 0.7,
     write_rate: 210.0,
+    // Half of all probes only look up ids. More of them would dilute the cost of a query.
+    probe_rate: 4.0,
     seconds: 20.0,
     recall_samples: 40,
     ..Plan::HEADLINE
