@@ -108,6 +108,9 @@ impl Indexer {
             class.memory.clone().acquire_many_owned(units.min(class.units.into()) as u32).await;
         let memory = memory.expect("the semaphore is never closed");
 
+        // A copied segment's contents have an id that is not its name. So do these, so that code
+        // which confuses the two fails at once, and not only after a copy.
+        let contents = ObjectId(!output.0);
         let Work { schema, inputs, keep_tombstones, .. } = work;
         // The memory goes with the computation, which outlasts a caller that hangs up.
         let (built, memory) = match inputs {
@@ -117,7 +120,7 @@ impl Indexer {
                     entries.into_iter().map(|entry| entry.changes).collect();
                 let fold = move || {
                     (
-                        freshet_search::fold(output, &schema, changes, keep_tombstones)
+                        freshet_search::fold(contents, &schema, changes, keep_tombstones)
                             .map_err(ReadError::from),
                         memory,
                     )
@@ -134,7 +137,7 @@ impl Indexer {
                     .await?;
                 let merge = move || {
                     (
-                        freshet_search::merge(output, &schema, &inputs, keep_tombstones, &reader),
+                        freshet_search::merge(contents, &schema, &inputs, keep_tombstones, &reader),
                         memory,
                     )
                 };
@@ -142,6 +145,10 @@ impl Indexer {
             }
         };
         let built = built.map_err(|error: ReadError| unreadable(&paths::prefix(source), error))?;
+        let built = built.map(|Built { info, bytes }| Built {
+            info: SegmentInfo { object: output, ..info },
+            bytes,
+        });
         let built_bytes = built.as_ref().map_or(0, |built| built.bytes.len() as u64);
         metrics::counter!("freshet_segment_bytes_total", "work" => kind).increment(built_bytes);
         Ok((built, memory))
