@@ -49,6 +49,8 @@ pub async fn play(session: &mut Session) -> Result<()> {
     let disk_share = given.disk_share.unwrap_or(DISK_SHARE);
     for share in given.memory_share.map_or(MEMORY_SHARES.to_vec(), |share| vec![share]) {
         let label = format!("{:.0}%", 100.0 * share);
+        // What an overloaded node left on the disk must not count against the next one.
+        stage.wipe().await?;
         stage.restart(share, disk_share).await?;
         stage.warm(session, &format!("{label} warming"), MAX_WARMING).await?;
         session.report.note(format!("{label} memory cache MiB"), (stage.bytes(share) >> 20) as f64);
@@ -68,13 +70,16 @@ async fn measure(session: &mut Session, stage: &Stage, label: &str, limits: Limi
     let mut recalls: Vec<f64> = light.recalls().collect();
     let mut figures = key_figures(light);
 
-    let name = format!("{label} half");
+    let (name, mut first_step) = (format!("{label} half"), GROWTH * half_rate);
     if session.wants(&name) {
         let half = session.measure(&name, target, traffic(&plan, half_rate)).await?;
         (recalls, figures) = (half.recalls().collect(), key_figures(half));
+        if !kept_up(half) {
+            first_step = half.per_second(half.queries_in_time).max(plan.query_rate);
+        }
     }
     if session.wants(&format!("{label} highest")) {
-        let highest = find_highest_rate(session, stage, label, GROWTH * half_rate).await?;
+        let highest = find_highest_rate(session, stage, label, first_step).await?;
         session.report.note(format!("{label} highest queries/s"), highest);
     }
     let limit = limit.is_finite().then_some(limit);
@@ -105,6 +110,12 @@ fn key_figures(run: &Run) -> Figures {
     figures.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
 }
 
+fn kept_up(run: &Run) -> bool {
+    let queries = run.queries();
+    run.queries_in_time as f64 >= KEPT_UP_SHARE * queries.offered as f64
+        && queries.quantile_ms(0.99).is_some_and(|ms| ms < KEPT_UP_P99_MS)
+}
+
 /// The highest rate tried at which the node kept up.
 async fn find_highest_rate(
     session: &mut Session,
@@ -119,10 +130,7 @@ async fn find_highest_rate(
     for _ in 0..MAX_STEPS {
         let name = format!("{label} at {rate:.0}");
         let run = session.measure(&name, &stage.target, traffic(&plan, rate)).await?;
-        let queries = run.queries();
-        let kept_up = run.queries_in_time as f64 >= KEPT_UP_SHARE * queries.offered as f64
-            && queries.quantile_ms(0.99).is_some_and(|ms| ms < KEPT_UP_P99_MS);
-        *if kept_up { &mut met } else { &mut missed } = Some(rate);
+        *if kept_up(run) { &mut met } else { &mut missed } = Some(rate);
         rate = match (met, missed) {
             (Some(met), Some(missed)) if missed < CLOSE_ENOUGH * met => break,
             (Some(met), Some(missed)) => f64::sqrt(met * missed),
