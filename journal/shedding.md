@@ -36,4 +36,4 @@ each way, so two minutes show that it settles, and not that it can never swing s
 - **Load is time spent searching**, plus 20 µs a request. On 2-core machines with small namespaces and a costly network, searching was 0.1-0.3 of
   the 0.8-1.6 cores in use, far below the default of 0.7, so nothing was shed by nodes that were already refusing queries. Set `--shed-above` lower
   there. A limit learnt from a node's own refusals would be better, and is not built.
-- **Memory and disk** are not considered.
+- **Memory and disk** were not considered at first. They are now: see [residency.md](residency.md#placement-by-bytes).

@@ -174,7 +174,10 @@ impl Shared {
         let load = keeper.pass(&entries, is_disk_known);
         *self.load.lock() = load;
         let count = entries.len();
-        let unused = entries.into_iter().filter(|entry| entry.holdings.read().is_unused());
+        // One handle is the map's, and one is ours.
+        let unused = entries
+            .into_iter()
+            .filter(|entry| Arc::strong_count(entry) == 2 && entry.holdings.read().is_unused());
         for name in unused.map(|entry| entry.name.clone()).collect::<Vec<_>>() {
             let mut entries = self.entries.write();
             // Under this lock nobody can get a new handle, so the count cannot rise.

@@ -26,6 +26,9 @@ const TURNS_BYTES: u64 = 128 << 20;
 const MIN_TURN_BYTES: u64 = 2 << 20;
 const MAX_TURN_BYTES: u64 = 32 << 20;
 
+/// A namespace that is no longer open here loses its heat this many times as fast.
+const DEPARTED_COOLING: i32 = 24;
+
 /// The state that passes share.
 pub(crate) struct Keeper {
     tiers: Arc<Tiers>,
@@ -64,6 +67,7 @@ impl Keeper {
         });
 
         let mut states = BTreeMap::from(State::ALL.map(|state| (state, 0_u32)));
+        let mut load = idle_load(tiers);
         for (index, entry) in entries.iter().enumerate() {
             let mut holdings = entry.holdings.write();
             assign(&mut holdings.memory, for_memory[index].place.level, memory_levels[index]);
@@ -73,7 +77,11 @@ impl Keeper {
             let evicted = evict(tiers, &mut holdings);
             if holdings.is_held() {
                 holdings.confirmed_at = Some(now);
-                *states.entry(holdings.residency().state).or_default() += 1;
+                let residency = holdings.residency();
+                *states.entry(residency.state).or_default() += 1;
+                if residency.is_in_use() {
+                    load.add(&residency);
+                }
             }
             drop(holdings);
             drop(evicted);
@@ -85,7 +93,6 @@ impl Keeper {
         for (entry, _) in busiest_first {
             start_fills(entry, Occasion::Background(&self.turns), None);
         }
-        let load = load(tiers, &for_disk);
         report(tiers, load, &states);
         load
     }
@@ -96,7 +103,11 @@ impl Keeper {
 fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
     let mut dead = Vec::new();
     let mut holdings = entry.holdings.write();
-    holdings.heat.0 *= decay;
+    // A busy namespace that has moved to another node must soon make way for those that stayed.
+    let [index_bytes, row_bytes] = Part::BOTH.map(|part| holdings.bytes(part, |_| true));
+    let standby_heat = Rent::price(index_bytes.saturating_add(row_bytes)) as f64;
+    let has_left = holdings.heat.0 > standby_heat && !holdings.is_held();
+    holdings.heat.0 *= if has_left { decay.powi(DEPARTED_COOLING) } else { decay };
     holdings.note_uses(entry.new_queries.swap(0, Ordering::Relaxed), 0);
     // Of a closed namespace with no part cached, only blocks are left, which nothing would confirm.
     if holdings.heat.is_idle() && !holdings.is_held() && !holdings.has_parts() {
@@ -106,7 +117,6 @@ fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
     if holdings.heat.is_idle() {
         (holdings.memory.rent, holdings.disk.rent) = Default::default();
     }
-    let [index_bytes, row_bytes] = Part::BOTH.map(|part| holdings.bytes(part, |_| true));
     let candidate = |place| Candidate { place, heat: holdings.heat, index_bytes, row_bytes };
     let candidates = (candidate(holdings.memory), candidate(holdings.disk));
     for (_, segment) in &dead {
@@ -242,16 +252,14 @@ fn reserve_resident(tiers: &Tiers, cached: &CachedPart) -> Option<InMemory> {
     Some(InMemory { _reservation, is_young: false })
 }
 
-fn load(tiers: &Tiers, candidates: &[Candidate]) -> Load {
-    let in_use = || candidates.iter().filter(|candidate| candidate.is_in_use());
-    let index_bytes = in_use().map(|it| it.index_bytes).fold(0, u64::saturating_add);
-    let all_bytes = in_use().map(|it| it.row_bytes).fold(index_bytes, u64::saturating_add);
-    let of = |space: &Space, demand_bytes| TierLoad {
+/// The load of a cache of which nothing is demanded yet.
+fn idle_load(tiers: &Tiers) -> Load {
+    let of = |space: &Space| TierLoad {
         capacity_bytes: usable_bytes(space.capacity_bytes()),
         used_bytes: space.used_bytes(),
-        demand_bytes,
+        demand_bytes: 0,
     };
-    Load { memory: of(&tiers.memory.resident, index_bytes), disk: of(&tiers.disk.space, all_bytes) }
+    Load { memory: of(&tiers.memory.resident), disk: of(&tiers.disk.space) }
 }
 
 fn report(tiers: &Tiers, load: Load, states: &BTreeMap<State, u32>) {

@@ -13,8 +13,8 @@ use crate::fetch;
 use crate::fetched::{FetchError, Fetched};
 use crate::holdings::Holder;
 use crate::keeper::{Occasion, start_fills};
-use crate::part::{Part, SegmentRef, length};
-use crate::plan::{Level, RENT_BYTES};
+use crate::part::{SegmentRef, length};
+use crate::plan::{Level, Rent};
 use crate::report::Residency;
 
 /// How long a new segment is kept off the disk if there is memory for it. Under steady writes most
@@ -88,8 +88,8 @@ impl NamespaceCache {
     /// Says that queries are expected: counts as just enough of them to pay for all the segments.
     pub fn expect_queries(&self) {
         let mut holdings = self.0.holdings.write();
-        let [index_bytes, row_bytes] = Part::BOTH.map(|part| holdings.bytes(part, |_| true));
-        holdings.note_uses(index_bytes.max(row_bytes) / RENT_BYTES + 2, 0);
+        let queries = Rent::price(holdings.residency().bytes());
+        holdings.note_uses(queries, 0);
     }
 
     /// For a waiting request: the blocks and records, from memory, disk or the bucket, in one

@@ -29,7 +29,7 @@ const HALF_LIFE: Duration = Duration::from_secs(120);
 const IDLE_HEAT: f64 = 0.005;
 /// A query that reads its rows from the bucket makes about as many requests as it takes to
 /// download this much.
-pub(crate) const RENT_BYTES: u64 = 64 << 20;
+const RENT_BYTES: u64 = 64 << 20;
 
 /// How much of a namespace belongs in a tier.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +66,11 @@ pub(crate) struct Rent {
 }
 
 impl Rent {
+    /// The number of queries that pays for `bytes` of either part.
+    pub(crate) fn price(bytes: u64) -> u64 {
+        bytes / RENT_BYTES + 2
+    }
+
     /// Whether `bytes` of the part are worth downloading. One query never pays for rows.
     pub(crate) fn pays_for(self, part: Part, bytes: u64) -> bool {
         let uses = match part {
@@ -84,6 +89,11 @@ impl Heat {
     /// What is left of a use after `elapsed`.
     pub(crate) fn decay(elapsed: Duration) -> f64 {
         (-elapsed.div_duration_f64(HALF_LIFE)).exp2()
+    }
+
+    /// Whether this many queries pay for so many bytes of rows.
+    pub(crate) fn pays_for(self, row_bytes: u64) -> bool {
+        Rent { queries: self.0 as u64, writes: 0 }.pays_for(Part::Rows, row_bytes)
     }
 
     pub(crate) fn is_idle(self) -> bool {
@@ -123,11 +133,6 @@ impl Candidate {
         };
         let bonus = if self.place.level.includes(part) { INCUMBENT_WEIGHT } else { 1.0 };
         self.heat.0 * weight * bonus / bytes.max(1) as f64
-    }
-
-    /// Whether its recent queries have paid for its rows. One that was queried once is not in use.
-    pub(crate) fn is_in_use(&self) -> bool {
-        Rent { queries: self.heat.0 as u64, writes: 0 }.pays_for(Part::Rows, self.row_bytes)
     }
 
     fn may_have(&self, part: Part) -> bool {

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::plan::Heat;
+
 /// Where a namespace's segments are, from the slowest to the fastest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -48,6 +50,18 @@ pub struct Residency {
     pub heat: f64,
 }
 
+impl Residency {
+    /// The size of its segments.
+    pub fn bytes(&self) -> u64 {
+        self.index_bytes.saturating_add(self.row_bytes)
+    }
+
+    /// Whether it counts towards the [demand](TierLoad::demand_bytes) on its node's caches.
+    pub fn is_in_use(&self) -> bool {
+        Heat(self.heat).pays_for(self.row_bytes)
+    }
+}
+
 /// How much is asked of one tier.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -60,13 +74,6 @@ pub struct TierLoad {
     pub demand_bytes: u64,
 }
 
-impl TierLoad {
-    /// What more it could take without evicting a namespace that is in use.
-    pub fn room_bytes(self) -> u64 {
-        self.capacity_bytes.saturating_sub(self.demand_bytes)
-    }
-}
-
 /// How much is asked of a node's caches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -75,4 +82,27 @@ pub struct Load {
     pub memory: TierLoad,
     /// Of the disk, which has no capacity if there is none.
     pub disk: TierLoad,
+}
+
+impl Load {
+    /// Demand over capacity, in the tighter tier. Above 1, some namespaces in use are not cached.
+    pub fn fullness(self) -> f64 {
+        // Rows may as well be in memory, which is all that a node without a disk has.
+        let row_capacity_bytes = self.disk.capacity_bytes.max(self.memory.capacity_bytes);
+        let share = |demand: u64, capacity: u64| demand as f64 / capacity.max(1) as f64;
+        share(self.memory.demand_bytes, self.memory.capacity_bytes)
+            .max(share(self.disk.demand_bytes, row_capacity_bytes))
+    }
+
+    /// Counts one more namespace as in use.
+    pub fn add(&mut self, namespace: &Residency) {
+        self.memory.demand_bytes = self.memory.demand_bytes.saturating_add(namespace.index_bytes);
+        self.disk.demand_bytes = self.disk.demand_bytes.saturating_add(namespace.bytes());
+    }
+
+    /// The reverse.
+    pub fn remove(&mut self, namespace: &Residency) {
+        self.memory.demand_bytes = self.memory.demand_bytes.saturating_sub(namespace.index_bytes);
+        self.disk.demand_bytes = self.disk.demand_bytes.saturating_sub(namespace.bytes());
+    }
 }

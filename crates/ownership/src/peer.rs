@@ -61,6 +61,9 @@ pub(crate) struct Load {
     pub cores: f64,
     /// Above this many it sheds.
     pub limit: f64,
+    /// What its namespaces ask of its caches.
+    #[serde(default)]
+    pub cache: freshet_cache::Load,
 }
 
 /// A namespace at one instant, as jobs whose segments hold each live document once.

@@ -1,4 +1,5 @@
-//! Placement that copes with skew: an overloaded node hands namespaces to a peer with room.
+//! Placement that copes with skew: an overloaded node hands namespaces to a peer with room. A node is
+//! overloaded if they keep too many of its cores busy, or if those in use do not fit in its caches.
 //!
 //! It does not flap, for three reasons. A move never leaves the receiver busier than the giver. A node
 //! offers its room to one peer at a time, and only once its last guests show in its load. And a
@@ -7,6 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_cache::Residency;
 use freshet_cluster::{Incarnation, Role};
 use freshet_host::Instant;
 use futures::future::join_all;
@@ -38,6 +40,9 @@ const MIN_SHARE: f64 = 0.002;
 /// Nodes whose loads are closer than this ratio are left alone.
 const WORTHWHILE_SKEW: f64 = 1.25;
 
+/// A move for the sake of cache space leaves the receiver's caches at most this full.
+const MAX_RECEIVER_FULLNESS: f64 = 0.9;
+
 impl Load {
     fn share(self) -> f64 {
         self.cores / self.limit
@@ -66,6 +71,29 @@ fn choose_moves(giver: Load, receiver: Load, loads: &[f64]) -> Vec<usize> {
     (0..loads.len()).filter(|index| fits(loads[*index])).take(MAX_MOVES_PER_ROUND).collect()
 }
 
+/// Which of these namespaces to move so that the rest fit in the giver's caches. Each comes with its
+/// load, and those that the giver is least able to cache come first. A move never overloads the
+/// receiver in any way, so it gives no cause for a move back.
+fn choose_moves_for_space(
+    mut giver: Load,
+    mut receiver: Load,
+    namespaces: &[(f64, Residency)],
+) -> Vec<usize> {
+    let mut moves = |(cores, residency): &(f64, Residency)| {
+        let mut with_it = Load { cores: receiver.cores + cores, ..receiver };
+        with_it.cache.add(residency);
+        let fits = with_it.share() <= 1.0 && with_it.cache.fullness() <= MAX_RECEIVER_FULLNESS;
+        let moves = fits && residency.is_in_use() && giver.cache.fullness() > 1.0;
+        if moves {
+            giver.cache.remove(residency);
+            receiver = with_it;
+        }
+        moves
+    };
+    let chosen = (0..namespaces.len()).filter(|index| moves(&namespaces[*index]));
+    chosen.take(MAX_MOVES_PER_ROUND).collect()
+}
+
 impl Shedder {
     pub fn new(registry: Arc<Registry>) -> Arc<Self> {
         Arc::new(Self { registry, next_offer: Mutex::default() })
@@ -81,7 +109,8 @@ impl Shedder {
 
     fn load(&self) -> Load {
         let cores = self.registry.all_serving().iter().map(|it| it.record.lock().load).sum();
-        Load { cores, limit: self.registry.context.settings.shed_above_cores }
+        let context = &self.registry.context;
+        Load { cores, limit: context.settings.shed_above_cores, cache: context.cache.load() }
     }
 
     /// Answers an overloaded peer, unless another has just been given the same room.
@@ -96,29 +125,40 @@ impl Shedder {
     async fn shed(&self) {
         let load = self.load();
         metrics::gauge!("freshet_load_cores").set(load.cores);
-        if load.share() <= 1.0 {
+        let lacks_cores = load.share() > 1.0;
+        if !lacks_cores && load.cache.fullness() <= 1.0 {
             return;
         }
-        let Some((receiver, its_load)) = self.find_room().await else { return };
+        let busyness = |peer: &Load| match lacks_cores {
+            true => peer.share(),
+            false => peer.share().max(peer.cache.fullness()),
+        };
+        let Some((receiver, its_load)) = self.find_room(busyness).await else { return };
         let now = self.registry.context.host.now();
         let mut movable = Vec::new();
         for namespace in self.registry.all_serving() {
             let record = namespace.record.lock().clone();
             let is_settled = !record.is_guest || record.owned_for(now) >= SETTLING;
             if is_settled && !namespace.owner.replica().usage().has_long_request() {
-                movable.push((record.load, namespace));
+                movable.push(((record.load, namespace.owner.replica().residency()), namespace));
             }
         }
-        movable.sort_by(|(left, _), (right, _)| right.total_cmp(left));
-        let loads: Vec<f64> = movable.iter().map(|(load, _)| *load).collect();
-        for index in choose_moves(load, its_load, &loads) {
+        let moves = if lacks_cores {
+            movable.sort_by(|((left, _), _), ((right, _), _)| right.total_cmp(left));
+            choose_moves(load, its_load, &Vec::from_iter(movable.iter().map(|((it, _), _)| *it)))
+        } else {
+            let density = |it: &Residency| it.heat / it.bytes().max(1) as f64;
+            movable.sort_by(|((_, a), _), ((_, b), _)| density(a).total_cmp(&density(b)));
+            choose_moves_for_space(load, its_load, &Vec::from_iter(movable.iter().map(|it| it.0)))
+        };
+        for index in moves {
             movable[index].1.record.lock().shed_to = Some(receiver);
             metrics::counter!("freshet_shed_namespaces_total").increment(1);
         }
     }
 
     /// The least busy of a few peers.
-    async fn find_room(&self) -> Option<(Incarnation, Load)> {
+    async fn find_room(&self, busyness: impl Fn(&Load) -> f64) -> Option<(Incarnation, Load)> {
         let context = &self.registry.context;
         let view = context.cluster.view();
         let members = view.roster.members.iter();
@@ -133,7 +173,7 @@ impl Shedder {
             }
         };
         let offers = join_all(peers.into_iter().take(PEERS_ASKED).map(ask)).await;
-        offers.into_iter().flatten().min_by(|(_, a), (_, b)| a.share().total_cmp(&b.share()))
+        offers.into_iter().flatten().min_by(|(_, a), (_, b)| busyness(a).total_cmp(&busyness(b)))
     }
 }
 
@@ -142,7 +182,25 @@ mod tests {
     use super::*;
 
     fn load(cores: f64) -> Load {
-        Load { cores, limit: 2.0 }
+        Load { cores, limit: 2.0, cache: Default::default() }
+    }
+
+    /// A node with a disk for 100 bytes.
+    fn holding(demand_bytes: u64, cores: f64) -> Load {
+        let mut load = load(cores);
+        (load.cache.disk.capacity_bytes, load.cache.disk.demand_bytes) = (100, demand_bytes);
+        load
+    }
+
+    #[test]
+    fn only_the_excess_moves_for_space_and_only_where_it_fits() {
+        let of = |row_bytes, heat| (0.2, Residency { row_bytes, heat, ..Residency::default() });
+        let namespaces = [of(10, 0.0), of(80, 9.0), of(20, 9.0), of(20, 9.0), of(20, 9.0)];
+        let moves = |giver, receiver| choose_moves_for_space(giver, receiver, &namespaces);
+        assert_eq!(moves(holding(140, 1.0), holding(20, 0.0)), [2, 3]);
+        assert_eq!(moves(holding(140, 1.0), holding(60, 0.0)), [2]);
+        assert!(moves(holding(140, 1.0), holding(20, 1.9)).is_empty());
+        assert!(moves(holding(100, 1.0), holding(0, 0.0)).is_empty());
     }
 
     #[test]

@@ -99,7 +99,26 @@ async fn more_in_use_than_the_disk_holds_leaves_the_busiest_fast_and_nothing_mov
     assert!(states.iter().all(|state| *state >= State::Index), "{states:?}");
     assert!(machine.disk.0.lock().written_bytes <= 11_000_000, "more than one namespace moved");
     let load = cache.load();
-    assert!(load.disk.demand_bytes > 200_000_000 && load.disk.room_bytes() == 0, "{load:?}");
+    assert!(load.disk.demand_bytes > 200_000_000 && load.fullness() > 3.0, "{load:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_namespace_that_has_left_soon_makes_way() {
+    let machine = Machine::new(16 * MIB);
+    let cache = machine.start(4 * MIB).await;
+    let left = Segment::typical(&machine.store, "left", 1, 10).await;
+    let stayed = Segment::typical(&machine.store, "stayed", 2, 10).await;
+    left.hold(&cache);
+    left.warm(&cache).await;
+    (0..10_000).for_each(|_| cache.namespace(&left.namespace).note_query());
+    stayed.hold(&cache);
+    stayed.open(&cache);
+    (0..100).for_each(|_| cache.namespace(&stayed.namespace).note_query());
+    machine.wait(60_000).await;
+    assert_eq!((stayed.state(&cache), cache.load().fullness() > 1.0), (State::Index, true));
+    drop(left);
+    machine.wait(60_000).await;
+    assert_eq!((stayed.state(&cache), cache.load().fullness() > 1.0), (State::Disk, false));
 }
 
 #[tokio::test(start_paused = true)]
