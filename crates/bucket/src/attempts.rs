@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::pace::{Pace, Patience};
 use crate::{StoreError, Unreachable};
 
-/// With the bounds on calls, this bounds connections: under 9,000 even if every request hangs.
+/// With the bounds on calls, this bounds connections: under 14,000 even if every request hangs.
 const MOST_OUTSTANDING: usize = 3;
 /// The maximum is short enough that service resumes within a second of the bucket's return.
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(600));

@@ -34,6 +34,7 @@ pub struct Unreachable(pub String);
 pub(crate) struct Kinds {
     get: Kind,
     range: Kind,
+    download: Kind,
     pub conditional: Kind,
     put: Kind,
     large_put: Kind,
@@ -55,7 +56,8 @@ impl Bucket {
     pub fn new(host: Host, store: Arc<dyn Store>) -> Self {
         let kinds = Kinds {
             get: Kind::urgent("get", 768),
-            range: Kind::urgent("range", 1024),
+            range: Kind::urgent("range", 2048),
+            download: Kind::urgent("download", 384),
             conditional: Kind::urgent("conditional_put", 768),
             put: Kind::urgent("put", 128),
             large_put: Kind::patient("large_put", 8, Duration::from_secs(10)),
@@ -99,12 +101,29 @@ impl Bucket {
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
+        self.get_range_as(&self.kinds.range, key, range).await
+    }
+
+    /// As `get_range`, for filling a cache. It never queues behind the reads of queries, which are
+    /// most numerous just when the cache needs filling.
+    pub async fn download(
+        &self,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, Unreachable> {
+        self.get_range_as(&self.kinds.download, key, range).await
+    }
+
+    async fn get_range_as(
+        &self,
+        kind: &Kind,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, Unreachable> {
         let read = |start: u64| async move {
             let end = range.end.min(start.saturating_add(PART_BYTES));
             let size = AtomicU64::new(end - start);
-            let part = self
-                .call(&self.kinds.range, &size, || self.store.get(key, Some(start..end)))
-                .await?;
+            let part = self.call(kind, &size, || self.store.get(key, Some(start..end))).await?;
             Ok((end - start, part))
         };
         let starts = (range.start..range.end).step_by(PART_BYTES as usize);

@@ -22,7 +22,11 @@ use crate::fetched::{Blocks, FetchError, Fetched};
 use crate::part::{FileName, Part, length};
 use crate::runs::{BUCKET_GAP_BYTES, DISK_GAP_BYTES, runs, span};
 use crate::sharing::{Load, Offer, Wanted};
-use crate::tiers::count_loaded;
+use crate::tiers::{ReadFor, count_loaded};
+
+/// The gaps between records take memory only while their reply arrives, which is a small part of a
+/// round trip. So they count for this many times less against the bytes in flight.
+const GAP_DISCOUNT: u64 = 4;
 
 /// Blocks or records of one part of one segment, in order.
 struct Group {
@@ -199,7 +203,9 @@ async fn read_records(
     run: Vec<BlockRef>,
 ) -> Result<Blocks, FetchError> {
     let range = span(&run);
-    let _loan = entry.tiers.bucket_reads.take(length(&range)).await;
+    let kept_bytes = run.iter().map(|record| length(&record.range())).sum();
+    let _loan =
+        entry.tiers.bucket_reads.take((length(&range) / GAP_DISCOUNT).max(kept_bytes)).await;
     read_verified(entry, segment, range, verifier(segment, run)).await
 }
 
@@ -251,7 +257,8 @@ async fn read_verified(
     range: Range<u64>,
     split: impl FnOnce(&[u8]) -> Result<Blocks, Damaged> + Send + 'static,
 ) -> Result<Blocks, FetchError> {
-    let (key, body) = entry.tiers.read_bucket(&entry.keys(segment), range).await?;
+    let (key, body) =
+        entry.tiers.read_bucket(ReadFor::Request, &entry.keys(segment), range).await?;
     let blocks = entry.tiers.process(body.len() as u64, move || split(&body)).await;
     blocks.map_err(|error| FetchError::Damaged(key, error))
 }

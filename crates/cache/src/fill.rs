@@ -22,7 +22,7 @@ use crate::fetched::{Blocks, FetchError};
 use crate::holdings::{CachedPart, Filling, InMemory, OnDisk};
 use crate::part::{FileName, Part, length};
 use crate::splitter::Splitter;
-use crate::tiers::{count_loaded, latest};
+use crate::tiers::{ReadFor, count_loaded, latest};
 
 /// A small read is charged as this much, so that the budget bounds requests as well as bytes.
 const MIN_CHARGE_BYTES: u64 = 256 << 10;
@@ -201,7 +201,7 @@ impl Copy<'_> {
             for piece in pieces(range, PART_BYTES) {
                 let loan = requester.filling.take(length(&piece).max(MIN_CHARGE_BYTES)).await;
                 let (tiers, keys) = (requester.clone(), segment_keys.clone());
-                let request = async move { tiers.read_bucket(&keys, piece).await };
+                let request = async move { tiers.read_bucket(ReadFor::Fill, &keys, piece).await };
                 let _ = sender.send((requester.host.spawn(request), loan));
             }
         });

@@ -22,6 +22,12 @@ const INLINE_BYTES: u64 = 512 << 10;
 /// only if a namespace was given a copy of the same segment twice.
 pub(crate) type Keys = Arc<[Arc<str>]>;
 
+#[derive(Clone, Copy)]
+pub(crate) enum ReadFor {
+    Request,
+    Fill,
+}
+
 pub(crate) struct Tiers {
     pub host: Host,
     bucket: Bucket,
@@ -55,11 +61,16 @@ impl Tiers {
     /// Exactly `range` of a segment, not yet verified, and the key that it was found under.
     pub(crate) async fn read_bucket(
         &self,
+        reader: ReadFor,
         keys: &Keys,
         range: Range<u64>,
     ) -> Result<(Arc<str>, Bytes), FetchError> {
         for key in keys.iter() {
-            let Some(body) = self.bucket.get_range(key, range.clone()).await? else { continue };
+            let body = match reader {
+                ReadFor::Request => self.bucket.get_range(key, range.clone()).await?,
+                ReadFor::Fill => self.bucket.download(key, range.clone()).await?,
+            };
+            let Some(body) = body else { continue };
             if body.len() as u64 != length(&range) {
                 return Err(FetchError::Damaged(key.clone(), Damaged::new("truncated object")));
             }

@@ -12,7 +12,7 @@ const CACHE_FRACTION: u64 = 8;
 /// Even a tiny cache should have some cold queries in flight.
 const MIN_LIMIT_BYTES: u64 = 64 << 20;
 /// A query may pin this much without a turn. The bound on requests in flight bounds the sum.
-const MAX_UNCHARGED_BYTES: u64 = 1 << 20;
+const MAX_UNCHARGED_BYTES: u64 = 2 << 20;
 /// No query is charged more than this fraction of the limit, so one long scan cannot shut out all.
 const MAX_CHARGE_FRACTION: u64 = 4;
 
