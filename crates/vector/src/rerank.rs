@@ -1,8 +1,9 @@
 //! Measures the true distances of a shortlist's rows, best estimate first.
 //!
 //! Each row that is measured tightens the bound that the others must meet. So rows on disk are read
-//! in two waves: a few more than the answer has, and then those that the bound still allows. A round
-//! trip to the bucket costs more than any rows that it could spare, so there they are read at once.
+//! in *waves*: a few more than the answer has, and then those that the bound still allows. That is
+//! usually two waves. A round trip to the bucket costs more than any rows that it could spare, so
+//! there they are read at once.
 //!
 //! No row is left out for want of room. Thousands of copies make a shortlist of thousands, whose
 //! missing rows are then asked for a window at a time.
@@ -19,6 +20,9 @@ const BATCH_ROWS: usize = 8;
 /// The first wave has this many rows for every two of the answer, and at least this many.
 const FIRST_WAVE_HALVES: usize = 3;
 const MIN_FIRST_WAVE_ROWS: usize = 3;
+/// Each later wave goes this many times as far down the shortlist, and at least this far.
+const WAVE_GROWTH: usize = 4;
+const MIN_LATER_WAVE_END: usize = 60;
 /// One round's [cost](Reader::missing_cost) is at most about this, and this much more for each row
 /// of the answer.
 const MAX_WINDOW_BYTES: u64 = 48 << 20;
@@ -55,20 +59,27 @@ impl Rerank {
             reader.unpin_all();
         }
 
-        let first_wave =
-            (best.count.saturating_mul(FIRST_WAVE_HALVES) / 2).max(MIN_FIRST_WAVE_ROWS);
+        let wave_end = wave_end(*next, best.count);
         let is_in_bucket =
             |entry: &Entry| index_of(entry.segment).rows.tier(reader) == Tier::Bucket;
         while *next < entries.len() && (waiting.is_empty() || reader.missing_cost() < window) {
-            if *next == first_wave && !waiting.is_empty() && !waiting.iter().any(is_in_bucket) {
+            if *next >= wave_end && !waiting.is_empty() && !waiting.iter().any(is_in_bucket) {
                 break;
             }
-            let wave_end = if *next < first_wave { first_wave } else { usize::MAX };
-            let batch = *next..(*next + BATCH_ROWS).min(wave_end).min(entries.len());
+            let end = if *next < wave_end { wave_end.min(entries.len()) } else { entries.len() };
+            let batch = *next..end.min(*next + BATCH_ROWS);
             *next = batch.end;
             offer(&entries[batch], index_of, best, reader, waiting)?;
         }
         if waiting.is_empty() { Ok(()) } else { Err(ReadError::Missing) }
+    }
+}
+
+/// How far down the shortlist a wave goes that starts at `start`, for an answer of `count` rows.
+fn wave_end(start: usize, count: usize) -> usize {
+    match start {
+        0 => (count.saturating_mul(FIRST_WAVE_HALVES) / 2).max(MIN_FIRST_WAVE_ROWS),
+        _ => start.saturating_mul(WAVE_GROWTH).max(MIN_LATER_WAVE_END),
     }
 }
 
