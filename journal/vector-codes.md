@@ -31,7 +31,7 @@ Every width takes two cold rounds, since true distances need the full vectors an
 re-ranking, is worth nothing here.
 
 ## Chosen
-About 256 bits a row or more: 1 bit above 256 dimensions, 2 bits above 64, and otherwise 4. At 128-d, 1 bit measures 280 rows in
+About 256 bits a row or more: 1 bit above 384 dimensions (256 until [rows were read from disk](row-reads.md#real-embeddings)), 2 bits above 64, and otherwise 4. At 128-d, 1 bit measures 280 rows in
 full where 2 bits measure 53 and 4 bits 17 (20,000 rows scored, 2 deviations), and each is a block to fetch when cold. At 768-d, 1 and 2 bits
 are as fast as each other and 1 bit is half the memory. Warm, at 128-d, the gain over bytes is modest and near the noise; the sure
 gain is 3.4 times less to hold and to fetch. A segment of up to half a million numbers keeps 4 bits: with 2, an exact answer from

@@ -26,13 +26,13 @@ fn cluster_rows(rows: usize) -> usize {
 }
 
 /// Scanning is bound by memory, so codes are as short as will keep the shortlist to a few times the
-/// answer, which takes about 256 bits a row. A small segment is scanned so fast that the shortlist
-/// is the greater cost.
+/// answer. That takes 256 bits a row for short vectors, and more than 384 for embeddings of text
+/// (journal/row-reads.md). A small segment is scanned so fast that the shortlist is the greater cost.
 fn code_width(rows: usize, dimensions: usize) -> Width {
     match dimensions {
         _ if rows * dimensions <= 512 << 10 => Width::Four,
         ..=64 => Width::Four,
-        65..=256 => Width::Two,
+        65..=384 => Width::Two,
         _ => Width::One,
     }
 }
