@@ -16,7 +16,7 @@ use crate::{
 
 /// A computation borrows from the shelves of this many objects, which is more than a namespace
 /// usually has segments. It finds the blocks of any others one by one.
-const SHELVES: usize = 12;
+const SHELVES: usize = 64;
 
 /// What a record costs beyond its bytes: to keep track of, and to read if no neighbour is read too.
 const RECORD_COST_BYTES: u64 = 256;
@@ -95,7 +95,8 @@ pub struct Reader {
 impl Reader {
     /// A reader with nothing pinned.
     pub fn new(source: Arc<dyn BlockSource>) -> Self {
-        let (shelves, pinned, missing, missing_records, missing_cost) = Default::default();
+        let (pinned, missing, missing_records, missing_cost) = Default::default();
+        let shelves = [const { OnceCell::new() }; SHELVES];
         Self { source, shelves, pinned, missing, missing_records, missing_cost }
     }
 
@@ -207,7 +208,7 @@ impl Reader {
 
     /// Lets go of the shelves, which would otherwise hold whole segments while blocks are fetched.
     pub fn return_shelves(&mut self) {
-        self.shelves = Default::default();
+        self.shelves = [const { OnceCell::new() }; SHELVES];
     }
 
     /// Keeps fetched blocks and records at hand.

@@ -196,45 +196,31 @@ impl<'a> Compiler<'a> {
         for bitmap in bitmaps {
             stored.extend(self.fetched(bitmap.load(self.blocks))?);
         }
-        let array = matches!(column.shape, Shape::Array { .. });
-        let listed = postings_in(postings);
-        let rule = if listed == 0 {
-            Ok(Rule::Parity { marked: Vec::new(), stored })
-        } else if bitmaps.is_empty() && listed <= self.rows / LISTED_ONE_IN {
-            let mut rows = Vec::with_capacity(listed as usize);
-            let read = self.read_postings(column, postings, |run| rows.extend_from_slice(run));
-            rows.sort_unstable();
-            rows.dedup();
-            read.map(|()| Rule::Listed(rows))
-        } else {
-            let mut marked = vec![0; bitmap::words_for(self.rows)];
-            let mark = if array { bitmap::set_each } else { bitmap::flip_each };
-            let read = self.read_postings(column, postings, |run| mark(&mut marked, run));
-            read.map(|()| Rule::Parity { marked, stored })
-        };
-        let share = self.share(count);
-        let Some(rule) = self.fetched(rule)? else {
-            postings.iter().for_each(|span| column.want_postings(span.clone(), self.blocks));
+        let (share, listed, rows) = (self.share(count), postings_in(postings), self.rows);
+        if listed == 0 {
+            return Ok(Plan { rule: Rule::Parity { marked: Vec::new(), stored }, share });
+        }
+        let Some(runs) = self.fetched(column.load_postings(postings, self.blocks))? else {
             return Ok(guess(share));
         };
-        Ok(Plan { rule, share })
-    }
-
-    fn read_postings(
-        &self,
-        column: &Column,
-        spans: &[Range<u32>],
-        mut visit: impl FnMut(&[u32]),
-    ) -> Result<(), ReadError> {
-        let mut reader = column.postings(self.rows, self.blocks);
-        for mut postings in spans.iter().cloned() {
-            while !postings.is_empty() {
-                let run = reader.next_run(postings.clone())?;
-                postings.start += run.len() as u32;
-                visit(run);
+        let array = matches!(column.shape, Shape::Array { .. });
+        let is_short = bitmaps.is_empty() && listed <= rows / LISTED_ONE_IN;
+        Ok(Plan::deferred(share, move || {
+            // Only a forged block has a row beyond the last, and evaluating cannot fail.
+            let runs =
+                runs.iter().filter(|run| run.iter().fold(true, |all, row| all & (*row < rows)));
+            if is_short {
+                let mut rows = Vec::with_capacity(listed as usize);
+                runs.for_each(|run| rows.extend_from_slice(run));
+                rows.sort_unstable();
+                rows.dedup();
+                return Rule::Listed(rows);
             }
-        }
-        Ok(())
+            let mut marked = vec![0; bitmap::words_for(rows)];
+            let mark = if array { bitmap::set_each } else { bitmap::flip_each };
+            runs.for_each(|run| mark(&mut marked, run));
+            Rule::Parity { marked, stored }
+        }))
     }
 
     /// Notes what a test may need once its dictionary pages have come, and guesses its share.

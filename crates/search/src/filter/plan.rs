@@ -3,6 +3,8 @@
 //! Evaluation *refines* a mask of some of the segment's words: it clears the rows that do not
 //! match. So stored bitmaps are read only where a search looks.
 
+use std::cell::LazyCell;
+
 use crate::index::column::LoadedBitmap;
 use crate::{Hidden, bitmap};
 
@@ -26,6 +28,9 @@ pub(super) enum Rule {
         marked: Vec<u64>,
         stored: Vec<LoadedBitmap>,
     },
+    /// A rule that is worked out when it is first used. A search never looks into most of a large
+    /// namespace's segments, and should not pay for their postings.
+    Deferred(LazyCell<Box<Plan>, Box<dyn FnOnce() -> Box<Plan> + Send>>),
     /// Most selective first.
     And(Vec<Plan>),
     /// Least selective first.
@@ -36,6 +41,11 @@ pub(super) enum Rule {
 impl Plan {
     pub(super) const fn constant(value: bool) -> Self {
         Self { rule: Rule::Constant(value), share: if value { 1.0 } else { 0.0 } }
+    }
+
+    pub(super) fn deferred(share: f64, rule: impl FnOnce() -> Rule + Send + 'static) -> Self {
+        let plan = move || Box::new(Self { rule: rule(), share });
+        Self { rule: Rule::Deferred(LazyCell::new(Box::new(plan))), share }
     }
 
     pub(super) fn not(self) -> Self {
@@ -80,8 +90,9 @@ impl Plan {
         match &self.rule {
             Rule::Constant(false) => Some((&[], &[])),
             Rule::Listed(rows) => Some((rows, &[])),
-            Rule::And(parts) => match &parts[0].rule {
-                Rule::Listed(rows) => Some((rows, &parts[1..])),
+            Rule::Deferred(plan) => plan.shortlist(),
+            Rule::And(parts) => match parts[0].shortlist()? {
+                (rows, []) => Some((rows, &parts[1..])),
                 _ => None,
             },
             _ => None,
@@ -137,6 +148,7 @@ impl Plan {
                 bitmap::flip_all(other, marked.get(first_word..).unwrap_or_default());
                 bitmap::intersect(mask, other);
             }
+            Rule::Deferred(plan) => plan.keep::<WORDS>(first_word, mask),
             Rule::And(parts) => parts.iter().for_each(|it| it.keep::<WORDS>(first_word, mask)),
             Rule::Or(parts) => {
                 other.copy_from_slice(mask);

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use freshet_format::{BlockRef, BlockWriter, Damaged, ReadError};
+use freshet_format::{Block, BlockRef, BlockWriter, Damaged, ReadError};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
@@ -127,6 +127,26 @@ impl Column {
         }
     }
 
+    /// The postings of `spans`, which lie within the column. All that are missing are noted.
+    pub fn load_postings(
+        &self,
+        spans: &[Range<u32>],
+        blocks: Blocks<'_>,
+    ) -> Result<LoadedPostings, ReadError> {
+        let (mut round, mut last, mut runs) = (Round::default(), LastPage::default(), Vec::new());
+        for span in spans {
+            let (mut start, end) = (span.start as usize, span.end as usize);
+            while start < end {
+                let (page, skip) = (start / PAGE_POSTINGS, start % PAGE_POSTINGS);
+                let length = (PAGE_POSTINGS - skip).min(end - start);
+                let block = round.attempt(last.get(self.postings[page], blocks).cloned())?;
+                runs.extend(block.map(|block| (block, skip..skip + length)));
+                start += length;
+            }
+        }
+        round.finish().map(|()| LoadedPostings(runs))
+    }
+
     pub fn postings<'a>(&'a self, rows: u32, blocks: Blocks<'a>) -> PostingsReader<'a> {
         PostingsReader { pages: &self.postings, rows, blocks, last: LastPage::default() }
     }
@@ -188,6 +208,15 @@ fn write_frequent(rows: u32, postings: &Postings, writer: &mut BlockWriter) -> V
         Frequent { postings: ends[0]..ends[1], rows: StoredBitmap::write(&words, writer) }
     };
     frequent.map(write).collect()
+}
+
+/// Some of a column's postings, in memory. Their rows have not been checked.
+pub(crate) struct LoadedPostings(Vec<(Block, Range<usize>)>);
+
+impl LoadedPostings {
+    pub fn iter(&self) -> impl Iterator<Item = &[u32]> {
+        self.0.iter().map(|(page, part)| &page.array().expect("its size was checked")[part.clone()])
+    }
 }
 
 /// Reads postings, holding on to the last page.
