@@ -59,6 +59,9 @@ pub struct Member {
     /// The names of the features that it has. Those that are on are left out: every member has them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub features: BTreeSet<String>,
+    /// The memory that an indexer has for its jobs. Owners size merges by the least.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory_bytes: Option<u64>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -236,6 +239,7 @@ pub(crate) mod tests {
             role: Role::Node,
             weight: 1,
             features: BTreeSet::new(),
+            memory_bytes: None,
             unknown: Unknown::NONE,
         })
     }

@@ -72,8 +72,8 @@ impl Stay {
 
     /// The change that would make `roster` say of us what it should.
     pub(crate) fn wish(&self, roster: &Roster) -> Option<Change> {
-        let ClusterConfig { ref name, ref address, role, weight, .. } = self.config;
         let may_apply = || !self.is_leaving && self.lacking_feature(roster).is_none();
+        let ClusterConfig { ref name, ref address, role, weight, memory_bytes, .. } = self.config;
         match self.phase {
             Phase::Applying if may_apply() => Some(Change::Admit(Member {
                 incarnation: Incarnation { admitted: roster.version, token: self.token },
@@ -82,6 +82,7 @@ impl Stay {
                 role,
                 weight,
                 features: self.feature_names(),
+                memory_bytes,
                 unknown: Default::default(),
             })),
             Phase::In { me, .. } if self.is_leaving => Some(Change::Evict { member: me, by: me }),

@@ -111,6 +111,11 @@ impl View {
         ranked.map(|index| &self.roster.members[index]).collect()
     }
 
+    /// The memory of the smallest indexer, if there is one.
+    pub fn indexer_memory_bytes(&self) -> Option<u64> {
+        self.roster.members.iter().filter_map(|member| member.memory_bytes).min()
+    }
+
     /// A full quarantine: the roster's lease plus the clock margin.
     pub fn quarantine(&self) -> Duration {
         quarantine(&self.roster)

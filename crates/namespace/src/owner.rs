@@ -131,7 +131,8 @@ impl Owner {
         work: Work,
         fallback: &Indexer,
     ) -> Result<Product, Error> {
-        index::build(&self.tenure, &self.collector, source, work, Some(fallback)).await
+        index::build(&self.tenure, &self.collector, source, work, index::Venue::AnyOr(fallback))
+            .await
     }
 
     /// Makes the head say that the namespace exists, if its creator died between the first entry
@@ -161,7 +162,9 @@ impl Owner {
     /// Whether all is indexed, no deleted row is left to purge, and no merge is worth doing.
     pub fn is_compacted(&self) -> bool {
         let look = |state: &State| {
-            state.is_purged() && state.documents.snapshot().is_none_or(index::is_merged)
+            let is_merged =
+                |snapshot| index::is_merged(snapshot, index::merge_limit_bytes(&self.tenure));
+            state.is_purged() && state.documents.snapshot().is_none_or(is_merged)
         };
         self.replica.read(look) == Ok(true)
     }

@@ -53,11 +53,13 @@ async fn describe_fresh(
     owner.tenure().prove(deadline).await?;
     let snapshot = documents.into_live(name)?.snapshot;
     let schema = snapshot.schema().clone();
-    let merges = (0..snapshot.segments().count())
-        .map(|index| Work::merge(&snapshot, index..index + 1, false));
+    let merges = (0..snapshot.segments().count()).map(|index| {
+        Work::merge(schema.clone(), snapshot.merge_of(index..index + 1).share(0), false)
+    });
     let entries = tail.iter().map(TailEntry::position_and_bytes);
     let fold = (!tail.is_empty()).then(|| Work::fold(schema.clone(), entries, false));
-    Ok(Description { schema, size: snapshot.size(), works: merges.chain(fold).collect() })
+    let works = merges.chain(fold).collect();
+    Ok(Description { schema, size: snapshot.size(), works })
 }
 
 /// The destination's side. With no indexer in the cluster, `local` does the jobs.

@@ -3,6 +3,7 @@
 //! The bitmap is paged and copied on write, so a commit copies only the pages it touches and
 //! older snapshots keep their own view.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -73,6 +74,24 @@ impl Hidden {
         let mut words = vec![0; bitmap::words_for(rows)];
         self.fill_live(rows, 0, &mut words);
         words
+    }
+
+    /// How many of `rows` are live.
+    pub(crate) fn live_among(&self, rows: Range<u32>) -> u32 {
+        let mut words = vec![0; bitmap::words_for(rows.end) - rows.start as usize / 64];
+        self.fill_live(rows.end, rows.start as usize / 64, &mut words);
+        words.iter_mut().take(1).for_each(|word| *word &= u64::MAX << (rows.start % 64));
+        bitmap::count(&words)
+    }
+
+    /// These, and all others among `rows` rows that lie outside the ranges that are `kept`.
+    pub(crate) fn and_outside(&self, kept: impl Iterator<Item = Range<u32>>, rows: u32) -> Self {
+        let mut words = Self::default().live(rows);
+        let live = kept.flatten().filter(|&row| !self.contains(row));
+        live.for_each(|row| bitmap::flip_each(&mut words, &[row]));
+        words.resize(words.len().next_multiple_of(PAGE_WORDS), 0);
+        let pages = words.as_chunks().0.iter().map(|page| Some(Arc::new(*page)));
+        Self { pages: Arc::new(pages.collect()), count: bitmap::count(&words) }
     }
 
     fn page(&self, index: usize) -> Option<&Page> {

@@ -29,7 +29,8 @@ use freshet_format::Round;
 pub use hidden::Hidden;
 pub use query::Search;
 pub use segment::{
-    Built, Front, Purpose, Segment, SegmentInfo, check, fold, merge, ranges_to_open,
+    Built, Front, Purpose, Segment, SegmentInfo, Share, Split, check, fold, merge, ranges_to_open,
+    share_count,
 };
 pub use snapshot::Snapshot;
 pub use tail::Chunk;

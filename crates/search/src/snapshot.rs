@@ -9,10 +9,11 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_format::{ReadError, Reader};
+use freshet_format::{ObjectId, ReadError, Reader};
 use freshet_model::{Id, Schema, Size, Vector};
 
 use crate::key::Key;
+use crate::segment::Split;
 use crate::segment::{LiveSegment, Segment};
 use crate::tail::{Chunk, Tail};
 use crate::{Hidden, Round, bitmap};
@@ -96,26 +97,35 @@ impl Snapshot {
         Ok(Self::new(self.0.schema.clone(), segments, tail))
     }
 
-    /// With the segments at `inputs` replaced by the one merged from them, perhaps long ago.
+    /// The merge of the segments at `inputs`, as one share.
+    pub fn merge_of(&self, inputs: Range<usize>) -> Split {
+        Split::whole(&self.0.segments[inputs])
+    }
+
+    /// With the segments at `inputs` replaced by the `outputs` merged from them, perhaps long ago.
+    /// The segments that are `known` to have been there when the merge started hide nothing in them.
     pub fn publish_merge(
         &self,
         inputs: Range<usize>,
-        segment: Option<Arc<Segment>>,
+        outputs: &[Arc<Segment>],
+        known: &[ObjectId],
         reader: &Reader,
     ) -> Result<Self, ReadError> {
-        let mut merged = segment.map(LiveSegment::new);
-        if let Some(merged) = &mut merged {
-            let mut round = Round::default();
-            for newer in &self.0.segments[inputs.end..] {
-                round.attempt(merged.hide_under(&newer.segment, reader))?;
+        let mut outputs = Vec::from_iter(outputs.iter().cloned().map(LiveSegment::new));
+        let changed = self.0.tail.chunks().iter().flat_map(|live| live.chunk.ids());
+        let changed = sorted_keys(changed.map(|(id, _)| id));
+        let newer = self.0.segments[inputs.end..].iter().map(|live| &live.segment);
+        let newer = newer.filter(|segment| !known.contains(&segment.info().object));
+        let mut round = Round::default();
+        for output in &mut outputs {
+            for segment in newer.clone() {
+                round.attempt(output.hide_under(segment, reader))?;
             }
-            let changed = self.0.tail.chunks().iter().flat_map(|live| live.chunk.ids());
-            let ids = sorted_keys(changed.map(|(id, _)| id));
-            round.attempt(merged.hide(&ids, reader))?;
-            round.finish()?;
+            round.attempt(output.hide(&changed, reader))?;
         }
+        round.finish()?;
         let mut segments = self.0.segments.clone();
-        segments.splice(inputs, merged);
+        segments.splice(inputs, outputs);
         Ok(Self::new(self.0.schema.clone(), segments, self.0.tail.clone()))
     }
 

@@ -17,7 +17,7 @@ pub struct IndexerNode {
 }
 
 impl IndexerNode {
-    /// Joins the cluster. `memory_bytes` bounds the inputs of the jobs that run at once.
+    /// Joins the cluster. `memory_bytes` bounds the jobs that run at once.
     pub async fn start(
         host: Host,
         bucket: Bucket,
@@ -25,6 +25,7 @@ impl IndexerNode {
         config: ClusterConfig,
         memory_bytes: u64,
     ) -> Result<Self, JoinError> {
+        let config = ClusterConfig { memory_bytes: Some(memory_bytes), ..config };
         let cluster = Cluster::join(host.clone(), bucket.clone(), transport, config).await?;
         Ok(Self { cluster, indexer: Indexer::new(host, bucket, memory_bytes) })
     }

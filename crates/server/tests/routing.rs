@@ -81,6 +81,7 @@ impl Fixture {
                 name,
                 role: Role::Node,
                 weight: 1,
+                memory_bytes: None,
                 lease,
                 may_create: true,
                 features: freshet_storage::features::ALL,

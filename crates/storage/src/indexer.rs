@@ -3,11 +3,12 @@
 //! Folds, small merges and large merges each have their own memory and threads, so one namespace's
 //! large merge never holds up another's fresh log.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Doubt};
-use freshet_format::{Block, BlockKey, ObjectId, ReadError, Reader, envelope};
+use freshet_format::{Block, BlockKey, BlockRef, ObjectId, ReadError, Reader, envelope};
 use freshet_host::{Host, Lane};
 use freshet_model::{Changes, Error, Name};
 use freshet_search::{Built, SegmentInfo};
@@ -25,11 +26,30 @@ use crate::position::Epoch;
 /// Memory is shared out in units of this, and every job takes at least one.
 const MEMORY_UNIT_BYTES: u64 = 1 << 20;
 
-/// Merges up to this size keep the number of segments down, and must not wait for larger ones.
-const SMALL_MERGE_BYTES: u64 = 128 << 20;
+/// The eighths of an indexer's memory that are for folds, small merges and large merges. The rest is
+/// for bytes on their way from the bucket, and for what the allocator has not yet given back.
+const FOLD_EIGHTHS: u64 = 1;
+const SMALL_MERGE_EIGHTHS: u64 = 1;
+const LARGE_MERGE_EIGHTHS: u64 = 4;
 
-/// Input segments read at once. Each is read in parallel parts.
-const CONCURRENT_READS: usize = 8;
+/// Merges that take up to this much memory keep the number of segments down, and must not wait for
+/// larger ones.
+const SMALL_MERGE_BYTES: u64 = 512 << 20;
+
+/// However large the indexers, this bounds the time of a merge and the size of a segment.
+const MAX_MERGE_BYTES: u64 = 5 << 30;
+
+/// Neighbouring blocks are read together up to this size, and so many such reads are in flight.
+const MAX_READ_BYTES: u64 = 4 << 20;
+const CONCURRENT_READS: usize = 32;
+
+/// A merge reads directories, and then rows. Only damage could make it ask for much more.
+const MAX_READ_ROUNDS: usize = 8;
+
+/// The most memory that one merge may take, on an indexer that has `memory_bytes` in all.
+pub fn merge_limit_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes / 8 * LARGE_MERGE_EIGHTHS).clamp(1, MAX_MERGE_BYTES)
+}
 
 /// Runs jobs for owners. Cheap to clone.
 #[derive(Clone)]
@@ -47,13 +67,18 @@ struct Class {
 }
 
 impl Indexer {
-    /// `memory_bytes` bounds the jobs that run at once; one that is larger runs alone in its class.
+    /// `memory_bytes` bounds the jobs that run at once. Owners keep each merge within
+    /// [`merge_limit_bytes`]; a job that is too large all the same runs alone in its class.
     pub fn new(host: Host, bucket: Bucket, memory_bytes: u64) -> Self {
-        let class = |lane, quarters: u64| {
-            let units = (memory_bytes / 4 * quarters / MEMORY_UNIT_BYTES).clamp(1, 1 << 24) as u32;
+        let class = |lane, eighths: u64| {
+            let units = (memory_bytes / 8 * eighths / MEMORY_UNIT_BYTES).clamp(1, 1 << 24) as u32;
             Class { lane, memory: Arc::new(Semaphore::new(units as usize)), units }
         };
-        let classes = [class(Lane::Write, 1), class(Lane::Query, 1), class(Lane::Background, 2)];
+        let classes = [
+            class(Lane::Write, FOLD_EIGHTHS),
+            class(Lane::Query, SMALL_MERGE_EIGHTHS),
+            class(Lane::Background, LARGE_MERGE_EIGHTHS),
+        ];
         Self { host, bucket, classes: Arc::new(classes) }
     }
 
@@ -97,13 +122,14 @@ impl Indexer {
         output: ObjectId,
         work: Work,
     ) -> Result<(Option<Built>, OwnedSemaphorePermit), Error> {
-        let (kind, bytes) = (work.kind(), work.input_bytes());
+        let (kind, units) = (work.kind(), work.memory_bytes / MEMORY_UNIT_BYTES + 1);
+        let is_small =
+            work.memory_bytes <= SMALL_MERGE_BYTES && units <= self.classes[1].units.into();
         let class = &self.classes[match work.inputs {
             Inputs::Log { .. } => 0,
-            Inputs::Segments(_) if bytes <= SMALL_MERGE_BYTES => 1,
+            Inputs::Segments(_) if is_small => 1,
             Inputs::Segments(_) => 2,
         }];
-        let units = work.memory_bytes() / MEMORY_UNIT_BYTES + 1;
         let memory =
             class.memory.clone().acquire_many_owned(units.min(class.units.into()) as u32).await;
         let memory = memory.expect("the semaphore is never closed");
@@ -111,7 +137,7 @@ impl Indexer {
         // A copied segment's contents have an id that is not its name. So do these, so that code
         // which confuses the two fails at once, and not only after a copy.
         let contents = ObjectId(!output.0);
-        let Work { schema, inputs, keep_tombstones, .. } = work;
+        let Work { schema, inputs, keep_tombstones, family, .. } = work;
         // The memory goes with the computation, which outlasts a caller that hangs up.
         let (built, memory) = match inputs {
             Inputs::Log { positions, .. } => {
@@ -128,25 +154,15 @@ impl Indexer {
                 self.host.compute(class.lane, fold).await
             }
             Inputs::Segments(inputs) => {
-                let reader = self
-                    .read_segments(
-                        source,
-                        inputs.iter().map(|(info, _)| info.clone()).collect(),
-                        class.lane,
-                    )
-                    .await?;
-                let merge = move || {
-                    (
-                        freshet_search::merge(contents, &schema, &inputs, keep_tombstones, &reader),
-                        memory,
-                    )
-                };
-                self.host.compute(class.lane, merge).await
+                let infos = Vec::from_iter(inputs.iter().map(|(info, _)| info.clone()));
+                let merge = move |reader: &Reader| {
+                    freshet_search::merge(contents, &schema, &inputs, keep_tombstones, reader)
+                self.run_rounds(source, &infos, class.lane, memory, merge).await?
             }
         };
         let built = built.map_err(|error: ReadError| unreadable(&paths::prefix(source), error))?;
         let built = built.map(|Built { info, bytes }| Built {
-            info: SegmentInfo { object: output, ..info },
+            info: SegmentInfo { object: output, family, ..info },
             bytes,
         });
         let built_bytes = built.as_ref().map_or(0, |built| built.bytes.len() as u64);
@@ -154,21 +170,56 @@ impl Indexer {
         Ok((built, memory))
     }
 
-    async fn read_segments(
+    /// Runs `merge` until it lacks no block of `inputs`. It holds `memory` while it runs.
+    async fn run_rounds<T: Send + 'static>(
         &self,
         name: &Name,
-        segments: Vec<SegmentInfo>,
+        inputs: &[SegmentInfo],
         lane: Lane,
-    ) -> Result<Reader, Error> {
-        let read = |info: SegmentInfo| async move {
-            let key = Part::Segment(info.object).key(name);
-            let bytes = self.bucket.get_range(&key, 0..info.bytes).await.map_err(unreachable)?;
+        memory: OwnedSemaphorePermit,
+        merge: impl Fn(&Reader) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<(Result<T, ReadError>, OwnedSemaphorePermit), Error> {
+        let reader = Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()));
+        let mut wanted = Vec::from_iter(inputs.iter().map(|info| (info.contents, info.directory)));
+        let mut held = (merge, reader, memory);
+        for _ in 0..MAX_READ_ROUNDS {
+            let blocks = self.read_blocks(name, inputs, wanted, lane).await?;
+            held.1.pin(blocks);
+            let result;
+            (result, held) = self.host.compute(lane, move || (held.0(&held.1), held)).await;
+            if !matches!(result, Err(ReadError::Missing)) {
+                return Ok((result, held.2));
+            }
+            wanted = held.1.take_missing();
+        }
+        Ok((Err(ReadError::Missing), held.2))
+    }
+
+    /// Reads the `wanted` blocks of `inputs`, of which neighbours are listed in order.
+    async fn read_blocks(
+        &self,
+        name: &Name,
+        inputs: &[SegmentInfo],
+        wanted: Vec<(ObjectId, BlockRef)>,
+        lane: Lane,
+    ) -> Result<Vec<(BlockKey, Block)>, Error> {
+        let mut ranges = Vec::from_iter(wanted.into_iter().map(|(id, block)| (id, block.range())));
+        ranges.dedup_by(|(next_id, next), (id, range)| {
+            let joins = next_id == id
+                && next.start == range.end
+                && next.end - range.start <= MAX_READ_BYTES;
+            range.end = if joins { next.end } else { range.end };
+            joins
+        });
+        let read = |(contents, range): (ObjectId, Range<u64>)| async move {
+            let info = inputs.iter().find(|info| info.contents == contents);
+            let key = Part::Segment(info.expect("a merge reads only its inputs").object).key(name);
+            let start = BlockKey { object: contents, offset: range.start };
+            let bytes = self.bucket.get_range(&key, range).await.map_err(unreachable)?;
             let bytes = bytes.ok_or_else(|| missing(&key))?;
-            let split = move || Block::split(BlockKey { object: info.contents, offset: 0 }, &bytes);
+            let split = move || Block::split(start, &bytes);
             self.host.compute(lane, split).await.map_err(|error| damaged(&key, error))
         };
-        let blocks: Vec<_> =
-            stream::iter(segments).map(read).buffered(CONCURRENT_READS).try_concat().await?;
-        Ok(Reader::new(Arc::new(blocks.into_iter().collect::<foldhash::HashMap<_, _>>())))
+        stream::iter(ranges).map(read).buffer_unordered(CONCURRENT_READS).try_concat().await
     }
 }

@@ -1,25 +1,23 @@
 //! What an owner asks of an indexer. A job names immutable inputs, so it needs no other state.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_format::ObjectId;
 use freshet_format::envelope::Stored;
 use freshet_model::{Name, Schema};
-use freshet_search::{Hidden, SegmentInfo, Snapshot};
+use freshet_search::{Hidden, SegmentInfo, Share};
 use serde::{Deserialize, Serialize};
 
 use crate::position::Position;
 
-/// A job is given up after this, plus a second for each of [`SLOWEST_BYTES_PER_SECOND`].
+/// A job is given up after this, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its memory.
 /// Dead and paused indexers are evicted much sooner: this is for one that answers pings but hangs.
 const LEAST_TIME_LIMIT: Duration = Duration::from_secs(30);
-const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
+const SLOWEST_BYTES_PER_SECOND: u64 = 6 << 20;
 
-/// A job holds its inputs, its output and some working copies; and a merge, lists of its rows.
-const MEMORY_PER_INPUT_BYTE: u64 = 3;
-const MEMORY_PER_MERGED_ROW: u64 = 290;
+/// A fold holds its entries, their rows, its output and some working copies.
+const FOLD_MEMORY_PER_INPUT_BYTE: u64 = 3;
 
 /// A request to build one segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +52,11 @@ pub struct Work {
     pub inputs: Inputs,
     /// Whether an older segment may hold a row that the inputs delete.
     pub keep_tombstones: bool,
+    /// About the most memory that an indexer needs for it.
+    pub memory_bytes: u64,
+    /// The family that the segment is to belong to.
+    #[serde(default)]
+    pub family: Option<u64>,
     /// Multiplies the time limit.
     pub timeout_factor: u32,
 }
@@ -92,46 +95,23 @@ impl Work {
         entries: impl Iterator<Item = (Position, u64)> + Clone,
         keep_tombstones: bool,
     ) -> Self {
-        let bytes = entries.clone().map(|(_, bytes)| bytes).sum();
+        let bytes: u64 = entries.clone().map(|(_, bytes)| bytes).sum();
         let positions = entries.map(|(position, _)| position).collect();
         Self {
             schema,
             inputs: Inputs::Log { positions, bytes },
+            memory_bytes: bytes.saturating_mul(FOLD_MEMORY_PER_INPUT_BYTE),
+            family: None,
             keep_tombstones,
             timeout_factor: 1,
         }
     }
 
-    /// Merging the snapshot's segments at `run`.
-    pub fn merge(snapshot: &Snapshot, run: Range<usize>, keep_tombstones: bool) -> Self {
-        let segments = snapshot.segments().enumerate().filter(|(index, _)| run.contains(index));
-        let inputs =
-            segments.map(|(index, (segment, _))| (segment.info().clone(), snapshot.hidden(index)));
-        Self {
-            schema: snapshot.schema().clone(),
-            inputs: Inputs::Segments(inputs.collect()),
-            keep_tombstones,
-            timeout_factor: 1,
-        }
-    }
-
-    /// About how much the job reads.
-    pub fn input_bytes(&self) -> u64 {
-        match &self.inputs {
-            Inputs::Log { bytes, .. } => *bytes,
-            Inputs::Segments(segments) => segments.iter().map(|(info, _)| info.bytes).sum(),
-        }
-    }
-
-    /// About the most memory that an indexer needs for it.
-    pub fn memory_bytes(&self) -> u64 {
-        let entries = |info: &SegmentInfo| u64::from(info.rows) + u64::from(info.tombstones);
-        let rows = match &self.inputs {
-            Inputs::Log { .. } => 0,
-            Inputs::Segments(segments) => segments.iter().map(|(info, _)| entries(info)).sum(),
-        };
-        let for_bytes = self.input_bytes().saturating_mul(MEMORY_PER_INPUT_BYTE);
-        for_bytes.saturating_add(MEMORY_PER_MERGED_ROW.saturating_mul(rows))
+    /// Merging one `share` of some segments.
+    pub fn merge(schema: Arc<Schema>, share: Share, keep_tombstones: bool) -> Self {
+        let Share { inputs, memory_bytes } = share;
+        let inputs = Inputs::Segments(inputs);
+        Self { schema, inputs, keep_tombstones, memory_bytes, family: None, timeout_factor: 1 }
     }
 
     /// The segments that a merge replaces. A fold has none.
@@ -144,8 +124,7 @@ impl Work {
 
     /// How long the owner waits for the job.
     pub fn time_limit(&self) -> Duration {
-        let for_bytes = Duration::from_secs(self.input_bytes() / SLOWEST_BYTES_PER_SECOND);
-        (LEAST_TIME_LIMIT + for_bytes).saturating_mul(self.timeout_factor)
+        time_limit(self.memory_bytes, self.timeout_factor)
     }
 
     /// Its label in metrics.
@@ -155,4 +134,10 @@ impl Work {
             Inputs::Segments(_) => "merge",
         }
     }
+}
+
+/// How long an owner waits for a job that takes `memory_bytes`.
+pub fn time_limit(memory_bytes: u64, timeout_factor: u32) -> Duration {
+    let for_bytes = Duration::from_secs(memory_bytes / SLOWEST_BYTES_PER_SECOND);
+    (LEAST_TIME_LIMIT + for_bytes).saturating_mul(timeout_factor)
 }

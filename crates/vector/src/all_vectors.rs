@@ -1,56 +1,66 @@
-//! All of a segment's full vectors at once, for a merge, with no copy unless they are stored narrow.
+//! The full vectors that a merge takes from a segment, with no copy unless they are stored narrow.
 
-use std::sync::Arc;
+use std::ops::Range;
 
-use freshet_format::{Block, ReadError, Reader, RowRecord, RowTable};
+use freshet_format::{Block, ReadError, Reader, Round, RowRecord};
 use freshet_model::Precision;
 use zerocopy::FromBytes;
 
 use crate::index::Index;
 
-/// Holds every row's vector.
+/// Holds the vectors of some rows.
 pub struct AllVectors {
     dimensions: usize,
-    rows: Arc<RowTable>,
-    /// The vectors are in one of these two.
-    blocks: Vec<Block>,
+    /// The vectors are in one of these two. Each block comes with where its vectors lie in it.
+    blocks: Vec<(Block, Vec<Range<u32>>)>,
     widened: Vec<f32>,
 }
 
 impl AllVectors {
-    /// Each row's vector, in order.
+    /// Each of those rows' vectors, in order.
     pub fn iter(&self) -> impl Iterator<Item = &[f32]> {
-        let blocks = self.blocks.iter().enumerate();
-        let stored = blocks.flat_map(|(at, block)| self.rows.records(at, block, RowRecord::Vector));
-        let floats = stored.map(|bytes| <[f32]>::ref_from_bytes(bytes.ok()?).ok());
-        floats
-            .map(|floats| floats.expect("every row was located when it was loaded"))
+        let stored = self.blocks.iter().flat_map(|(block, places)| {
+            places.iter().map(|place| &block[place.start as usize..place.end as usize])
+        });
+        stored
+            .map(|bytes| <[f32]>::ref_from_bytes(bytes).expect("records are aligned"))
             .chain(self.widened.chunks_exact(self.dimensions))
     }
 }
 
 impl Index {
-    /// Every row's vector.
-    pub fn all_vectors(&self, reader: &Reader) -> Result<AllVectors, ReadError> {
-        // All are asked for before the first error, so that all the missing ones are noted.
-        let blocks: Vec<_> = self.rows.blocks().map(|it| reader.get(self.object, it)).collect();
-        let mut blocks = blocks.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let (dimensions, mut widened, mut scratch) = (self.dimensions(), Vec::new(), Vec::new());
-        let is_narrow = self.directory.precision != Precision::F32;
-        if is_narrow {
-            widened.reserve_exact(self.directory.rows() as usize * dimensions);
+    /// The memory that [`Self::all_vectors`] takes for each row, beside its blocks.
+    pub fn widened_bytes(&self) -> usize {
+        match self.directory.precision {
+            Precision::F32 => size_of::<Range<u32>>(),
+            Precision::F16 => self.dimensions() * size_of::<f32>(),
         }
-        for (number, block) in blocks.iter().enumerate() {
-            for bytes in self.rows.records(number, block, RowRecord::Vector) {
-                let bytes = bytes?;
+    }
+
+    /// The vectors of the ascending `rows`. It reads only the blocks that hold them.
+    pub fn all_vectors(&self, rows: &[u32], reader: &Reader) -> Result<AllVectors, ReadError> {
+        let (mut round, mut runs) = (Round::default(), Vec::new());
+        for run in self.rows.runs(rows) {
+            let block = reader.get(self.object, self.rows.block_of(run[0])?);
+            runs.extend(round.attempt(block)?.map(|block| (block, run)));
+        }
+        round.finish()?;
+        let dimensions = self.dimensions();
+        let (mut blocks, mut widened, mut scratch) = (Vec::new(), Vec::new(), Vec::new());
+        let is_narrow = self.directory.precision != Precision::F32;
+        widened.reserve_exact(if is_narrow { rows.len() * dimensions } else { 0 });
+        for (block, run) in runs {
+            let mut places = Vec::new();
+            for &row in run {
+                let place = self.rows.locate(&block, row, RowRecord::Vector)?;
                 if is_narrow {
-                    widened.extend_from_slice(self.floats(bytes, &mut scratch));
+                    widened.extend_from_slice(self.floats(&block[place], &mut scratch));
+                } else {
+                    places.push(place.start as u32..place.end as u32);
                 }
             }
+            blocks.extend((!is_narrow).then_some((block, places)));
         }
-        if is_narrow {
-            blocks.clear();
-        }
-        Ok(AllVectors { dimensions, rows: self.rows.clone(), blocks, widened })
+        Ok(AllVectors { dimensions, blocks, widened })
     }
 }

@@ -8,6 +8,7 @@ use zerocopy::IntoBytes;
 
 use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
 use crate::frame::{COORDINATE_LIMIT, Frame};
+use crate::groups::Groups;
 use crate::index::Directory;
 use crate::kernels::{Width, floats};
 use crate::kmeans;
@@ -41,7 +42,7 @@ fn code_width(rows: usize, dimensions: usize) -> Width {
 pub struct IndexBuilder<'a> {
     vectors: &'a [&'a [f32]],
     order: Vec<u32>,
-    /// Rotated; once they are written, exactly as a search will decode them.
+    /// Then the centres of groups. Rotated; once they are written, exactly as a search will decode them.
     centroids: Vec<Vec<f32>>,
     directory: Directory,
 }
@@ -51,7 +52,8 @@ impl<'a> IndexBuilder<'a> {
     pub fn new(attribute: &VectorAttribute, vectors: &'a [&'a [f32]], seed: u64) -> Self {
         let frame = Frame::around(attribute.metric, attribute.dimensions as usize, vectors);
         let points = Points::new(&frame, vectors);
-        let clusters = kmeans::cluster(&points, cluster_rows(vectors.len()), seed);
+        let mut clusters = kmeans::cluster(&points, cluster_rows(vectors.len()), seed);
+        let (groups, centres) = Groups::arrange(&mut clusters, seed);
         let mut directory = Directory {
             precision: attribute.precision,
             width: code_width(vectors.len(), attribute.dimensions as usize),
@@ -61,16 +63,20 @@ impl<'a> IndexBuilder<'a> {
             inner_radii: Vec::new(),
             outer_radii: Vec::new(),
             starts: vec![0],
+            groups,
             centroids_offset: 0,
             codes_offset: 0,
         };
         let (mut order, mut centroids) = (Vec::with_capacity(vectors.len()), Vec::new());
-        for kmeans::Cluster { mut centroid, rows } in clusters {
+        for kmeans::Cluster { centroid, rows } in clusters {
             order.extend(rows);
             directory.starts.push(order.len() as u32);
-            centroid.resize(directory.code_shape().dimensions(), 0.0);
-            rotate(&mut centroid);
             centroids.push(centroid);
+        }
+        centroids.extend(centres);
+        for centroid in &mut centroids {
+            centroid.resize(directory.code_shape().dimensions(), 0.0);
+            rotate(centroid);
         }
         Self { vectors, order, centroids, directory }
     }

@@ -1,4 +1,4 @@
-//! The clusters of one segment that a search has not visited, and the risk of leaving them so.
+//! The clusters that a search has not visited, and the risk of leaving them so.
 //!
 //! A cluster's rows lie in a shell around its centroid. For one of them to be near the query, it
 //! must point from the centroid towards the query, and the law of cosines says how directly. That
@@ -9,99 +9,217 @@
 //! learned as the search goes: each visited cluster shows the cosine that its nearest candidate
 //! reached. The chance that another cluster reaches what it needs is read off the tail of those.
 //! A cluster counts once, however many near rows it has, so copies are not mistaken for evidence.
+//!
+//! A [group](crate::groups) that has not been opened stands in for its best cluster. How near that
+//! one's centroid may be is learned in the same way, from the groups that have been opened.
 
-use crate::index::Directory;
+use std::ops::Range;
+
+use freshet_format::ReadError;
+
+use crate::evidence::Evidence;
 use crate::kernels::cosines::{self, Shells, Tail};
 use crate::ranking::least;
+use crate::target::Target;
 
-/// Until it has seen this many clusters, a search rules out only those that are out of reach. The
-/// first dozen or two are often all on one subject, and agree more than the rest will.
-const MIN_EVIDENCE: f32 = 30.0;
 /// A cluster whose squared radius is below this share of its squared distance counts for less than
 /// one. From the query it looks like a single point, which says little about other clusters.
 const TIGHT_SHARE: f32 = 0.1;
-/// The deviation of `n` cosines is widened by this over `n`, since few may agree by chance.
-const SMALL_SAMPLE_WIDENING: f32 = 7.0;
-/// At `z` deviations above the mean, the chance has halved `2z + 0.3z^2` times. That is between a
-/// normal tail and an exponential one, and was fitted to embeddings (journal/search-effort.md).
-const HALVINGS: [f32; 2] = [2.0, 0.3];
-const MIN_DEVIATION: f32 = 1e-6;
 
-pub struct Frontier<'a> {
-    directory: &'a Directory,
+/// A query that is rounded, or is a near copy of a row, may lie this much outside the row's cluster.
+const ENCLOSING_SLACK: f32 = 1.05;
+
+/// Each segment's nearest groups are always opened, whatever the other segments hold.
+const FIRST_GROUPS: usize = 4;
+/// Groups are opened until at least this many clusters are ranked for each that is taken.
+const MIN_CHOICE: usize = 4;
+/// They are also opened while their risk is above both this share of the clusters' and this least.
+const MAX_GROUP_RISK_SHARE: f32 = 0.2;
+const NEGLIGIBLE_RISK: f32 = 0.002;
+/// A step opens one group for every so many that are open, and at least [`FIRST_GROUPS`].
+const OPENING_DIVISOR: usize = 4;
+/// A group's best centroid is taken to point at the query by so many deviations more than usual.
+const GROUP_DEVIATIONS: f32 = 1.0;
+
+/// A cluster or a group of one of a search's targets.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    pub target: u32,
+    pub number: u32,
+}
+
+/// Clusters or groups, as the columns that the kernels read.
+#[derive(Default)]
+struct Ranked {
+    places: Vec<Place>,
     /// The squared distance of each centroid from the query.
     distances: Vec<f32>,
-    /// For each cluster, zero, or infinity once it has been taken.
+    inner_radii: Vec<f32>,
+    outer_radii: Vec<f32>,
+    /// For each, zero, or infinity once it has been taken.
     penalties: Vec<f32>,
-    /// Clusters are taken in the order of these: at first their distances, then the needed cosines.
+    /// They are taken in the order of these: at first their distances, then the needed cosines.
     keys: Vec<f32>,
     taken: usize,
-    /// The cosines that visited clusters reached, and their total weight before any faded.
-    reached: Moments,
-    evidence: f32,
+}
+
+impl Ranked {
+    fn remaining(&self) -> usize {
+        self.places.len() - self.taken
+    }
+
+    /// Completes the entries that have been given only a place, a distance and radii.
+    fn admit(&mut self) -> Range<usize> {
+        let new = self.keys.len()..self.places.len();
+        // Rounding can make a distance negative, and only damage can make it infinite or NaN.
+        for distance in &mut self.distances[new.clone()] {
+            *distance =
+                if *distance < f32::MAX { distance.max(f32::MIN_POSITIVE) } else { f32::MAX };
+        }
+        self.keys.extend_from_slice(&self.distances[new.clone()]);
+        self.penalties.resize(new.end, 0.0);
+        new
+    }
+
+    /// Orders the entries at `part` by what they need to have a row within `limit`.
+    fn order(&mut self, part: Range<usize>, limit: f32) {
+        let shells = Shells {
+            distances: &self.distances[part.clone()],
+            inner_radii: &self.inner_radii[part.clone()],
+            outer_radii: &self.outer_radii[part.clone()],
+        };
+        cosines::all_needed(shells, &self.penalties[part.clone()], limit, &mut self.keys[part]);
+    }
+
+    fn risk(&self, tail: Option<Tail>) -> f32 {
+        match tail {
+            Some(tail) => cosines::count_expected(&self.keys, tail),
+            None => cosines::count_possible(&self.keys),
+        }
+    }
+
+    /// Takes `entries`, and puts them in stored order.
+    fn take(&mut self, entries: &mut [u32]) {
+        for &entry in entries.iter() {
+            self.penalties[entry as usize] = f32::INFINITY;
+            self.keys[entry as usize] = f32::INFINITY;
+        }
+        self.taken += entries.len();
+        entries.sort_unstable_by_key(|&entry| self.places[entry as usize]);
+    }
+}
+
+/// The clusters of one small segment, or of all the large ones. It names them by *entry*, a number
+/// of its own, and must be given the same targets in every call.
+#[derive(Default)]
+pub struct Frontier {
+    /// The clusters whose centroids have been measured.
+    clusters: Ranked,
+    /// How many there are, measured or not.
+    all_clusters: usize,
+    /// A group's distance here is that of its best centroid, as far as that can be foreseen.
+    groups: Ranked,
+    /// For each group, the squared distance of its centre, and its centroids' spreads around that.
+    centres: Vec<f32>,
+    inner_spreads: Vec<f32>,
+    outer_spreads: Vec<f32>,
+    /// The limit for which the keys are needed cosines. Without one they are distances.
+    limit: Option<f32>,
+    /// The cosines that the best rows of visited clusters reached, and the best centroids of groups.
+    rows_reached: Evidence,
+    centroids_reached: Evidence,
     /// The nearest estimate and the weight of each visited cluster that may be in the answer.
     sources: Vec<(f32, f32)>,
 }
 
-impl<'a> Frontier<'a> {
-    /// `distances` holds the squared distance of each of the segment's centroids.
-    pub fn new(directory: &'a Directory, mut distances: Vec<f32>) -> Self {
-        // Rounding can make a distance negative, and only damage can make it infinite or NaN.
-        for distance in &mut distances {
-            *distance =
-                if *distance < f32::MAX { distance.max(f32::MIN_POSITIVE) } else { f32::MAX };
+impl Frontier {
+    /// Adds the clusters of one of `targets`. Returns the entries of the nearest of them.
+    pub fn add(&mut self, targets: &[Target<'_>], target: u32) -> Result<Range<usize>, ReadError> {
+        let (segment, first) = (&targets[target as usize], self.clusters.places.len());
+        let directory = &segment.index.directory;
+        let (clusters, groups) = (directory.clusters(), &directory.groups);
+        self.all_clusters += clusters as usize;
+        if groups.count() == 0 {
+            return self.measure(targets, target, 0..clusters);
         }
-        Self {
-            directory,
-            penalties: vec![0.0; distances.len()],
-            keys: distances.clone(),
-            distances,
-            taken: 0,
-            reached: Moments::default(),
-            evidence: 0.0,
-            sources: Vec::new(),
-        }
+        let first_group = self.centres.len();
+        segment.measure(&Vec::from_iter(clusters..clusters + groups.count()), &mut self.centres)?;
+        self.inner_spreads.extend_from_slice(&groups.inner_spreads);
+        self.outer_spreads.extend_from_slice(&groups.outer_spreads);
+        self.groups.places.extend((0..groups.count()).map(|number| Place { target, number }));
+        self.groups.distances.extend_from_slice(&self.centres[first_group..]);
+        self.groups.inner_radii.extend_from_slice(&segment.index.group_radii.inner);
+        self.groups.outer_radii.extend_from_slice(&segment.index.group_radii.outer);
+        let (new, mut nearest) = (self.groups.admit(), Vec::new());
+        self.centres[new.clone()].copy_from_slice(&self.groups.distances[new.clone()]);
+        least(&self.groups.keys[new], FIRST_GROUPS, &mut nearest);
+        nearest.iter_mut().for_each(|entry| *entry += first_group as u32);
+        self.open(targets, &mut nearest)?;
+        Ok(first..self.clusters.places.len())
     }
 
-    pub fn distance(&self, cluster: u32) -> f32 {
-        self.distances[cluster as usize]
+    pub fn place(&self, entry: u32) -> Place {
+        self.clusters.places[entry as usize]
+    }
+
+    /// The squared distance of a cluster's centroid.
+    pub fn distance(&self, entry: u32) -> f32 {
+        self.clusters.distances[entry as usize]
     }
 
     /// How many clusters have been taken.
     pub fn taken(&self) -> usize {
-        self.taken
+        self.clusters.taken
     }
 
     /// How many have not.
     pub fn remaining(&self) -> usize {
-        self.distances.len() - self.taken
+        self.all_clusters - self.clusters.taken
     }
 
     /// Sets `band` to the `count` most promising clusters that remain, in stored order.
-    pub fn take(&mut self, count: usize, band: &mut Vec<u32>) {
-        least(&self.keys, count, band);
-        assert_eq!(band.len(), count.min(self.remaining()), "only taken clusters have no key");
-        for &cluster in band.iter() {
-            self.penalties[cluster as usize] = f32::INFINITY;
-            self.keys[cluster as usize] = f32::INFINITY;
+    pub fn take(
+        &mut self,
+        targets: &[Target<'_>],
+        count: usize,
+        band: &mut Vec<u32>,
+    ) -> Result<(), ReadError> {
+        let choice = (self.taken() + count).saturating_mul(MIN_CHOICE);
+        while self.clusters.places.len() < choice && self.groups.remaining() > 0 {
+            self.open_more(targets)?;
         }
+        least(&self.clusters.keys, count, band);
+        assert_eq!(band.len(), count.min(self.remaining()), "only taken clusters have no key");
         // The latest clusters are the most like those that remain, so the earlier ones fade.
-        self.reached.fade(self.taken as f32 / (self.taken + band.len()).max(1) as f32);
-        self.taken += band.len();
+        self.rows_reached.fade(self.taken() as f32 / (self.taken() + band.len()).max(1) as f32);
+        self.clusters.take(band);
+        Ok(())
     }
 
-    /// Learns from a visited cluster, whose nearest candidate has the squared distance `nearest`.
-    pub fn observe(&mut self, cluster: u32, candidates: usize, nearest: f32) {
-        let at = cluster as usize;
-        let (inner, outer) = (self.directory.inner_radii[at], self.directory.outer_radii[at]);
-        let cosine = cosines::needed(self.distances[at], inner, outer, nearest);
+    /// Sets `band` to those of the `count` nearest clusters at `entries` that remain and reach as
+    /// far as the query, in stored order. Only such a cluster can hold the query's own vector.
+    pub fn take_enclosing(&mut self, entries: Range<usize>, count: usize, band: &mut Vec<u32>) {
+        let Ranked { distances, outer_radii, penalties, .. } = &self.clusters;
+        least(&distances[entries.clone()], count, band);
+        band.iter_mut().for_each(|entry| *entry += entries.start as u32);
+        band.retain(|&entry| {
+            let at = entry as usize;
+            penalties[at] == 0.0 && distances[at].sqrt() <= ENCLOSING_SLACK * outer_radii[at]
+        });
+        self.clusters.take(band);
+    }
+
+    /// Learns from a visited cluster, in which this `share` of the rows are candidates, and whose
+    /// nearest candidate has the squared distance `nearest`.
+    pub fn observe(&mut self, entry: u32, share: f32, nearest: f32) {
+        let (at, clusters) = (entry as usize, &self.clusters);
+        let (inner, outer) = (clusters.inner_radii[at], clusters.outer_radii[at]);
+        let cosine = cosines::needed(clusters.distances[at], inner, outer, nearest);
         // Exact copies lie off their centroid only through its rounding, and all in one direction.
         let spread = if inner < outer { outer * outer } else { 0.0 };
-        let weight = (spread / (TIGHT_SHARE * self.distances[at])).min(1.0);
+        let weight = (spread / (TIGHT_SHARE * clusters.distances[at])).min(1.0);
         // Where a filter leaves some clusters full and others nearly empty, the full ones matter.
-        let rows = self.directory.starts[at + 1] - self.directory.starts[at];
-        self.reached.add(cosine.clamp(-1.0, 1.0), weight * candidates as f32 / rows as f32);
-        self.evidence += weight;
+        self.rows_reached.add(cosine, weight, weight * share);
         self.sources.push((nearest, weight));
     }
 
@@ -113,58 +231,80 @@ impl<'a> Frontier<'a> {
 
     /// How many of the remaining clusters are expected to have a candidate within the squared
     /// distance `limit`. The likeliest of them will be taken next.
-    pub fn risk(&mut self, limit: f32) -> f32 {
+    pub fn risk(&mut self, targets: &[Target<'_>], limit: f32) -> Result<f32, ReadError> {
         if limit.is_infinite() || self.remaining() == 0 {
-            return self.remaining() as f32;
+            return Ok(self.remaining() as f32);
         }
+        self.limit = Some(limit);
+        self.clusters.order(0..self.clusters.places.len(), limit);
+        let tail = self.rows_reached.tail();
+        loop {
+            self.order_groups();
+            let (of_clusters, of_groups) = (self.clusters.risk(tail), self.groups.risk(tail));
+            if of_groups <= NEGLIGIBLE_RISK.max(MAX_GROUP_RISK_SHARE * of_clusters) {
+                return Ok(of_clusters + of_groups);
+            }
+            self.open_more(targets)?;
+        }
+    }
+
+    /// Orders the groups by what their best clusters may need.
+    fn order_groups(&mut self) {
+        let Some(limit) = self.limit else { return };
         let shells = Shells {
-            distances: &self.distances,
-            inner_radii: &self.directory.inner_radii,
-            outer_radii: &self.directory.outer_radii,
+            distances: &self.centres,
+            inner_radii: &self.inner_spreads,
+            outer_radii: &self.outer_spreads,
         };
-        cosines::all_needed(shells, &self.penalties, limit, &mut self.keys);
-        if self.evidence < MIN_EVIDENCE {
-            return cosines::count_possible(&self.keys);
+        let cosine = self.centroids_reached.above_mean(GROUP_DEVIATIONS);
+        cosines::all_nearest(shells, cosine, &mut self.groups.distances);
+        self.groups.order(0..self.centres.len(), limit);
+    }
+
+    /// Opens the most promising groups, of which one at least must remain.
+    fn open_more(&mut self, targets: &[Target<'_>]) -> Result<(), ReadError> {
+        let (opened, mut entries) = (self.groups.taken, Vec::new());
+        least(&self.groups.keys, FIRST_GROUPS.max(opened / OPENING_DIVISOR), &mut entries);
+        assert!(!entries.is_empty(), "only opened groups have no key");
+        self.centroids_reached.fade(opened as f32 / (opened + entries.len()) as f32);
+        self.open(targets, &mut entries)
+    }
+
+    /// Measures the centroids of the groups at `entries`.
+    fn open(&mut self, targets: &[Target<'_>], entries: &mut [u32]) -> Result<(), ReadError> {
+        self.groups.take(entries);
+        for at in entries.iter().map(|&entry| entry as usize) {
+            let Place { target, number } = self.groups.places[at];
+            let members = targets[target as usize].index.directory.groups.clusters_of(number);
+            let new = self.measure(targets, target, members)?;
+            let nearest = self.clusters.distances[new].iter().copied().fold(f32::MAX, f32::min);
+            let (inner, outer) = (self.inner_spreads[at], self.outer_spreads[at]);
+            let cosine = cosines::needed(self.centres[at], inner, outer, nearest);
+            // A group of one cluster has its centroid at its centre, and shows no direction.
+            let weight = (outer * outer / (TIGHT_SHARE * self.centres[at])).min(1.0);
+            self.centroids_reached.add(cosine, weight, weight);
         }
-        let widening = 1.0 + SMALL_SAMPLE_WIDENING / self.evidence;
-        let deviation = (widening * self.reached.deviation()).max(MIN_DEVIATION);
-        let tail = Tail {
-            mean: self.reached.mean(),
-            linear: HALVINGS[0] / deviation,
-            quadratic: HALVINGS[1] / (deviation * deviation),
-        };
-        cosines::count_expected(&self.keys, tail)
-    }
-}
-
-/// The weighted mean and deviation of some numbers.
-#[derive(Default)]
-struct Moments {
-    weight: f64,
-    sum: f64,
-    squares: f64,
-}
-
-impl Moments {
-    fn add(&mut self, value: f32, weight: f32) {
-        let (value, weight) = (f64::from(value), f64::from(weight));
-        self.weight += weight;
-        self.sum += weight * value;
-        self.squares += weight * value * value;
+        Ok(())
     }
 
-    /// Multiplies the weight of every number so far by `share`.
-    fn fade(&mut self, share: f32) {
-        for total in [&mut self.weight, &mut self.sum, &mut self.squares] {
-            *total *= f64::from(share);
+    /// Ranks some `clusters` of one of `targets`, and returns their entries.
+    fn measure(
+        &mut self,
+        targets: &[Target<'_>],
+        target: u32,
+        clusters: Range<u32>,
+    ) -> Result<Range<usize>, ReadError> {
+        let (segment, ranked) = (&targets[target as usize], &mut self.clusters);
+        segment.measure(&Vec::from_iter(clusters.clone()), &mut ranked.distances)?;
+        let (directory, part) =
+            (&segment.index.directory, clusters.start as usize..clusters.end as usize);
+        ranked.places.extend(clusters.map(|number| Place { target, number }));
+        ranked.inner_radii.extend_from_slice(&directory.inner_radii[part.clone()]);
+        ranked.outer_radii.extend_from_slice(&directory.outer_radii[part]);
+        let new = ranked.admit();
+        if let Some(limit) = self.limit {
+            ranked.order(new.clone(), limit);
         }
-    }
-
-    fn mean(&self) -> f32 {
-        (self.sum / self.weight) as f32
-    }
-
-    fn deviation(&self) -> f32 {
-        (self.squares / self.weight - (self.sum / self.weight).powi(2)).max(0.0).sqrt() as f32
+        Ok(new)
     }
 }

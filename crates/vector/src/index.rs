@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::frame::Frame;
+use crate::groups::{GroupRadii, Groups};
 use crate::kernels::MAX_DIMENSIONS;
 use crate::kernels::{Shape, Width};
 use crate::strip::Strip;
@@ -46,6 +47,8 @@ pub struct Directory {
     pub(crate) outer_radii: Vec<f32>,
     /// The first row of each cluster, and then the number of rows.
     pub(crate) starts: Vec<u32>,
+    #[serde(default)]
+    pub(crate) groups: Groups,
     pub(crate) centroids_offset: u64,
     pub(crate) codes_offset: u64,
 }
@@ -86,7 +89,8 @@ impl Directory {
 
     pub(crate) fn centroids(&self) -> Strip {
         let row_bytes = self.centroid_shape().row_bytes();
-        Strip::new(self.centroids_offset, self.clusters(), row_bytes, CODE_BLOCK_BYTES)
+        let rows = self.clusters() + self.groups.count();
+        Strip::new(self.centroids_offset, rows, row_bytes, CODE_BLOCK_BYTES)
     }
 
     pub(crate) fn codes(&self) -> Strip {
@@ -134,6 +138,7 @@ impl VectorEncoder {
 pub struct Index {
     pub(crate) object: ObjectId,
     pub(crate) directory: Directory,
+    pub(crate) group_radii: GroupRadii,
     pub(crate) centroids: Strip,
     pub(crate) codes: Strip,
     pub(crate) rows: Arc<RowTable>,
@@ -154,6 +159,7 @@ impl Index {
             && starts.last() == Some(&rows.rows())
             && rows.vector_bytes() == stored_bytes(directory.precision, frame.center.len())
             && starts.is_sorted_by(|left, right| left < right)
+            && directory.groups.is_sound(starts.len() - 1)
             && [inner_radii, outer_radii].iter().all(|radii| {
                 radii.len() == starts.len() - 1 && radii.iter().all(|radius| *radius >= 0.0)
             });
@@ -161,7 +167,8 @@ impl Index {
             return Err(Damaged::new("inconsistent vector directory"));
         }
         let (centroids, codes) = (directory.centroids(), directory.codes());
-        Ok(Self { object, centroids, codes, rows, directory })
+        let group_radii = directory.groups.radii(inner_radii, outer_radii);
+        Ok(Self { object, group_radii, centroids, codes, rows, directory })
     }
 
     /// Its blocks, those that queries need most first.

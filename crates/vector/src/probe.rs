@@ -1,12 +1,16 @@
 //! Approximate search of the segments: which clusters to visit, and when to stop.
 //!
-//! Each segment's nearest clusters are visited first, so a row is found by its own vector whatever
-//! the other segments hold. Then the search visits *bands* of clusters in whichever segments have
-//! the most [risk](super::frontier) for their cost, until the risk that is left is tolerable.
+//! Each small segment has a *walk* through its clusters, and all the large segments share one, so
+//! that those far from the query cost next to nothing. The nearest clusters of each are visited
+//! first, so a row is found by its own vector whatever the other segments hold. Then the search
+//! visits *bands* of clusters in whichever walks have the most [risk](super::frontier) for their
+//! cost, until the risk that is left is tolerable.
 //!
 //! Where it stops does not depend on what is in memory, so a cold search goes as far as a warm one.
 //! A segment with few matches has them all scored, and a dense filter is evaluated only on the
 //! clusters that are visited.
+
+use std::ops::Range;
 
 use freshet_format::ReadError;
 
@@ -17,9 +21,11 @@ use crate::target::Target;
 use freshet_format::Round;
 
 const SMALL_SEGMENT_ROWS: u32 = 4096;
-/// A segment's first band has at least this many clusters, and about this many matches.
+/// A walk's first band has at least this many clusters, and about this many matches.
 const MIN_FIRST_CLUSTERS: usize = 16;
 const MIN_FIRST_MATCHES: usize = 64;
+/// In each of its segments, so many of the nearest clusters are added if the query lies in them.
+const ENCLOSING_CLUSTERS: usize = 3;
 const MIN_BAND_CLUSTERS: usize = 4;
 /// A band adds between these shares to the clusters visited: more while the risk is far too high.
 const MIN_GROWTH: f32 = 0.15;
@@ -51,18 +57,39 @@ const FORESEEN_GROWTH: usize = 4;
 pub fn probe<'a>(targets: &'a [Target<'a>], count: usize) -> Result<Vec<Entry>, ReadError> {
     let Some(first) = targets.first() else { return Ok(Vec::new()) };
     let mut scorer = Scorer::new(first, count, deviations(targets));
-    let (mut walks, mut centroids) = (Vec::new(), Round::default());
-    for target in targets {
-        if !scorer.score_if_sparse(target)? {
-            walks.extend(centroids.attempt(Walk::new(target))?);
-        }
-    }
-    centroids.finish()?;
-    search(&mut walks, &mut scorer, count)?;
+    let mut walks = start_walks(targets, &mut scorer)?;
+    search(targets, &mut walks, &mut scorer, count)?;
     if !scorer.round.is_complete() {
-        walks.iter_mut().try_for_each(|walk| walk.foresee(&mut scorer))?;
+        walks.iter_mut().try_for_each(|walk| walk.foresee(targets, &mut scorer))?;
     }
     scorer.round.finish().map(|()| scorer.shortlist.finish())
+}
+
+/// Scores the segments that have fewer candidates than ranking their clusters would be worth, and
+/// gives the walks through the others.
+fn start_walks<'a>(
+    targets: &'a [Target<'a>],
+    scorer: &mut Scorer<'a>,
+) -> Result<Vec<Walk>, ReadError> {
+    let is_large = |target: &Target<'_>| target.index.directory.groups.count() > 0;
+    let large_count = targets.iter().filter(|target| is_large(target)).count();
+    let (mut members, mut large) = (Vec::new(), Vec::new());
+    for (target, number) in targets.iter().zip(0..) {
+        let most = FEW_CANDIDATES.max(target.index.directory.clusters() as usize);
+        // The large segments share this allowance, as they would share the cost of a walk.
+        let sharers = if is_large(target) { large_count } else { 1 };
+        if scorer.score_if_sparse(target, most / sharers)? {
+            continue;
+        }
+        if is_large(target) { large.push(number) } else { members.push(vec![number]) }
+    }
+    // The large ones go first: what they find spares the others most of their contenders.
+    let members = [large].into_iter().chain(members).filter(|members| !members.is_empty());
+    let (mut walks, mut centroids) = (Vec::new(), Round::default());
+    for members in members {
+        walks.extend(centroids.attempt(Walk::new(targets, &members))?);
+    }
+    centroids.finish().map(|()| walks)
 }
 
 /// The deviations by which an estimate may exceed the answer's and still be checked. A search of few
@@ -79,19 +106,19 @@ fn deviations(targets: &[Target<'_>]) -> f32 {
 
 /// Visits clusters until the risk is tolerable, or a block is missing.
 fn search<'a>(
-    walks: &mut [Walk<'a>],
+    targets: &'a [Target<'a>],
+    walks: &mut [Walk],
     scorer: &mut Scorer<'a>,
     count: usize,
 ) -> Result<(), ReadError> {
     for walk in walks.iter_mut() {
-        let clusters = (MIN_FIRST_MATCHES as f32 / walk.matches_per_cluster) as usize;
-        walk.advance(clusters.max(MIN_FIRST_CLUSTERS), scorer)?;
+        walk.begin(targets, scorer)?;
     }
     while scorer.round.is_complete() && !walks.is_empty() {
         let (last, radius) = (scorer.shortlist.last_estimate(), scorer.shortlist.likely_radius());
         let (mut risk, mut all_sources, mut most_sources) = (0.0, 0.0, 0.0f32);
         for walk in walks.iter_mut() {
-            walk.risk = walk.frontier.risk(radius * radius);
+            walk.risk = walk.frontier.risk(targets, radius * radius)?;
             let sources = walk.frontier.sources(last);
             risk += walk.risk;
             (all_sources, most_sources) = (all_sources + sources, most_sources.max(sources));
@@ -107,7 +134,7 @@ fn search<'a>(
         let threshold = MIN_URGENCY * walks.iter().map(Walk::urgency).fold(0.0, f32::max);
         for walk in walks.iter_mut().filter(|walk| walk.urgency() >= threshold) {
             let clusters = (growth * walk.frontier.taken() as f32) as usize;
-            walk.advance(clusters.max(MIN_BAND_CLUSTERS), scorer)?;
+            walk.advance(targets, clusters.max(MIN_BAND_CLUSTERS), scorer)?;
         }
     }
     Ok(())
@@ -126,18 +153,21 @@ fn tolerance(sources: f32, count: usize) -> f32 {
 
 /// The share of the clusters that have not been visited. The tolerance falls with it: a search that
 /// has had to go far is one that centroids guide badly, and going on adds less to its cost.
-fn unvisited_share(walks: &[Walk<'_>]) -> f32 {
-    let rows = |clusters: fn(&Frontier<'_>) -> usize| -> f32 {
+fn unvisited_share(walks: &[Walk]) -> f32 {
+    let rows = |clusters: fn(&Frontier) -> usize| -> f32 {
         walks.iter().map(|walk| clusters(&walk.frontier) as f32 * walk.matches_per_cluster).sum()
     };
     let remaining = rows(|frontier| frontier.remaining());
     remaining / (remaining + rows(|frontier| frontier.taken()))
 }
 
-/// The search of one segment's clusters.
-struct Walk<'a> {
-    target: &'a Target<'a>,
-    frontier: Frontier<'a>,
+/// The search of one small segment's clusters, or of all the large segments'.
+#[derive(Default)]
+struct Walk {
+    frontier: Frontier,
+    /// For each segment, the frontier's entries for its nearest clusters.
+    nearest: Vec<Range<usize>>,
+    rows_per_cluster: usize,
     /// An estimate.
     matches_per_cluster: f32,
     /// How many of the clusters visited had a candidate.
@@ -149,20 +179,27 @@ struct Walk<'a> {
     band: Vec<u32>,
 }
 
-impl<'a> Walk<'a> {
-    fn new(target: &'a Target<'a>) -> Result<Self, ReadError> {
-        let directory = &target.index.directory;
-        let band = Vec::from_iter(0..directory.clusters());
-        let mut distances = Vec::with_capacity(band.len());
-        target.measure(&band, &mut distances)?;
+impl Walk {
+    /// A walk through the `members` of `targets`.
+    fn new(targets: &[Target<'_>], members: &[u32]) -> Result<Self, ReadError> {
+        let (mut walk, mut round) = (Self::default(), Round::default());
+        let (mut rows, mut matches) = (0, 0.0);
+        for &member in members {
+            let target = &targets[member as usize];
+            rows += target.index.directory.rows() as usize;
+            matches += target.candidates.estimate() as f32;
+            if round.is_complete() {
+                walk.nearest.extend(round.attempt(walk.frontier.add(targets, member))?);
+            } else {
+                target.want_centroids();
+            }
+        }
+        round.finish()?;
+        let clusters = walk.frontier.remaining();
         Ok(Self {
-            target,
-            frontier: Frontier::new(directory, distances),
-            matches_per_cluster: target.candidates.estimate() as f32 / band.len() as f32,
-            occupied: 0,
-            matches: 0,
-            risk: 0.0,
-            band,
+            rows_per_cluster: rows / clusters,
+            matches_per_cluster: matches / clusters as f32,
+            ..walk
         })
     }
 
@@ -171,25 +208,65 @@ impl<'a> Walk<'a> {
         self.risk / (self.frontier.taken() as f32 * self.matches_per_cluster + BAND_OVERHEAD_ROWS)
     }
 
+    /// Visits its nearest clusters.
+    fn begin<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        scorer: &mut Scorer<'a>,
+    ) -> Result<(), ReadError> {
+        let clusters = (MIN_FIRST_MATCHES as f32 / self.matches_per_cluster) as usize;
+        self.advance(targets, clusters.max(MIN_FIRST_CLUSTERS), scorer)?;
+        if self.nearest.len() > 1 {
+            for entries in std::mem::take(&mut self.nearest) {
+                self.frontier.take_enclosing(entries, ENCLOSING_CLUSTERS, &mut self.band);
+                self.visit_band(targets, scorer)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Visits its next `clusters`.
-    fn advance(&mut self, clusters: usize, scorer: &mut Scorer<'a>) -> Result<(), ReadError> {
-        self.frontier.take(clusters, &mut self.band);
-        let before = scorer.scored;
-        self.occupied += scorer.visit(self.target, &mut self.frontier, &self.band)?;
+    fn advance<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        clusters: usize,
+        scorer: &mut Scorer<'a>,
+    ) -> Result<(), ReadError> {
+        self.frontier.take(targets, clusters, &mut self.band)?;
+        self.visit_band(targets, scorer)
+    }
+
+    fn visit_band<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        scorer: &mut Scorer<'a>,
+    ) -> Result<(), ReadError> {
+        let (before, mut rest) = (scorer.scored, &self.band[..]);
+        while let Some(&first) = rest.first() {
+            let target = self.frontier.place(first).target;
+            let length = rest.partition_point(|&entry| self.frontier.place(entry).target == target);
+            let entries = rest.split_off(..length).expect("it is within the band");
+            self.occupied +=
+                scorer.visit(&targets[target as usize], &mut self.frontier, entries)?;
+        }
         self.matches += scorer.scored - before;
         Ok(())
     }
 
     /// Notes the missing codes of as many clusters as a search is at all likely to visit.
-    fn foresee(&mut self, scorer: &mut Scorer<'a>) -> Result<(), ReadError> {
-        let directory = &self.target.index.directory;
-        let cluster_rows = (directory.rows() / directory.clusters()) as usize;
+    fn foresee<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        scorer: &mut Scorer<'a>,
+    ) -> Result<(), ReadError> {
+        let clusters = self.frontier.taken() + self.frontier.remaining();
         // The fewer of a cluster's rows match, the more clusters a search visits.
-        let thinning = (self.occupied * cluster_rows / self.matches.max(1)).max(1);
-        let usual = FORESEEN_ROOTS * (directory.clusters() as usize * thinning).isqrt();
+        let thinning = (self.occupied * self.rows_per_cluster / self.matches.max(1)).max(1);
+        let usual = FORESEEN_ROOTS * (clusters * thinning).isqrt();
         let wanted = usual.max(FORESEEN_GROWTH * self.occupied);
         while self.occupied < wanted && self.frontier.remaining() > 0 {
-            self.advance((wanted - self.occupied).max(self.frontier.taken() / 4), scorer)?;
+            let clusters = (wanted - self.occupied).max(self.frontier.taken() / 4);
+            self.advance(targets, clusters, scorer)?;
         }
         Ok(())
     }

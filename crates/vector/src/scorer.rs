@@ -43,7 +43,9 @@ pub struct Scorer<'a> {
 
 /// The candidates of one cluster.
 struct Visit {
-    cluster: u32,
+    /// The cluster's entry in the frontier, and its number of rows.
+    entry: u32,
+    cluster_rows: usize,
     /// Their places among the rows that wait.
     places: Range<usize>,
     /// The least of their estimates.
@@ -65,9 +67,12 @@ impl<'a> Scorer<'a> {
         }
     }
 
-    /// Scores all of a segment's candidates, if that costs less than ranking its clusters would.
-    pub fn score_if_sparse(&mut self, target: &'a Target<'_>) -> Result<bool, ReadError> {
-        let most = FEW_CANDIDATES.max(target.index.directory.clusters() as usize);
+    /// Scores all of a segment's candidates, if there are no more than about `most`.
+    pub fn score_if_sparse(
+        &mut self,
+        target: &'a Target<'_>,
+        most: usize,
+    ) -> Result<bool, ReadError> {
         if target.candidates.estimate() as usize > most {
             return Ok(false);
         }
@@ -87,23 +92,25 @@ impl<'a> Scorer<'a> {
     pub fn visit(
         &mut self,
         target: &'a Target<'_>,
-        frontier: &mut Frontier<'_>,
+        frontier: &mut Frontier,
         band: &[u32],
     ) -> Result<usize, ReadError> {
         let mut occupied = 0;
-        for &cluster in band {
-            let (rows, start) = (target.index.rows_of(cluster), self.rows.len());
+        for &entry in band {
+            let rows = target.index.rows_of(frontier.place(entry).number);
+            let (cluster_rows, start) = (rows.len(), self.rows.len());
             self.round.attempt(list_range(target.candidates, rows, &mut self.rows))?;
-            self.scores.resize(self.rows.len(), frontier.distance(cluster));
+            self.scores.resize(self.rows.len(), frontier.distance(entry));
             if self.rows.len() > start {
                 let places = start..self.rows.len();
-                self.visits.push(Visit { cluster, places, nearest: f32::INFINITY });
+                self.visits.push(Visit { entry, cluster_rows, places, nearest: f32::INFINITY });
                 occupied += 1;
             }
-            if self.rows.len() >= BATCH_ROWS || Some(&cluster) == band.last() {
+            if self.rows.len() >= BATCH_ROWS || Some(&entry) == band.last() {
                 self.flush(target)?;
                 for visit in self.visits.drain(..).filter(|visit| visit.nearest.is_finite()) {
-                    frontier.observe(visit.cluster, visit.places.len(), visit.nearest);
+                    let share = visit.places.len() as f32 / visit.cluster_rows as f32;
+                    frontier.observe(visit.entry, share, visit.nearest);
                 }
             }
         }

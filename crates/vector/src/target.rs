@@ -61,7 +61,13 @@ impl<'a> Target<'a> {
                 batch.score(self.query.weights(0.0), &mut distances[start..]);
             }
         }
-        round.finish()
+        // Which others will be needed depends on these, so all are fetched in one round.
+        round.finish().inspect_err(|_| self.want_centroids())
+    }
+
+    /// Notes the blocks of centroids that are missing.
+    pub fn want_centroids(&self) {
+        self.index.centroids.blocks().for_each(|block| self.reader.want(self.index.object, block));
     }
 
     /// Appends every candidate.

@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use crate::Plan;
 use crate::world::{CacheDisk, Computer, Temper, World};
 
-const INDEXER_MEMORY_BYTES: u64 = 1 << 30;
 /// Well beyond the longest back-off before rejoining.
 const SETTLING_LIMIT: Duration = Duration::from_secs(40);
 
@@ -87,13 +86,14 @@ impl Fleet {
             address: address.to_string(),
             role,
             weight: 1,
+            memory_bytes: None,
             lease: plan.lease,
             may_create: true,
             features: freshet_storage::features::ALL,
         };
         if role == Role::Indexer {
             let indexer =
-                IndexerNode::start(host, bucket, transport, cluster, INDEXER_MEMORY_BYTES);
+                IndexerNode::start(host, bucket, transport, cluster, plan.indexer_memory_bytes);
             return indexer.await.map(Program::Indexer);
         }
         let disk = plan.has_disks.then(|| self.disk(address) as Arc<dyn Disk>);

@@ -170,15 +170,27 @@ impl RowTable {
         Ok(run.iter().zip(records).try_for_each(|(&row, record)| visit(row, &record))?)
     }
 
-    /// A record of each row in `block`, which is the one at `number` among [`Self::blocks`].
-    pub fn records<'a>(
+    /// The block that holds `row`.
+    pub fn block_of(&self, row: u32) -> Result<BlockRef, Damaged> {
+        Ok(self.block(self.block_number(row)?))
+    }
+
+    /// Where a record of `row` lies in `block`, which is the one that holds it.
+    pub fn locate(
         &self,
-        number: usize,
-        block: &'a Block,
+        block: &Block,
+        row: u32,
         record: RowRecord,
-    ) -> impl Iterator<Item = Result<&'a [u8], Damaged>> {
-        let rows = self.rows_of(number);
-        rows.map(move |row| Ok(&block[self.locate_in_block(number, block, row, record)?]))
+    ) -> Result<Range<usize>, Damaged> {
+        self.locate_in_block(self.block_number(row)?, block, row, record)
+    }
+
+    /// The rows and the bytes of the blocks that hold any of `rows`, which exist.
+    pub fn blocks_around(&self, rows: Range<u32>) -> (Range<u32>, Range<u64>) {
+        let RowLayout { first_rows, offsets, .. } = &self.layout;
+        let first = first_rows.partition_point(|&start| start <= rows.start) - 1;
+        let end = first_rows.partition_point(|&start| start < rows.end);
+        (first_rows[first]..first_rows[end], offsets[first]..offsets[end])
     }
 
     /// Checks that every record would read the same alone as it does in its block.

@@ -20,7 +20,7 @@ const WEIGHT: u32 = 100;
 pub struct IndexerArguments {
     #[command(flatten)]
     member: MemberArguments,
-    /// Bounds the inputs of the jobs that run at once [default: a quarter of the machine's memory].
+    /// The most memory to use. Larger merges are split to fit [default: a quarter of the machine's memory].
     #[arg(long, env = "FRESHET_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
     memory: Option<u64>,
 }

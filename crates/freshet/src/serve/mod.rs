@@ -165,6 +165,7 @@ impl MemberArguments {
             lease,
             may_create: self.create_cluster,
             features: freshet_storage::features::ALL,
+            memory_bytes: None,
         };
         Ok(Member { host, bucket, server, keys, config })
     }

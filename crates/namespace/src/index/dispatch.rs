@@ -24,13 +24,24 @@ pub struct Product {
     pub output: Output,
 }
 
-/// Has `work` done on the objects of `source`: by an indexer, or if there is none by `fallback`.
+/// Which indexer gets a job.
+#[derive(Clone, Copy)]
+pub(crate) enum Venue<'a> {
+    /// One at random, so that a busy namespace uses them all and a retry is likely to meet another.
+    Any,
+    /// The same, or this local one if the cluster has none.
+    AnyOr(&'a Indexer),
+    /// Jobs with consecutive turns go to different ones.
+    Turn(u64),
+}
+
+/// Has `work` done on the objects of `source`.
 pub(crate) async fn build(
     tenure: &Tenure,
     collector: &Arc<Collector>,
     source: &Name,
     work: Work,
-    fallback: Option<&Indexer>,
+    venue: Venue<'_>,
 ) -> Result<Product, Error> {
     let (context, time_limit, kind) = (&tenure.context, work.time_limit(), work.kind());
     let mut output = collector.new_output(Part::Segment);
@@ -42,7 +53,7 @@ pub(crate) async fn build(
         work,
         watch_period: watch_period(context.settings.purge_within),
     };
-    let result = context.host.timeout(time_limit, send(tenure, job, fallback)).await;
+    let result = context.host.timeout(time_limit, send(tenure, job, venue)).await;
     let result = result.unwrap_or_else(|_| Err(unavailable("the indexer took too long")));
     let outcome = if result.is_ok() { "done" } else { "failed" };
     metrics::counter!("freshet_jobs_total", "work" => kind, "outcome" => outcome).increment(1);
@@ -58,16 +69,15 @@ pub(crate) async fn build(
     Ok(Product { segment, output })
 }
 
-async fn send(tenure: &Tenure, job: Job, fallback: Option<&Indexer>) -> Result<Done, Error> {
+async fn send(tenure: &Tenure, job: Job, venue: Venue<'_>) -> Result<Done, Error> {
     let context = &tenure.context;
     let view = context.cluster.view();
     let indexers = view.ranked(&tenure.name, Role::Indexer);
-    // At random, so that a busy namespace uses them all and a retry is likely to meet another.
-    let choice = (context.host.random() as usize).checked_rem(indexers.len());
-    let indexer = match (choice, fallback) {
+    let turn = if let Venue::Turn(turn) = venue { turn } else { context.host.random() };
+    let indexer = match ((turn as usize).checked_rem(indexers.len()), venue) {
         (Some(index), _) => indexers[index].incarnation,
-        (None, Some(local)) => return local.run(job).await,
-        (None, None) => return Err(unavailable("the cluster has no indexer")),
+        (None, Venue::AnyOr(local)) => return local.run(job).await,
+        (None, _) => return Err(unavailable("the cluster has no indexer")),
     };
     let reply = context.cluster.call(indexer, Service::Job, envelope::encode(&job)).await;
     let JobReply(result) = envelope::decode(&reply.map_err(unavailable)?).map_err(unavailable)?;

@@ -7,12 +7,14 @@
 //! It then [`dispatch`]es each job, and [`publish`]es what comes back.
 
 mod dispatch;
+mod merge;
 mod policy;
 mod publish;
 mod publisher;
 mod schedule;
 
 pub use dispatch::Product;
-pub(crate) use dispatch::build;
+pub(crate) use dispatch::{Venue, build};
+pub(crate) use merge::merge_limit_bytes;
 pub(crate) use policy::is_merged;
 pub(crate) use publisher::PublisherHandle;

@@ -25,13 +25,21 @@ use crate::tenure::Tenure;
 /// What a job's segment takes the place of.
 #[derive(Clone, Debug)]
 pub(super) enum Replaces {
-    Entries { first: Position, count: usize },
-    Segments(Vec<ObjectId>),
+    Entries {
+        first: Position,
+        count: usize,
+    },
+    /// `known` lists all the segments that there were when the merge started.
+    Segments {
+        inputs: Vec<ObjectId>,
+        known: Vec<ObjectId>,
+    },
 }
 
 pub(super) struct Finished {
     pub replaces: Replaces,
-    pub product: Product,
+    /// One, or one for each share of a split merge.
+    pub products: Vec<Product>,
     /// The receipts of the entries that a fold replaces, if they have any.
     pub receipts: Option<(ReceiptsInfo, Output)>,
 }
@@ -48,28 +56,30 @@ impl Publication {
     fn plan(mut head: Head, state: &State, finished: Vec<Finished>) -> Self {
         let mut segments = head.segments().to_vec();
         let (mut steps, mut folded_entries, mut outputs) = (Vec::new(), 0, Vec::new());
-        for Finished { replaces, product: Product { segment, output }, receipts } in finished {
-            let info = segment.as_ref().map(|segment| segment.info().clone());
+        for Finished { replaces, products, receipts } in finished {
+            let mut built = Vec::from_iter(products.iter().filter_map(|it| it.segment.clone()));
+            let infos = built.iter().map(|segment| segment.info().clone());
             match replaces {
                 Replaces::Entries { first, count }
                     if state.position_after(folded_entries) == first
                         || planted("publish-overtaken-fold") =>
                 {
                     folded_entries += count;
-                    segments.extend(info);
+                    segments.extend(infos);
                     if !planted("publish-without-receipts") {
                         head.receipts.extend(receipts.as_ref().map(|(info, _)| *info));
                     }
-                    steps.push(Step::Fold(count, segment));
+                    steps.push(Step::Fold(count, built.pop()));
                 }
                 Replaces::Entries { .. } => continue,
-                Replaces::Segments(inputs) => {
+                Replaces::Segments { inputs, known } => {
                     let Some(run) = find_run(&segments, &inputs) else { continue };
-                    segments.splice(run.clone(), info);
-                    steps.push(Step::Merge(run, segment));
+                    segments.splice(run.clone(), infos);
+                    steps.push(Step::Merge { run, outputs: built, known });
                 }
             }
-            outputs.extend([output].into_iter().chain(receipts.map(|(_, file)| file)));
+            outputs.extend(products.into_iter().map(|product| product.output));
+            outputs.extend(receipts.map(|(_, file)| file));
         }
         head.position = state.position_after(folded_entries);
         if let Documents::Live(live) = &state.documents {

@@ -7,6 +7,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use freshet_format::ObjectId;
 use freshet_host::{Instant, Task};
@@ -18,7 +19,8 @@ use freshet_storage::receipts::Receipt;
 use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use tokio::sync::watch;
 
-use super::dispatch::build;
+use super::dispatch::{Product, Venue, build};
+use super::merge::{Merge, merge_limit_bytes};
 use super::policy::Shape;
 use super::publish::{Finished, Replaces, publish};
 use super::schedule::{Facts, NewJob, Plan, Schedule};
@@ -114,6 +116,7 @@ impl Publisher {
         let now = self.tenure.context.host.now();
         self.cancel_overtaken(&state);
         let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
+        let merge_limit_bytes = merge_limit_bytes(&self.tenure);
         let is_retiring = *self.is_retiring.borrow_and_update();
         let Plan { jobs, expired_receipts, alarm } = self.schedule.plan(&Facts {
             now,
@@ -123,10 +126,11 @@ impl Publisher {
             running_folds: &self.folds.iter().map(Running::entries).collect::<Vec<_>>(),
             running_merges: self.merges.len(),
             backlog_limit_bytes,
+            merge_limit_bytes,
             is_retiring,
         });
         if let Some(snapshot) = state.documents.snapshot() {
-            jobs.into_iter().for_each(|job| self.start(job, &state, snapshot));
+            jobs.into_iter().for_each(|job| self.start(job, &state, snapshot, merge_limit_bytes));
         }
         let is_behind_seals = state.tail.is_empty() && position != state.end;
         drop(state);
@@ -161,7 +165,7 @@ impl Publisher {
         let segments = state.documents.segments();
         let is_current = |job: &Running| match &job.replaces {
             Replaces::Entries { first, .. } => *first >= state.position_after(0),
-            Replaces::Segments(inputs) => {
+            Replaces::Segments { inputs, .. } => {
                 segments.iter().any(|segment| segment.info().object == inputs[0])
             }
         };
@@ -174,12 +178,14 @@ impl Publisher {
         let shapes = segments.map(|(segment, hidden)| {
             let info = segment.info();
             let merging = self.merges.iter().any(|job| job.merges(info.object));
-            (info.object, Shape { merging, ..Shape::of(info, hidden) })
+            (info.object, Shape { merging, ..Shape::of(segment, hidden) })
         });
         shapes.collect()
     }
 
-    fn start(&mut self, job: NewJob, state: &State, snapshot: &Snapshot) {
+    fn start(&mut self, job: NewJob, state: &State, snapshot: &Snapshot, merge_limit_bytes: u64) {
+        let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
+        let timeout_factor = self.schedule.timeout_factor();
         match job {
             NewJob::Fold { entries, keep_tombstones } => {
                 let (first, count) = (state.position_after(entries.start), entries.len());
@@ -187,24 +193,35 @@ impl Publisher {
                 let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
                 let inputs = entries.map(TailEntry::position_and_bytes);
                 let work = Work::fold(snapshot.schema().clone(), inputs, keep_tombstones);
-                self.folds.push(self.spawn(Replaces::Entries { first, count }, work, receipts));
+                let work = Work { timeout_factor, ..work };
+                let (replaces, time_limit) =
+                    (Replaces::Entries { first, count }, work.time_limit());
+                let fold = async move {
+                    Ok(vec![build(&tenure, &collector, &tenure.name, work, Venue::Any).await?])
+                };
+                self.folds.push(self.spawn(replaces, time_limit, fold, receipts));
             }
             NewJob::Merge { run, keep_tombstones } => {
-                let work = Work::merge(snapshot, run, keep_tombstones);
-                self.merges.push(self.spawn(
-                    Replaces::Segments(work.merged_objects()),
-                    work,
-                    vec![],
-                ));
+                let known = Vec::from_iter(snapshot.segments().map(|(it, _)| it.info().object));
+                let replaces = Replaces::Segments { inputs: known[run.clone()].to_vec(), known };
+                let merge =
+                    Merge::new(snapshot, run, keep_tombstones, merge_limit_bytes, timeout_factor);
+                let time_limit = merge.time_limit();
+                let merge = async move { merge.run(&tenure, &collector).await };
+                self.merges.push(self.spawn(replaces, time_limit, merge, Vec::new()));
             }
         }
     }
 
-    fn spawn(&self, replaces: Replaces, work: Work, receipts: Vec<Receipt>) -> Running {
-        let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
-        let (host, replaced) = (&self.tenure.context.host, replaces.clone());
-        let work = Work { timeout_factor: self.schedule.timeout_factor(), ..work };
-        let times_out_at = host.now() + work.time_limit();
+    fn spawn(
+        &self,
+        replaces: Replaces,
+        time_limit: Duration,
+        build: impl Future<Output = Result<Vec<Product>, Error>> + Send + 'static,
+        receipts: Vec<Receipt>,
+    ) -> Running {
+        let (host, collector) = (&self.tenure.context.host, self.collector.clone());
+        let (replaced, times_out_at) = (replaces.clone(), host.now() + time_limit);
         let task = host.spawn(async move {
             let store = async {
                 if receipts.is_empty() {
@@ -212,9 +229,8 @@ impl Publisher {
                 }
                 collector.store_receipts(receipts).await.map(Some)
             };
-            let build = build(&tenure, &collector, &tenure.name, work, None);
-            let (product, receipts) = futures::try_join!(build, store)?;
-            Ok(Finished { replaces: replaced, product, receipts })
+            let (products, receipts) = futures::try_join!(build, store)?;
+            Ok(Finished { replaces: replaced, products, receipts })
         });
         Running { replaces, times_out_at, result: maybe_done(task) }
     }
@@ -260,11 +276,11 @@ impl Running {
     fn entries(&self) -> usize {
         match self.replaces {
             Replaces::Entries { count, .. } => count,
-            Replaces::Segments(_) => 0,
+            Replaces::Segments { .. } => 0,
         }
     }
 
     fn merges(&self, segment: ObjectId) -> bool {
-        matches!(&self.replaces, Replaces::Segments(inputs) if inputs.contains(&segment))
+        matches!(&self.replaces, Replaces::Segments { inputs, .. } if inputs.contains(&segment))
     }
 }

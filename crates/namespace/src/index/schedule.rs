@@ -21,8 +21,8 @@ use crate::state::TailEntry;
 /// Enough folds to have most of a full backlog in work at once.
 const MAX_FOLDS: usize = 6;
 
-/// Enough for small merges to go on behind a large and a middling one.
-const MAX_MERGES: usize = 3;
+/// Enough for small merges to go on behind two split ones, a large one and a middling one.
+const MAX_MERGES: usize = 5;
 
 /// The pause after a job has failed.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(3));
@@ -43,6 +43,8 @@ pub(super) struct Facts<'a> {
     pub running_folds: &'a [usize],
     pub running_merges: usize,
     pub backlog_limit_bytes: u64,
+    /// The most memory that one job of a merge may take.
+    pub merge_limit_bytes: u64,
     /// The namespace is about to be released, so nothing should wait for a better time.
     pub is_retiring: bool,
 }
@@ -178,7 +180,11 @@ impl Schedule {
         let Facts { now, tail, backlog_limit_bytes, .. } = *facts;
         let mut start: usize = facts.running_folds.iter().sum();
         for earlier_folds in facts.running_folds.len()..MAX_FOLDS {
-            let Some(first) = tail.get(start).filter(|_| policy::may_fold(shapes)) else { return };
+            let Some(first) =
+                tail.get(start).filter(|_| policy::may_fold(shapes, facts.merge_limit_bytes))
+            else {
+                return;
+            };
             let bytes = tail.range(start..).map(|entry| entry.backlog_bytes).sum();
             let unfolded = Unfolded { bytes, oldest: first.committed_at, newest: self.last_write };
             let due = policy::fold_due(unfolded, backlog_limit_bytes);
@@ -203,7 +209,9 @@ impl Schedule {
     fn plan_merges(&self, facts: &Facts, mut shapes: Vec<Shape>, plan: &mut Plan) {
         let is_quiet = plan.is_due(self.last_write + QUIET_AFTER, facts.now);
         for _ in facts.running_merges..MAX_MERGES {
-            let Some(run) = policy::choose_merge(&shapes, is_quiet) else { return };
+            let Some(run) = policy::choose_merge(&shapes, is_quiet, facts.merge_limit_bytes) else {
+                return;
+            };
             let older = if planted("merge-drops-tombstones") { &[] } else { &shapes[..run.start] };
             let keep_tombstones = policy::needs_tombstones(older);
             shapes[run.clone()].iter_mut().for_each(|shape| shape.merging = true);
@@ -261,6 +269,7 @@ mod tests {
             running_folds: &[],
             running_merges: 0,
             backlog_limit_bytes: 256 << 20,
+            merge_limit_bytes: 4 << 30,
             is_retiring: false,
         }
     }

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_format::{ReadError, Reader};
+use freshet_format::{ObjectId, ReadError, Reader};
 use freshet_host::Lane;
 use freshet_model::{Error, Name, Schema};
 use freshet_search::{Chunk, Segment, Snapshot};
@@ -35,13 +35,13 @@ pub(crate) struct Committed {
     pub written_at: i64,
 }
 
-/// One new segment taking the place of its inputs. It is `None` if no row was left.
+/// New segments taking the place of their inputs. There are none if no row was left.
 #[derive(Clone)]
 pub(crate) enum Step {
     /// In place of so many of the tail's oldest entries.
     Fold(usize, Option<Arc<Segment>>),
-    /// In place of the segments at these indexes.
-    Merge(Range<usize>, Option<Arc<Segment>>),
+    /// In place of the segments at `run`. The merge knew of all that the `known` segments hide.
+    Merge { run: Range<usize>, outputs: Vec<Arc<Segment>>, known: Vec<ObjectId> },
 }
 
 /// What an update has left behind.
@@ -98,7 +98,7 @@ impl Step {
     fn folded_entries(&self) -> usize {
         match self {
             Self::Fold(entries, _) => *entries,
-            Self::Merge(..) => 0,
+            Self::Merge { .. } => 0,
         }
     }
 }
@@ -106,6 +106,8 @@ impl Step {
 fn take_steps(snapshot: &Snapshot, steps: &[Step], reader: &Reader) -> Result<Snapshot, ReadError> {
     steps.iter().cloned().try_fold(snapshot.clone(), |snapshot, step| match step {
         Step::Fold(entries, segment) => snapshot.publish_fold(entries, segment, reader),
-        Step::Merge(run, segment) => snapshot.publish_merge(run, segment, reader),
+        Step::Merge { run, outputs, known } => {
+            snapshot.publish_merge(run, &outputs, &known, reader)
+        }
     })
 }

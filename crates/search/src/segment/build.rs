@@ -83,6 +83,7 @@ pub(super) fn build(
         index_offset,
         directory: directory_block,
         front: front::choose(&directory, ends, vector_front, directory_block),
+        family: None,
         unknown: Unknown::NONE,
     };
     Ok(Some(Built { info, bytes: writer.finish() }))

@@ -8,12 +8,13 @@ use freshet_model::Schema;
 
 use super::build::{Version, build, survey};
 use super::{Built, Segment, SegmentInfo, ensure};
+use crate::dictionary::PAGE_KEYS;
 use crate::row::StoredRow;
-use crate::{Hidden, Round, fit};
+use crate::{Hidden, Round, bitmap, fit};
 use freshet_vector::AllVectors;
 
 /// Merges adjacent segments, leaving out their hidden rows; `None` if nothing is left.
-/// `reader` holds every block of the inputs. Tombstones may be dropped only if the namespace's
+/// It reads only the blocks that hold live rows. Tombstones may be dropped only if the namespace's
 /// oldest segment is among them.
 pub fn merge(
     object: ObjectId,
@@ -25,10 +26,13 @@ pub fn merge(
     let mut round = Round::default();
     let mut loaded = Vec::new();
     for (info, hidden) in inputs {
-        loaded.extend(round.attempt(Input::load(schema, info, hidden, reader))?);
+        let input = Input::load(schema, info, hidden, keep_tombstones, reader);
+        loaded.extend(round.attempt(input)?);
     }
     round.finish()?;
-    let mut versions = Vec::new();
+    // Growing it would hold two copies of the largest list that a merge has.
+    let entries = |it: &Input| it.live.len() + it.tombstones.len() * PAGE_KEYS;
+    let mut versions = Vec::with_capacity(loaded.iter().map(entries).sum());
     for input in &loaded {
         input.list_tombstones(schema, &mut versions)?;
         input.list_rows(schema, &mut versions)?;
@@ -39,8 +43,7 @@ pub fn merge(
 /// Reads every id, row, vector and tombstone as a merge would, and builds nothing. Of filter
 /// indexes and codes it checks only that their blocks are there. `reader` holds every block.
 pub fn check(schema: &Schema, info: &SegmentInfo, reader: &Reader) -> Result<(), ReadError> {
-    let nothing_hidden = Hidden::default();
-    let input = Input::load(schema, info, &nothing_hidden, reader)?;
+    let input = Input::load(schema, info, &Hidden::default(), true, reader)?;
     input.segment.through(reader).get_all(&input.segment.blocks())?;
     input.segment.table().check(reader)?;
     let mut versions = Vec::new();
@@ -54,29 +57,37 @@ pub fn check(schema: &Schema, info: &SegmentInfo, reader: &Reader) -> Result<(),
 }
 
 /// The blocks of one input, from which the output's rows are borrowed.
-struct Input<'a> {
+struct Input {
     segment: std::sync::Arc<Segment>,
-    hidden: &'a Hidden,
+    /// The rows that are not hidden, ascending, and the blocks that hold any.
+    live: Vec<u32>,
     rows: Vec<Block>,
     tombstones: Vec<Block>,
     vectors: Option<AllVectors>,
 }
 
-impl<'a> Input<'a> {
+impl Input {
+    /// Tombstones that are not kept are not needed, since the rows that they hide are hidden.
     fn load(
         schema: &Schema,
         info: &SegmentInfo,
-        hidden: &'a Hidden,
+        hidden: &Hidden,
+        keep_tombstones: bool,
         reader: &Reader,
     ) -> Result<Self, ReadError> {
         let segment = Segment::open(info, reader)?;
-        let rows = segment.through(reader).get_all(&Vec::from_iter(segment.table().blocks()));
-        let tombstones = segment.through(reader).get_all(&segment.tombstones().pages);
+        let live = Vec::from_iter(bitmap::ones(&hidden.live(segment.rows())));
+        let (table, blocks) = (segment.table(), segment.through(reader));
+        let places: Result<Vec<_>, _> =
+            table.runs(&live).map(|run| table.block_of(run[0])).collect();
+        let rows = blocks.get_all(&places?);
+        let tombstones =
+            blocks.get_all(if keep_tombstones { &segment.tombstones().pages } else { &[] });
         let vectors = match schema.vector {
-            Some(_) => Some(segment.vectors()?.all_vectors(reader)?),
+            Some(_) => Some(segment.vectors()?.all_vectors(&live, reader)?),
             None => None,
         };
-        Ok(Self { segment, hidden, rows: rows?, tombstones: tombstones?, vectors })
+        Ok(Self { segment, live, rows: rows?, tombstones: tombstones?, vectors })
     }
 
     fn list_tombstones<'b>(
@@ -102,17 +113,13 @@ impl<'a> Input<'a> {
     ) -> Result<(), ReadError> {
         let dimensions = schema.vector.as_ref().map_or(0, |vector| vector.dimensions as usize);
         let mut vectors = self.vectors.iter().flat_map(AllVectors::iter);
-        let (table, blocks) = (self.segment.table(), self.rows.iter().enumerate());
-        let records =
-            blocks.flat_map(|(at, block)| table.records(at, block, RowRecord::Attributes));
-        for (record, row) in records.zip(0..) {
+        let table = self.segment.table();
+        let runs = table.runs(&self.live).zip(&self.rows);
+        for (row, block) in runs.flat_map(|(run, block)| run.iter().map(move |&row| (row, block))) {
             let vector = vectors.next().unwrap_or_default();
-            if self.hidden.contains(row) {
-                continue;
-            }
             let fits = vector.len() == dimensions && fit::all_finite(vector);
             ensure(fits, "vector does not fit the schema")?;
-            let stored = StoredRow(record?);
+            let stored = StoredRow(&block[table.locate(block, row, RowRecord::Attributes)?]);
             let id = stored.id_key(schema)?;
             versions.push(Version { id, document: Some((stored, vector)) });
         }

@@ -10,6 +10,7 @@ mod front;
 mod live;
 mod merge;
 mod opening;
+mod split;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use self::front::Front;
 pub(crate) use self::live::LiveSegment;
 pub use self::merge::{check, merge};
 pub use self::opening::{Purpose, ranges_to_open};
+pub use self::split::{Share, Split, share_count};
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Dictionary;
 use crate::index::column::{Column, Shape};
@@ -51,6 +53,9 @@ pub struct SegmentInfo {
     pub directory: BlockRef,
     /// What is worth reading when it is opened.
     pub front: Front,
+    /// Equal among the adjacent segments that one split merge built, each for a region of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub family: Option<u64>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,

@@ -73,7 +73,8 @@ fn step(table: &mut Table, generator: &mut Generator, merging: &mut Option<Merge
             None => {
                 let start = generator.random.random_range(0..table.segment_count());
                 let end = generator.random.random_range(start + 1..=table.segment_count());
-                *merging = Some(table.build_merge(start..end));
+                let divisor = generator.pick(&[1, 1, 2, 3]);
+                *merging = Some(table.build_split_merge(start..end, divisor));
             }
         },
         6 => table.reopen(),

@@ -103,7 +103,8 @@ impl Objects {
 /// A merge that has been built, and may be published later.
 pub struct Merged {
     inputs: Range<usize>,
-    segment: Option<Arc<Segment>>,
+    outputs: Vec<Arc<Segment>>,
+    known: Vec<ObjectId>,
 }
 
 pub struct Table {
@@ -149,20 +150,31 @@ impl Table {
     }
 
     pub fn build_merge(&mut self, inputs: Range<usize>) -> Merged {
-        let segments = self.snapshot.segments().enumerate().take(inputs.end).skip(inputs.start);
-        let job = segments.map(|(index, (it, _))| (it.info().clone(), self.snapshot.hidden(index)));
-        // As it travels to an indexer.
-        let mut sent = Vec::new();
-        encoding::write(&job.collect::<Vec<_>>(), &[], &mut sent);
-        let job: Vec<_> = encoding::read(&sent, &[]).unwrap();
-        let object = self.objects.fresh_id();
-        let built = self.objects.read(|it| merge(object, &self.schema, &job, inputs.start > 0, it));
-        Merged { inputs, segment: self.store(built) }
+        self.build_split_merge(inputs, 1)
     }
 
-    pub fn publish_merge(&mut self, Merged { inputs, segment }: Merged) {
+    /// Builds a merge with jobs that have one part in `divisor` of the memory that it needs.
+    pub fn build_split_merge(&mut self, inputs: Range<usize>, divisor: u64) -> Merged {
+        let whole = self.snapshot.merge_of(inputs.clone());
+        let job_bytes = whole.share(0).memory_bytes / divisor;
+        let split = self.objects.read(|reader| whole.within(job_bytes, 1, reader));
+        let outputs = (0..split.count()).filter_map(|number| {
+            // As it travels to an indexer.
+            let mut sent = Vec::new();
+            encoding::write(&split.share(number).inputs, &[], &mut sent);
+            let job: Vec<_> = encoding::read(&sent, &[]).unwrap();
+            let (object, keep) = (self.objects.fresh_id(), inputs.start > 0 && number == 0);
+            let built = self.objects.read(|it| merge(object, &self.schema, &job, keep, it));
+            self.store(built)
+        });
+        let outputs = outputs.collect();
+        let known = self.snapshot.segments().map(|(it, _)| it.info().object).collect();
+        Merged { inputs, outputs, known }
+    }
+
+    pub fn publish_merge(&mut self, Merged { inputs, outputs, known }: Merged) {
         let publish =
-            |it: &Reader| self.snapshot.publish_merge(inputs.clone(), segment.clone(), it);
+            |it: &Reader| self.snapshot.publish_merge(inputs.clone(), &outputs, &known, it);
         self.snapshot = self.objects.read(publish);
     }
 

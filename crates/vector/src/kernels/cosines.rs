@@ -55,6 +55,18 @@ vectorised! {
         }
     }
 
+    /// Sets `distances` to the least squared distance of a point in each shell that points at the
+    /// query as directly as `cosine`.
+    pub fn all_nearest(shells: Shells<'_>, cosine: f32, distances: &mut [f32]) {
+        let radii = shells.inner_radii.iter().zip(shells.outer_radii);
+        let inputs = shells.distances.iter().zip(radii);
+        for (nearest, (&distance, (&inner, &outer))) in distances.iter_mut().zip(inputs) {
+            let along = distance.sqrt() * cosine;
+            let radius = along.max(inner).min(outer);
+            *nearest = (distance + radius * (radius - 2.0 * along)).max(0.0).min(f32::MAX);
+        }
+    }
+
     /// How many of the needed `cosines` are possible at all.
     pub fn count_possible(cosines: &[f32]) -> f32 {
         sum(cosines, cosines, |cosine, _| if cosine <= 1.0 { 1.0 } else { 0.0 })

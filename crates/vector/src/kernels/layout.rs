@@ -82,6 +82,15 @@ pub struct CodeRows<'a> {
 }
 
 impl<'a> CodeRows<'a> {
+    /// Adds to `point` the vector that `row` stands for, in codes of whole bytes.
+    pub fn add_bytes_to(&self, row: u32, point: &mut [f32]) {
+        assert_eq!(self.shape.width, Width::Eight);
+        let (code, Factors { scale, .. }) = split_row(self.row(row));
+        for (value, &byte) in point.iter_mut().zip(code) {
+            *value += scale * (2 * i32::from(byte) - Width::Eight.top()) as f32;
+        }
+    }
+
     pub(super) fn row(&self, row: u32) -> &'a [u8] {
         let row_bytes = self.shape.row_bytes();
         &self.bytes[(row - self.first_row) as usize * row_bytes..][..row_bytes]

@@ -23,7 +23,8 @@ fn vectors_come_back_as_they_were_written() {
             (Reader::new(fixture.blocks.clone()), &fixture.segments[0]);
         let expected: Vec<f32> =
             positions.iter().flat_map(|&p| fixture.vectors[p].clone()).collect();
-        assert!(index.all_vectors(&reader).unwrap().iter().flatten().eq(&expected));
+        let rows = Vec::from_iter(0..3000);
+        assert!(index.all_vectors(&rows, &reader).unwrap().iter().flatten().eq(&expected));
         assert_eq!(*index.vector(2999, &reader).unwrap().0, expected[2999 * 33..]);
         assert!(index.vector(3000, &reader).is_err());
         assert_eq!(

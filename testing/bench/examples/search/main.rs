@@ -29,6 +29,12 @@ struct Options {
     /// The rows of each segment, oldest first; 0 for none.
     #[arg(long, value_delimiter = ',', default_value = "1000000")]
     segments: Vec<u32>,
+    /// Merge the segments with jobs that have this many MiB, as an owner would split the merge.
+    #[arg(long, value_name = "MIB")]
+    merge_within: Option<u64>,
+    /// Give every segment all the topics. Otherwise they drift, so each has a third of them.
+    #[arg(long)]
+    no_drift: bool,
     /// Rows in the tail, in entries of 500.
     #[arg(long, default_value_t = 0)]
     tail: u32,
@@ -89,6 +95,8 @@ fn main() -> Result<()> {
         None => Source::Generated { dimensions },
     };
     let rows = options.segments.iter().sum::<u32>() + options.tail;
+    // Topics go once round their ring in as many rows as the data set is said to have.
+    let rows = if options.no_drift { 1024 } else { rows };
     let data = Dataset::new(&source, vec![rows], options.seed)?;
     if let Some(folder) = &options.peer {
         return peer::take_turns(data, &options, folder);

@@ -8,7 +8,7 @@ use freshet_bench::data::Dataset;
 use freshet_bench::data::filter::Filter;
 use freshet_format::{Block, BlockKey, ObjectId, Reader};
 use freshet_model::{Changes, Document, Id, Name, Query, Scalar, Schema};
-use freshet_search::{Chunk, Segment, Snapshot, fold};
+use freshet_search::{Built, Chunk, Segment, SegmentInfo, Snapshot, fold, merge};
 use rayon::prelude::*;
 use rustix::time::ClockId;
 
@@ -39,7 +39,7 @@ impl Table {
             };
             starts.map(entry).collect()
         };
-        let (mut blocks, mut fronts) = (Blocks::default(), Blocks::default());
+        let mut blocks = Blocks::default();
         let (mut infos, mut indexed) = (Vec::new(), 0);
         for (object, &rows) in (0..).map(ObjectId).zip(&options.segments) {
             let changes = entries(indexed..indexed + rows)?;
@@ -50,14 +50,11 @@ impl Table {
                 "segment of {rows} rows: {} MB, {seconds:.2} s of CPU",
                 built.info.bytes >> 20
             );
-            for (key, block) in Block::split(BlockKey { object, offset: 0 }, &built.bytes)? {
-                if built.info.front.for_queries.iter().any(|range| range.contains(&key.offset)) {
-                    fronts.insert(key, block.clone());
-                }
-                blocks.insert(key, block);
-            }
-            infos.push(built.info);
+            infos.push(store(built, &mut blocks)?);
             indexed += rows;
+        }
+        if let Some(mebibytes) = options.merge_within {
+            (infos, blocks) = merge_all(&schema, &infos, blocks, mebibytes << 20)?;
         }
         let mut tail = entries(indexed..indexed + options.tail)?;
         if options.hide_half {
@@ -68,7 +65,13 @@ impl Table {
         let chunks: Result<Vec<_>, _> =
             tail.into_par_iter().map(|changes| Chunk::new(&schema, changes)).collect();
 
-        let (blocks, fronts) = (Arc::new(blocks), Arc::new(fronts));
+        let is_in_front = |key: &BlockKey| {
+            let own = infos.iter().filter(|info| info.contents == key.object);
+            own.flat_map(|info| &info.front.for_queries).any(|range| range.contains(&key.offset))
+        };
+        let fronts = blocks.iter().filter(|(key, _)| is_in_front(key));
+        let fronts = Arc::new(fronts.map(|(key, block)| (*key, block.clone())).collect());
+        let blocks = Arc::new(blocks);
         let reader = Reader::new(blocks.clone());
         let segments: Result<_, _> =
             infos.iter().map(|info| Segment::open(info, &reader)).collect();
@@ -96,6 +99,33 @@ impl Table {
         let (request, _) = freshet_api::parse_query(body.as_bytes())?;
         request.bind(self.snapshot.schema())?.pop().context("no query")
     }
+}
+
+fn store(built: Built, blocks: &mut Blocks) -> Result<SegmentInfo> {
+    blocks.extend(Block::split(BlockKey { object: built.info.contents, offset: 0 }, &built.bytes)?);
+    Ok(built.info)
+}
+
+/// The segments that take the place of `infos` after a merge whose jobs may have `job_bytes`.
+fn merge_all(
+    schema: &Arc<Schema>,
+    infos: &[SegmentInfo],
+    blocks: Blocks,
+    job_bytes: u64,
+) -> Result<(Vec<SegmentInfo>, Blocks)> {
+    let reader = Reader::new(Arc::new(blocks));
+    let segments: Result<_, _> = infos.iter().map(|info| Segment::open(info, &reader)).collect();
+    let whole = Snapshot::open(schema.clone(), segments?, &reader)?.merge_of(0..infos.len());
+    let (split, seconds) = timed(ClockId::ProcessCPUTime, || whole.within(job_bytes, 1, &reader));
+    let (split, mut outputs, mut blocks) = (split?, Vec::new(), Blocks::default());
+    println!("split into {} shares in {seconds:.2} s of CPU", split.count());
+    for number in 0..split.count() {
+        let (share, object) = (split.share(number), ObjectId((infos.len() + number) as u128));
+        let Some(built) = merge(object, schema, &share.inputs, false, &reader)? else { continue };
+        println!("share of {} rows: a job of {} MiB", built.info.rows, share.memory_bytes >> 20);
+        outputs.push(store(built, &mut blocks)?);
+    }
+    Ok((outputs, blocks))
 }
 
 /// The rows with `ids`, as a client's write would give them, and the schema afterwards.

@@ -24,6 +24,8 @@ pub struct Plan {
     pub nodes: usize,
     /// Indexers.
     pub indexers: usize,
+    /// Every indexer's memory. With very little, merges of a few rows are split.
+    pub indexer_memory_bytes: u64,
     /// The cluster's lease.
     pub lease: Duration,
     /// Every node's settings.
@@ -73,6 +75,7 @@ impl Default for Plan {
         Self {
             nodes: 3,
             indexers: 1,
+            indexer_memory_bytes: 1 << 30,
             lease: ms(1_000),
             settings: Settings::default(),
             cache_bytes: 64 << 20,
@@ -155,6 +158,7 @@ impl Plan {
             writers,
             write_gap: ms(dice.pick(&[20, 200, 200, 2_000])),
             read_gap: ms(dice.pick(&[30, 30, 100, longest_read_gap])),
+            indexer_memory_bytes: dice.pick(&[12 << 10, 32 << 10, 1 << 30, 1 << 30, 1 << 30]),
             ..Self::default()
         }
     }

@@ -77,6 +77,7 @@ impl Fixture {
             role: Role::Node,
             weight: 1,
             features: Default::default(),
+            memory_bytes: None,
             unknown: Default::default(),
         };
         Self {

@@ -1,0 +1,113 @@
+//! Running one merge: as a single job, or as a job for each share if no indexer could hold it all.
+//!
+//! The shares' segments are published together or not at all, so a split merge is as safe to abandon
+//! as any other.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_cluster::Role;
+use freshet_host::{Backoff, Lane};
+use freshet_model::{Error, Schema};
+use freshet_search::{Snapshot, Split};
+use freshet_storage::job::{self, Work};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::dispatch::{Product, Venue, build};
+use crate::collect::Collector;
+use crate::loader::Loader;
+use crate::tenure::Tenure;
+
+/// One indexer's restart should not cost all the other shares, so each is tried this often.
+const MAX_SHARE_ATTEMPTS: u64 = 3;
+const SHARE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(3));
+
+/// The most memory that one job of a merge may take, so that any of the cluster's indexers can run it.
+pub(crate) fn merge_limit_bytes(tenure: &Tenure) -> u64 {
+    let memory_bytes = tenure.context.cluster.view().indexer_memory_bytes();
+    freshet_storage::indexer::merge_limit_bytes(memory_bytes.unwrap_or(u64::MAX))
+}
+
+/// A merge that is about to start.
+pub(super) struct Merge {
+    schema: Arc<Schema>,
+    whole: Arc<Split>,
+    /// The family that the output stays in, if the merge rewrites only a part of one.
+    family: Option<u64>,
+    keep_tombstones: bool,
+    limit_bytes: u64,
+    timeout_factor: u32,
+}
+
+impl Merge {
+    /// The merge of the snapshot's segments at `run`.
+    pub fn new(
+        snapshot: &Snapshot,
+        run: Range<usize>,
+        keep_tombstones: bool,
+        limit_bytes: u64,
+        timeout_factor: u32,
+    ) -> Self {
+        let mut families = Vec::from_iter(snapshot.segments().map(|(it, _)| it.info().family));
+        let inputs = Vec::from_iter(families.drain(run.clone()));
+        let family = inputs.into_iter().find(|it| it.is_some() && families.contains(it)).flatten();
+        let (schema, whole) = (snapshot.schema().clone(), Arc::new(snapshot.merge_of(run)));
+        Self { schema, whole, family, keep_tombstones, limit_bytes, timeout_factor }
+    }
+
+    /// If it fails after this long, a job may have run out of time.
+    pub fn time_limit(&self) -> Duration {
+        job::time_limit(self.whole.memory_bytes(0).min(self.limit_bytes), self.timeout_factor)
+    }
+
+    /// Has its segments built, and loads them.
+    pub async fn run(
+        self,
+        tenure: &Tenure,
+        collector: &Arc<Collector>,
+    ) -> Result<Vec<Product>, Error> {
+        let Tenure { context, name, .. } = tenure;
+        if self.whole.memory_bytes(0) <= self.limit_bytes {
+            let work = self.work(&self.whole, 0, self.family);
+            return Ok(vec![build(tenure, collector, name, work, Venue::Any).await?]);
+        }
+        let (whole, limit_bytes, seed) =
+            (self.whole.clone(), self.limit_bytes, context.host.random());
+        let divide = move |reader: &_| whole.within(limit_bytes, seed, reader);
+        let split = Loader::new(context, name).run(Some(Lane::Background), divide).await?;
+        metrics::counter!("freshet_split_merges_total").increment(1);
+        let family = self.family.or(Some(seed));
+        let shares = (0..split.count()).map(|number| {
+            let turn = (seed >> 32) + number as u64;
+            build_share(tenure, collector, self.work(&split, number, family), turn)
+        });
+        // More would only wait at the indexers, ahead of other merges.
+        let indexers = context.cluster.view().ranked(name, Role::Indexer).len();
+        stream::iter(shares).buffered(indexers.max(1)).try_collect().await
+    }
+
+    fn work(&self, split: &Split, number: usize, family: Option<u64>) -> Work {
+        let keep_tombstones = self.keep_tombstones && number == 0;
+        let work = Work::merge(self.schema.clone(), split.share(number), keep_tombstones);
+        Work { family, timeout_factor: self.timeout_factor, ..work }
+    }
+}
+
+async fn build_share(
+    tenure: &Tenure,
+    collector: &Arc<Collector>,
+    work: Work,
+    first_turn: u64,
+) -> Result<Product, Error> {
+    let attempt = |turn| build(tenure, collector, &tenure.name, work.clone(), Venue::Turn(turn));
+    let (last_turn, mut backoff) = (first_turn + MAX_SHARE_ATTEMPTS - 1, SHARE_BACKOFF);
+    for turn in first_turn..last_turn {
+        match attempt(turn).await {
+            Ok(product) => return Ok(product),
+            Err(error) => tracing::debug!(namespace = %tenure.name, %error, "a share failed"),
+        }
+        tenure.context.host.sleep(backoff.next_pause()).await;
+    }
+    attempt(last_turn).await
+}

@@ -1,0 +1,230 @@
+//! When to fold and what to merge, as plain functions of sizes and times.
+//!
+//! The aims, in order: a short tail, few segments, little rewriting, and little space held by rows
+//! that were deleted or overwritten.
+//!
+//! A merge that needs more memory than a job may have is [split](freshet_search::Split), and builds a
+//! *family* of segments. A family costs a query about what one segment would, so it is merged as one.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use freshet_host::Instant;
+use freshet_search::{Segment, SegmentInfo, Snapshot, share_count};
+
+/// A busy namespace is folded this often, which keeps its tail to a second or two of writes.
+const FOLD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Scanning less than this costs a query too little to be worth a fold every second.
+const WORTHWHILE_FOLD_BYTES: u64 = 1 << 20;
+
+/// A fold of this size starts at once, so that a surge is indexed by several jobs side by side.
+const URGENT_FOLD_BYTES: u64 = 32 << 20;
+
+/// A small tail is folded when writes pause for this long, or else at the age that follows.
+const PAUSE_BEFORE_FOLD: Duration = Duration::from_secs(2);
+const OLDEST_UNFOLDED: Duration = Duration::from_secs(10);
+
+/// After this long without a write, segments are merged more eagerly.
+pub(super) const QUIET_AFTER: Duration = Duration::from_secs(5);
+
+/// Bounds the time of a split merge, and the room that its outputs take before its inputs are freed.
+const MAX_FAMILY_SEGMENTS: usize = 16;
+
+/// Up to this many shares, a split merge is as eager as any other once writes have stopped.
+const MAX_EAGER_SHARES: usize = 4;
+
+/// A family is merged by itself once one in this many of its segments would hold its rows.
+const SHRUNKEN_FAMILY_DIVISOR: usize = 3;
+
+/// Rewriting less than this costs only its requests, so smaller segments all count as this size.
+const NEGLIGIBLE_BYTES: u64 = 256 << 10;
+
+/// With this many segments awaiting a merge, folding stops, and the backlog then pushes back.
+const MAX_UNMERGED_SEGMENTS: usize = 32;
+
+/// Segments are rewritten once one part in this many is hidden.
+const WASTE_PARTS: u64 = 5;
+
+/// The part of the tail that no fold has been started for.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Unfolded {
+    pub bytes: u64,
+    pub oldest: Instant,
+    pub newest: Instant,
+}
+
+/// The most bytes that one fold takes, unless a single entry is larger.
+pub(super) fn full_fold_bytes(backlog_limit_bytes: u64) -> u64 {
+    URGENT_FOLD_BYTES.min(backlog_limit_bytes / 4)
+}
+
+/// When the next fold should start, unless more is written first.
+pub(super) fn fold_due(tail: Unfolded, backlog_limit_bytes: u64) -> Instant {
+    if tail.bytes >= full_fold_bytes(backlog_limit_bytes) {
+        tail.oldest
+    } else if tail.bytes >= WORTHWHILE_FOLD_BYTES {
+        tail.oldest + FOLD_INTERVAL
+    } else {
+        (tail.newest + PAUSE_BEFORE_FOLD).min(tail.oldest + OLDEST_UNFOLDED)
+    }
+}
+
+/// What the policy knows of a segment.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Shape {
+    pub bytes: u64,
+    pub rows: u32,
+    pub hidden: u32,
+    pub tombstones: u32,
+    /// The memory that it adds to a merge, and the part of that which is for its tombstones.
+    pub merge_bytes: u64,
+    pub tombstone_bytes: u64,
+    pub family: Option<u64>,
+    /// A running merge has it as an input.
+    pub merging: bool,
+    /// Its deleted rows are due to leave the bucket.
+    pub overdue: bool,
+}
+
+impl Shape {
+    pub fn of(segment: &Segment, hidden: u32) -> Self {
+        let &SegmentInfo { bytes, rows, tombstones, family, .. } = segment.info();
+        let (merge_bytes, tombstone_bytes) =
+            (segment.merge_bytes(hidden), segment.merge_bytes_for_tombstones());
+        Self {
+            bytes,
+            rows,
+            hidden,
+            tombstones,
+            merge_bytes,
+            tombstone_bytes,
+            family,
+            ..Self::default()
+        }
+    }
+
+    fn hidden_bytes(&self) -> u64 {
+        (u128::from(self.bytes) * u128::from(self.hidden) / u128::from(self.rows.max(1))) as u64
+    }
+
+    fn live_bytes(&self) -> u64 {
+        self.bytes.saturating_sub(self.hidden_bytes()).max(NEGLIGIBLE_BYTES)
+    }
+}
+
+fn total(shapes: &[Shape], bytes: fn(&Shape) -> u64) -> u64 {
+    shapes.iter().map(bytes).sum()
+}
+
+/// `limit_bytes`, here and below, is the most memory that one job of a merge may take.
+pub(super) fn may_fold(segments: &[Shape], limit_bytes: u64) -> bool {
+    let unmerged = segments.iter().filter(|shape| shape.merge_bytes < limit_bytes / 4);
+    unmerged.count() < MAX_UNMERGED_SEGMENTS
+        || choose_merge(segments, false, limit_bytes).is_none()
+            && segments.iter().all(|shape| !shape.merging)
+}
+
+/// Whether no merge would be worth doing, even once writes have stopped.
+pub(crate) fn is_merged(snapshot: &Snapshot, limit_bytes: u64) -> bool {
+    let shapes = snapshot.segments().map(|(segment, hidden)| Shape::of(segment, hidden));
+    choose_merge(&shapes.collect::<Vec<_>>(), true, limit_bytes).is_none()
+}
+
+/// A tombstone is needed only while an older segment holds a row that it might be hiding.
+pub(super) fn needs_tombstones(older: &[Shape]) -> bool {
+    older.iter().any(|shape| shape.hidden > 0)
+}
+
+/// The adjacent segments to merge next: the oldest that is worth rewriting, with those after it.
+pub(super) fn choose_merge(
+    segments: &[Shape],
+    is_quiet: bool,
+    limit_bytes: u64,
+) -> Option<Range<usize>> {
+    let units = units(segments, limit_bytes);
+    (0..units.len()).find_map(|index| {
+        let (first, units) = (units[index].clone(), &units[index..]);
+        if let Some(run) = choose_split_merge(segments, units, is_quiet, limit_bytes) {
+            return Some(run);
+        }
+        // A member of a family is rewritten alone, so that it keeps to its region.
+        let singles = units.iter().take_while(|unit| unit.len() == 1).count().max(1);
+        let runs = first
+            .map(|start| start..start + run_length(&segments[start..][..singles], limit_bytes));
+        runs.into_iter()
+            .find(|run| is_worth_merging(&segments[..run.start], &segments[run.clone()], is_quiet))
+    })
+}
+
+/// Each family that is too large for one job, and each other segment.
+fn units(segments: &[Shape], limit_bytes: u64) -> Vec<Range<usize>> {
+    let (mut units, mut start) = (Vec::new(), 0);
+    for family in
+        segments.chunk_by(|left, right| left.family.is_some() && left.family == right.family)
+    {
+        let is_large = total(family, |shape| shape.merge_bytes) > limit_bytes;
+        let length = if is_large { family.len() } else { 1 };
+        units.extend((start..start + family.len()).step_by(length).map(|at| at..at + length));
+        start += family.len();
+    }
+    units
+}
+
+/// The first of `units` with those after it, if they are worth a split merge.
+fn choose_split_merge(
+    segments: &[Shape],
+    units: &[Range<usize>],
+    is_quiet: bool,
+    limit_bytes: u64,
+) -> Option<Range<usize>> {
+    let shares = |run: &[Shape]| share_count(total(run, |shape| shape.merge_bytes), limit_bytes);
+    let is_possible = |run: &Range<usize>| {
+        let run = &segments[run.clone()];
+        run.iter().all(|shape| !shape.merging)
+            && shares(run) <= MAX_FAMILY_SEGMENTS
+            && total(run, |shape| shape.tombstone_bytes) <= limit_bytes / 2
+    };
+    let run = units.iter().map(|last| units[0].start..last.end).take_while(is_possible).last()?;
+    let (first, newer) = segments[run.clone()].split_at(units[0].len());
+    let (first_bytes, newer_bytes) =
+        (total(first, Shape::live_bytes), total(newer, Shape::live_bytes));
+    // These merges are the dearest, so they wait until they triple a family, unless it would then
+    // be too large or writes have stopped.
+    let is_outgrown = match shares(&segments[run.clone()]) {
+        1 => return None,
+        ..=MAX_EAGER_SHARES if is_quiet => first_bytes <= 4 * newer_bytes,
+        count if is_quiet || 4 * count > 3 * MAX_FAMILY_SEGMENTS => first_bytes <= newer_bytes,
+        _ => 2 * first_bytes <= newer_bytes,
+    };
+    let has_shrunk = SHRUNKEN_FAMILY_DIVISOR * shares(first) <= first.len();
+    is_outgrown.then_some(run).or(has_shrunk.then(|| units[0].clone()))
+}
+
+/// How many of `segments` one job can merge. The first is split if it is too large by itself.
+fn run_length(segments: &[Shape], limit_bytes: u64) -> usize {
+    let mut bytes = 0;
+    let fits = |(index, shape): &(usize, &Shape)| {
+        bytes += shape.merge_bytes;
+        !shape.merging && (*index == 0 || bytes <= limit_bytes)
+    };
+    segments.iter().enumerate().take_while(fits).count()
+}
+
+fn is_worth_merging(older: &[Shape], run: &[Shape], is_quiet: bool) -> bool {
+    let Some((first, newer)) = run.split_first() else { return false };
+    let can_purge = first.hidden > 0 || (first.tombstones > 0 && !needs_tombstones(older));
+    let wasted_bytes = total(run, Shape::hidden_bytes);
+    let is_wasteful = first.hidden > 0
+        && wasted_bytes * WASTE_PARTS > total(run, |shape| shape.bytes)
+        && (is_quiet || wasted_bytes > NEGLIGIBLE_BYTES);
+    // A row is rewritten only when that at least doubles its segment, so about log(size) times.
+    // Once writes stop, a last, dearer merge pays for itself in every later query.
+    let newer_bytes = total(newer, Shape::live_bytes);
+    let (least_newer, ratio) = if is_quiet { (1, 4) } else { (2, 1) };
+    let is_outgrown = newer.len() >= least_newer && first.live_bytes() <= ratio * newer_bytes;
+    (first.overdue && can_purge) || is_wasteful || is_outgrown
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,106 @@
+use super::*;
+
+/// Enough to merge 2 GiB.
+const LIMIT_BYTES: u64 = 4 << 30;
+
+fn choose_merge(segments: &[Shape], is_quiet: bool) -> Option<Range<usize>> {
+    super::choose_merge(segments, is_quiet, LIMIT_BYTES)
+}
+
+fn family(number: u64, sizes: &[u64]) -> Vec<Shape> {
+    sizes.iter().map(|&size| Shape { family: Some(number), ..megabytes(size) }).collect()
+}
+
+fn megabytes(size: u64) -> Shape {
+    Shape { bytes: size << 20, merge_bytes: size << 21, rows: 1000, ..Shape::default() }
+}
+
+#[test]
+fn steady_ingestion_keeps_segments_few_and_rewriting_logarithmic() {
+    let (mut segments, mut rewritten, mut most) = (Vec::new(), 0, 0);
+    for _ in 0..400 {
+        segments.push(megabytes(5));
+        while let Some(run) = choose_merge(&segments, false) {
+            let size = segments[run.clone()].iter().map(|shape| shape.bytes >> 20).sum();
+            segments.splice(run, [megabytes(size)]);
+            rewritten += size;
+        }
+        most = most.max(segments.len());
+    }
+    assert!(most <= 400usize.ilog2() as usize + 1, "{most} segments");
+    assert!(rewritten <= 6 * 2000, "{rewritten} MiB rewritten for 2,000 written");
+}
+
+#[test]
+fn a_small_change_does_not_rewrite_a_large_segment() {
+    let segments = [Shape { hidden: 3, ..megabytes(500) }, megabytes(1)];
+    assert_eq!(choose_merge(&segments, true), None);
+}
+
+#[test]
+fn hidden_rows_are_rewritten_away_when_many_or_overdue() {
+    let many = [Shape { hidden: 300, ..megabytes(500) }, megabytes(1)];
+    let overdue = [Shape { hidden: 1, overdue: true, ..megabytes(500) }, megabytes(1)];
+    assert_eq!(choose_merge(&many, false), Some(0..2));
+    assert_eq!(choose_merge(&overdue, false), Some(0..2));
+}
+
+#[test]
+fn small_merges_go_on_behind_a_running_one() {
+    let running = Shape { merging: true, ..megabytes(500) };
+    let segments = [running, running, megabytes(5), megabytes(5), megabytes(5)];
+    assert_eq!(choose_merge(&segments, false), Some(2..5));
+}
+
+#[test]
+fn tombstones_that_may_still_hide_a_row_are_not_purged() {
+    let hiding = Shape { hidden: 1, ..megabytes(2040) };
+    let tombstones = Shape { tombstones: 1, overdue: true, ..megabytes(100) };
+    assert_eq!(choose_merge(&[hiding, tombstones], false), None);
+    assert_eq!(choose_merge(&[megabytes(2040), tombstones], false), Some(1..2));
+}
+
+#[test]
+fn a_terabyte_ends_up_in_large_families_and_is_rewritten_a_few_times() {
+    const WRITTEN: u64 = 1 << 20;
+    let (mut segments, mut rewritten) = (Vec::new(), 0);
+    for number in 0..WRITTEN / 1024 {
+        segments.push(megabytes(1024));
+        while let Some(run) = choose_merge(&segments, false) {
+            let size = total(&segments[run.clone()], |shape| shape.bytes >> 20);
+            let count = share_count(size << 21, LIMIT_BYTES);
+            assert!(count <= MAX_FAMILY_SEGMENTS);
+            segments.splice(run, family(number, &vec![size / count as u64; count]));
+            rewritten += size;
+        }
+    }
+    let units = units(&segments, LIMIT_BYTES).len();
+    assert!(units * MAX_FAMILY_SEGMENTS / 2 <= segments.len(), "{units} of {}", segments.len());
+    assert!(rewritten <= 3 * WRITTEN, "{rewritten} MiB rewritten");
+}
+
+#[test]
+fn a_member_of_a_family_is_purged_alone() {
+    let mut segments = [family(1, &[1500, 100, 100, 1500]), vec![megabytes(1)]].concat();
+    assert_eq!(choose_merge(&segments, true), None);
+    segments[1] = Shape { hidden: 1, overdue: true, ..segments[1] };
+    assert_eq!(choose_merge(&segments, true), Some(1..2));
+}
+
+#[test]
+fn a_family_that_has_lost_most_of_its_rows_is_merged_by_itself() {
+    assert_eq!(choose_merge(&family(1, &[400; 9]), false), Some(0..9));
+    assert_eq!(choose_merge(&family(1, &[400; 3]), false), Some(0..3));
+}
+
+#[test]
+fn tombstones_are_never_gathered_beyond_what_one_job_can_hold() {
+    let tombstones = Shape { tombstones: 1, tombstone_bytes: 3 << 30, ..megabytes(1536) };
+    assert_eq!(choose_merge(&[tombstones; 8], true), None);
+}
+
+#[test]
+fn folding_stops_while_merges_lag() {
+    assert!(may_fold(&[megabytes(5); MAX_UNMERGED_SEGMENTS - 1], LIMIT_BYTES));
+    assert!(!may_fold(&[megabytes(5); MAX_UNMERGED_SEGMENTS], LIMIT_BYTES));
+}

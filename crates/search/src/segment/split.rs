@@ -1,0 +1,218 @@
+//! Splits a merge that is too large for one indexer into *shares*, by region of the vector space.
+//!
+//! Each share is an ordinary merge of all the inputs, in which the other shares' rows are hidden
+//! too. Every live row is in exactly one share, so the outputs have no id in common, and together
+//! they are what the whole merge would have built. A query then finds most of them far away.
+//!
+//! Only the first share may keep tombstones. In a later one they would hide, in its siblings, the
+//! rows that were written after them.
+
+use std::ops::Range;
+
+use freshet_format::{ReadError, Reader, Round};
+use freshet_vector::{Parcel, divide};
+
+use super::live::LiveSegment;
+use super::{Segment, SegmentInfo};
+use crate::{Hidden, prorate};
+
+/// Beside its inputs and its output, a merge holds lists of this much for each row or tombstone,
+/// and of this much for each posting of the column that it is inverting.
+const LIST_BYTES_PER_ENTRY: u64 = 170;
+const LIST_BYTES_PER_POSTING: u64 = 64;
+
+/// Shares are planned to take this much of a job's memory on average, and this much more than the
+/// average at most. The slack lets a boundary go around a dense region.
+const MEAN_FILL_PERCENT: u64 = 80;
+const MAX_EXCESS_PERCENT: u64 = 15;
+/// A cluster is cut up if it is more than one part in this many of a share.
+const MIN_PARCELS_PER_SHARE: u64 = 16;
+/// Blocks at the edges of a share are read whole. If that makes one too large, the merge is divided
+/// again into more, at most this often.
+const MAX_ATTEMPTS: usize = 3;
+
+/// Into about how many shares a merge that needs `bytes` is split, if a job may have `job_bytes`.
+pub fn share_count(bytes: u64, job_bytes: u64) -> usize {
+    if bytes <= job_bytes {
+        return 1;
+    }
+    bytes.div_ceil((job_bytes / 100 * MEAN_FILL_PERCENT).max(1)) as usize
+}
+
+impl Segment {
+    /// About the most memory that it adds to a merge, if so many of its rows are `hidden`.
+    pub fn merge_bytes(&self, hidden: u32) -> u64 {
+        let rows = self.merge_bytes_for_rows(self.rows().saturating_sub(hidden));
+        self.info.index_offset + rows + self.merge_bytes_for_tombstones()
+    }
+
+    /// The part of that which is for its tombstones, and cannot be split.
+    pub fn merge_bytes_for_tombstones(&self) -> u64 {
+        let stored = self.tombstones().pages.iter().map(|page| u64::from(page.payload_bytes));
+        3 * stored.sum::<u64>() + u64::from(self.info.tombstones) * LIST_BYTES_PER_ENTRY
+    }
+
+    /// The memory for so many of its `rows`, apart from the blocks that they are read from.
+    fn merge_bytes_for_rows(&self, rows: u32) -> u64 {
+        let postings = self.directory.columns().map(|column| column.dictionary.end().posting);
+        let postings = u64::from(postings.fold(self.rows(), u32::max));
+        // A column's distinct keys are copied once more while it is written.
+        let keys = self.directory.columns().map(|column| {
+            column.dictionary.pages.iter().map(|page| u64::from(page.payload_bytes)).sum::<u64>()
+        });
+        let all = self.info.bytes + postings * LIST_BYTES_PER_POSTING + keys.max().unwrap_or(0);
+        let widened = self.vectors.as_ref().map_or(0, |index| index.widened_bytes());
+        prorate(all, rows, self.rows()) + u64::from(rows) * (LIST_BYTES_PER_ENTRY + widened as u64)
+    }
+}
+
+/// Consecutive rows of one input, some of which are live.
+struct Piece {
+    input: usize,
+    rows: Range<u32>,
+    /// Which of the centroids is theirs.
+    cluster: usize,
+    live_rows: u32,
+    memory_bytes: u64,
+}
+
+/// What one job merges.
+pub struct Share {
+    /// The inputs, each with the rows to leave out.
+    pub inputs: Vec<(SegmentInfo, Hidden)>,
+    /// About the most memory that it takes.
+    pub memory_bytes: u64,
+}
+
+/// A merge of adjacent segments, as one or more shares.
+pub struct Split {
+    inputs: Vec<LiveSegment>,
+    /// Each share's pieces, in stored order. Empty if the merge is not split.
+    shares: Vec<Vec<Piece>>,
+}
+
+impl Split {
+    pub(crate) fn whole(inputs: &[LiveSegment]) -> Self {
+        Self { inputs: inputs.to_vec(), shares: Vec::new() }
+    }
+
+    /// Divides it so that no share takes more than `job_bytes`, as far as rows can be divided.
+    pub fn within(&self, job_bytes: u64, seed: u64, reader: &Reader) -> Result<Self, ReadError> {
+        let (mut split, total) = (Self::whole(&self.inputs), self.whole_bytes());
+        let mut count = share_count(total, job_bytes);
+        if count == 1 {
+            return Ok(split);
+        }
+        let (mut round, mut clusters) = (Round::default(), Vec::new());
+        for (input, LiveSegment { segment, .. }) in self.inputs.iter().enumerate() {
+            let found = match &segment.vectors {
+                Some(index) => round.attempt(index.clusters(reader))?.unwrap_or_default(),
+                None => vec![(0..segment.rows(), Vec::new())],
+            };
+            clusters.extend(found.into_iter().map(|(rows, centroid)| (input, rows, centroid)));
+        }
+        round.finish()?;
+        for _ in 0..MAX_ATTEMPTS {
+            split.shares = self.divide(&clusters, count, seed);
+            if (0..split.count()).all(|number| split.memory_bytes(number) <= job_bytes) {
+                break;
+            }
+            count += count.div_ceil(8);
+        }
+        Ok(split)
+    }
+
+    /// How many shares there are: at least one.
+    pub fn count(&self) -> usize {
+        self.shares.len().max(1)
+    }
+
+    /// One of the shares.
+    pub fn share(&self, number: usize) -> Share {
+        let inputs = self.inputs.iter().enumerate().map(|(input, live)| {
+            let hidden = match self.shares.get(number) {
+                Some(pieces) => {
+                    let own = pieces.iter().filter(|piece| piece.input == input);
+                    live.hidden.and_outside(own.map(|it| it.rows.clone()), live.segment.rows())
+                }
+                None => live.hidden.clone(),
+            };
+            (live.segment.info().clone(), hidden)
+        });
+        Share { inputs: inputs.collect(), memory_bytes: self.memory_bytes(number) }
+    }
+
+    fn whole_bytes(&self) -> u64 {
+        self.inputs.iter().map(|live| live.segment.merge_bytes(live.hidden.count())).sum()
+    }
+
+    fn tombstone_bytes(&self) -> u64 {
+        self.inputs.iter().map(|live| live.segment.merge_bytes_for_tombstones()).sum()
+    }
+
+    /// About the most memory that one of the shares takes.
+    pub fn memory_bytes(&self, number: usize) -> u64 {
+        let Some(pieces) = self.shares.get(number) else { return self.whole_bytes() };
+        let mut bytes = if number == 0 { self.tombstone_bytes() } else { 0 };
+        for pieces in pieces.chunk_by(|left, right| left.input == right.input) {
+            let segment = &self.inputs[pieces[0].input].segment;
+            let blocks = pieces.iter().map(|it| segment.table().blocks_around(it.rows.clone()).1);
+            let mut blocks = Vec::from_iter(blocks);
+            crate::coalesce(&mut blocks);
+            bytes += blocks.iter().map(|range| range.end - range.start).sum::<u64>();
+            bytes += segment.merge_bytes_for_rows(pieces.iter().map(|it| it.live_rows).sum());
+        }
+        bytes
+    }
+
+    /// The pieces of each of up to `count` shares. Only the first share may have none.
+    fn divide(
+        &self,
+        clusters: &[(usize, Range<u32>, Vec<f32>)],
+        count: usize,
+        seed: u64,
+    ) -> Vec<Vec<Piece>> {
+        let largest_piece = (self.whole_bytes() / count as u64 / MIN_PARCELS_PER_SHARE).max(1);
+        let pieces = self.cut(clusters, largest_piece);
+        let parcel =
+            |it: &Piece| Parcel { centroid: &clusters[it.cluster].2, weight: it.memory_bytes };
+        let parcels = Vec::from_iter(pieces.iter().map(parcel));
+        let total = self.tombstone_bytes() + parcels.iter().map(|it| it.weight).sum::<u64>();
+        let mut capacities = vec![total / count as u64 * (100 + MAX_EXCESS_PERCENT) / 100; count];
+        capacities[0] = capacities[0].saturating_sub(self.tombstone_bytes());
+        let mut shares = Vec::from_iter((0..count).map(|_| Vec::new()));
+        for (piece, region) in pieces.into_iter().zip(divide(&parcels, &capacities, seed)) {
+            shares[region].push(piece);
+        }
+        let mut numbers = 0..;
+        shares.retain(|pieces| numbers.next() == Some(0) || !pieces.is_empty());
+        shares
+    }
+
+    /// Cuts `clusters` into pieces that take up to about `largest_bytes`.
+    fn cut(&self, clusters: &[(usize, Range<u32>, Vec<f32>)], largest_bytes: u64) -> Vec<Piece> {
+        const SAMPLE_ROWS: u32 = 1 << 16;
+        let sampled = |live: &LiveSegment| live.segment.merge_bytes_for_rows(SAMPLE_ROWS);
+        let sampled_bytes = Vec::from_iter(self.inputs.iter().map(sampled));
+        let mut pieces = Vec::new();
+        for (cluster, &(input, ref rows, _)) in clusters.iter().enumerate() {
+            let LiveSegment { segment, hidden } = &self.inputs[input];
+            let piece = |rows: Range<u32>| {
+                let live_rows = hidden.live_among(rows.clone());
+                let (around, bytes) = segment.table().blocks_around(rows.clone());
+                let read = prorate(bytes.end - bytes.start, rows.len() as u32, around.len() as u32);
+                let memory_bytes = 1 + read + prorate(sampled_bytes[input], live_rows, SAMPLE_ROWS);
+                Piece { input, rows, cluster, live_rows, memory_bytes }
+            };
+            if rows.is_empty() {
+                continue;
+            }
+            let cuts = piece(rows.clone()).memory_bytes.div_ceil(largest_bytes);
+            let step = (rows.len() as u64).div_ceil(cuts) as u32;
+            let starts = rows.clone().step_by(step as usize);
+            let cut = starts.map(|start| piece(start..rows.end.min(start.saturating_add(step))));
+            pieces.extend(cut.filter(|piece| piece.live_rows > 0));
+        }
+        pieces
+    }
+}
