@@ -157,6 +157,7 @@ impl Indexer {
                 let infos = Vec::from_iter(inputs.iter().map(|(info, _)| info.clone()));
                 let merge = move |reader: &Reader| {
                     freshet_search::merge(contents, &schema, &inputs, keep_tombstones, reader)
+                };
                 self.run_rounds(source, &infos, class.lane, memory, merge).await?
             }
         };

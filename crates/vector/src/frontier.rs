@@ -18,6 +18,7 @@ use std::ops::Range;
 use freshet_format::ReadError;
 
 use crate::evidence::Evidence;
+use crate::index::Directory;
 use crate::kernels::cosines::{self, Shells, Tail};
 use crate::ranking::least;
 use crate::target::Target;
@@ -105,7 +106,8 @@ impl Ranked {
             self.keys[entry as usize] = f32::INFINITY;
         }
         self.taken += entries.len();
-        entries.sort_unstable_by_key(|&entry| self.places[entry as usize]);
+        // Entries of one group are in order already, which this sort makes use of.
+        entries.sort_by_key(|&entry| self.places[entry as usize]);
     }
 }
 
@@ -140,7 +142,7 @@ impl Frontier {
         let (clusters, groups) = (directory.clusters(), &directory.groups);
         self.all_clusters += clusters as usize;
         if groups.count() == 0 {
-            return self.measure(targets, target, 0..clusters);
+            return self.measure(targets, target, &Vec::from_iter(0..clusters));
         }
         let first_group = self.centres.len();
         segment.measure(&Vec::from_iter(clusters..clusters + groups.count()), &mut self.centres)?;
@@ -150,12 +152,23 @@ impl Frontier {
         self.groups.distances.extend_from_slice(&self.centres[first_group..]);
         self.groups.inner_radii.extend_from_slice(&segment.index.group_radii.inner);
         self.groups.outer_radii.extend_from_slice(&segment.index.group_radii.outer);
-        let (new, mut nearest) = (self.groups.admit(), Vec::new());
+        let new = self.groups.admit();
         self.centres[new.clone()].copy_from_slice(&self.groups.distances[new.clone()]);
-        least(&self.groups.keys[new], FIRST_GROUPS, &mut nearest);
-        nearest.iter_mut().for_each(|entry| *entry += first_group as u32);
-        self.open(targets, &mut nearest)?;
+        self.open(targets, &mut self.first_groups(new))?;
         Ok(first..self.clusters.places.len())
+    }
+
+    /// Of the groups at `entries`, the nearest, and those whose rows reach furthest past the query.
+    /// A stray row may lie in a distant cluster, which is then unusually wide.
+    fn first_groups(&self, entries: Range<usize>) -> Vec<u32> {
+        let reach = |at: usize| self.outer_spreads[at] + self.groups.outer_radii[at];
+        let share = |at| Some(self.centres[at].sqrt() / reach(at)).filter(|share| *share <= 1.0);
+        let shares = Vec::from_iter(entries.clone().map(|at| share(at).unwrap_or(f32::INFINITY)));
+        let (mut nearest, mut widest) = (Vec::new(), Vec::new());
+        least(&self.centres[entries.clone()], FIRST_GROUPS, &mut nearest);
+        least(&shares, FIRST_GROUPS, &mut widest);
+        widest.retain(|group| !nearest.contains(group));
+        nearest.into_iter().chain(widest).map(|group| entries.start as u32 + group).collect()
     }
 
     pub fn place(&self, entry: u32) -> Place {
@@ -196,16 +209,17 @@ impl Frontier {
         Ok(())
     }
 
-    /// Sets `band` to those of the `count` nearest clusters at `entries` that remain and reach as
+    /// Sets `band` to those that remain of the `count` nearest clusters at `entries` that reach as
     /// far as the query, in stored order. Only such a cluster can hold the query's own vector.
     pub fn take_enclosing(&mut self, entries: Range<usize>, count: usize, band: &mut Vec<u32>) {
         let Ranked { distances, outer_radii, penalties, .. } = &self.clusters;
-        least(&distances[entries.clone()], count, band);
+        let keys = Vec::from_iter(entries.clone().map(|at| {
+            let is_enclosing = distances[at] <= (ENCLOSING_SLACK * outer_radii[at]).powi(2);
+            if is_enclosing { distances[at] } else { f32::INFINITY }
+        }));
+        least(&keys, count, band);
         band.iter_mut().for_each(|entry| *entry += entries.start as u32);
-        band.retain(|&entry| {
-            let at = entry as usize;
-            penalties[at] == 0.0 && distances[at].sqrt() <= ENCLOSING_SLACK * outer_radii[at]
-        });
+        band.retain(|&entry| penalties[entry as usize] == 0.0);
         self.clusters.take(band);
     }
 
@@ -273,11 +287,24 @@ impl Frontier {
     /// Measures the centroids of the groups at `entries`.
     fn open(&mut self, targets: &[Target<'_>], entries: &mut [u32]) -> Result<(), ReadError> {
         self.groups.take(entries);
-        for at in entries.iter().map(|&entry| entry as usize) {
-            let Place { target, number } = self.groups.places[at];
-            let members = targets[target as usize].index.directory.groups.clusters_of(number);
-            let new = self.measure(targets, target, members)?;
-            let nearest = self.clusters.distances[new].iter().copied().fold(f32::MAX, f32::min);
+        let members = |Place { target, number }| {
+            targets[target as usize].index.directory.groups.clusters_of(number)
+        };
+        let places =
+            Vec::from_iter(entries.iter().map(|&entry| self.groups.places[entry as usize]));
+        let (mut first, mut clusters) = (self.clusters.places.len(), Vec::new());
+        for of_one_target in places.chunk_by(|left, right| left.target == right.target) {
+            clusters.clear();
+            of_one_target.iter().for_each(|&place| clusters.extend(members(place)));
+            self.measure(targets, of_one_target[0].target, &clusters)?;
+        }
+        for (&entry, place) in entries.iter().zip(places) {
+            let (at, distances) =
+                (entry as usize, &self.clusters.distances[first..][..members(place).len()]);
+            first += distances.len();
+            // Distances are positive, so their bits order as they do, and are faster to compare.
+            let nearest =
+                f32::from_bits(distances.iter().map(|it| it.to_bits()).min().unwrap_or(0));
             let (inner, outer) = (self.inner_spreads[at], self.outer_spreads[at]);
             let cosine = cosines::needed(self.centres[at], inner, outer, nearest);
             // A group of one cluster has its centroid at its centre, and shows no direction.
@@ -287,20 +314,19 @@ impl Frontier {
         Ok(())
     }
 
-    /// Ranks some `clusters` of one of `targets`, and returns their entries.
+    /// Ranks some ascending `clusters` of one of `targets`, and returns their entries.
     fn measure(
         &mut self,
         targets: &[Target<'_>],
         target: u32,
-        clusters: Range<u32>,
+        clusters: &[u32],
     ) -> Result<Range<usize>, ReadError> {
         let (segment, ranked) = (&targets[target as usize], &mut self.clusters);
-        segment.measure(&Vec::from_iter(clusters.clone()), &mut ranked.distances)?;
-        let (directory, part) =
-            (&segment.index.directory, clusters.start as usize..clusters.end as usize);
-        ranked.places.extend(clusters.map(|number| Place { target, number }));
-        ranked.inner_radii.extend_from_slice(&directory.inner_radii[part.clone()]);
-        ranked.outer_radii.extend_from_slice(&directory.outer_radii[part]);
+        segment.measure(clusters, &mut ranked.distances)?;
+        let Directory { inner_radii, outer_radii, .. } = &segment.index.directory;
+        ranked.places.extend(clusters.iter().map(|&number| Place { target, number }));
+        ranked.inner_radii.extend(clusters.iter().map(|&number| inner_radii[number as usize]));
+        ranked.outer_radii.extend(clusters.iter().map(|&number| outer_radii[number as usize]));
         let new = ranked.admit();
         if let Some(limit) = self.limit {
             ranked.order(new.clone(), limit);

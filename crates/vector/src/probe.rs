@@ -24,8 +24,8 @@ const SMALL_SEGMENT_ROWS: u32 = 4096;
 /// A walk's first band has at least this many clusters, and about this many matches.
 const MIN_FIRST_CLUSTERS: usize = 16;
 const MIN_FIRST_MATCHES: usize = 64;
-/// In each of its segments, so many of the nearest clusters are added if the query lies in them.
-const ENCLOSING_CLUSTERS: usize = 3;
+/// In each large segment, so many of the nearest clusters are added if the query lies in them.
+const ENCLOSING_CLUSTERS: usize = 4;
 const MIN_BAND_CLUSTERS: usize = 4;
 /// A band adds between these shares to the clusters visited: more while the risk is far too high.
 const MIN_GROWTH: f32 = 0.15;
@@ -165,7 +165,7 @@ fn unvisited_share(walks: &[Walk]) -> f32 {
 #[derive(Default)]
 struct Walk {
     frontier: Frontier,
-    /// For each segment, the frontier's entries for its nearest clusters.
+    /// For each large segment, the frontier's entries for its nearest clusters.
     nearest: Vec<Range<usize>>,
     rows_per_cluster: usize,
     /// An estimate.
@@ -189,7 +189,8 @@ impl Walk {
             rows += target.index.directory.rows() as usize;
             matches += target.candidates.estimate() as f32;
             if round.is_complete() {
-                walk.nearest.extend(round.attempt(walk.frontier.add(targets, member))?);
+                let nearest = round.attempt(walk.frontier.add(targets, member))?;
+                walk.nearest.extend(nearest.filter(|_| target.index.directory.groups.count() > 0));
             } else {
                 target.want_centroids();
             }
@@ -216,11 +217,9 @@ impl Walk {
     ) -> Result<(), ReadError> {
         let clusters = (MIN_FIRST_MATCHES as f32 / self.matches_per_cluster) as usize;
         self.advance(targets, clusters.max(MIN_FIRST_CLUSTERS), scorer)?;
-        if self.nearest.len() > 1 {
-            for entries in std::mem::take(&mut self.nearest) {
-                self.frontier.take_enclosing(entries, ENCLOSING_CLUSTERS, &mut self.band);
-                self.visit_band(targets, scorer)?;
-            }
+        for entries in std::mem::take(&mut self.nearest) {
+            self.frontier.take_enclosing(entries, ENCLOSING_CLUSTERS, &mut self.band);
+            self.visit_band(targets, scorer)?;
         }
         Ok(())
     }

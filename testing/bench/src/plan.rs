@@ -2,6 +2,7 @@
 
 use crate::arguments::Arguments;
 use crate::check::ledger::Mix;
+use crate::data::filter::Filters;
 use crate::data::layout;
 use crate::load::{Popularity, Stream, Work};
 
@@ -138,7 +139,12 @@ impl Plan {
     }
 
     pub fn queries(&self, name: &'static str, rate: f64, popularity: Popularity) -> Stream {
-        Stream { name, rate, popularity, work: Work::Queries { top_k: self.top_k } }
+        Stream {
+            name,
+            rate,
+            popularity,
+            work: Work::Queries { top_k: self.top_k, filters: Filters::All },
+        }
     }
 
     pub fn other_writes(&self, popularity: Popularity) -> Stream {

@@ -2,6 +2,7 @@
 
 mod exactness;
 mod fixture;
+mod large;
 mod recall;
 mod storage;
 mod tail;

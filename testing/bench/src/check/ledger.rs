@@ -3,6 +3,9 @@
 //! A row never has two writes in flight, and is never written again after a write of unknown
 //! outcome. Its changes therefore have one order, and no answer needs a search for an explanation.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
@@ -64,8 +67,8 @@ struct Entry {
 #[derive(Serialize, Deserialize)]
 pub struct Ledger {
     loaded_rows: u32,
-    /// Each id's newest entry. It stays empty until the first write.
-    newest: Vec<Option<u32>>,
+    /// The newest entry of each id that has one. Loaded rows cost nothing until they are changed.
+    newest: BTreeMap<u32, u32>,
     entries: Vec<Entry>,
     /// When each batch was begun, and what became of it.
     batches: Vec<(Micros, Fate)>,
@@ -73,12 +76,19 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(loaded_rows: u32) -> Self {
-        Self { loaded_rows, newest: Vec::new(), entries: Vec::new(), batches: Vec::new() }
+        Self { loaded_rows, newest: BTreeMap::new(), entries: Vec::new(), batches: Vec::new() }
     }
 
     /// One more than the highest id ever used.
     pub fn id_limit(&self) -> u32 {
-        self.loaded_rows.max(self.newest.len() as u32)
+        self.loaded_rows.max(self.newest.last_key_value().map_or(0, |(id, _)| id + 1))
+    }
+
+    /// Those of `ids` that are as they were loaded, and those that have been written since.
+    pub fn loaded_and_written(&self, ids: Range<u32>) -> (Vec<u32>, Vec<u32>) {
+        let written = Vec::from_iter(self.newest.range(ids.clone()).map(|(&id, _)| id));
+        let loaded = ids.filter(|id| *id < self.loaded_rows && written.binary_search(id).is_err());
+        (loaded.collect(), written)
     }
 
     /// Chooses a batch of `rows` random changes. Call it before sending anything.
@@ -149,7 +159,7 @@ impl Ledger {
 
     fn history(&self, id: u32) -> impl Iterator<Item = &Entry> {
         let entry = |index: Option<u32>| index.map(|index| &self.entries[index as usize]);
-        let newest = self.newest.get(id as usize).copied().flatten();
+        let newest = self.newest.get(&id).copied();
         std::iter::successors(entry(newest), move |newer| entry(newer.previous))
     }
 
@@ -172,8 +182,7 @@ impl Ledger {
     fn add(&mut self, batch: &mut Batch, id: u32, deletes: bool) {
         let version = self.history(id).next().map_or(1, |entry| entry.change.version + 1);
         let change = Change { id, version, deletes };
-        self.newest.resize(self.id_limit().max(id + 1) as usize, None);
-        let previous = self.newest[id as usize].replace(self.entries.len() as u32);
+        let previous = self.newest.insert(id, self.entries.len() as u32);
         self.entries.push(Entry { change, batch: batch.number, previous });
         batch.changes.push(change);
     }

@@ -10,7 +10,7 @@ use crate::data::metric::Metric;
 use crate::data::{Dataset, RowKey};
 
 /// The ids that one task scans for all the samples, computing each row once.
-const IDS_PER_TASK: u32 = 8_192;
+const IDS_PER_TASK: u32 = 1_024;
 
 /// The recall of each answer, all from one namespace, or `None` where no row could be judged.
 pub fn recalls(
@@ -24,7 +24,16 @@ pub fn recalls(
     let found: Vec<Vec<f32>> = answers.iter().map(|answer| scan.found(answer)).collect();
     let missed = (0..ledger.id_limit().div_ceil(IDS_PER_TASK))
         .into_par_iter()
-        .map(|task| scan.missed(task * IDS_PER_TASK, &found))
+        .fold(
+            || vec![Vec::new(); answers.len()],
+            |mut missed, task| {
+                let first = task * IDS_PER_TASK;
+                let (loaded, written) = ledger.loaded_and_written(first..first + IDS_PER_TASK);
+                scan.miss_loaded(&loaded, &found, &mut missed);
+                scan.miss_written(&written, &found, &mut missed);
+                missed
+            },
+        )
         .reduce(
             || vec![Vec::new(); answers.len()],
             |mut all, more| {
@@ -68,13 +77,30 @@ impl Scan<'_> {
         distances
     }
 
-    /// For each answer, the distances of the rows it lacks that are nearer than its farthest.
-    fn missed(&self, first_id: u32, found: &[Vec<f32>]) -> Vec<Vec<f32>> {
-        let mut missed = vec![Vec::new(); self.answers.len()];
+    /// Adds to each answer's `missed` the distances of the rows that it lacks and that are nearer
+    /// than its farthest, among `ids`, which every query saw as they were loaded.
+    fn miss_loaded(&self, ids: &[u32], found: &[Vec<f32>], missed: &mut [Vec<f32>]) {
+        let row = |&id: &u32| {
+            let (key, mut vector) =
+                (RowKey { namespace: self.namespace, id, version: 0 }, Vec::new());
+            self.data.vector(key, &mut vector);
+            (id, self.data.attributes(key), vector)
+        };
+        let rows = Vec::from_iter(ids.iter().map(row));
+        for ((answer, found), missed) in self.answers.iter().zip(found).zip(missed) {
+            let matches = rows.iter().filter(|(id, row, _)| answer.query.filter.matches(*id, row));
+            for (id, _, vector) in matches {
+                missed.extend(self.missed_distance(answer, found, *id, vector));
+            }
+        }
+    }
+
+    /// The same for `ids` that have been written, so that each query may have seen another version.
+    fn miss_written(&self, ids: &[u32], found: &[Vec<f32>], missed: &mut [Vec<f32>]) {
         let mut vector = Vec::new();
-        for id in first_id..self.ledger.id_limit().min(first_id + IDS_PER_TASK) {
+        for &id in ids {
             let mut computed = None;
-            for ((answer, found), missed) in self.answers.iter().zip(found).zip(&mut missed) {
+            for ((answer, found), missed) in self.answers.iter().zip(found).zip(&mut *missed) {
                 let Some(Some(version)) = self.ledger.certain_state(id, answer.window) else {
                     continue;
                 };
@@ -87,13 +113,21 @@ impl Scan<'_> {
                     }
                 };
                 if answer.query.filter.matches(id, &attributes) {
-                    let distance = self.metric.distance(&answer.query.vector, &vector);
-                    if found.last().is_some_and(|last| distance < *last) && !answer.has(id) {
-                        missed.push(distance);
-                    }
+                    missed.extend(self.missed_distance(answer, found, id, &vector));
                 }
             }
         }
-        missed
+    }
+
+    /// The distance of a matching row, if the answer should have had it.
+    fn missed_distance(
+        &self,
+        answer: &Answered,
+        found: &[f32],
+        id: u32,
+        vector: &[f32],
+    ) -> Option<f32> {
+        let distance = self.metric.distance(&answer.query.vector, vector);
+        (distance < *found.last()? && !answer.has(id)).then_some(distance)
     }
 }

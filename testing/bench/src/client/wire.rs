@@ -64,8 +64,11 @@ impl Wire {
     pub fn write(&self, data: &Dataset, namespace: usize, changes: &[Change]) -> Vec<u8> {
         let mut body = Vec::with_capacity(changes.len() * (OVERHEAD_BYTES + 6 * data.dimensions()));
         put(&mut body, format_args!(r#"{{"distance_metric":"{}""#, self.metric.wire_name()));
-        if data.has_text() {
-            body.extend_from_slice(br#","schema":{"text":{"type":"string","filterable":false}}"#);
+        let text = data.has_text().then(|| r#""text":{"type":"string","filterable":false}"#.into());
+        let narrow = || format!(r#""vector":{{"type":"[{}]f16","ann":true}}"#, data.dimensions());
+        let declared = Vec::from_iter(text.into_iter().chain(data.is_narrow().then(narrow)));
+        if !declared.is_empty() {
+            put(&mut body, format_args!(r#","schema":{{{}}}"#, declared.join(",")));
         }
         let mut vector = Vec::new();
         let mut opening = r#","upsert_rows":["#;
@@ -94,6 +97,11 @@ impl Wire {
 
     pub fn metadata(&self, namespace: usize) -> Vec<u8> {
         self.request("GET /v2", namespace, "/metadata", &[])
+    }
+
+    pub fn metrics(&self) -> Vec<u8> {
+        let authorization = format!("Authorization: Bearer {}", self.api_key);
+        format!("GET /metrics HTTP/1.1\r\nHost: freshet\r\n{authorization}\r\n\r\n").into_bytes()
     }
 
     /// Asks the server to measure its own recall at 10, with so many stored rows as queries.

@@ -38,6 +38,28 @@ pub const CLASSES: [Class; 17] = [
     Class { name: "away-1%", draw: |with| with.away(2) },
 ];
 
+/// Some of the [`CLASSES`].
+#[derive(Clone, Copy, Debug)]
+pub enum Filters {
+    All,
+    /// Those that match some of the rows around the query.
+    Near,
+    /// The `away` classes, which match none of them.
+    Away,
+}
+
+impl Filters {
+    pub fn classes(self) -> Range<u8> {
+        let (first_away, end) =
+            ((CLASSES.len() - FAR_TOPIC_COUNTS.len()) as u8, CLASSES.len() as u8);
+        match self {
+            Self::All => 0..end,
+            Self::Near => 0..first_away,
+            Self::Away => first_away..end,
+        }
+    }
+}
+
 /// How many of the topics farthest from the query each of the `away` classes keeps.
 const FAR_TOPIC_COUNTS: [usize; 3] = [TOPICS / 2, TOPICS / 10, 3];
 

@@ -15,6 +15,9 @@ mod text;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use half::f16;
+use half::slice::HalfFloatSliceExt;
+use half::vec::HalfFloatVecExt;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
@@ -53,6 +56,8 @@ pub enum Source {
     Copied { originals: Box<Source>, copies: Copies },
     /// Another source, each of whose rows also has about a kilobyte of text.
     WithText(Box<Source>),
+    /// Another source, whose rows are rounded to `f16` and stored so.
+    Narrow(Box<Source>),
 }
 
 impl Source {
@@ -67,7 +72,7 @@ impl Source {
     fn originals(&self) -> &Self {
         match self {
             Self::Copied { originals, .. } => originals,
-            Self::WithText(source) => source.originals(),
+            Self::WithText(source) | Self::Narrow(source) => source.originals(),
             source => source,
         }
     }
@@ -107,9 +112,9 @@ impl Vectors {
                     [(); 2].map(|()| normals(dimensions, (dimensions as f32).powf(-0.5), rng));
                 Self::Shaped(Shaped { shape, topics: Topics::new(dimensions, rng), offsets })
             }
-            Source::Copied { ref originals, .. } | Source::WithText(ref originals) => {
-                Self::new(originals, rng)?
-            }
+            Source::Copied { ref originals, .. }
+            | Source::WithText(ref originals)
+            | Source::Narrow(ref originals) => Self::new(originals, rng)?,
         })
     }
 }
@@ -119,6 +124,7 @@ pub struct Dataset {
     seed: u64,
     vectors: Vectors,
     copies: Option<Copies>,
+    is_narrow: bool,
     /// The rows each namespace is loaded with: ids from 0, at version 0.
     sizes: Vec<u32>,
     noise: Noise,
@@ -129,6 +135,9 @@ pub struct Dataset {
 impl Dataset {
     pub fn new(source: &Source, sizes: Vec<u32>, seed: u64) -> Result<Self> {
         let mut rng = SmallRng::seed_from_u64(seed);
+        if let Source::Narrow(source) = source {
+            return Ok(Self { is_narrow: true, ..Self::new(source, sizes, seed)? });
+        }
         if let Source::WithText(source) = source {
             let vocabulary = Some(Vocabulary::new(&mut rng));
             return Ok(Self { vocabulary, ..Self::new(source, sizes, seed)? });
@@ -146,7 +155,16 @@ impl Dataset {
             Vectors::File(file) => file.centres().to_vec(),
         });
         let noise = Noise::new(&mut rng);
-        Ok(Self { seed, vectors, copies, sizes, noise, far_topics, vocabulary: None })
+        Ok(Self {
+            seed,
+            vectors,
+            copies,
+            sizes,
+            noise,
+            far_topics,
+            vocabulary: None,
+            is_narrow: false,
+        })
     }
 
     pub fn dimensions(&self) -> usize {
@@ -161,6 +179,11 @@ impl Dataset {
 
     pub fn sizes(&self) -> &[u32] {
         &self.sizes
+    }
+
+    /// Whether every coordinate is an `f16`.
+    pub fn is_narrow(&self) -> bool {
+        self.is_narrow
     }
 
     pub fn copies(&self) -> Option<Copies> {
@@ -199,6 +222,13 @@ impl Dataset {
 
     /// Replaces `vector` with the row's.
     pub fn vector(&self, key: RowKey, vector: &mut Vec<f32>) {
+        self.wide_vector(key, vector);
+        if self.is_narrow {
+            Vec::<f16>::from_f32_slice(vector).convert_to_f32_slice(vector);
+        }
+    }
+
+    fn wide_vector(&self, key: RowKey, vector: &mut Vec<f32>) {
         let Some((id, copies)) = self.original(key).zip(self.copies) else {
             return self.own_vector(key, vector);
         };

@@ -120,6 +120,16 @@ impl Bulk {
         reply["avg_recall"].as_f64().context("the reply has no `avg_recall`")
     }
 
+    /// The sum of a metric's series on one of the nodes.
+    pub async fn metric(&self, name: &str) -> Result<f64> {
+        let text = String::from_utf8(self.insist(&self.target.wire.metrics()).await?)?;
+        let values = text.lines().filter_map(|line| {
+            let rest = line.strip_prefix(name).filter(|rest| rest.starts_with([' ', '{']))?;
+            rest.rsplit(' ').next()?.parse::<f64>().ok()
+        });
+        Ok(values.sum())
+    }
+
     fn batch_rows(&self) -> usize {
         BATCH_ELEMENTS.div_ceil(self.target.data.dimensions())
     }

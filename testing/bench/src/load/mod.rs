@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 
 use crate::check::ledger::Mix;
 use crate::clock::{self, Micros};
+use crate::data::filter::Filters;
 use crate::target::Target;
 use observations::Observations;
 pub use popularity::Popularity;
@@ -42,7 +43,7 @@ pub struct Stream {
 #[derive(Clone, Copy)]
 pub enum Work {
     /// Each with a filter from a class chosen evenly.
-    Queries { top_k: usize },
+    Queries { top_k: usize, filters: Filters },
     /// Batch sizes are uniform from one row to twice the mean.
     Writes { mean_rows: f64, mix: Mix },
 }
@@ -136,7 +137,7 @@ impl Drop for Running {
 
 fn default_threads(streams: &[Stream], target: &Target) -> usize {
     let cost = |stream: &Stream| match stream.work {
-        Work::Queries { top_k } => stream.rate * (top_k as f64 / 20.0).max(1.0),
+        Work::Queries { top_k, .. } => stream.rate * (top_k as f64 / 20.0).max(1.0),
         Work::Writes { mean_rows, .. } => stream.rate * (mean_rows / 10.0).max(1.0),
     };
     let width = (target.data.dimensions() as f64 / 256.0).max(1.0);

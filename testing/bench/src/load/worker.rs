@@ -22,7 +22,7 @@ use crate::client::http::{Failure, Pool};
 use crate::client::wire::parse_hits;
 use crate::clock::{self, MILLISECOND, Micros, SECOND};
 use crate::data::RowKey;
-use crate::data::filter::{CLASSES, Filter};
+use crate::data::filter::{CLASSES, Filter, Filters};
 
 /// A request not answered this long after it was sent is abandoned. Were it counted from the time it
 /// was due, a queue in the generator would send only requests about to expire, and never clear.
@@ -40,6 +40,9 @@ const PROBE_TOP_K: usize = 10;
 const SURELY_UNINDEXED: Micros = 400 * MILLISECOND;
 /// Answers kept for measuring recall, in each stratum.
 const SAMPLE_SIZE: usize = 200;
+/// Each sample is compared with every row, so a large namespace gets fewer, down to the least.
+const MAX_SAMPLES_TIMES_ROWS: usize = 2_000_000_000;
+const MIN_SAMPLE_SIZE: usize = 40;
 /// A description of a miss quotes this much of the reply.
 const QUOTED_BYTES: usize = 160;
 
@@ -116,14 +119,16 @@ impl Worker {
 
     async fn serve(self: Arc<Self>, mut arrival: Arrival) {
         match self.shared.streams[arrival.stream].work {
-            Work::Queries { top_k } => self.scheduled_query(&mut arrival, top_k).await,
+            Work::Queries { top_k, filters } => {
+                self.scheduled_query(&mut arrival, top_k, filters).await
+            }
             Work::Writes { mean_rows, mix } => self.write(&mut arrival, mean_rows, mix).await,
         }
     }
 
-    async fn scheduled_query(&self, arrival: &mut Arrival, top_k: usize) {
+    async fn scheduled_query(&self, arrival: &mut Arrival, top_k: usize, filters: Filters) {
         let (data, namespace) = (&self.shared.target.data, arrival.namespace);
-        let class = arrival.rng.random_range(0..CLASSES.len() as u8);
+        let class = arrival.rng.random_range(filters.classes());
         let (vector, topic) = data.query(namespace, &mut arrival.rng);
         let filter = CLASSES[usize::from(class)].draw(data, namespace, topic, &mut arrival.rng);
         let query = Query { namespace, vector, filter, top_k };
@@ -131,7 +136,8 @@ impl Worker {
         if let Some(answer) = answer.filter(|_| arrival.due >= self.shared.measured_from) {
             let mut observations = self.observations.lock();
             let sample = observations.samples.entry(Stratum { class, is_hot: namespace == 0 });
-            let size = SAMPLE_SIZE.div_ceil(self.shared.threads);
+            let affordable = MAX_SAMPLES_TIMES_ROWS / data.sizes()[namespace].max(1) as usize;
+            let size = affordable.clamp(MIN_SAMPLE_SIZE, SAMPLE_SIZE).div_ceil(self.shared.threads);
             sample.or_default().offer(answer, size, &mut arrival.rng);
         }
     }

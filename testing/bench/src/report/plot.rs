@@ -99,6 +99,10 @@ fn draw(directory: &Path, name: &str, chart: &Chart) -> Result<()> {
     let file = name.replace(|character: char| !character.is_ascii_alphanumeric(), "-");
     let path = directory.join(format!("{file}.svg"));
     let width = lines.iter().flat_map(|line| &line.points).map(|point| point.0).fold(1.0, f64::max);
+    let left =
+        lines.iter().flat_map(|line| &line.points).map(|point| point.0).fold(width, f64::min);
+    // Lines that all lie in the right half would be cramped by an axis that starts at zero.
+    let left = if left > width / 2.0 && left < width { left } else { 0.0 };
     let canvas = SVGBackend::new(&path, SIZE).into_drawing_area();
     canvas.fill(&WHITE)?;
     let mut chart = ChartBuilder::on(&canvas)
@@ -106,7 +110,7 @@ fn draw(directory: &Path, name: &str, chart: &Chart) -> Result<()> {
         .margin(16)
         .x_label_area_size(40)
         .y_label_area_size(60)
-        .build_cartesian_2d(0.0..width, (heights.start..1.5 * heights.end).log_scale())?;
+        .build_cartesian_2d(left..width, (heights.start..1.5 * heights.end).log_scale())?;
     chart
         .configure_mesh()
         .max_light_lines(0)

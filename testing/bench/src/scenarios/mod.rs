@@ -6,6 +6,7 @@ mod churn;
 mod cold;
 mod faults;
 mod ingestion;
+mod large;
 mod limits;
 mod recall;
 mod skew;
@@ -65,7 +66,7 @@ pub enum Scenario {
     Outage,
     /// 60,000 namespaces, of which a shifting 3,000 are active.
     ManyNamespaces,
-    /// One namespace of ten million rows.
+    /// One node with a namespace of 1, 10 and then 100 million rows, queried during ingestion.
     LargeNamespace,
     /// 64 nodes, of which a quarter are killed at once.
     ManyNodes,
@@ -98,18 +99,17 @@ impl Scenario {
             Self::Skew => skew::plan(),
             Self::Outage => Plan { seconds: 50.0, ..headline },
             Self::ManyNamespaces => cold::many_namespaces_plan(),
-            Self::LargeNamespace => Plan { query_rate: 500.0, ..Plan::one_namespace(10_000_000) },
+            Self::LargeNamespace => large::plan(),
             Self::ManyNodes => faults::many_nodes_plan(),
         }
     }
 
     pub async fn play(self, session: &mut Session) -> Result<()> {
         match self {
-            Self::Headline
-            | Self::Headline768
-            | Self::Hot768
-            | Self::Writes
-            | Self::LargeNamespace => ingestion::steady(session).await,
+            Self::Headline | Self::Headline768 | Self::Hot768 | Self::Writes => {
+                ingestion::steady(session).await
+            }
+            Self::LargeNamespace => large::growth(session).await,
             Self::BeyondMemory => caches::beyond_memory::play(session).await,
             Self::Turnover => caches::turnover::play(session).await,
             Self::SmallDisk => caches::small_disk::play(session).await,

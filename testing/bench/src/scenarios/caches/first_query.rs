@@ -16,6 +16,7 @@ use super::stage::{Stage, await_steady};
 use super::{DISK_SHARE, MEMORY_SHARE, MIX, traffic};
 use crate::check::Answered;
 use crate::check::recall::recalls;
+use crate::data::filter::Filters;
 use crate::load::{Popularity, Stream, Work};
 use crate::plan::Plan;
 use crate::report::tally::Tally;
@@ -76,7 +77,7 @@ pub async fn play(session: &mut Session) -> Result<()> {
     let (plan, query_rounds) = (session.plan, session.arguments.load.rounds);
     let write = Work::Writes { mean_rows: plan.rows_per_batch, mix: MIX };
     let kinds = [
-        ("query", Work::Queries { top_k: plan.top_k }, query_rounds),
+        ("query", Work::Queries { top_k: plan.top_k, filters: Filters::All }, query_rounds),
         ("write", write, query_rounds.div_ceil(QUERY_ROUNDS_PER_WRITE_ROUND)),
     ];
     // Writes come last because they leave new segments behind, but first in the summary.

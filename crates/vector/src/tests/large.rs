@@ -1,0 +1,64 @@
+//! Segments that are large enough to have groups, and so share one walk.
+
+use freshet_format::Reader;
+use freshet_model::Metric;
+
+use super::fixture::*;
+
+/// A few more than it takes to have groups.
+const ROWS: usize = 170_000;
+const DIMENSIONS: usize = 32;
+
+fn two_segments(vectors: Vec<Vec<f32>>) -> Fixture {
+    let fixture =
+        Fixture::new(attribute(DIMENSIONS, Metric::EuclideanSquared), vectors, &[ROWS; 2]);
+    assert!(fixture.segments.iter().all(|(index, _)| index.directory.groups.count() > 0));
+    fixture
+}
+
+#[test]
+fn recall_holds_across_large_segments() {
+    const QUERIES: usize = 30;
+    let fixture = two_segments(topics(2 * ROWS, DIMENSIONS, 3));
+    let filters: [&dyn Fn(usize) -> bool; 3] =
+        [&|_| true, &|at| at % 100 == 0, &|at| at >= ROWS || at % 50 == 0];
+    let mut recalls = [0.0; 3];
+    for query in topics(QUERIES, DIMENSIONS, 4) {
+        let distances = fixture.distances(&query);
+        for (recall, filter) in recalls.iter_mut().zip(filters) {
+            *recall += fixture.recall((&query, &distances), 10, false, filter) / QUERIES as f64;
+        }
+    }
+    assert!(recalls.iter().all(|recall| *recall >= 0.92), "{recalls:.3?}");
+}
+
+#[test]
+fn a_stray_row_is_found_by_its_own_vector_though_another_segment_is_full_of_its_neighbours() {
+    let mut vectors = topics(ROWS, DIMENSIONS, 3);
+    let is_stray = |row: &usize| row.is_multiple_of(1000);
+    for (row, mut vector) in topics(ROWS, DIMENSIONS, 5).into_iter().enumerate() {
+        if !is_stray(&row) {
+            vector.iter_mut().for_each(|value| *value += 15.0);
+        }
+        vectors.push(vector);
+    }
+    let fixture = two_segments(vectors);
+    for position in (0..ROWS).filter(is_stray).map(|row| ROWS + row) {
+        let found = fixture.search(&fixture.vectors[position], 1, false, &|_| true).unwrap();
+        assert_eq!(found.rows[0].0, position);
+    }
+}
+
+#[test]
+fn centroids_can_be_compared_across_segments() {
+    let mut vectors = noise(2000, DIMENSIONS, 3);
+    vectors[1000..].iter_mut().for_each(|vector| vector[0] += 100.0);
+    let fixture =
+        Fixture::new(attribute(DIMENSIONS, Metric::EuclideanSquared), vectors, &[1000; 2]);
+    let reader = Reader::new(fixture.blocks.clone());
+    let [near, far] = [0, 1].map(|at| fixture.segments[at].0.clusters(&reader).unwrap());
+    for ((_, near), (_, far)) in near.iter().zip(&far) {
+        let apart = distance(Metric::EuclideanSquared, near, far).sqrt();
+        assert!((95.0..105.0).contains(&apart), "{apart}");
+    }
+}
