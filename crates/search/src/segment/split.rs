@@ -27,6 +27,9 @@ const MEAN_FILL_PERCENT: u64 = 80;
 const MAX_EXCESS_PERCENT: u64 = 15;
 /// A cluster is cut up if it is more than one part in this many of a share.
 const MIN_PARCELS_PER_SHARE: u64 = 16;
+/// A block is read whole, and its rows are copied, so shares that are smaller than this many of the
+/// largest would only be more numerous. One huge row must not turn a small merge into hundreds of jobs.
+const MIN_BLOCKS_PER_SHARE: u64 = 4;
 /// Blocks at the edges of a share are read whole. If that makes one too large, the merge is divided
 /// again into more, at most this often.
 const MAX_ATTEMPTS: usize = 3;
@@ -99,6 +102,9 @@ impl Split {
     /// Divides it so that no share takes more than `job_bytes`, as far as rows can be divided.
     pub fn within(&self, job_bytes: u64, seed: u64, reader: &Reader) -> Result<Self, ReadError> {
         let (mut split, total) = (Self::whole(&self.inputs), self.whole_bytes());
+        let blocks = self.inputs.iter().flat_map(|live| live.segment.table().blocks());
+        let largest_block = blocks.map(|block| u64::from(block.payload_bytes)).max().unwrap_or(0);
+        let job_bytes = job_bytes.max(MIN_BLOCKS_PER_SHARE * largest_block);
         let mut count = share_count(total, job_bytes);
         if count == 1 {
             return Ok(split);

@@ -6,6 +6,7 @@ mod damage;
 mod generate;
 mod operations;
 mod oracle;
+mod splitting;
 mod stored_format;
 mod table;
 mod together;

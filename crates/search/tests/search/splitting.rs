@@ -1,0 +1,75 @@
+//! Merges that are split into shares. The random histories check that they change no answer.
+
+use freshet_model::{AttributeId, Document, Id, Scalar, ScalarType, Schema, Value, Vector};
+
+use crate::generate::{attribute, vector_attribute};
+use crate::table::Table;
+
+fn table() -> Table {
+    let attributes = vec![attribute(ScalarType::String, false, false)];
+    Table::new(Schema::new(ScalarType::Uint, Some(vector_attribute(1)), attributes))
+}
+
+fn id(number: u64) -> Id {
+    Id(Scalar::Uint(number))
+}
+
+/// Rows lie in four places that are far apart, in turn.
+fn document(number: u64, text_bytes: usize) -> Document {
+    let text = Value::Scalar(Scalar::String("x".repeat(text_bytes).into()));
+    let position = (number % 4 * 1000) as f32 + number as f32 / 1e4;
+    let (vector, attributes) = (Some(Vector([position].into())), vec![(AttributeId(0), text)]);
+    Document { id: id(number), vector, attributes }
+}
+
+fn four_segments() -> Table {
+    let mut table = table();
+    for first in (0..40_000).step_by(10_000) {
+        table.write((first..first + 10_000).map(|number| document(number, 1000)).collect(), vec![]);
+        table.fold_all();
+    }
+    table
+}
+
+#[test]
+fn each_share_fits_its_job_and_reads_little_but_its_own_rows() {
+    let table = four_segments();
+    let whole = table.snapshot.merge_of(0..4);
+    let job_bytes = whole.memory_bytes(0) / 3;
+    let split = table.objects.read(|reader| whole.within(job_bytes, 1, reader));
+    let row_bytes: u64 = table.snapshot.segments().map(|(it, _)| it.info().index_offset).sum();
+    assert_eq!(split.count(), 4);
+    for share in (0..4).map(|number| split.share(number)) {
+        assert!(share.memory_bytes <= job_bytes);
+        let object = freshet_format::ObjectId(99);
+        let merge = |it: &_| freshet_search::merge(object, &table.schema, &share.inputs, false, it);
+        let (_, fetches) = table.objects.try_read_from(Default::default(), merge).unwrap();
+        assert!((fetches.bytes as u64) < row_bytes / 2, "{} of {row_bytes}", fetches.bytes);
+    }
+}
+
+#[test]
+fn one_huge_row_does_not_multiply_the_shares() {
+    let mut table = table();
+    let size = |number| if number == 7 { 1 << 20 } else { 1 };
+    table.write((0..200).map(|number| document(number, size(number))).collect(), vec![]);
+    table.fold_all();
+    let whole = table.snapshot.merge_of(0..1);
+    assert_eq!(table.objects.read(|reader| whole.within(16 << 10, 1, reader)).count(), 1);
+}
+
+#[test]
+fn a_tombstone_hides_older_segments_but_no_sibling() {
+    let mut table = four_segments();
+    table.write(vec![], (0..100).map(id).collect());
+    table.fold_all();
+    table.write((0..50).map(|number| document(number, 1)).collect(), vec![]);
+    table.fold_all();
+    let merged = table.build_split_merge(1..6, 3);
+    table.publish_merge(merged);
+    assert!(table.segment_count() > 3);
+    table.reopen();
+    let ids = Vec::from_iter((0..100).map(id));
+    let found = table.objects.read(|reader| table.snapshot.documents(&ids, reader));
+    assert_eq!(found, Vec::from_iter((0..100).map(|it| (it < 50).then(|| document(it, 1)))));
+}
