@@ -154,21 +154,21 @@ impl Frontier {
         self.groups.outer_radii.extend_from_slice(&segment.index.group_radii.outer);
         let new = self.groups.admit();
         self.centres[new.clone()].copy_from_slice(&self.groups.distances[new.clone()]);
-        self.open(targets, &mut self.first_groups(new))?;
+        self.open(targets, &mut self.first_groups(new, &segment.index.group_radii.stray))?;
         Ok(first..self.clusters.places.len())
     }
 
-    /// Of the groups at `entries`, the nearest, and those whose rows reach furthest past the query.
-    /// A stray row may lie in a distant cluster, which is then unusually wide.
-    fn first_groups(&self, entries: Range<usize>) -> Vec<u32> {
-        let reach = |at: usize| self.outer_spreads[at] + self.groups.outer_radii[at];
-        let share = |at| Some(self.centres[at].sqrt() / reach(at)).filter(|share| *share <= 1.0);
-        let shares = Vec::from_iter(entries.clone().map(|at| share(at).unwrap_or(f32::INFINITY)));
-        let (mut nearest, mut widest) = (Vec::new(), Vec::new());
-        least(&self.centres[entries.clone()], FIRST_GROUPS, &mut nearest);
-        least(&shares, FIRST_GROUPS, &mut widest);
-        widest.retain(|group| !nearest.contains(group));
-        nearest.into_iter().chain(widest).map(|group| entries.start as u32 + group).collect()
+    /// Of one segment's groups, the nearest, and those whose strays reach as far as the query.
+    fn first_groups(&self, entries: Range<usize>, stray_radii: &[f32]) -> Vec<u32> {
+        let mut groups = Vec::new();
+        least(&self.centres[entries.clone()], FIRST_GROUPS, &mut groups);
+        for ((at, &radius), group) in entries.clone().zip(stray_radii).zip(0..) {
+            let reach = self.outer_spreads[at] + ENCLOSING_SLACK * radius;
+            groups.extend((radius > 0.0 && self.centres[at] <= reach * reach).then_some(group));
+        }
+        groups.sort_unstable();
+        groups.dedup();
+        groups.into_iter().map(|group| entries.start as u32 + group).collect()
     }
 
     pub fn place(&self, entry: u32) -> Place {
@@ -211,11 +211,18 @@ impl Frontier {
 
     /// Sets `band` to those that remain of the `count` nearest clusters at `entries` that reach as
     /// far as the query, in stored order. Only such a cluster can hold the query's own vector.
-    pub fn take_enclosing(&mut self, entries: Range<usize>, count: usize, band: &mut Vec<u32>) {
-        let Ranked { distances, outer_radii, penalties, .. } = &self.clusters;
+    /// `reach` is given a cluster's inner and outer radius.
+    pub fn take_enclosing(
+        &mut self,
+        entries: Range<usize>,
+        reach: impl Fn(f32, f32) -> f32,
+        count: usize,
+        band: &mut Vec<u32>,
+    ) {
+        let Ranked { distances, inner_radii, outer_radii, penalties, .. } = &self.clusters;
         let keys = Vec::from_iter(entries.clone().map(|at| {
-            let is_enclosing = distances[at] <= (ENCLOSING_SLACK * outer_radii[at]).powi(2);
-            if is_enclosing { distances[at] } else { f32::INFINITY }
+            let reach = ENCLOSING_SLACK * reach(inner_radii[at], outer_radii[at]);
+            if distances[at] <= reach * reach { distances[at] } else { f32::INFINITY }
         }));
         least(&keys, count, band);
         band.iter_mut().for_each(|entry| *entry += entries.start as u32);

@@ -29,10 +29,20 @@ pub struct Groups {
     pub outer_spreads: Vec<f32>,
 }
 
-/// For each group, the least inner radius and the greatest outer radius of its clusters.
+/// A cluster whose outer radius is over this many times its inner one holds *strays*: rows that are
+/// far from every centroid, and that a search would not look for there.
+const STRAY_RATIO: f32 = 2.0;
+
+/// How far from its centroid a cluster with these radii has strays, or zero if it has none.
+pub fn stray_radius(inner: f32, outer: f32) -> f32 {
+    if outer > STRAY_RATIO * inner { outer } else { 0.0 }
+}
+
+/// For each group, the least inner radius of its clusters, and the greatest outer and stray radii.
 pub struct GroupRadii {
     pub inner: Vec<f32>,
     pub outer: Vec<f32>,
+    pub stray: Vec<f32>,
 }
 
 impl Groups {
@@ -83,7 +93,14 @@ impl Groups {
                 |group| self.clusters_of(group).map(|at| radii[at as usize]).reduce(pick);
             (0..self.count()).filter_map(of_group).collect()
         };
-        GroupRadii { inner: each(inner, f32::min), outer: each(outer, f32::max) }
+        let stray = Vec::from_iter(
+            inner.iter().zip(outer).map(|(&inner, &outer)| stray_radius(inner, outer)),
+        );
+        GroupRadii {
+            inner: each(inner, f32::min),
+            outer: each(outer, f32::max),
+            stray: each(&stray, f32::max),
+        }
     }
 
     pub fn count(&self) -> u32 {

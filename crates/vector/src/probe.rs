@@ -15,6 +15,7 @@ use std::ops::Range;
 use freshet_format::ReadError;
 
 use crate::frontier::Frontier;
+use crate::groups::stray_radius;
 use crate::scorer::{FEW_CANDIDATES, Scorer};
 use crate::shortlist::Entry;
 use crate::target::Target;
@@ -24,7 +25,8 @@ const SMALL_SEGMENT_ROWS: u32 = 4096;
 /// A walk's first band has at least this many clusters, and about this many matches.
 const MIN_FIRST_CLUSTERS: usize = 16;
 const MIN_FIRST_MATCHES: usize = 64;
-/// In each large segment, so many of the nearest clusters are added if the query lies in them.
+/// In each large segment, so many of the nearest clusters are added if the query lies in them, and
+/// as many as a first band has if it lies among their strays.
 const ENCLOSING_CLUSTERS: usize = 4;
 const MIN_BAND_CLUSTERS: usize = 4;
 /// A band adds between these shares to the clusters visited: more while the risk is far too high.
@@ -218,7 +220,15 @@ impl Walk {
         let clusters = (MIN_FIRST_MATCHES as f32 / self.matches_per_cluster) as usize;
         self.advance(targets, clusters.max(MIN_FIRST_CLUSTERS), scorer)?;
         for entries in std::mem::take(&mut self.nearest) {
-            self.frontier.take_enclosing(entries, ENCLOSING_CLUSTERS, &mut self.band);
+            let outer_radius = |_, outer| outer;
+            self.frontier.take_enclosing(
+                entries.clone(),
+                outer_radius,
+                ENCLOSING_CLUSTERS,
+                &mut self.band,
+            );
+            self.visit_band(targets, scorer)?;
+            self.frontier.take_enclosing(entries, stray_radius, MIN_FIRST_CLUSTERS, &mut self.band);
             self.visit_band(targets, scorer)?;
         }
         Ok(())

@@ -16,9 +16,12 @@ use crate::rotation::rotate;
 
 const PASSES: usize = 10;
 
+/// A cluster's rows, and its centroid in a form that can be compared with other segments'.
+type Cluster = (Range<u32>, Vec<f32>);
+
 impl Index {
-    /// Each cluster's rows, and its centroid in a form that can be compared with other segments'.
-    pub fn clusters(&self, reader: &Reader) -> Result<Vec<(Range<u32>, Vec<f32>)>, ReadError> {
+    /// Its clusters, in order.
+    pub fn clusters(&self, reader: &Reader) -> Result<Vec<Cluster>, ReadError> {
         let shape = self.directory.centroid_shape();
         let mut origin = self.directory.frame.center.clone();
         origin.resize(shape.dimensions(), 0.0);
