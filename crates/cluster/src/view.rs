@@ -82,7 +82,11 @@ impl View {
         if self.member(incarnation).is_some() {
             return Standing::Member;
         }
+        let is_remembered = |seen: &&Sighting| {
+            !planted("forget-earlier-eviction") || seen.version == self.roster.version
+        };
         let saw_it_go = self.sightings.iter().find(|seen| seen.departed.contains(&incarnation));
+        let saw_it_go = saw_it_go.filter(is_remembered);
         // Otherwise it was already gone from the first roster that was new enough to show it.
         let shown = saw_it_go
             .or_else(|| self.sightings.iter().find(|seen| seen.version >= incarnation.admitted));

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
+use freshet_host::planted;
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{Ending, Owner, no_longer_owner};
@@ -44,11 +45,13 @@ pub(crate) async fn hand_over(
     let warm = peer::tell(context, successor, Message::Warm(name.clone(), segments));
     host.timeout(WARMING_LIMIT, warm).await.unwrap_or(Ok(()))?;
 
+    let list_tail = || replica.read(|state| state.tail.iter().map(|it| it.position).collect());
+    let listed_too_early = planted("handover-lists-tail-early").then(list_tail);
     let mut leaving = owner.begin_leaving(host.now() + PAUSE_LIMIT).await?;
     let released = leaving.released_head();
     let needs_seal = released.has_open_log();
     let head = released.claimed_by(successor);
-    let tail = replica.read(|state| state.tail.iter().map(|entry| entry.position).collect())?;
+    let tail = listed_too_early.unwrap_or_else(list_tail)?;
     let prepare = Message::Prepare(name.clone(), Prepare { head: head.clone(), tail, as_guest });
     let prepare = peer::ask(context, successor, prepare);
     let end = leaving.end_of_log();

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_format::{ObjectId, ReadError, Reader};
+use freshet_host::planted;
 use freshet_model::{Id, Schema, Size, Vector};
 
 use crate::key::Key;
@@ -116,6 +117,7 @@ impl Snapshot {
         let changed = sorted_keys(changed.map(|(id, _)| id));
         let newer = self.0.segments[inputs.end..].iter().map(|live| &live.segment);
         let newer = newer.filter(|segment| !known.contains(&segment.info().object));
+        let newer = newer.filter(|it| it.rows() > 0 || !planted("merge-ignores-rowless-segments"));
         let mut round = Round::default();
         for output in &mut outputs {
             for segment in newer.clone() {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{CallError, Cluster, Incarnation, Role, Service};
-use freshet_host::Host;
+use freshet_host::{Host, planted};
 use parking_lot::RwLock;
 
 use crate::forward::{Attempt, Message, Outcome, Request, Wire};
@@ -77,6 +77,9 @@ impl Courier {
         // Clients are not told the transport's reasons, which name addresses inside the cluster.
         match error {
             CallError::NotDelivered(_) => {
+                Outcome::Unavailable("the owner cannot be reached".into())
+            }
+            CallError::NoReply(_) if onward.is_some() && planted("silent-relay-did-nothing") => {
                 Outcome::Unavailable("the owner cannot be reached".into())
             }
             CallError::NoReply(_) => Outcome::Unsettled("the owner did not reply".into()),

@@ -154,7 +154,10 @@ impl Head {
 
     /// Names nobody. If the log, which ends at `end`, is all indexed, the epoch closes unsealed.
     pub fn released(self, end: Position) -> Self {
-        let position = if self.position == end { self.epoch.next().start() } else { self.position };
+        let wrote_nothing = end == self.epoch.start();
+        let is_indexed =
+            self.position == end || planted("release-skips-inherited-log") && wrote_nothing;
+        let position = if is_indexed { self.epoch.next().start() } else { self.position };
         Self { owner: None, position, ..self }
     }
 

@@ -7,6 +7,7 @@
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
+use freshet_host::planted;
 use freshet_model::{Error, Name, WriteOutcome};
 use serde::{Deserialize, Serialize};
 
@@ -73,7 +74,10 @@ pub async fn put_receipts(
     id: ObjectId,
     receipts: Vec<Receipt>,
 ) -> Result<ReceiptsInfo, Error> {
-    let last_issued = receipts.iter().map(|receipt| receipt.issued).max().unwrap_or_default();
+    let issued = receipts.iter().map(|receipt| receipt.issued);
+    let last_issued =
+        if planted("receipts-expire-by-oldest") { issued.min() } else { issued.max() };
+    let last_issued = last_issued.unwrap_or_default();
     let has_resends = receipts.iter().any(|receipt| receipt.retry_count().is_some());
     let body = envelope::encode(&ReceiptFile { receipts });
     bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)?;

@@ -120,6 +120,11 @@ impl Shared {
         if stall >= MIN_STALL {
             state.lease.on_stall(stall, now);
             state.detector.on_stall(stall, now);
+            if planted("stall-extends-lease") {
+                let extend =
+                    |it: Arc<Proof>| Arc::new(Proof { expires: it.expires + stall, ..*it });
+                self.proof.store(self.proof.load_full().map(extend));
+            }
         }
         (state, now)
     }

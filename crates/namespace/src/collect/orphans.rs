@@ -56,7 +56,9 @@ impl Collector {
             || match part {
                 // Earlier epochs are sealed, so what we did not replay lies beyond a seal.
                 Part::Log(position) => {
-                    position.epoch < self.tenure.epoch && !tail.contains(&position)
+                    let was_replayed =
+                        tail.contains(&position) && !planted("collect-inherited-tail");
+                    position.epoch < self.tenure.epoch && !was_replayed
                 }
                 Part::Segment(id) | Part::Receipts(id) => {
                     Epoch::of(id) == self.tenure.epoch && !self.is_open(id) && !head.needs(part)

@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 use freshet_model::{Error, WriteOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::position::Position;
@@ -78,6 +78,14 @@ pub(super) async fn run(
         turn.sequencer.receipts.expire(tenure.age());
         let waiting = std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_WAITING_BATCHES);
         for submission in std::iter::once(first).chain(waiting) {
+            let Submission { identity, arrived, .. } = &submission;
+            if planted("repeat-before-commit")
+                && let Identity::Keyed(_) = identity
+                && let Ok(Verdict::Repeat(outcome)) = turn.judge(identity, *arrived).await
+            {
+                let _ = submission.reply.send(Ok(outcome));
+                continue;
+            }
             match turn.sequence(&submission).await {
                 // These say nothing about the documents, so they need not wait for any commit.
                 Err(

@@ -77,6 +77,7 @@ impl EpochLog {
             self.sealed = planted("no-seal") || seal(bucket, name, self.next).await?;
             if !self.sealed {
                 self.read_on(host, bucket, name).await?;
+                self.sealed |= planted("seal-tried-once");
             }
         }
         Ok(self.entries)
