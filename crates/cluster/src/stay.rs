@@ -9,13 +9,15 @@ use std::time::Duration;
 use freshet_host::Instant;
 
 use crate::roster::Change;
-use crate::{ClusterConfig, Incarnation, Member, Roster};
+use crate::{ClusterConfig, Incarnation, Member, Roster, RosterVersion};
 
 /// The wait before rejoining doubles with each short stay, up to `MAX_DOUBLINGS` times.
 const FIRST_BACK_OFF: Duration = Duration::from_millis(250);
 const MAX_DOUBLINGS: u32 = 4;
 /// How much longer to wait when no member answers: we are probably the ones who are cut off.
 const UNHEARD_FACTOR: u32 = 6;
+/// Each process cuts that wait short by a share of its own, up to this.
+const MAX_EARLY_PERCENT: u64 = 40;
 /// A stay this long forgives earlier evictions.
 const SETTLED_STAY: Duration = Duration::from_secs(15);
 
@@ -30,13 +32,30 @@ pub(crate) struct Stay {
     config: ClusterConfig,
     token: u64,
     phase: Phase,
+    /// The short stays that began with the cluster hearing us, and those that did not.
     short_stays: u32,
+    futile_stays: u32,
+    /// Whether it heard us when we last asked.
+    is_heard: bool,
+    /// The roster that ended our last stay but for futile ones, and the newest member to answer since.
+    lost_at: RosterVersion,
+    newest_answer: RosterVersion,
     is_leaving: bool,
 }
 
 impl Stay {
     pub(crate) fn new(config: ClusterConfig, token: u64) -> Self {
-        Self { config, token, phase: Phase::Applying, short_stays: 0, is_leaving: false }
+        Self {
+            config,
+            token,
+            phase: Phase::Applying,
+            short_stays: 0,
+            futile_stays: 0,
+            is_heard: true,
+            lost_at: RosterVersion(0),
+            newest_answer: RosterVersion(0),
+            is_leaving: false,
+        }
     }
 
     pub(crate) fn token(&self) -> u64 {
@@ -61,12 +80,22 @@ impl Stay {
             }
             Phase::In { me, .. } if roster.member(me).is_some() => Some(me),
             Phase::In { since, .. } => {
-                let was_short = now - since < SETTLED_STAY;
-                self.short_stays = if was_short { self.short_stays.saturating_add(1) } else { 0 };
+                self.count_stay(now - since, roster.version);
                 self.phase = Phase::Out { since: now };
                 None
             }
             Phase::Out { .. } => None,
+        }
+    }
+
+    fn count_stay(&mut self, length: Duration, ended_by: RosterVersion) {
+        self.newest_answer = ended_by;
+        if length >= SETTLED_STAY {
+            (self.short_stays, self.futile_stays, self.lost_at) = (0, 0, ended_by);
+        } else if self.is_heard {
+            (self.short_stays, self.lost_at) = (self.short_stays.saturating_add(1), ended_by);
+        } else {
+            self.futile_stays = self.futile_stays.saturating_add(1);
         }
     }
 
@@ -102,6 +131,24 @@ impl Stay {
         roster.feature_beyond(self.config.features)
     }
 
+    /// Takes in which of some members answered our pings, and says whether the cluster hears us.
+    ///
+    /// If only those answer that were admitted after our eviction, they are probably on our side of
+    /// a split, and are trying what we would try. They will either evict the silent ones or be
+    /// evicted. Following them would add nothing, so their return counts as a futile stay of ours.
+    pub(crate) fn on_knocks(&mut self, knocks: &[(Incarnation, bool)], now: Instant) -> bool {
+        let answered = knocks.iter().filter(|(_, answered)| *answered).map(|(it, _)| it.admitted);
+        self.is_heard = answered.clone().count() == knocks.len()
+            || answered.clone().any(|admitted| admitted <= self.lost_at);
+        if let (false, Phase::Out { since }) = (self.is_heard, &mut self.phase)
+            && let Some(newest) = answered.max().filter(|newest| *newest > self.newest_answer)
+        {
+            (*since, self.newest_answer) = (now, newest);
+            self.futile_stays = self.futile_stays.saturating_add(1);
+        }
+        self.is_heard
+    }
+
     /// Whether we have been out for long enough, given whether any member answers us.
     pub(crate) fn may_return(&self, is_heard: bool, now: Instant) -> bool {
         let Phase::Out { since } = self.phase else { return false };
@@ -109,9 +156,15 @@ impl Stay {
         // so that wait also reaches its limit in half as many steps.
         let (factor, doublings) = match is_heard {
             true => (1, self.short_stays),
-            false => (UNHEARD_FACTOR, self.short_stays.saturating_mul(2)),
+            false => (
+                UNHEARD_FACTOR,
+                self.short_stays.saturating_add(self.futile_stays).saturating_mul(2),
+            ),
         };
         let back_off = FIRST_BACK_OFF * (factor << doublings.min(MAX_DOUBLINGS));
+        // Those who were evicted together must not all try together. Tokens are random.
+        let early_percent = if is_heard { 0 } else { self.token % MAX_EARLY_PERCENT };
+        let back_off = back_off - back_off / 100 * early_percent as u32;
         !self.is_leaving && now - since >= back_off
     }
 

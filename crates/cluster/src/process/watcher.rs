@@ -77,9 +77,10 @@ pub(super) async fn rejoin(shared: Arc<Shared>) {
         let members = &view.roster.members;
         let first = shared.host.random() as usize % members.len().max(1);
         let doors = members.iter().cycle().skip(first).take(KNOCKS.min(members.len()));
-        let knocks = doors.map(|member| ping(&shared, member.incarnation, WITNESS_WAIT));
-        let is_heard = members.is_empty() || join_all(knocks).await.contains(&true);
+        let knock = async |member| (member, ping(&shared, member, WITNESS_WAIT).await);
+        let knocks = join_all(doors.map(|member| knock(member.incarnation))).await;
         let (mut state, now) = shared.lock();
+        let is_heard = state.stay.on_knocks(&knocks, now);
         if state.stay.may_return(is_heard, now) {
             state.stay.apply_again(shared.host.random());
             shared.scribe_wanted.notify_one();
