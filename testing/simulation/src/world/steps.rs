@@ -158,6 +158,18 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
     }
 
+    /// Holds back every read of a log entry by the process at `sender`, until the result is dropped.
+    pub fn hold_log_reads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::LogRead];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
+    /// Keeps the process at `sender` from changing the roster, until the result is dropped.
+    pub fn refuse_roster_swaps(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::RosterSwap];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
+    }
+
     /// Takes a request past any trap or obstruction. False if it is to fail.
     pub(super) async fn pass(&self, passage: &Passage, phase: Phase) -> bool {
         if let Some(trap) = self.spring_trap(passage, phase) {

@@ -1,5 +1,7 @@
 //! What changes of owner and outages may cost a request in time.
 
+use freshet_cluster::Role;
+
 use super::*;
 
 #[test]
@@ -73,6 +75,58 @@ fn a_repeated_prepare_does_not_bring_back_the_state_of_the_handover() {
 
             fleet.world.repeat_last_preparation(owner).await.unwrap();
             succeed(client, successor, READ).await;
+        },
+    );
+}
+
+/// The destination's own proof is not enough. Its question can reach a member that is replaced
+/// while it replays, and that then finds the log collected and takes it for empty.
+#[test]
+fn a_copy_is_not_made_from_a_source_that_was_replaced_while_it_replayed() {
+    tell(
+        |plan| {
+            (plan.weather, plan.indexers) = (Weather::fair(1..=5), 0);
+            plan.settings.backlog_limit_bytes = 8 << 10;
+        },
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            let (source, _) = create(client).await;
+            fleet.kill(source);
+            fleet.start(source);
+            fleet.settle().await;
+            let ranked = |name: &str| -> Vec<usize> {
+                let view = fleet.cluster(source).unwrap().view();
+                let members = view.ranked(&name.to_owned().try_into().unwrap(), Role::Node);
+                members.iter().map(|member| member.address.parse().unwrap()).collect()
+            };
+            let (successor, destination) = (ranked(NAME)[1], ranked(NAME)[2]);
+            let mut names = (0..).map(|number| format!("copy-{number}"));
+            let copy_name = names.find(|name| ranked(name)[0] == destination).unwrap();
+            let reads = world.hold_log_reads(source);
+            fleet.start(fleet.add(Role::Indexer));
+            fleet.settle().await;
+
+            let replace_the_source = async {
+                sleep(ms(100)).await;
+                let _no_evictions: Vec<_> =
+                    fleet.addresses().map(|it| world.refuse_roster_swaps(it)).collect();
+                let _source_is_deaf = world.cut(Place::Roster, Place::Process(source));
+                let destination_is_deaf = world.cut(Place::Roster, Place::Process(destination));
+                world.evict(source);
+                sleep(ms(400)).await;
+                succeed(client, successor, READ).await;
+                let entry = "namespaces/tenant/log/0000000001/000000000000";
+                world.wait_for(ms(2_000), || world.storage.read(entry).is_none()).await.unwrap();
+                drop((reads, destination_is_deaf));
+                sleep(ms(1_000)).await;
+            };
+            let copy = Operation::Copy(NAME.into(), Default::default());
+            let copy = client.send_numbered(destination, &copy_name, &copy, 0, CALM_PATIENCE);
+            assert_eq!(tokio::join!(copy, replace_the_source).0, Attempt::Answered(Answer::Yes));
+            assert_eq!(
+                client.insist(0, &copy_name, &READ).await.0,
+                client.perform(NAME, READ).await
+            );
         },
     );
 }
