@@ -77,6 +77,7 @@ impl Router {
         let mut progress = Progress::new(request, arrival.received);
         loop {
             if request.operation.changes_state()
+                && !planted("route-after-pause")
                 && let Err(error) = cluster.last_pause().check_change_held_since(arrival.connected)
             {
                 return progress.give_up(error.to_string());
@@ -212,7 +213,9 @@ impl Progress {
     fn after(&mut self, outcome: Outcome, now: Instant, is_hopeless: impl Fn() -> bool) -> Next {
         let reason = match outcome {
             // A 4xx promises that nothing was applied, which is no longer known.
-            Outcome::Replied(reply) if self.unsettled && reply.status != 200 => {
+            Outcome::Replied(reply)
+                if self.unsettled && reply.status != 200 && !planted("refusal-after-doubt") =>
+            {
                 return Next::Reply(self.give_up("the write was refused when resent".into()));
             }
             Outcome::Replied(reply) => return Next::Reply(reply),

@@ -52,6 +52,12 @@ pub(crate) async fn check(workload: &Workload) {
         assert!(marks != earlier, "garbage: {garbage}");
     }
 
+    // A namespace ages only while it has an owner.
+    let settings = &fleet.plan.settings;
+    let stays_open = settings.idle_release > settings.idempotency_window;
+    if !is_thorough && world.dice.chance(if stays_open { 0.8 } else { 0.05 }) {
+        workload.check_receipts_at_the_end_of_their_window().await;
+    }
     fleet.replace_all().await;
     world.storage.take_requests();
     read_everything(workload).await;

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_cluster::CallError;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -17,7 +16,7 @@ use crate::checker;
 use crate::fleet::Fleet;
 use crate::history::{Event, History, Moment};
 use crate::reference::{Answer, Operation};
-use crate::wire::{self, Call};
+use crate::wire::{self, Call, Header};
 use crate::world::{Place, ms};
 
 /// A client that has resent a request for this long has shown that the cluster is stuck.
@@ -25,9 +24,6 @@ pub(crate) const RESEND_LIMIT: Duration = ms(120_000);
 /// Long enough for any request in a cluster without faults.
 pub const CALM_PATIENCE: Duration = ms(30_000);
 const INDEXING_LIMIT: Duration = ms(60_000);
-
-/// The header by which an attempt is matched with others.
-type Header = (&'static str, u64);
 
 /// What one attempt came to.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,9 +97,43 @@ impl Client {
 
     /// As [`Self::perform`], under the given key.
     pub async fn perform_under(&self, key: u64, namespace: &str, operation: Operation) -> Answer {
-        let began = self.moment();
+        self.perform_since(self.moment(), false, key, namespace, operation).await
+    }
+
+    /// As [`Self::perform_under`], but it believes a refusal of its first attempt and gives up.
+    /// Resending would hide a refusal that is untrue, since the key makes the two attempts one.
+    pub(crate) async fn perform_unless_refused(
+        &self,
+        key: u64,
+        namespace: &str,
+        operation: Operation,
+    ) -> Option<Answer> {
+        let (began, patience) = (self.moment(), self.fleet.world.dice.millis(300..=8_000));
+        match self.attempt(self.any_node(), namespace, &operation, Some(key), patience).await {
+            Attempt::Refused(_) => None,
+            Attempt::Unknown => {
+                Some(self.perform_since(began, true, key, namespace, operation).await)
+            }
+            Attempt::Answered(answer) => {
+                self.record(namespace, operation, began, Some(answer.clone()));
+                Some(answer)
+            }
+        }
+    }
+
+    async fn perform_since(
+        &self,
+        began: Moment,
+        was_in_doubt: bool,
+        key: u64,
+        namespace: &str,
+        operation: Operation,
+    ) -> Answer {
         let (answer, had_doubt) = self.insist(key, namespace, &operation).await;
-        if had_doubt && !leaves_receipt(&operation, &answer) && !operation.is_read() {
+        if (was_in_doubt || had_doubt)
+            && !leaves_receipt(&operation, &answer)
+            && !operation.is_read()
+        {
             self.record(namespace, operation.clone(), began, None);
         }
         self.record(namespace, operation, began, Some(answer.clone()));
@@ -225,16 +255,11 @@ impl Client {
 async fn exchange(
     fleet: Arc<Fleet>,
     node: usize,
-    Call { method, path, body }: Call,
+    call: Call,
     header: Option<Header>,
     patience: Duration,
 ) -> Attempt<(u16, Value)> {
-    let mut request = http::Request::builder().method(method).uri(path);
-    if let Some((name, value)) = header {
-        request = request.header(name, value);
-    }
-    let body = body.map_or_else(Bytes::new, |body| body.to_string().into());
-    let request = request.body(body).expect("the request is well formed");
+    let request = call.into_request(header);
     let world = fleet.world.clone();
     let accept = move || {
         let (host, node) = (fleet.computer(node)?.host(), fleet.node(node)?);

@@ -10,11 +10,15 @@ use parking_lot::Mutex;
 use crate::world::{Phase, Step};
 
 /// Rare things that a few hundred seeds must reach, besides an ambush on each side of every step.
-const MARKS: [&str; 14] = [
+const MARKS: [&str; 18] = [
     "backups",
     "duplicates answered",
     "follow-ups true",
     "late duplicates answered",
+    "calls delivered late",
+    "receipts found at the end of their window",
+    "replies lost on a detour",
+    "writes dropped after a pause",
     "waits for bandwidth",
     "freshet_bucket_unknown_outcomes_total",
     "freshet_cache_disk_lost_blocks_total",

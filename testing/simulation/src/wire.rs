@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use http::Method;
+use bytes::Bytes;
+use http::{Method, Request};
 use serde_json::{Value, json};
 
 use crate::reference::{Answer, Batch, Operation, Query, Row, distance, vector};
@@ -17,6 +18,9 @@ const ROW_LIMIT: u64 = 10_000;
 /// As the last of a batch's upserts, a row with this id or a higher one is so large that small merges leave its segment out.
 pub const BALLAST_ID: u64 = 9_900;
 const BALLAST_BYTES: usize = 1_200_000;
+
+/// The header by which an attempt is matched with others.
+pub type Header = (&'static str, u64);
 
 /// One HTTP request.
 #[derive(Clone, Debug)]
@@ -37,6 +41,15 @@ impl Call {
 
     pub fn metadata(namespace: &str) -> Self {
         Self::get(format!("/v1/namespaces/{namespace}/metadata"))
+    }
+
+    pub fn into_request(self, header: Option<Header>) -> Request<Bytes> {
+        let mut request = Request::builder().method(self.method).uri(self.path);
+        if let Some((name, value)) = header {
+            request = request.header(name, value);
+        }
+        let body = self.body.map_or_else(Bytes::new, |body| body.to_string().into());
+        request.body(body).expect("the request is well formed")
     }
 
     pub fn of(namespace: &str, operation: &Operation) -> Self {

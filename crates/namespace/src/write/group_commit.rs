@@ -168,7 +168,9 @@ impl GroupCommit {
 
         // Nothing waits from here on, so the client is still there when its batch gets its place.
         let confirm = || {
-            context.cluster.last_pause().check_change_held_since(*arrived)?;
+            if !planted("sequence-after-pause") {
+                context.cluster.last_pause().check_change_held_since(*arrived)?;
+            }
             let is_awaited = !reply.is_closed() && ticket.take();
             is_awaited.then_some(()).ok_or_else(|| unavailable("the write was held for too long"))
         };

@@ -10,7 +10,11 @@ fn is_linearizable(left: &[&Event], state: &State) -> bool {
     let can_be_next = |index: usize| {
         let (event, mut state, mut rest) = (left[index], state.clone(), left.to_vec());
         rest.remove(index);
-        let answer = event.operation.apply(&mut state);
+        let (existed, answer) = (state.is_some(), event.operation.apply(&mut state));
+        // A resend that finds no namespace and creates none leaves no receipt.
+        if existed || state.is_some() {
+            rest.retain(|other| !event.is_resend_of(other));
+        }
         rest.iter().flat_map(|other| &other.ended).all(|(ended, _)| *ended > event.began)
             && event.ended.as_ref().is_none_or(|(_, given)| *given == answer)
             && is_linearizable(&rest, &state)
@@ -33,7 +37,7 @@ fn random_history(dice: &Dice) -> Vec<Event> {
             _ => Operation::Read(Query::All),
         };
         let answer: Answer = operation.apply(&mut state);
-        let began = (stamp + dice.within(0..=4)) * 100 + stamp;
+        let began = (1 + stamp + dice.within(0..=4)) * 100 + stamp;
         let ended = moment(began + dice.within(0..=3) * 100 + 50);
         let is_known = operation.is_read() || dice.chance(0.7);
         Event {
@@ -44,6 +48,36 @@ fn random_history(dice: &Dice) -> Vec<Event> {
         }
     };
     (0..8).map(event).collect()
+}
+
+/// As `random_history`, but some writes had up to two earlier attempts, which were abandoned. Each
+/// takes effect anywhere in the order or nowhere, so also where it must not: after its resend.
+fn random_history_with_resends(dice: &Dice) -> Vec<Event> {
+    let mut events = random_history(dice);
+    events.truncate(7);
+    for request in 0..2 {
+        let index = dice.within(0..=events.len() as u64 - 1) as usize;
+        if events[index].operation.is_read() || events[index].numbered.is_some() {
+            continue;
+        }
+        let (resend, last) = (events[index].clone(), dice.within(1..=2));
+        events[index].numbered = Some(Numbered { request, retry_count: last });
+        for retry_count in 0..last {
+            let began = resend.began.sequence - (last - retry_count) * 10;
+            let numbered = Some(Numbered { request, retry_count });
+            let attempt = Event { numbered, ..unknown(resend.operation.clone(), began) };
+            events.insert(dice.within(0..=events.len() as u64) as usize, attempt);
+        }
+    }
+    let mut state = None;
+    for Event { operation, ended, .. } in &mut events {
+        match ended {
+            Some((_, answer)) => *answer = operation.apply(&mut state),
+            None if dice.chance(0.7) => _ = operation.apply(&mut state),
+            None => {}
+        }
+    }
+    events
 }
 
 fn moment(sequence: u64) -> Moment {
@@ -131,9 +165,18 @@ fn an_abandoned_attempt_may_take_effect_before_its_resend_but_not_after() {
 
 #[test]
 fn the_verdict_is_that_of_trying_every_order() {
+    compare_verdicts(random_history);
+}
+
+#[test]
+fn so_it_is_with_attempts_that_were_resent_without_a_key() {
+    compare_verdicts(random_history_with_resends);
+}
+
+fn compare_verdicts(draw_history: fn(&Dice) -> Vec<Event>) {
     let (dice, mut verdicts) = (Dice::new(0), [0, 0]);
     for _ in 0..5_000 {
-        let events = random_history(&dice);
+        let events = draw_history(&dice);
         let expected = is_linearizable(&events.iter().collect::<Vec<_>>(), &None);
         assert_eq!(check(&events).is_ok(), expected, "{events:#?}");
         verdicts[usize::from(expected)] += 1;

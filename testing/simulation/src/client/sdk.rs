@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::{Attempt, CALM_PATIENCE, Client, Header, exchange, interpret};
+use super::{Attempt, CALM_PATIENCE, Client, exchange, interpret};
 use crate::history::{Event, Numbered};
 use crate::reference::{Answer, Operation};
-use crate::wire::Call;
+use crate::wire::{Call, Header};
 use crate::world::ms;
 
 /// As in the Python SDK.

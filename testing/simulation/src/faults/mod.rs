@@ -3,7 +3,9 @@
 //! Most strike at a random time. An ambush waits for one step of the protocol, and strikes there.
 
 mod ambush;
+mod links;
 mod moves;
+mod pauses;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +17,7 @@ use tokio::time::sleep;
 use self::ambush::Blow;
 use crate::fleet::Fleet;
 use crate::workload::Workload;
-use crate::world::{Obstruction, Phase, Place, Step, World, ms};
+use crate::world::{Delays, Obstruction, Phase, Place, Step, World, ms};
 
 const LONGEST_FAULT: Duration = ms(12_000);
 const MAX_PROCESSES: usize = 9;
@@ -54,10 +56,14 @@ pub(crate) enum Fault {
     Ambush,
     /// As `Depose`, with an ambush for its successor.
     DeposeIntoAmbush,
+    /// A router cannot connect to an owner, and loses some replies on its way through a third node.
+    Detour,
+    /// An owner is paused with a write in hand, which it must drop.
+    PauseWithWrite,
 }
 
 impl Fault {
-    pub(crate) const ALL: [Self; 19] = [
+    pub(crate) const ALL: [Self; 21] = [
         Self::Crash,
         Self::CrashAll,
         Self::Stop,
@@ -77,6 +83,8 @@ impl Fault {
         Self::Obstruct,
         Self::Ambush,
         Self::DeposeIntoAmbush,
+        Self::Detour,
+        Self::PauseWithWrite,
     ];
 }
 
@@ -89,6 +97,7 @@ async fn strike_repeatedly(workload: &Arc<Workload>, end: Duration) {
     let fleet = &workload.client.fleet;
     let (world, plan, mut strikes) = (&fleet.world, &fleet.plan, JoinSet::new());
     world.network.set_trouble(plan.network_trouble);
+    world.network.set_delays(plan.delays);
     loop {
         while strikes.try_join_next().is_some() {}
         if strikes.len() >= plan.max_faults_at_once {
@@ -110,6 +119,7 @@ async fn strike_repeatedly(workload: &Arc<Workload>, end: Duration) {
     }
     while strikes.join_next().await.is_some() {}
     world.network.set_trouble(0.0);
+    world.network.set_delays(Delays::default());
 }
 
 #[derive(Clone)]
@@ -129,6 +139,8 @@ impl Strike {
                 self.ambush(dice.pick(&self.fleet.plan.targets), Blow::draw(dice)).await
             }
             Fault::Outcast => self.outcast().await,
+            Fault::Detour => self.at_owner().force_detour().await,
+            Fault::PauseWithWrite => self.at_owner().pause_with_write().await,
             Fault::DeposeIntoAmbush => {
                 let step = dice.pick(&[Step::Claim, Step::Seal, Step::LogRead]);
                 let (owner, blow) =
@@ -181,7 +193,11 @@ impl Strike {
             Fault::DiskDamage => fleet.disk(victim).damage(),
             Fault::Zombie => self.zombie().await,
             Fault::Obstruct => self.obstruct().await,
-            Fault::Ambush | Fault::DeposeIntoAmbush | Fault::Outcast => {
+            Fault::Ambush
+            | Fault::DeposeIntoAmbush
+            | Fault::Outcast
+            | Fault::Detour
+            | Fault::PauseWithWrite => {
                 unreachable!("these are aimed")
             }
         }
@@ -330,7 +346,14 @@ impl Strike {
         self.world().evict(self.victim);
         if self.world().dice.chance(0.7) {
             let peers = self.fleet.addresses().filter(|address| *address != self.victim);
-            peers.filter_map(|peer| self.fleet.cluster(peer)).for_each(|peer| peer.refresh());
+            for peer in peers {
+                // On its own machine: run from here, it would hide a pause from the peer.
+                if let (Some(computer), Some(cluster)) =
+                    (self.fleet.computer(peer), self.fleet.cluster(peer))
+                {
+                    computer.host().detach(async move { cluster.refresh() });
+                }
+            }
         }
     }
 

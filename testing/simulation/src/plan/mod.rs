@@ -12,7 +12,7 @@ use freshet_namespace::Settings;
 
 use crate::faults::Fault;
 use crate::workload::Action;
-use crate::world::{Dice, Step, Temper, Weather, ms};
+use crate::world::{Delays, Dice, Step, Temper, Weather, ms};
 
 /// More than an ordinary row counts for in the backlog.
 const MAX_ROW_BYTES: u64 = 200;
@@ -41,6 +41,7 @@ pub struct Plan {
     /// The bucket's conduct while faults last.
     pub weather: Weather,
     pub(crate) network_trouble: f64,
+    pub(crate) delays: Delays,
     pub(crate) length: Duration,
     pub(crate) faults: Vec<Fault>,
     pub(crate) fault_gap: Duration,
@@ -64,6 +65,10 @@ pub struct Plan {
     pub(crate) actions: Vec<Action>,
     /// The chance that a deletion or a copy is carried out when it is drawn.
     pub(crate) replacement_chance: f64,
+    /// For how long writers may all keep to one action.
+    pub(crate) longest_streak: Duration,
+    /// The chance that a writer with a key gives up if its first attempt is refused.
+    pub(crate) belief_chance: f64,
     pub(crate) writers: usize,
     pub(crate) write_gap: Duration,
     pub(crate) read_gap: Duration,
@@ -84,6 +89,7 @@ impl Default for Plan {
             clock_rates: vec![1.0],
             weather: Weather::fair(100..=200),
             network_trouble: 0.0,
+            delays: Delays::default(),
             length: ms(10_000),
             faults: Vec::new(),
             fault_gap: ms(1_000),
@@ -98,6 +104,8 @@ impl Default for Plan {
             has_ballast: false,
             actions: vec![Action::Upsert],
             replacement_chance: 0.3,
+            longest_streak: Duration::ZERO,
+            belief_chance: 0.0,
             writers: 2,
             write_gap: ms(100),
             read_gap: ms(50),

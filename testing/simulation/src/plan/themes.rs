@@ -10,12 +10,16 @@ use crate::world::{Dice, Step, Weather, ms};
 
 type Theme = fn(Plan, &Dice) -> Plan;
 
-const THEMES: [(&str, Theme); 5] = [
+/// Runs with no theme count twice, since only they mix many kinds of fault.
+const THEMES: [(&str, Theme); 8] = [
+    ("none", |plan, _| plan),
     ("none", |plan, _| plan),
     ("moves", moves),
     ("takeovers", takeovers),
     ("lifecycles", lifecycles),
     ("indexing", indexing),
+    ("merging", merging),
+    ("routing", routing),
 ];
 
 pub(super) fn apply_any(plan: Plan, dice: &Dice) -> Plan {
@@ -128,6 +132,52 @@ fn indexing(plan: Plan, dice: &Dice) -> Plan {
         write_gap: ms(dice.pick(&[20, 200])),
         fault_gap: ms(dice.pick(&[2_000, 5_000])),
         move_gap: Some(ms(dice.pick(&[1_000, 3_000]))),
+        ..plan
+    }
+}
+
+/// Merges that outlast several folds, each of which holds mostly one kind of write.
+fn merging(plan: Plan, dice: &Dice) -> Plan {
+    let mut plan = aimed_at(&[Step::Job, Step::Publish], plan, dice);
+    plan.settings.backlog_limit_bytes = 4 << 10;
+    plan.delays.longest_merge_ms = dice.pick(&[2_000, 6_000]);
+    Plan {
+        actions: vec![Action::Upsert, Action::Remove, dice.pick(&plan.actions)],
+        longest_streak: ms(4_000),
+        has_ballast: false,
+        namespaces: 1,
+        later_namespaces: 2,
+        ids: 40,
+        // Probes would break the streaks.
+        probe_chance: 0.0,
+        length: ms(30_000),
+        read_gap: ms(300),
+        write_gap: ms(20),
+        fault_gap: ms(5_000),
+        ..plan
+    }
+}
+
+/// Writes that are relayed, held, refused or delivered late on their way to the owner.
+fn routing(plan: Plan, dice: &Dice) -> Plan {
+    let mut plan = aimed_at(&[Step::Forward, Step::Append, Step::Job], plan, dice);
+    plan.faults.extend([
+        Fault::Detour,
+        Fault::PauseWithWrite,
+        dice.pick(&[Fault::Detour, Fault::Pause]),
+    ]);
+    plan.actions.push(Action::Conditional);
+    plan.delays.late_write_chance = dice.pick(&[0.0, 0.1, 0.3]);
+    // A backlog that is often full refuses some resends.
+    plan.settings.backlog_limit_bytes = 4 << 10;
+    plan.delays.longest_fold_ms = dice.pick(&[0, 1_500, 1_500]);
+    Plan {
+        nodes: dice.pick(&[3, 4]),
+        ids: 40,
+        belief_chance: 0.7,
+        has_ballast: false,
+        later_namespaces: 8,
+        write_gap: ms(20),
         ..plan
     }
 }

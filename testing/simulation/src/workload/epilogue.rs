@@ -1,4 +1,4 @@
-//! What clients ask in some runs once the faults are over, before the aftermath is checked.
+//! What clients ask in some runs once the faults are over.
 //!
 //! Most runs ask nothing, because chores must get done with no request to prompt them.
 
@@ -7,7 +7,9 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use super::Workload;
-use crate::client::{Attempt, CALM_PATIENCE};
+use crate::Plan;
+use crate::client::{Attempt, CALM_PATIENCE, Client};
+use crate::fleet::Fleet;
 use crate::reference::{Operation, Query};
 use crate::world::ms;
 
@@ -52,9 +54,35 @@ impl Workload {
         for write in writes.split_off(writes.len().saturating_sub(MAX_LATE_DUPLICATES)) {
             if let Some(left) = (write.sent + wait).checked_sub(world.now()) {
                 sleep(left).await;
-                self.resend(write).await;
+                write.resend(&self.client).await;
                 metrics::counter!("late duplicates answered").increment(1);
             }
         }
+    }
+
+    /// Kills every process in the last moment of one key's window. The bucket alone must then hold
+    /// the receipts of that key and the next ones. A node with a longer window looks for them, so
+    /// that the time which this takes cannot matter.
+    pub(crate) async fn check_receipts_at_the_end_of_their_window(&self) {
+        let (fleet, plan) = (&self.client.fleet, self.plan());
+        let fastest_rate = plan.clock_rates.iter().copied().fold(1.0, f64::max);
+        let window = plan.settings.idempotency_window.div_f64(fastest_rate) - ms(10);
+        let mut writes = std::mem::take(&mut *self.acknowledged.lock());
+        writes.retain(|write| write.sent + window > fleet.world.now());
+        writes.sort_by_key(|write| write.sent);
+        let count = self.dice().within(1..=MAX_LATE_DUPLICATES as u64) as usize;
+        let writes = writes.split_off(writes.len().saturating_sub(count));
+        let Some(oldest) = writes.first() else { return };
+        sleep(oldest.sent + window - fleet.world.now()).await;
+        fleet.addresses().for_each(|address| fleet.kill(address));
+
+        let mut patient = Plan { nodes: 1, indexers: 0, ..plan.clone() };
+        patient.settings.idempotency_window *= 100;
+        let client = Client::new(Fleet::launch(&fleet.world, patient));
+        for write in writes {
+            write.resend(&client).await;
+            metrics::counter!("receipts found at the end of their window").increment(1);
+        }
+        client.fleet.kill(0);
     }
 }

@@ -66,6 +66,15 @@ struct Acknowledged {
     answer: Answer,
 }
 
+impl Acknowledged {
+    async fn resend(self, client: &Client) {
+        let Self { key, namespace, operation, answer, .. } = self;
+        let (again, _) = client.insist(key, &namespace, &operation).await;
+        assert_eq!(again, answer, "`{namespace}` answered a duplicate of {operation:?} anew");
+        metrics::counter!("duplicates answered").increment(1);
+    }
+}
+
 pub(crate) struct Workload {
     pub(crate) client: Client,
     /// Some names are prefixes of others.
@@ -73,6 +82,8 @@ pub(crate) struct Workload {
     /// The template and the backups, which must hold these rows for ever.
     pub(crate) frozen: Mutex<Vec<(String, Arc<Rows>)>>,
     acknowledged: Mutex<Vec<Acknowledged>>,
+    /// What writers are doing, and until when.
+    streak: Mutex<(Action, Duration)>,
     /// When the clients began.
     began: Duration,
     /// For each namespace.
@@ -122,8 +133,8 @@ impl Workload {
             namespaces,
             frozen: Mutex::new(vec![(TEMPLATE.into(), template)]),
             acknowledged: Mutex::default(),
+            streak: Mutex::new((Action::Upsert, Duration::ZERO)),
             began: world.now(),
-
             follow_ups: Mutex::default(),
         }
     }
@@ -217,7 +228,7 @@ impl Workload {
     async fn write(self: &Arc<Self>, namespace: &str, via: Option<usize>) {
         let dice = self.dice();
         let plain = self.empty_batch();
-        let batch = match dice.pick(&self.plan().actions) {
+        let batch = match self.choose_action() {
             Action::Upsert => Batch { upserts: self.ids(), ..plain },
             Action::Remove => Batch { deletes: self.ids(), ..plain },
             Action::Mixed => self.mixed(plain),
@@ -241,6 +252,16 @@ impl Workload {
             Action::BackUp => return self.back_up(namespace).await,
         };
         self.submit(namespace, Operation::Write(batch), via).await;
+    }
+
+    /// In a streak all writers do the same, so that whole segments hold only deletes, for example.
+    fn choose_action(&self) -> Action {
+        let (now, mut streak) = (self.client.fleet.world.now(), self.streak.lock());
+        if now >= streak.1 {
+            let length = self.dice().millis(0..=self.plan().longest_streak.as_millis() as u64);
+            *streak = (self.dice().pick(&self.plan().actions), now + length);
+        }
+        streak.0
     }
 
     async fn submit(self: &Arc<Self>, namespace: &str, operation: Operation, via: Option<usize>) {
@@ -282,7 +303,12 @@ impl Workload {
             batch.upserts.push(self.plan().ids);
         }
         let (key, sent) = (client.unique(), client.fleet.world.now());
-        let answer = client.perform_under(key, namespace, operation.clone()).await;
+        let answer = if dice.chance(self.plan().belief_chance) {
+            client.perform_unless_refused(key, namespace, operation.clone()).await
+        } else {
+            Some(client.perform_under(key, namespace, operation.clone()).await)
+        };
+        let Some(answer) = answer else { return false };
         if leaves_receipt(&operation, &answer) {
             let namespace = namespace.into();
             self.acknowledged.lock().push(Acknowledged { key, sent, namespace, operation, answer });
@@ -302,14 +328,8 @@ impl Workload {
             acknowledged.swap_remove(self.dice().within(0..=last as u64) as usize)
         };
         if self.client.fleet.world.now() - write.sent < RESEND_LIMIT / 2 {
-            self.resend(write).await;
+            write.resend(&self.client).await;
         }
-    }
-
-    async fn resend(&self, Acknowledged { key, namespace, operation, answer, .. }: Acknowledged) {
-        let (again, _) = self.client.insist(key, &namespace, &operation).await;
-        assert_eq!(again, answer, "`{namespace}` answered a duplicate of {operation:?} anew");
-        metrics::counter!("duplicates answered").increment(1);
     }
 
     /// What the backup holds counts as a read of its source, made while it was being copied.
@@ -330,6 +350,11 @@ impl Workload {
         self.frozen.lock().push((backup, Arc::new(rows.iter().copied().collect())));
         client.record(source, read, began, Some(contents));
         metrics::counter!("backups").increment(1);
+    }
+
+    /// A write that is sure to change its namespace.
+    pub(crate) fn upsert(&self) -> Operation {
+        Operation::Write(Batch { upserts: self.ids(), ..self.empty_batch() })
     }
 
     fn empty_batch(&self) -> Batch {

@@ -53,8 +53,7 @@ impl Workload {
             if let Ok(_place) = self.probe_places[namespace].around_victim.try_acquire() {
                 let via = Some(self.dice().pick(&others));
                 if std::mem::take(&mut is_first) {
-                    let batch = Batch { upserts: self.ids(), ..self.empty_batch() };
-                    self.submit(namespace, Operation::Write(batch), via).await;
+                    self.submit(namespace, self.upsert(), via).await;
                 } else {
                     self.write(namespace, via).await;
                 }

@@ -23,6 +23,7 @@ use tokio::runtime::{Builder, RngSeed};
 pub use dice::Dice;
 pub use disk::CacheDisk;
 pub use machine::{Computer, Pause, Temper};
+pub(crate) use network::Delays;
 pub use network::{Cut, Network, Place};
 pub(crate) use steps::{Caught, Obstructed, Obstruction, Passage, Phase, Step};
 pub use store::{Request, Storage, Verb, Weather};

@@ -8,7 +8,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_cluster::{CallError, Callee, Member, Secret, Service, Transport};
+use freshet_format::envelope;
 use freshet_host::Host;
+use freshet_storage::job::Job;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -19,6 +21,8 @@ use super::{Phase, Step, World, ms};
 
 /// The longest that an unlucky message is held up.
 const LONGEST_HOLD_UP: Duration = ms(4_000);
+/// The longest after its call has failed that a write is delivered.
+const MAX_LATENESS_MS: u64 = 2_000;
 
 /// One end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,6 +41,17 @@ pub enum Place {
 
 type Listener = (Host, Arc<dyn Callee>);
 
+/// Which calls between processes are slow.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Delays {
+    /// The chance that a forwarded write fails for its caller, and is delivered later all the same.
+    pub(crate) late_write_chance: f64,
+    /// Jobs of a few rows take no time, whereas the backlog fills during a real fold,
+    pub(crate) longest_fold_ms: u64,
+    /// and a real merge sees many folds come and go.
+    pub(crate) longest_merge_ms: u64,
+}
+
 /// The links, and who listens where.
 #[derive(Default)]
 pub struct Network {
@@ -45,6 +60,9 @@ pub struct Network {
     listeners: Mutex<BTreeMap<usize, Listener>>,
     /// The chance that a message is held up, and that a connection is reset.
     trouble: Mutex<f64>,
+    delays: Mutex<Delays>,
+    /// Callers and callees between which no connection can be made.
+    broken_links: Mutex<Vec<(usize, usize)>>,
     /// The last call that had a successor prepare for a handover.
     last_preparation: Mutex<Option<(Member, Secret, Bytes)>>,
 }
@@ -59,6 +77,18 @@ impl Drop for Cut {
             cuts.remove(index);
         }
         self.0.network.healed.notify_waiters();
+    }
+}
+
+/// Keeps one process from connecting to another.
+pub(crate) struct BrokenLink(Arc<World>, (usize, usize));
+
+impl Drop for BrokenLink {
+    fn drop(&mut self) {
+        let mut links = self.0.network.broken_links.lock();
+        if let Some(index) = links.iter().position(|&link| link == self.1) {
+            links.remove(index);
+        }
     }
 }
 
@@ -80,6 +110,10 @@ impl Network {
     /// Sets the chance that a message is held up for long, and that a connection is reset.
     pub fn set_trouble(&self, chance: f64) {
         *self.trouble.lock() = chance;
+    }
+
+    pub(crate) fn set_delays(&self, delays: Delays) {
+        *self.delays.lock() = delays;
     }
 
     /// Completes once the link is whole.
@@ -108,6 +142,12 @@ impl World {
     /// Cuts both directions.
     pub fn sever(self: &Arc<Self>, one: Place, other: Place) -> [Cut; 2] {
         [self.cut(one, other), self.cut(other, one)]
+    }
+
+    /// Makes calls from one process to another fail at once, where a cut would make them hang.
+    pub(crate) fn break_link(self: &Arc<Self>, from: usize, to: usize) -> BrokenLink {
+        self.network.broken_links.lock().push((from, to));
+        BrokenLink(self.clone(), (from, to))
     }
 
     /// How the process at `address` calls its peers, whose addresses are numbers too.
@@ -201,6 +241,21 @@ impl Dialer {
         let passed = self.world.pass(&passage, phase).await;
         if passed { Ok(()) } else { Err(CallError::NoReply("connection reset".into())) }
     }
+
+    fn extra_job_time(&self, body: &[u8]) -> Duration {
+        let Delays { longest_fold_ms, longest_merge_ms, .. } = *self.world.network.delays.lock();
+        let is_merge = envelope::decode(body).is_ok_and(|job: Job| job.work.kind() == "merge");
+        self.world.dice.millis(0..=if is_merge { longest_merge_ms } else { longest_fold_ms })
+    }
+
+    /// Only upserts are late. Any other change may leave no receipt, and is then allowed to be
+    /// applied after its own resend, of which the client would know nothing.
+    fn is_late(&self, service: Service, body: &[u8]) -> bool {
+        const UPSERT: &[u8] = b"\"upsert_rows\"";
+        service == Service::Forward
+            && self.world.dice.chance(self.world.network.delays.lock().late_write_chance)
+            && body.windows(UPSERT.len()).any(|window| window == UPSERT)
+    }
 }
 
 #[async_trait]
@@ -224,11 +279,25 @@ impl Transport for Dialer {
             let work = async move { callee.answer(incarnation, service, body).await };
             Some((host, Box::pin(work) as BoxFuture<Option<Bytes>>))
         };
+        if self.world.network.broken_links.lock().contains(&(self.address, address)) {
+            sleep(self.world.dice.span(ms(3))).await;
+            return Err(CallError::NotDelivered("no route".into()));
+        }
         self.pass(service, &sent, Phase::Before).await?;
-        let reply = self
-            .world
-            .exchange(Place::Process(self.address), Place::Process(address), accept)
-            .await?;
+        let (from, to) = (Place::Process(self.address), Place::Process(address));
+        if self.is_late(service, &sent) {
+            let (world, delay) = (self.world.clone(), self.world.dice.millis(0..=MAX_LATENESS_MS));
+            metrics::counter!("calls delivered late").increment(1);
+            tokio::spawn(async move {
+                sleep(delay).await;
+                world.exchange(from, to, accept).await
+            });
+            return Err(CallError::NoReply("connection reset".into()));
+        }
+        let reply = self.world.exchange(from, to, accept).await?;
+        if service == Service::Job {
+            sleep(self.extra_job_time(&sent)).await;
+        }
         self.pass(service, &sent, Phase::After).await?;
         reply.ok_or_else(|| CallError::NotDelivered("another incarnation listens there".into()))
     }
