@@ -21,7 +21,7 @@ const MARKS: [&str; 18] = [
     "writes dropped after a pause",
     "waits for bandwidth",
     "freshet_bucket_unknown_outcomes_total",
-    "freshet_cache_disk_lost_blocks_total",
+    "freshet_cache_disk_lost_files_total",
     "freshet_claims_total handover",
     "freshet_claims_total takeover",
     "freshet_jobs_total fold failed",
