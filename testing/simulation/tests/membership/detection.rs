@@ -192,6 +192,24 @@ fn the_two_sides_of_a_split_do_not_churn_and_reunite() {
 }
 
 #[test]
+fn the_losers_of_a_split_seldom_return_together() {
+    let swaps = std::cell::Cell::new(0);
+    tell(20, async |members| {
+        members.start(0..5).await;
+        let world = &members.world;
+        let links = [0, 1].into_iter().flat_map(|one| (2..5).map(move |other| (one, other)));
+        let sever = |(one, other)| world.sever(Place::Process(one), Place::Process(other));
+        let _split: Vec<_> = links.map(sever).collect();
+        sleep(ms(20_000)).await;
+        let version = members.version();
+        sleep(ms(100_000)).await;
+        swaps.set(swaps.get() + members.version() - version);
+    });
+    // Even two that return together every 27 s cost about 16 swaps in this time.
+    assert!(swaps.get() < 20 * 15, "{} swaps", swaps.get());
+}
+
+#[test]
 fn joins_weights_and_leaves_survive_swaps_of_unknown_outcome() {
     tell(30, async |members| {
         let (lost_reply, late_landing, conflict) = (0.3, 0.3, 0.1);
