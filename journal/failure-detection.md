@@ -49,9 +49,23 @@ the suspect, nobody is evicted, since that would not mend the link; requests rou
 link then fail until it heals. That is a known gap.
 
 An evicted process rejoins after 250 ms, doubling with each short stay up to 4 s. If no member
-answers its pings it waits 1.5 s, then 6 s, then 24 s each time. (When that wait only doubled, a split of five
-that the smaller side won took over 40 swaps in two minutes, in 39 of 300 seeds.) The later joiner waits a second longer before evicting alone,
-so a process that returns into a split loses to those already there.
+answers its pings it waits 1.5 s, then 6 s, then 24 s each time, less a share of its own of up to 40%. If only newcomers
+answer, they are trying the same from its side of a split, so it starts its wait again and leaves the attempt to them. The later joiner waits a second longer before evicting alone,
+so a process that returns into a split usually loses to those already there.
+
+These are the swaps in two minutes of a split of five, where the test allows 40, and the time to reunite, where it allows 6 s.
+They come from raising the seeds of `the_two_sides_of_a_split_do_not_churn_and_reunite`.
+
+| Rule | Swaps | Reunion |
+|---|---|---|
+| The wait only doubles | over 40 in 39 of 300 seeds | |
+| It grows fourfold | at most 43; over 40 in 2 of 600 | at most 4.7 s |
+| Nobody follows a newcomer, and the waits differ | at most 29 of about 800 | over 6 s in one |
+| **Also, returns that nobody heard do not lengthen the wait of one that is heard** | at most 35 of 1,200, usually 14 to 20 | at most 2.3 s |
+
+Under the second rule the three losers came back together each time, for six swaps. While the winners evicted them one by
+one, the last could unseat the winners, and the backing off began again from the other side. That can still happen, when all three
+waits end within half a second.
 
 ## Combining changes
 

@@ -54,7 +54,7 @@ table, so that another kind of store adds a row.
 - The extra requests reshuffled the seeds, and two tests failed for older reasons ([bugs.md](bugs.md)). For the churn in a split we
   first blamed returning members that heard each other. Requiring every ping to be answered left 33 of 300 seeds failing. A trace
   showed plain arithmetic: three members, returning seven times, at two swaps each. With a back-off that grows faster, 1 of 300
-  still fails, and that test's reunion takes a median of 2.98 s instead of 0.65 s. These counts come from raising the number of seeds in
+  still failed, until [one process tried for the others](failure-detection.md). These counts come from raising the number of seeds in
   `testing/simulation/tests/membership` and `scenarios`.
 
 ## What is left

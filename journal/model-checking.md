@@ -25,7 +25,7 @@ It found no bug in the code. It did show a rule that was written down nowhere: a
 
 ## The searches
 
-All are exhaustive; none uses bitstate hashing. `model/check` runs them all, and `--quick` the first three. The times are
+All are exhaustive; none uses bitstate hashing. `model/check` runs them all, and `--quick` the first three and one with a repeated `Prepare`. The times are
 from Spin 6.5.2 on a busy machine. None needs more than 2 GB. The lease is one tick unless stated.
 
 | Nodes | Epochs | Writes | Left out | States | Seconds |
@@ -37,6 +37,9 @@ from Spin 6.5.2 on a busy machine. None needs more than 2 GB. The lease is one t
 | 3 | 2 | 1 | nothing | 2,130,381 | 20 |
 | 3 | 3 | 1 | handover, late swaps | 12,666,451 | 117 |
 | 3 | 3 | 1 | late swaps, claims out of turn | 3,842,690 | 35 |
+
+With the first owner's symmetry and the forgetting of handovers both taken out, two nodes, three epochs and one write still
+hold (2,944,594 states).
 
 Three nodes and three epochs with nothing left out have **not** been searched.
 

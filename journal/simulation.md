@@ -46,7 +46,7 @@ changes no passing run, and the seed passes.
 | Handovers; namespaces shed for load | 37,051; 3,523 |
 | Folds; merges | 123,275; 89,804 |
 
-`scripts/test simulation` runs the first 1,000 seeds and 100 new ones.
+`scripts/test simulation` runs the first 1,600 seeds and 100 new ones.
 
 In `tests/scenarios`, 256 nodes and 8 indexers that start together agree on the roster after 2.84 s.
 When a quarter of the nodes then lose power, all 256 namespaces answer again within 2.86 s.
@@ -55,7 +55,7 @@ When a quarter of the nodes then lose power, all 256 namespaces answer again wit
 
 Each bug of `testing/simulation/planted.toml` has a switch point in the product, `planted("name")`, which is the
 constant `false` unless the feature `planted-bugs` is on. The `freshet` program refuses to compile with that feature.
-`scripts/plant-bugs` turns the bugs on in turn, and `scripts/test planted` requires the first 1,000 seeds to catch each.
+`scripts/plant-bugs` turns the bugs on in turn, and `scripts/test planted` requires the same 1,600 seeds to catch each.
 They used to be patches of the source's text. Those needed a build each, no test ran them, and any edit nearby disarmed
 them. A test now compares the list with the switch points.
 
@@ -101,10 +101,11 @@ reshuffles the seeds, and a bug that fails 0.7% of them then escapes all 1,000 a
 | `delete-drops-tail-receipts` | 21% | 50% | 8 |
 | `no-proof` | 35% | 67% | 6 |
 
-One more was tried and is no bug: describing a copy's source without a proof failed none of 1,000 seeds. The
-destination's owner proves its own freshness first, after the request arrived. That roster shows every eviction whose
-quarantine has ended, so it never asks an owner whose successor has acknowledged a write. The source's proof stays, so
-that the source does not depend on its caller for this.
+One more, describing a copy's source without a proof, failed none of 1,000 seeds, and we wrongly concluded that it was no
+bug. The destination's own proof does keep it from asking an owner whose successor has acknowledged a write. But the owner
+that it asks may be replaced afterwards, while it still replays. It then finds the log collected, takes it for empty, and the
+copy has no rows. That needs both nodes to miss the roster for a whole takeover and fold without the destination being evicted,
+which no seed has done, so it has a staged story: `a_copy_is_not_made_from_a_source_that_was_replaced_while_it_replayed`.
 
 In the first version, three bugs were not caught at once:
 
@@ -128,7 +129,7 @@ chances very slowly, so each factor is now arranged on purpose.
 - **Probes** (`workload/probes.rs`). Clients write around a fault's victim. After an acknowledgment they at once ask every node that
   believes that it is the owner, with a read and with a change that is likely to do nothing.
 - **Constant moves** (`faults/moves.rs`). These also rebuild each namespace from the bucket again and again.
-- **Themes** (`plan/themes.rs`). A fifth of the seeds each are about moves, takeovers, lifecycles and indexing, and a fifth are
+- **Themes** (`plan/themes.rs`). An eighth of the seeds each are about moves, takeovers, lifecycles, indexing, merging and routing, and a quarter are
   drawn as before, with the new faults among the old. Themed runs go through several namespaces in turn, since one that has
   four writes in doubt gets only keyed writes from then on.
 - **Bandwidth** (`world/bandwidth.rs`). In half of the runs all of a process's transfers share 4 or 20 MiB/s.
@@ -144,17 +145,49 @@ What did not work at first:
 | A large segment of 20 rows | `merge-drops-tombstones` failed 2 of 500 seeds | Five hidden rows had it merged too. With 120 rows, 13 of 100 indexing seeds. |
 | Every client with a key resends until it is answered | `forget-doubt` failed 0 of 300 seeds | An untrue refusal was never the last word. Some now believe the first reply. |
 
-The last was one of six further changes, planted afterwards to look for gaps. Two were caught at first sight. Three others still pass 300
-seeds: a router that passes on a 4xx after an attempt in doubt, a proof that holds at the very instant of its expiry, and a
+The last was one of six further changes, planted afterwards to look for gaps. Two were caught at first sight. One is dealt with
+[below](#a-blind-trial). Two others passed 300 seeds and have not been tried since: a proof that holds at the very instant of its expiry, and a
 prepared handover that is kept after a claim. Whether the last can do harm at all is not known.
 
 A seed now costs about 0.4 s of one core, which is about twice what it did. Seeds 0 to 999 and 100,000 to 102,499 pass.
+
+## A blind trial
+
+The bugs above were chosen by people who knew the tests, and the tests were then tuned on them. So ten more were chosen
+from the product's code alone, and committed before their author read any test. The commit's message gives each one's
+interleaving. **Eight of the ten failed one of the first 1,000 seeds,** one of them only just. The table gives the share of
+seeds that fail (`scripts/plant-bugs NAME --seeds 1000 --failures 5`). The last three rows were known gaps, and not blind.
+
+| Bug | At first sight | Now | What was missing |
+|---|---|---|---|
+| `collect-inherited-tail` | 5 of 5 | | |
+| `release-skips-inherited-log` | 5 of 6 | | |
+| `handover-lists-tail-early` | 5 of 10 | | |
+| `repeat-before-commit` | 5 of 15 | | |
+| `forget-earlier-eviction` | 5 of 28 | | |
+| `stall-extends-lease` | 5 of 53 | | |
+| `seal-tried-once` | 5 of 132 | | |
+| `merge-ignores-rowless-segments` | 2 of 1,000 | 5 of 204 | Merges took milliseconds, and a fold seldom held only deletes. The merging theme slows merges, and has writers keep to one action for seconds. |
+| `receipts-expire-by-oldest` | **0 of 1,000** | 5 of 256 | Keys were resent at three quarters of their window at the latest. Now every process is killed in the window's last 10 ms, and the bucket must still hold the receipt. |
+| `silent-relay-did-nothing` | **0 of 1,000** | 5 of 139 | A cut makes calls hang, and a router takes a detour only when they fail. The fault `Detour` breaks the link, and loses replies on the way round. |
+| `refusal-after-doubt` | | 5 of 168 | A call that fails may now be delivered later, slow folds fill the backlog, and clients with a key may believe a refusal. |
+| `route-after-pause` | | 5 of 78 | The fault `PauseWithWrite` pauses an owner straight after it takes a write in, which must then never be applied. |
+| `sequence-after-pause` | | 5 of 153 | The same. |
+
+The misses were not rare interleavings. Each was a path that no seed took at all, so more seeds would not have helped.
+Slow merges and short streaks within the indexing theme left the first at 1 or 2 of 1,000, since its probes kept upserting.
+Late writes without slow folds left `refusal-after-doubt` at 1 of 1,000. With two more themes, the fixed seeds went from 1,000 to
+1,600, so that each theme keeps its 200.
+
+The stronger runs found no bug in the product, and one in the simulation: it had peers read the roster early by calling them
+from outside their machines, which hid a pause from a paused peer.
 
 ## The checker
 
 porcupine-rs was not tried here: in an earlier trial it gave no verdict with 16 overlapping
 operations on one register, and these histories cannot be split by key, since batches are atomic.
-Ours is checked against trying every order, on 5,000 random histories. It took four versions.
+Ours is checked against trying every order, on 5,000 random histories, and on 5,000 more with
+attempts that were resent without a key. It took four versions.
 
 | Version | Seeds that it held up for over 4 to 6 s, on a busy machine |
 |---|---|
@@ -176,7 +209,7 @@ reviewed by someone who had not written it, and two were found too wide and narr
   acknowledged. That change must then be the next one, and must happen.
 - A keyed change that was refused, or found no namespace, leaves no receipt, so an earlier attempt
   under the same key may still be applied after it.
-- A PUT that lands more than a grace period after it was sent, unknown to its sender, may leave one
+- A PUT that lands later than [the guarantees](../docs/guarantees.md#assumptions) assume, unknown to its sender, may leave one
   object that is never collected. It must still cost no answer.
 
 ## What it does not cover
@@ -186,11 +219,8 @@ invisible. Large data: namespaces hold at most 240 4-d rows, so clustering and r
 `crates/search`. Standby warming needs a 32 MiB segment, and has one staged story but no random
 faults. The network code and the S3 client are left to the tests on real processes.
 
-The time that purging takes: garbage may outlast `purge_within` (2 to 60 s here) by 1,200 s, so runs
-show that it goes, and not that it goes in time.
-
-Bandwidth is limited, but with at most a few megabytes in a namespace no takeover comes near filling a link. A write that its client gave up on
-may take effect at any later time, so the dropping of writes that were held through a pause is not checked here.
+Bandwidth is limited, but with at most a few megabytes in a namespace no takeover comes near filling a link. The dropping of
+changes that were held through a pause is checked only for writes that reach their owner directly, and not for deletions or copies.
 
 Two limits on the workload (603411d) spare the checker: with over two writers, reads are at most
 200 ms apart; and with eight writes in doubt, a namespace is not deleted, restored or backed up again.
