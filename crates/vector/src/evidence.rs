@@ -13,7 +13,7 @@ const HALVINGS: [f32; 2] = [2.0, 0.3];
 const MIN_DEVIATION: f32 = 1e-6;
 
 /// The weighted mean and deviation of some cosines.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Evidence {
     /// How many there were, before any faded. A doubtful one counts for less than one.
     count: f32,

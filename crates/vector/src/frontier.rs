@@ -50,7 +50,7 @@ pub struct Place {
 }
 
 /// Clusters or groups, as the columns that the kernels read.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Ranked {
     places: Vec<Place>,
     /// The squared distance of each centroid from the query.
@@ -113,7 +113,7 @@ impl Ranked {
 
 /// The clusters of one small segment, or of all the large ones. It names them by *entry*, a number
 /// of its own, and must be given the same targets in every call.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Frontier {
     /// The clusters whose centroids have been measured.
     clusters: Ranked,

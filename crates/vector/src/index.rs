@@ -8,7 +8,9 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_format::{Block, BlockRef, Damaged, ObjectId, ReadError, Reader, RowRecord, RowTable};
+use freshet_format::{
+    Block, BlockRef, Damaged, ObjectId, ReadError, Reader, RowRecord, RowTable, Tier,
+};
 use freshet_model::{Precision, Vector};
 use half::f16;
 use half::slice::HalfFloatSliceExt;
@@ -174,6 +176,11 @@ impl Index {
     /// Its blocks, those that queries need most first.
     pub fn code_blocks(&self) -> Vec<BlockRef> {
         self.centroids.blocks().chain(self.codes.blocks()).collect()
+    }
+
+    /// Where its codes are to be had.
+    pub fn code_tier(&self, reader: &Reader) -> Tier {
+        reader.tier(self.object, self.codes.offset)
     }
 
     /// One row's vector, as it was written.

@@ -10,7 +10,7 @@ use crate::exact::ExactScan;
 use crate::frame::COORDINATE_LIMIT;
 use crate::index::Index;
 use crate::kernels::floats;
-use crate::probe::probe;
+use crate::probe::Probe;
 use crate::rerank::Rerank;
 use crate::tail::TailScan;
 use crate::target::Target;
@@ -19,7 +19,7 @@ use crate::{Candidates, Chunks, Neighbor, Part, Parts, TailVectors};
 enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for, from this one on.
     Exact(usize, ExactScan),
-    Probe,
+    Probe(Box<Probe>),
     Rerank(Rerank),
     /// Last, so that the segments' answer lets it skip nearly every row.
     Tail,
@@ -106,6 +106,22 @@ impl Nearest {
         }
     }
 
+    /// Only notes the codes that an approximate search of `parts` would find missing.
+    pub fn want_codes(&self, parts: &Parts<'_>, reader: &Reader) {
+        let is_probed = |(_, (index, rows)): &(u32, &(&Index, &dyn Candidates))| {
+            index.dimensions() == self.best.query.0.len()
+                && !index.directory.is_better_scanned()
+                && rows.estimate() > 0
+        };
+        let targets: Vec<_> = (0..)
+            .zip(parts.segments)
+            .filter(is_probed)
+            .map(|(segment, &(index, rows))| Target::new(segment, index, rows, &self.best, reader))
+            .collect();
+        // Damage shows again when the real search meets it.
+        let _ = Probe::default().run(&targets, self.best.count);
+    }
+
     /// The part of [`Self::run`] that may wait for blocks.
     pub fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
         let Self { best, stage, exact, .. } = self;
@@ -123,9 +139,9 @@ impl Nearest {
                         }
                         Stage::Exact(*segment + 1, ExactScan::default())
                     }
-                    None => Stage::Probe,
+                    None => Stage::Probe(Box::default()),
                 },
-                Stage::Probe => {
+                Stage::Probe(probe) => {
                     let segments = (0..).zip(parts.segments);
                     let targets: Vec<_> = segments
                         .filter(|(_, (index, rows))| !is_exact(index) && rows.estimate() > 0)
@@ -133,7 +149,7 @@ impl Nearest {
                             Target::new(segment, index, candidates, best, reader)
                         })
                         .collect();
-                    Stage::Rerank(Rerank::new(probe(&targets, best.count)?))
+                    Stage::Rerank(Rerank::new(probe.run(&targets, best.count)?))
                 }
                 Stage::Rerank(rerank) => {
                     rerank.run(|segment| parts.segments[segment as usize].0, best, reader)?;

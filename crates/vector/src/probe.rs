@@ -7,19 +7,19 @@
 //! cost, until the risk that is left is tolerable.
 //!
 //! Where it stops does not depend on what is in memory, so a cold search goes as far as a warm one.
+//! A band whose codes are missing waits for them, and the search then goes on from there.
 //! A segment with few matches has them all scored, and a dense filter is evaluated only on the
 //! clusters that are visited.
 
 use std::ops::Range;
 
-use freshet_format::ReadError;
+use freshet_format::{ReadError, Round};
 
 use crate::frontier::Frontier;
 use crate::groups::stray_radius;
-use crate::scorer::{FEW_CANDIDATES, Scorer};
+use crate::scorer::{FEW_CANDIDATES, Scorer, Sparse, Tally};
 use crate::shortlist::Entry;
 use crate::target::Target;
-use freshet_format::Round;
 
 const SMALL_SEGMENT_ROWS: u32 = 4096;
 /// A walk's first band has at least this many clusters, and about this many matches.
@@ -48,30 +48,72 @@ const VARIED_SOURCES: f32 = 6.0;
 /// What a source counts for outside the segment that has the most: it may hold the same passage.
 const OTHER_SEGMENT_WEIGHT: f32 = 0.2;
 
-/// A search that lacks codes asks for those of this many times the square root of a segment's
-/// clusters, or of this many times the clusters that it has visited. Bytes cost less than a round.
+/// A search that lacks codes from the bucket asks for those of this many times the square root of a
+/// segment's clusters, or of this many times the clusters that it has visited. Bytes cost less than
+/// a round there. From disk it asks for one band at a time.
 const FORESEEN_ROOTS: usize = 24;
 const FORESEEN_GROWTH: usize = 4;
 
-/// The rows of `targets` that are likely to be nearest: at least `count`, or all there are.
-///
-/// If blocks are missing it asks for all that it is likely to need, and must be started afresh.
-pub fn probe<'a>(targets: &'a [Target<'a>], count: usize) -> Result<Vec<Entry>, ReadError> {
-    let Some(first) = targets.first() else { return Ok(Vec::new()) };
-    let mut scorer = Scorer::new(first, count, deviations(targets));
-    let mut walks = start_walks(targets, &mut scorer)?;
-    search(targets, &mut walks, &mut scorer, count)?;
-    if !scorer.round.is_complete() {
-        walks.iter_mut().try_for_each(|walk| walk.foresee(targets, &mut scorer))?;
-    }
-    scorer.round.finish().map(|()| scorer.shortlist.finish())
+/// An approximate search, which keeps its place while it waits for codes.
+#[derive(Default)]
+pub struct Probe(Option<Progress>);
+
+struct Progress {
+    tally: Tally,
+    /// The targets that wait to have all their candidates scored, and the most that each may have.
+    sparse: Vec<(u32, usize)>,
+    walks: Vec<Walk>,
 }
 
-/// Scores the segments that have fewer candidates than ranking their clusters would be worth, and
-/// gives the walks through the others.
+impl Probe {
+    /// The rows of `targets` that are likely to be nearest: at least `count`, or all there are.
+    ///
+    /// Call it again with the same targets after [`ReadError::Missing`]. Only if it lacked
+    /// centroids does it start afresh.
+    pub fn run<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        count: usize,
+    ) -> Result<Vec<Entry>, ReadError> {
+        let Some(first) = targets.first() else { return Ok(Vec::new()) };
+        let (mut scorer, mut sparse, mut walks);
+        if let Some(progress) = self.0.take() {
+            (scorer, sparse, walks) =
+                (Scorer::new(first, progress.tally), Vec::new(), progress.walks);
+            for (number, most) in progress.sparse {
+                match scorer.score_if_sparse(&targets[number as usize], most)? {
+                    Sparse::Scored => {}
+                    Sparse::Deferred => sparse.push((number, most)),
+                    // Its filter's blocks have come, and show that it needs a walk after all.
+                    Sparse::TooMany => return self.run(targets, count),
+                }
+            }
+            walks.iter_mut().try_for_each(|walk| walk.resume(targets, &mut scorer))?;
+        } else {
+            (scorer, sparse) =
+                (Scorer::new(first, Tally::new(count, deviations(targets))), Vec::new());
+            walks = start_walks(targets, &mut scorer, &mut sparse)?;
+            walks.iter_mut().try_for_each(|walk| walk.begin(targets, &mut scorer))?;
+        }
+        search(targets, &mut walks, &mut scorer, count)?;
+        if scorer.round.is_complete() {
+            return Ok(scorer.tally.shortlist.finish());
+        }
+        for walk in walks.iter().filter(|walk| walk.is_in_bucket(targets)) {
+            let foreseen = walk.clone().foresee(targets, &mut scorer);
+            scorer.round.attempt(foreseen)?;
+        }
+        self.0 = Some(Progress { tally: scorer.tally, sparse, walks });
+        Err(ReadError::Missing)
+    }
+}
+
+/// Scores the segments that have fewer candidates than ranking their clusters would be worth, or
+/// adds them to `sparse` if they must wait. Gives the walks through the others.
 fn start_walks<'a>(
     targets: &'a [Target<'a>],
     scorer: &mut Scorer<'a>,
+    sparse: &mut Vec<(u32, usize)>,
 ) -> Result<Vec<Walk>, ReadError> {
     let is_large = |target: &Target<'_>| target.index.directory.groups.count() > 0;
     let large_count = targets.iter().filter(|target| is_large(target)).count();
@@ -80,10 +122,12 @@ fn start_walks<'a>(
         let most = FEW_CANDIDATES.max(target.index.directory.clusters() as usize);
         // The large segments share this allowance, as they would share the cost of a walk.
         let sharers = if is_large(target) { large_count } else { 1 };
-        if scorer.score_if_sparse(target, most / sharers)? {
-            continue;
+        match scorer.score_if_sparse(target, most / sharers)? {
+            Sparse::Scored => {}
+            Sparse::Deferred => sparse.push((number, most / sharers)),
+            Sparse::TooMany if is_large(target) => large.push(number),
+            Sparse::TooMany => members.push(vec![number]),
         }
-        if is_large(target) { large.push(number) } else { members.push(vec![number]) }
     }
     // The large ones go first: what they find spares the others most of their contenders.
     let members = [large].into_iter().chain(members).filter(|members| !members.is_empty());
@@ -113,11 +157,9 @@ fn search<'a>(
     scorer: &mut Scorer<'a>,
     count: usize,
 ) -> Result<(), ReadError> {
-    for walk in walks.iter_mut() {
-        walk.begin(targets, scorer)?;
-    }
     while scorer.round.is_complete() && !walks.is_empty() {
-        let (last, radius) = (scorer.shortlist.last_estimate(), scorer.shortlist.likely_radius());
+        let shortlist = &mut scorer.tally.shortlist;
+        let (last, radius) = (shortlist.last_estimate(), shortlist.likely_radius());
         let (mut risk, mut all_sources, mut most_sources) = (0.0, 0.0, 0.0f32);
         for walk in walks.iter_mut() {
             walk.risk = walk.frontier.risk(targets, radius * radius)?;
@@ -164,8 +206,10 @@ fn unvisited_share(walks: &[Walk]) -> f32 {
 }
 
 /// The search of one small segment's clusters, or of all the large segments'.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Walk {
+    /// Its segments' places among the targets.
+    members: Vec<u32>,
     frontier: Frontier,
     /// For each large segment, the frontier's entries for its nearest clusters.
     nearest: Vec<Range<usize>>,
@@ -179,6 +223,8 @@ struct Walk {
     /// The frontier's risk when it was last worked out.
     risk: f32,
     band: Vec<u32>,
+    /// What is left of the bands that wait for blocks.
+    deferred: Vec<Vec<u32>>,
 }
 
 impl Walk {
@@ -200,6 +246,7 @@ impl Walk {
         round.finish()?;
         let clusters = walk.frontier.remaining();
         Ok(Self {
+            members: members.to_vec(),
             rows_per_cluster: rows / clusters,
             matches_per_cluster: matches / clusters as f32,
             ..walk
@@ -234,6 +281,25 @@ impl Walk {
         Ok(())
     }
 
+    /// Visits the bands that were waiting for blocks.
+    fn resume<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        scorer: &mut Scorer<'a>,
+    ) -> Result<(), ReadError> {
+        let counted = (self.occupied, self.matches);
+        for band in std::mem::take(&mut self.deferred) {
+            self.band = band;
+            self.visit_band(targets, scorer)?;
+        }
+        (self.occupied, self.matches) = counted;
+        Ok(())
+    }
+
+    fn is_in_bucket(&self, targets: &[Target<'_>]) -> bool {
+        self.members.iter().any(|&member| targets[member as usize].has_codes_in_bucket())
+    }
+
     /// Visits its next `clusters`.
     fn advance<'a>(
         &mut self,
@@ -250,15 +316,20 @@ impl Walk {
         targets: &'a [Target<'a>],
         scorer: &mut Scorer<'a>,
     ) -> Result<(), ReadError> {
-        let (before, mut rest) = (scorer.scored, &self.band[..]);
+        let (before, mut rest, mut deferred) = (scorer.listed, &self.band[..], Vec::new());
         while let Some(&first) = rest.first() {
             let target = self.frontier.place(first).target;
             let length = rest.partition_point(|&entry| self.frontier.place(entry).target == target);
             let entries = rest.split_off(..length).expect("it is within the band");
-            self.occupied +=
-                scorer.visit(&targets[target as usize], &mut self.frontier, entries)?;
+            self.occupied += scorer.visit(
+                &targets[target as usize],
+                &mut self.frontier,
+                entries,
+                &mut deferred,
+            )?;
         }
-        self.matches += scorer.scored - before;
+        self.matches += scorer.listed - before;
+        self.deferred.extend(Some(deferred).filter(|band| !band.is_empty()));
         Ok(())
     }
 

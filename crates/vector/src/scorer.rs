@@ -23,12 +23,35 @@ pub const FEW_CANDIDATES: usize = 1024;
 /// It is allowed this many times its doubt, so that such a row is never lost.
 const ROUNDING_DOUBTS: f32 = 3.0;
 
-/// Scores the rows of one search. Once a block is missing it only notes the blocks that it needs.
-pub struct Scorer<'a> {
+/// What scoring has come to, which is kept while a search waits for blocks.
+pub struct Tally {
     pub shortlist: Shortlist,
-    pub round: Round,
     /// By how many deviations an estimate may exceed the answer's and still be shortlisted.
     deviations: f32,
+    /// How many rows have been scored.
+    scored: usize,
+}
+
+impl Tally {
+    pub fn new(count: usize, deviations: f32) -> Self {
+        Self { shortlist: Shortlist::new(count), deviations, scored: 0 }
+    }
+}
+
+/// What became of a segment that was to have all its candidates scored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sparse {
+    Scored,
+    /// It lacked blocks, and none was scored.
+    Deferred,
+    TooMany,
+}
+
+/// Scores the rows of one search in one round. Once a block is missing it scores no more, and only
+/// notes what it needs, so rows are scored in the same order whatever is in memory.
+pub struct Scorer<'a> {
+    pub tally: Tally,
+    pub round: Round,
     /// Candidates of one segment that wait to be scored.
     rows: Vec<u32>,
     /// For each of those, its centroid's distance and then its score.
@@ -37,8 +60,8 @@ pub struct Scorer<'a> {
     visits: Vec<Visit>,
     batch: Batch<'a>,
     places: Vec<u32>,
-    /// How many rows have been scored.
-    pub scored: usize,
+    /// How many candidates it has found in the clusters that it has visited.
+    pub listed: usize,
 }
 
 /// The candidates of one cluster.
@@ -53,17 +76,16 @@ struct Visit {
 }
 
 impl<'a> Scorer<'a> {
-    pub fn new(first: &Target<'_>, count: usize, deviations: f32) -> Self {
+    pub fn new(first: &Target<'_>, tally: Tally) -> Self {
         Self {
-            shortlist: Shortlist::new(count),
+            tally,
             round: Round::default(),
-            deviations,
             rows: Vec::with_capacity(2 * BATCH_ROWS),
             scores: Vec::with_capacity(2 * BATCH_ROWS),
             visits: Vec::new(),
             batch: Batch::new(first.index.directory.code_shape()),
             places: Vec::new(),
-            scored: 0,
+            listed: 0,
         }
     }
 
@@ -72,31 +94,39 @@ impl<'a> Scorer<'a> {
         &mut self,
         target: &'a Target<'_>,
         most: usize,
-    ) -> Result<bool, ReadError> {
+    ) -> Result<Sparse, ReadError> {
         if target.candidates.estimate() as usize > most {
-            return Ok(false);
+            return Ok(Sparse::TooMany);
         }
-        let listed = self.round.attempt(target.list_all(&mut self.rows))?;
-        // The estimate may have been far too low.
-        if listed.is_none() || self.rows.len() / 4 > most {
-            self.rows.clear();
-            return Ok(false);
-        }
-        target.clusters_of(&self.rows, &mut self.places);
-        self.round.attempt(target.measure(&self.places, &mut self.scores))?;
-        self.flush(target).map(|()| true)
+        let outcome = if self.round.attempt(target.list_all(&mut self.rows))?.is_none() {
+            Sparse::Deferred
+        } else if self.rows.len() / 4 > most {
+            // The estimate was far too low.
+            Sparse::TooMany
+        } else if self.gather_all(target)? {
+            target.clusters_of(&self.rows, &mut self.places);
+            self.round.attempt(target.measure(&self.places, &mut self.scores))?;
+            if self.score_gathered(target) { Sparse::Scored } else { Sparse::Deferred }
+        } else {
+            target.want_centroids();
+            Sparse::Deferred
+        };
+        self.rows.clear();
+        self.scores.clear();
+        Ok(outcome)
     }
 
     /// Scores the candidates of the ascending clusters in `band`, and tells `frontier` the nearest
-    /// of each. Returns how many of the clusters had any.
+    /// of each. Those that must wait for blocks join `deferred`. Returns how many had any candidate.
     pub fn visit(
         &mut self,
         target: &'a Target<'_>,
         frontier: &mut Frontier,
         band: &[u32],
+        deferred: &mut Vec<u32>,
     ) -> Result<usize, ReadError> {
-        let mut occupied = 0;
-        for &entry in band {
+        let (mut occupied, mut first) = (0, 0);
+        for (at, &entry) in band.iter().enumerate() {
             let rows = target.index.rows_of(frontier.place(entry).number);
             let (cluster_rows, start) = (rows.len(), self.rows.len());
             self.round.attempt(list_range(target.candidates, rows, &mut self.rows))?;
@@ -106,35 +136,49 @@ impl<'a> Scorer<'a> {
                 self.visits.push(Visit { entry, cluster_rows, places, nearest: f32::INFINITY });
                 occupied += 1;
             }
-            if self.rows.len() >= BATCH_ROWS || Some(&entry) == band.last() {
-                self.flush(target)?;
+            if self.rows.len() >= BATCH_ROWS || at + 1 == band.len() {
+                self.gather_all(target)?;
+                if !self.score_gathered(target) {
+                    deferred.extend_from_slice(&band[first..=at]);
+                }
                 for visit in self.visits.drain(..).filter(|visit| visit.nearest.is_finite()) {
                     let share = visit.places.len() as f32 / visit.cluster_rows as f32;
                     frontier.observe(visit.entry, share, visit.nearest);
                 }
+                (first, self.listed) = (at + 1, self.listed + self.rows.len());
+                self.rows.clear();
+                self.scores.clear();
             }
         }
         Ok(occupied)
     }
 
-    fn flush(&mut self, target: &'a Target<'_>) -> Result<(), ReadError> {
+    /// Sets the batch to the codes of all the waiting rows. Returns whether they can be scored.
+    fn gather_all(&mut self, target: &'a Target<'_>) -> Result<bool, ReadError> {
+        self.round.attempt(target.gather(&self.rows, &mut self.batch))?;
+        Ok(self.round.is_complete())
+    }
+
+    /// Scores all the rows that have been gathered, or none if a block has been missing.
+    fn score_gathered(&mut self, target: &'a Target<'_>) -> bool {
+        if !self.round.is_complete() {
+            return false;
+        }
         let mut start = 0;
         while start < self.rows.len() {
             // Every row of the first batch is a contender, so batches start small.
             let rest = self.rows.len() - start;
-            let size = (2 * self.scored).max(FIRST_BATCH_ROWS);
+            let size = (2 * self.tally.scored).max(FIRST_BATCH_ROWS);
             let part = start..start + if rest < 2 * size { rest } else { size };
-            (start, self.scored) = (part.end, self.scored + part.len());
-            let gathered = target.gather(&self.rows[part.clone()], &mut self.batch);
-            self.round.attempt(gathered)?;
-            if self.round.is_complete() {
-                let margin = self.score(target, part.clone());
-                self.note_nearest(part, margin);
+            if part.len() < self.rows.len() {
+                let gathered = target.gather(&self.rows[part.clone()], &mut self.batch);
+                gathered.expect("a target keeps the codes that it has found");
             }
+            (start, self.tally.scored) = (part.end, self.tally.scored + part.len());
+            let margin = self.score(target, part.clone());
+            self.note_nearest(part, margin);
         }
-        self.rows.clear();
-        self.scores.clear();
-        Ok(())
+        true
     }
 
     /// Scores the batch, which holds `part` of the waiting rows. A row's score is its estimate
@@ -144,9 +188,10 @@ impl<'a> Scorer<'a> {
         let (rows, scores) = (&self.rows[part.clone()], &mut self.scores[part]);
 
         // An error of unit length moves an estimate by this much for each unit of distance.
-        let reach = 2.0 * self.deviations / (index.directory.error_dimensions() as f32).sqrt();
+        let reach =
+            2.0 * self.tally.deviations / (index.directory.error_dimensions() as f32).sqrt();
         let (code_doubt, query_doubt) = (reach * index.directory.code_error, reach * query.error);
-        let cutoff = self.shortlist.cutoff();
+        let cutoff = self.tally.shortlist.cutoff();
         let (radius, widening) = (cutoff.radius, cutoff.widening());
         let reserve = if radius.is_finite() { radius + query.error } else { 0.0 };
         let margin = (widening * reserve + ROUNDING_DOUBTS * query.error) * code_doubt;
@@ -155,7 +200,7 @@ impl<'a> Scorer<'a> {
         self.batch.score(query.weights(margin), scores);
         let limit = radius * (radius + widening * query_doubt) + slack;
         select(scores, (f32::NEG_INFINITY, limit), &mut self.places);
-        self.shortlist.extend(self.places.iter().map(|&place| {
+        self.tally.shortlist.extend(self.places.iter().map(|&place| {
             let place = place as usize;
             let scale = self.batch.factors(place).scale;
             Entry {

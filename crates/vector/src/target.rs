@@ -13,6 +13,9 @@ use crate::kernels::{Batch, CodeRows, Shape};
 use crate::rotation::rotate;
 use crate::strip::Strip;
 
+/// A search would ask the bucket for most of so few codes anyway, once it had ranked the centroids.
+const MAX_UNSEEN_CODE_BYTES: u64 = 32 << 20;
+
 pub struct Target<'a> {
     pub segment: u32,
     pub index: &'a Index,
@@ -62,12 +65,28 @@ impl<'a> Target<'a> {
             }
         }
         // Which others will be needed depends on these, so all are fetched in one round.
-        round.finish().inspect_err(|_| self.want_centroids())
+        round.finish().inspect_err(|_| {
+            self.want_centroids();
+            self.want_codes_if_few();
+        })
+    }
+
+    /// Spares the search the round trip that it would take next.
+    fn want_codes_if_few(&self) {
+        let Self { index, reader, .. } = self;
+        if self.has_codes_in_bucket() && index.codes.payload_bytes() <= MAX_UNSEEN_CODE_BYTES {
+            index.codes.blocks().for_each(|block| reader.want(index.object, block));
+            index.rows.want_locations(0..index.rows.rows(), reader);
+        }
     }
 
     /// Notes the blocks of centroids that are missing.
     pub fn want_centroids(&self) {
         self.index.centroids.blocks().for_each(|block| self.reader.want(self.index.object, block));
+    }
+
+    pub fn has_codes_in_bucket(&self) -> bool {
+        self.index.code_tier(self.reader) == Tier::Bucket
     }
 
     /// Appends every candidate.

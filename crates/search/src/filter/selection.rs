@@ -30,7 +30,15 @@ pub(crate) enum Selection {
         scan: RowScan,
         matched: Vec<u64>,
     },
-    Ready(Plan),
+    Ready(Plan, Fills),
+}
+
+/// What a vector search has had of a selection so far, in any round.
+#[derive(Default)]
+pub(crate) struct Fills {
+    /// How many clusters have been evaluated one at a time.
+    lone: Cell<usize>,
+    whole: OnceCell<Vec<u64>>,
 }
 
 impl Selection {
@@ -48,7 +56,7 @@ impl Selection {
         let segment = &*live.segment;
         let unindexed = |id: &_| matches!(segment.access(Field::Attribute(*id)), Access::Rows);
         let plan = match (&mut *self, filter) {
-            (Self::Ready(_), _) => return Ok(()),
+            (Self::Ready(..), _) => return Ok(()),
             _ if live.live_rows() == 0 => Plan::constant(false),
             (_, None) => Plan::constant(true),
             (Self::Waiting { .. }, Some(prepared)) if prepared.attributes.iter().any(unindexed) => {
@@ -76,7 +84,7 @@ impl Selection {
                 Plan::marked(std::mem::take(matched), segment.rows())
             }
         };
-        *self = Self::Ready(plan);
+        *self = Self::Ready(plan, Fills::default());
         Ok(())
     }
 
@@ -89,13 +97,14 @@ impl Selection {
         if compiler.guessed {
             return Err(ReadError::Missing);
         }
-        Ok(Matches::new(&plan, &Hidden::default(), segment.rows()).to_bitmap())
+        let (fills, hidden) = (&Fills::default(), &Hidden::default());
+        Ok(Matches { plan: &plan, fills, hidden, rows: segment.rows() }.to_bitmap())
     }
 
     /// The rows, if it is ready.
     pub fn matches<'a>(&'a self, live: &'a LiveSegment) -> Result<Matches<'a>, ReadError> {
-        let Self::Ready(plan) = self else { return Err(ReadError::Missing) };
-        Ok(Matches::new(plan, &live.hidden, live.segment.rows()))
+        let Self::Ready(plan, fills) = self else { return Err(ReadError::Missing) };
+        Ok(Matches { plan, fills, hidden: &live.hidden, rows: live.segment.rows() })
     }
 
     /// Roughly how many rows match, unless that takes a scan to tell.
@@ -103,7 +112,7 @@ impl Selection {
         match self {
             Self::Waiting { share } => Some(estimate(*share, live.live_rows())),
             Self::Scanning { .. } => None,
-            Self::Ready(_) => self.matches(live).ok().map(|matches| matches.estimate()),
+            Self::Ready(..) => self.matches(live).ok().map(|matches| matches.estimate()),
         }
     }
 }
@@ -117,17 +126,10 @@ pub(crate) struct Matches<'a> {
     plan: &'a Plan,
     hidden: &'a Hidden,
     rows: u32,
-    /// How many more clusters are evaluated one at a time before all rows are, into `whole`.
-    lone_fills: Cell<usize>,
-    whole: OnceCell<Vec<u64>>,
+    fills: &'a Fills,
 }
 
-impl<'a> Matches<'a> {
-    fn new(plan: &'a Plan, hidden: &'a Hidden, rows: u32) -> Self {
-        let lone_fills = Cell::new(bitmap::words_for(rows) / WORDS_PER_LONE_FILL);
-        Self { plan, hidden, rows, lone_fills, whole: OnceCell::new() }
-    }
-
+impl Matches<'_> {
     pub fn contains(&self, row: u32) -> bool {
         !self.hidden.contains(row) && self.plan.contains(row)
     }
@@ -180,11 +182,12 @@ impl Candidates for Matches<'_> {
     }
 
     fn fill(&self, first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
-        let lone = self.lone_fills.replace(self.lone_fills.get().saturating_sub(1)) > 0;
+        let lone = self.fills.lone.replace(self.fills.lone.get() + 1)
+            < bitmap::words_for(self.rows) / WORDS_PER_LONE_FILL;
         if lone || self.plan.is_constant(true) {
             self.evaluate(first_word, words);
         } else {
-            let whole = self.whole.get_or_init(|| self.to_bitmap());
+            let whole = self.fills.whole.get_or_init(|| self.to_bitmap());
             words.copy_from_slice(&whole[first_word..][..words.len()]);
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_format::{Damaged, ReadError, Reader};
+use freshet_format::{Damaged, ReadError, Reader, Tier};
 use freshet_model::{Projection, Vector, VectorAttribute};
 
 use super::rows::{Place, Ranked, rank};
@@ -72,8 +72,11 @@ impl ByDistance {
             round.attempt(scope.segment(index, reader).matches().map(drop))?;
         }
         round.finish().inspect_err(|_| {
-            self.waited_for_filter = true;
-            self.foresee(scope, reader);
+            // From disk a round costs less than the reads that it would take to spare one.
+            if has_codes_in_bucket(&scope.snapshot, reader) {
+                self.waited_for_filter = true;
+                self.foresee(scope, reader);
+            }
         })?;
 
         let Scope { snapshot, filter, selections, .. } = scope;
@@ -106,9 +109,8 @@ impl ByDistance {
             |(live, estimate): (&LiveSegment, u32)| Guess::new(live.segment.rows(), estimate);
         let guesses: Vec<_> = live.iter().zip(estimates).map(guess).collect();
         let segments = with_indexes(live, &guesses).ok()?;
-        let attribute = scope.snapshot.schema().vector.as_ref()?;
-        let mut trial = Nearest::new(attribute, self.query.clone(), self.count, false);
-        trial.run(&Parts { segments: &segments, tail: &[] }, reader).ok().map(drop)
+        self.nearest.want_codes(&Parts { segments: &segments, tail: &[] }, reader);
+        Some(())
     }
 
     /// After a round spent on the filter, skips the round of codes if so few rows match that all
@@ -129,6 +131,11 @@ impl ByDistance {
             }
         }
     }
+}
+
+fn has_codes_in_bucket(snapshot: &Snapshot, reader: &Reader) -> bool {
+    let mut indexes = snapshot.live_segments().iter().flat_map(|live| live.segment.vectors());
+    indexes.any(|index| index.code_tier(reader) == Tier::Bucket)
 }
 
 fn with_indexes<'a>(

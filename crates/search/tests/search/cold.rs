@@ -104,10 +104,10 @@ fn opening_for_a_write_reads_enough_to_apply_it_and_little_else() {
 }
 
 #[test]
-fn each_depth_that_opening_can_afford_saves_a_query_a_round() {
+fn a_query_takes_one_round_if_opening_could_afford_the_codes_and_otherwise_two() {
     let nearest = Ranking::Nearest { vector: random_vector(&mut generator()), exact: false };
     let query = rows(None, nearest, 10);
-    for (allowance_bytes, rounds) in [(60 << 20, 1), (16 << 20, 2), (1 << 20, 3)] {
+    for (allowance_bytes, rounds) in [(60 << 20, 1), (16 << 20, 2), (1 << 20, 2)] {
         let (memory, bytes) = LARGE.opened(Purpose::Query, allowance_bytes);
         assert!(bytes as u64 <= allowance_bytes, "{bytes} bytes");
         assert_eq!(LARGE.query_from(memory, &query).1.rounds, rounds, "within {allowance_bytes}");

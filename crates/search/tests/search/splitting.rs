@@ -43,7 +43,10 @@ fn each_share_fits_its_job_and_reads_little_but_its_own_rows() {
         assert!(share.memory_bytes <= job_bytes);
         let object = freshet_format::ObjectId(99);
         let merge = |it: &_| freshet_search::merge(object, &table.schema, &share.inputs, false, it);
-        let (_, fetches) = table.objects.try_read_from(Default::default(), merge).unwrap();
+        let (_, fetches) = table
+            .objects
+            .try_read_from(std::sync::Arc::new(crate::table::Memory::default()), merge)
+            .unwrap();
         assert!((fetches.bytes as u64) < row_bytes / 2, "{} of {row_bytes}", fetches.bytes);
     }
 }

@@ -4,10 +4,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use foldhash::HashMap;
 use freshet_format::{
-    Block, BlockKey, Damaged, HEADER_BYTES, ObjectId, ReadError, Reader, RecordRef, encoding,
+    Block, BlockKey, BlockSource, Damaged, HEADER_BYTES, ObjectId, ReadError, Reader, RecordRef,
+    Tier, encoding,
 };
 use freshet_model::{Answer, Changes, Document, Id, Query, Schema};
 use freshet_search::{
@@ -18,6 +20,19 @@ use freshet_search::{
 const MOST_ROUNDS: usize = 200;
 
 pub type Memory = HashMap<BlockKey, Block>;
+
+/// Nothing in memory, and everything on disk.
+struct OnDisk;
+
+impl BlockSource for OnDisk {
+    fn get(&self, _key: BlockKey) -> Option<Block> {
+        None
+    }
+
+    fn tier(&self, _object: ObjectId, _offset: u64) -> Tier {
+        Tier::Disk
+    }
+}
 
 /// What a computation fetched.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,6 +46,8 @@ pub struct Fetches {
 pub struct Objects {
     pub blocks: Memory,
     made: u128,
+    /// Reads come from disk and from the bucket in turn.
+    is_on_disk: AtomicBool,
 }
 
 impl Objects {
@@ -47,7 +64,7 @@ impl Objects {
     /// Runs `compute` to its end, with only `memory` at hand to begin with.
     pub fn try_read_from<T>(
         &self,
-        memory: Arc<Memory>,
+        memory: Arc<dyn BlockSource>,
         mut compute: impl FnMut(&Reader) -> Result<T, ReadError>,
     ) -> Result<(T, Fetches), Damaged> {
         let reader = Reader::new(memory);
@@ -88,7 +105,10 @@ impl Objects {
         &self,
         compute: impl FnMut(&Reader) -> Result<T, ReadError>,
     ) -> Result<T, Damaged> {
-        self.try_read_from(Arc::default(), compute).map(|(value, _)| value)
+        let is_on_disk = self.is_on_disk.fetch_not(Ordering::Relaxed);
+        let source: Arc<dyn BlockSource> =
+            if is_on_disk { Arc::new(OnDisk) } else { Arc::new(Memory::default()) };
+        self.try_read_from(source, compute).map(|(value, _)| value)
     }
 
     pub fn read<T>(&self, compute: impl FnMut(&Reader) -> Result<T, ReadError>) -> T {
@@ -232,7 +252,8 @@ impl Table {
     }
 
     pub fn query(&self, query: &Query) -> Answer {
-        self.query_from(Arc::default(), query).0
+        let mut search = Search::new(self.snapshot.clone(), query.clone());
+        self.objects.read(|reader| search.run(reader))
     }
 
     fn store(&mut self, built: Option<Built>) -> Option<Arc<Segment>> {

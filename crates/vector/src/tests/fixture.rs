@@ -1,9 +1,11 @@
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use freshet_format::{
-    Block, BlockKey, BlockWriter, ObjectId, ReadError, Reader, RowTable, RowWriter,
+    Block, BlockKey, BlockSource, BlockWriter, HEADER_BYTES, ObjectId, ReadError, Reader,
+    RecordRef, RowTable, RowWriter, Tier,
 };
 use freshet_model::{Metric, Precision, Vector, VectorAttribute};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -49,7 +51,21 @@ pub fn distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
     if aa == 0.0 || bb == 0.0 { 1.0 } else { 1.0 - dot / aa.sqrt() / bb.sqrt() }
 }
 
-struct Matches(Vec<bool>);
+/// Which rows match, and how many words of that have been asked for.
+struct Matches(Vec<bool>, Cell<usize>);
+
+/// The blocks in memory, and where the others are.
+struct Source(Arc<Blocks>, Tier);
+
+impl BlockSource for Source {
+    fn get(&self, key: BlockKey) -> Option<Block> {
+        BlockSource::get(&*self.0, key)
+    }
+
+    fn tier(&self, _object: ObjectId, _offset: u64) -> Tier {
+        self.1
+    }
+}
 
 impl Candidates for Matches {
     fn estimate(&self) -> u32 {
@@ -58,6 +74,7 @@ impl Candidates for Matches {
 
     fn fill(&self, first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
         assert!(first_word + words.len() <= self.0.len().div_ceil(64));
+        self.1.update(|filled| filled + words.len());
         for (word, index) in words.iter_mut().zip(first_word..) {
             // Bits beyond the last row are set, since a search must ignore them.
             let bit = |bit| u64::from(*self.0.get(index * 64 + bit).unwrap_or(&true)) << bit;
@@ -76,13 +93,18 @@ pub struct Fixture {
     pub blocks: Arc<Blocks>,
     /// The blocks that are in memory when a search starts.
     pub cached: Arc<Blocks>,
+    /// Where the others are.
+    pub tier: Tier,
     pub fronts: Blocks,
 }
 
-/// What a search found, and how many blocks it fetched in each round.
+/// What a search found, and how many blocks and records it fetched in each round.
 pub struct Found {
     pub rows: Vec<(usize, f64)>,
     pub rounds: Vec<usize>,
+    pub fetched_bytes: usize,
+    /// How many words of the segments' filters it evaluated.
+    pub filled_words: usize,
 }
 
 impl Fixture {
@@ -121,7 +143,16 @@ impl Fixture {
         let starts = (start..vectors.len()).step_by(500);
         let tail = starts.map(|start| chunk(start..vectors.len().min(start + 500))).collect();
         let blocks = Arc::new(blocks);
-        Self { attribute, vectors, segments, tail, cached: blocks.clone(), blocks, fronts }
+        Self {
+            attribute,
+            vectors,
+            segments,
+            tail,
+            cached: blocks.clone(),
+            tier: Tier::Bucket,
+            blocks,
+            fronts,
+        }
     }
 
     pub fn search(
@@ -131,23 +162,25 @@ impl Fixture {
         exact: bool,
         filter: &dyn Fn(usize) -> bool,
     ) -> Result<Found, ReadError> {
-        let matches =
-            |positions: &Vec<usize>| Matches(positions.iter().map(|&p| filter(p)).collect());
-        let segments: Vec<_> = self.segments.iter().map(|(part, p)| (part, matches(p))).collect();
+        let matches = |positions: &Vec<usize>| {
+            Matches(positions.iter().map(|&p| filter(p)).collect(), Cell::new(0))
+        };
+        let sets: Vec<_> = self.segments.iter().map(|(part, p)| (part, matches(p))).collect();
         let tail: Vec<_> = self.tail.iter().map(|(part, p)| (part, matches(p))).collect();
-        let segments: Vec<_> = segments.iter().map(|(part, set)| (*part, set as _)).collect();
+        let segments: Vec<_> = sets.iter().map(|(part, set)| (*part, set as _)).collect();
         let tail: Vec<_> = tail.iter().map(|(part, set)| (*part, set as _)).collect();
 
         let mut nearest = Nearest::new(&self.attribute, Vector(query.into()), count, exact);
-        let reader = Reader::new(self.cached.clone());
-        let mut rounds = Vec::new();
+        let reader = Reader::new(Arc::new(Source(self.cached.clone(), self.tier)));
+        let (mut rounds, mut fetched_bytes) = (Vec::new(), 0);
         let neighbors = loop {
             match nearest.run(&Parts { segments: &segments, tail: &tail }, &reader) {
                 Err(ReadError::Missing) => {
-                    let keys = reader.take_missing().into_iter().map(|(id, block)| block.key(id));
-                    assert!(keys.len() > 0, "a round must ask for something");
-                    rounds.push(keys.len());
-                    reader.pin(keys.map(|key| (key, self.blocks[&key].clone())));
+                    let fetched = self.fetch(&reader);
+                    assert!(!fetched.is_empty(), "a round must ask for something");
+                    rounds.push(fetched.len());
+                    fetched_bytes += fetched.iter().map(|(_, block)| block.len()).sum::<usize>();
+                    reader.pin(fetched);
                 }
                 other => break other?,
             }
@@ -156,7 +189,22 @@ impl Fixture {
             Part::Segment(at) => (self.segments[at as usize].1[row as usize], distance),
             Part::Chunk(at) => (self.tail[at as usize].1[row as usize], distance),
         });
-        Ok(Found { rows: rows.collect(), rounds })
+        let filled_words = sets.iter().map(|(_, set)| set.1.get()).sum();
+        Ok(Found { rows: rows.collect(), rounds, fetched_bytes, filled_words })
+    }
+
+    /// What `reader` lacks. Each record is verified as it would be if it were read alone.
+    fn fetch(&self, reader: &Reader) -> Vec<(BlockKey, Block)> {
+        let mut fetched = Vec::new();
+        for (object, RecordRef { block, record }) in reader.take_missing_records() {
+            let place = |offset: u64| (offset - block.offset) as usize - HEADER_BYTES;
+            let stored =
+                &self.blocks[&block.key(object)][place(record.offset)..place(record.range().end)];
+            fetched.extend(Block::split(record.key(object), stored).unwrap());
+        }
+        let keys = reader.take_missing().into_iter().map(|(object, block)| block.key(object));
+        fetched.extend(keys.map(|key| (key, self.blocks[&key].clone())));
+        fetched
     }
 
     /// Every vector's distance from `query`.

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use freshet_format::{Block, ObjectId, Reader};
+use freshet_format::{Block, ObjectId, Reader, Tier};
 use freshet_model::{Metric, Precision, VectorAttribute};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -63,6 +63,52 @@ fn a_cold_search_takes_one_round_after_the_front_or_two_if_the_codes_are_large()
             assert_eq!(cold.rows, fixture.search(query, 10, false, &filter).unwrap().rows);
         }
     }
+}
+
+#[test]
+fn rows_on_disk_are_read_in_two_waves_and_fewer_than_from_the_bucket() {
+    let mut fixture = topics_in_one_segment(10_000, 384);
+    fixture.cached = Arc::new(fixture.fronts.clone());
+    let (mut from_disk, mut from_bucket) = (0, 0);
+    for query in topics(20, 384, 5) {
+        fixture.tier = Tier::Disk;
+        let found = fixture.search(&query, 10, false, &|_| true).unwrap();
+        // Each row is two records.
+        assert!(found.rounds.len() <= 2 && found.rounds[0] <= 2 * 15, "{:?}", found.rounds);
+        from_disk += found.fetched_bytes;
+        fixture.tier = Tier::Bucket;
+        let found = fixture.search(&query, 10, false, &|_| true).unwrap();
+        assert_eq!(found.rounds.len(), 1);
+        from_bucket += found.fetched_bytes;
+    }
+    assert!(from_disk < from_bucket, "{from_disk} bytes against {from_bucket}");
+}
+
+#[test]
+fn codes_on_disk_are_read_band_by_band_and_the_search_never_starts_again() {
+    let rows = [200_000, 3000, 500];
+    let mut fixture =
+        Fixture::new(attribute(128, Metric::Cosine), topics(rows.iter().sum(), 128, 1), &rows);
+    let mut without_codes = (*fixture.blocks).clone();
+    for (index, _) in &fixture.segments {
+        index.codes.blocks().for_each(|block| drop(without_codes.remove(&block.key(index.object))));
+    }
+    let (without_codes, all_code_bytes) =
+        (Arc::new(without_codes), fixture.segments[0].0.codes.payload_bytes());
+    fixture.tier = Tier::Disk;
+    let mut fetched_bytes = 0;
+    for (query, modulus) in topics(12, 128, 5).iter().zip([1, 10, 100, 1000].repeat(3)) {
+        let filter = |position: usize| position.is_multiple_of(modulus);
+        fixture.cached = fixture.blocks.clone();
+        let warm = fixture.search(query, 10, false, &filter).unwrap();
+        fixture.cached = without_codes.clone();
+        let cold = fixture.search(query, 10, false, &filter).unwrap();
+        assert_eq!(cold.rows, warm.rows);
+        // A band is listed once to learn which codes it needs, and once more to score them.
+        assert!(cold.filled_words <= 2 * warm.filled_words, "{:?}", cold.rounds);
+        fetched_bytes += cold.fetched_bytes as u64;
+    }
+    assert!(fetched_bytes / 12 < all_code_bytes / 4, "{fetched_bytes} of {all_code_bytes}");
 }
 
 #[test]

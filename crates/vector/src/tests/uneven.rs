@@ -116,13 +116,13 @@ fn thousands_of_identical_rows_all_tie() {
 
 #[test]
 fn a_cold_search_reads_a_long_shortlist_a_window_at_a_time() {
-    // Each block holds two of these vectors.
     let vectors = vec![noise(1, 4096, 1).remove(0); 6000];
     let mut fixture = Fixture::new(attribute(4096, Metric::Cosine), vectors, &[6000]);
     fixture.cached = Arc::new(fixture.fronts.clone());
     let found = fixture.search(&fixture.vectors[0], 1, false, &|_| true).unwrap();
     assert_eq!(found.rows.len(), 6000);
-    assert!(found.rounds.iter().all(|blocks| *blocks < 2100), "{:?}", found.rounds);
+    // A row is two records, and 3,000 of these rows are 48 MiB.
+    assert!(found.rounds.iter().all(|records| *records < 2 * 3000), "{:?}", found.rounds);
 }
 
 #[test]
