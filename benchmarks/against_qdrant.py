@@ -12,7 +12,7 @@ fastest that reach Freshet's recall. Then the two take turns.
 
 Qdrant runs in this process, as a library with no server and no usage reporting. Its time includes
 the call from Python, but not the building of the request. The rows and Qdrant's index are kept in
-FOLDER (7 GB; about 15 CPU-minutes to build), so later runs build only Freshet's.
+FOLDER (7 GB; about 40 CPU-minutes to build), so later runs build only Freshet's.
 """
 
 import argparse

@@ -65,7 +65,7 @@ async fn measure(session: &mut Session, stage: &Stage, label: &str, limits: Limi
     let light = session.measure(&name, target, traffic(&plan, plan.query_rate)).await?;
     let reads = light.figure(DISK_READS_A_QUERY).unwrap_or(0.0);
     let kilobytes = light.figure(DISK_KB_A_QUERY).unwrap_or(0.0);
-    let limit = limits.queries_per_second(reads, 1e3 * kilobytes);
+    let mut limit = limits.queries_per_second(reads, 1e3 * kilobytes);
     let half_rate = (limit / 2.0).min(MAX_HALF_RATE);
     let mut recalls: Vec<f64> = light.recalls().collect();
     let mut figures = key_figures(light);
@@ -81,6 +81,14 @@ async fn measure(session: &mut Session, stage: &Stage, label: &str, limits: Limi
     if session.wants(&format!("{label} highest")) {
         let highest = find_highest_rate(session, stage, label, first_step).await?;
         session.report.note(format!("{label} highest queries/s"), highest);
+        // A node's batched reads can outdo the blocking ones that measured the drive. The limit is
+        // then at least what the node reached, and half of it has not been offered yet.
+        if let Some(highest) = highest.filter(|rate| *rate > limit) {
+            limit = highest;
+            let again = format!("{label} half again");
+            let half = session.measure(&again, target, traffic(&plan, limit / 2.0)).await?;
+            (recalls, figures) = (half.recalls().collect(), key_figures(half));
+        }
     }
     let limit = limit.is_finite().then_some(limit);
     session.report.note(format!("{label} queries/s at the drive's limit"), limit);
