@@ -245,6 +245,7 @@ def main():
             return cached(path, lambda: exact_answers(vectors, attributes, attribute, queries))
 
         lines.append(compare(name, freshet, shard, truths_of, options.turns))
+        print(lines[-1], flush=True)
     shard.close()
     freshet.process.communicate()
     print("\nMedian queries a CPU-second, and Freshet's over Qdrant's:", *lines, sep="\n")
