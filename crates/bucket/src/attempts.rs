@@ -14,8 +14,8 @@ use metrics::{counter, histogram};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::StoreError;
 use crate::pace::{Pace, Patience};
-use crate::{StoreError, Unreachable};
 
 /// With the bounds on calls, this bounds connections: under 14,000 even if every request hangs.
 const MOST_OUTSTANDING: usize = 3;
@@ -25,6 +25,11 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_
 const LONGEST_QUEUEING: Duration = Duration::from_secs(10);
 
 pub(crate) const NO_REPLY: &str = "no reply in time";
+
+/// The bucket did not answer within the bounded retries.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the bucket is unreachable: {0}")]
+pub struct Unreachable(pub String);
 
 /// Calls that are alike in cost and urgency.
 pub(crate) struct Kind {

@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 
-use crate::attempts::{Attempts, Kind, NO_REPLY};
+use crate::attempts::{Attempts, Kind, NO_REPLY, Unreachable};
 use crate::{Doubt, Listed, Object, Precondition, Store, StoreError};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
@@ -25,11 +25,6 @@ const LARGE_PUT_BYTES: usize = 32 << 20;
 /// S3's limit on the keys in one deletion or one page of a listing.
 const KEYS_PER_REQUEST: usize = 1000;
 const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);
-
-/// The bucket did not answer within the bounded retries.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("the bucket is unreachable: {0}")]
-pub struct Unreachable(pub String);
 
 pub(crate) struct Kinds {
     get: Kind,

@@ -15,7 +15,8 @@ mod settle;
 mod store;
 mod upload_note;
 
-pub use bucket::{Bucket, PART_BYTES, Unreachable};
+pub use attempts::Unreachable;
+pub use bucket::{Bucket, PART_BYTES};
 pub use doubt::Doubt;
 pub use memory_store::MemoryStore;
 pub use probe::ProbeError;

@@ -5,6 +5,7 @@
 
 mod backoff;
 mod instant;
+mod machine;
 pub mod planting;
 mod pool;
 mod system;
@@ -20,41 +21,8 @@ use futures::future::{BoxFuture, RemoteHandle};
 
 pub use backoff::Backoff;
 pub use instant::Instant;
+pub use machine::{Lane, Machine};
 pub use planting::planted;
-
-/// What a machine, real or simulated, provides. Code uses it through [`Host`].
-pub trait Machine: Send + Sync + 'static {
-    /// Elapsed time, counting any suspension.
-    fn now(&self) -> Instant;
-    /// Milliseconds since 1970.
-    fn wall_time(&self) -> i64;
-    /// Completes once `duration` has elapsed.
-    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
-    /// Unpredictable bits.
-    fn random(&self) -> u64;
-    /// Runs a task until it ends or the process does.
-    fn spawn(&self, task: BoxFuture<'static, ()>);
-    /// Runs CPU-bound work away from the async threads.
-    fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>);
-    /// Whether the async threads have fallen behind.
-    fn is_congested(&self) -> bool {
-        false
-    }
-}
-
-/// Which threads run a piece of CPU-bound work. Lanes never queue behind one another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// Searching, for a waiting client.
-    Query,
-    /// A search so short that waking a thread would cost a good part of it. It runs at once on the
-    /// calling thread, unless the machine would rather queue it with the other searches.
-    Brief,
-    /// Parsing, encoding and applying writes, and loading blocks.
-    Write,
-    /// Indexing, at a lower scheduling priority.
-    Background,
-}
 
 /// A running task. Dropping it cancels the task; awaiting it gives the task's output.
 pub type Task<T> = RemoteHandle<T>;

@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Grant, KeyDigest, KeyError, Scope, digest};
+use super::grant::{Access, Grant, KeyDigest, KeyError, Scope, digest};
 
 /// The checksum guards against accidents only: whoever can write the file can add any key.
 const CHECKSUM_BYTES: usize = 8;

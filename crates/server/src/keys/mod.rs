@@ -3,6 +3,7 @@
 //! Only a key's SHA-256 is kept. Keys are long and random, so a slow hash would add nothing.
 
 mod file;
+mod grant;
 #[cfg(test)]
 mod tests;
 mod web_page;
@@ -11,106 +12,14 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use foldhash::HashMap;
-use freshet_model::Name;
 use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
-use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
+pub(crate) use self::grant::Tenant;
+pub use self::grant::{Access, Grant, KeyError, Scope};
+use self::grant::{KeyDigest, digest, first_word};
 use crate::reply::Reply;
-
-/// What a key may do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Access {
-    /// Query, describe and list namespaces.
-    Read,
-    /// Also write, copy and delete them.
-    Write,
-    /// Everything, including the cluster's status, which speaks of every namespace.
-    Admin,
-    /// Read the metrics, which name no namespace, and nothing else.
-    Metrics,
-}
-
-impl Access {
-    /// Whether a key with this access may do something that takes `needed`.
-    pub(crate) fn includes(self, needed: Self) -> bool {
-        self == needed || matches!((self, needed), (Self::Admin, _) | (Self::Write, Self::Read))
-    }
-}
-
-/// The namespaces that a key reaches.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Scope {
-    /// Nothing was said. That suits admin and metrics keys, whose access settles what they reach.
-    Unstated,
-    /// Those whose names start with one of these.
-    Prefixes(Vec<String>),
-    /// Every namespace, present and future.
-    AllNamespaces,
-}
-
-/// Whose share of a node a request uses: a hash of its key's name, the same on every node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Tenant(pub(crate) u64);
-
-/// What one key allows.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
-    pub(crate) name: String,
-    pub(crate) tenant: Tenant,
-    pub(crate) access: Access,
-    /// Sorted, and none starts with another, so the names under them are in order too.
-    pub(crate) prefixes: Vec<String>,
-}
-
-/// A key or a key file breaks a rule. The message never quotes the file.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct KeyError(String);
-
-impl Grant {
-    /// Allows `access` to the namespaces in `scope`. A key that reads or writes must state its
-    /// scope: if silence meant every namespace, losing a line or a flag would widen the key.
-    pub fn new(name: &str, access: Access, scope: Scope) -> Result<Self, KeyError> {
-        let refuse = |reason| Err(KeyError(format!("key `{name}`: {reason}")));
-        let mut prefixes = match (access, scope) {
-            (Access::Metrics, Scope::Unstated) => Vec::new(),
-            (Access::Metrics, _) => return refuse("a metrics key reaches no namespace"),
-            (Access::Admin, Scope::Prefixes(_)) => {
-                return refuse("an admin key cannot have prefixes");
-            }
-            (Access::Admin, _) | (_, Scope::AllNamespaces) => vec![String::new()],
-            (_, Scope::Unstated) => {
-                return refuse(
-                    "say which namespaces it reaches: `prefixes` or `all_namespaces = true` in a \
-                     key file, --prefix or --all-namespaces for `freshet key`",
-                );
-            }
-            // An unset variable in a script or a template must not make a key to every namespace.
-            (_, Scope::Prefixes(prefixes)) if prefixes.iter().any(String::is_empty) => {
-                return refuse("a prefix cannot be empty");
-            }
-            (_, Scope::Prefixes(prefixes)) => prefixes,
-        };
-        prefixes.sort();
-        prefixes.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
-        let tenant = Tenant(first_word(&digest(name.as_bytes())));
-        Ok(Self { name: name.into(), tenant, access, prefixes })
-    }
-
-    fn built_in(name: &str, access: Access) -> Arc<Self> {
-        Arc::new(Self::new(name, access, Scope::Unstated).expect("its access settles its scope"))
-    }
-
-    pub(crate) fn covers(&self, name: &Name) -> bool {
-        self.prefixes.iter().any(|prefix| name.as_str().starts_with(prefix))
-    }
-}
-
-type KeyDigest = [u8; 32];
 
 /// By the digest's first word. The time a lookup takes can tell at most that word, which is no
 /// help in finding a key; the whole digest is compared in constant time.
@@ -192,12 +101,4 @@ fn insert(table: &mut Table, digest: KeyDigest, grant: Arc<Grant>) -> Result<(),
         None => Ok(()),
         Some(_) => Err(KeyError(format!("key `{}`: the same key is given twice", grant.name))),
     }
-}
-
-fn digest(bytes: &[u8]) -> KeyDigest {
-    Sha256::digest(bytes).into()
-}
-
-fn first_word(digest: &KeyDigest) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|index| digest[index]))
 }

@@ -1,3 +1,5 @@
+use freshet_model::Name;
+
 use super::*;
 
 fn prefixes(prefixes: &[&str]) -> Scope {

@@ -13,12 +13,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use super::connection::{self, Sweep};
+use super::connection;
+use super::connection_state::Sweep;
 use super::peer::Called;
 use super::repoll::repolling;
-use super::site::{Process, Site};
-use super::tls::Tls;
-use crate::{IndexerNode, Keys, Node};
+use super::site::{Process, ServerSettings, Site};
+use crate::{IndexerNode, Node};
 
 const ACCEPT_BACKLOG: i32 = 8192;
 /// How often an idle port looks at its queue, and a full one for room.
@@ -28,18 +28,6 @@ const CROWDED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Before idle connections are closed, requests already on their way get this long to arrive.
 const CLOSING_NOTICE: Duration = Duration::from_millis(500);
 const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// How a port behaves.
-pub struct ServerSettings {
-    /// With it, the port speaks only TLS.
-    pub tls: Option<Tls>,
-    /// Who may read the metrics.
-    pub keys: Keys,
-    /// The most connections from clients. Peers' do not count.
-    pub max_connections: u32,
-    /// The metrics, as Prometheus text.
-    pub render_metrics: Box<dyn Fn() -> String + Send + Sync>,
-}
 
 /// An open port. It answers probes at once, and the rest once it has a node or an indexer.
 pub struct Server {

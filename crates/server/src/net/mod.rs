@@ -3,6 +3,7 @@
 
 mod body;
 mod connection;
+mod connection_state;
 mod listener;
 mod peer;
 mod repoll;
@@ -11,8 +12,9 @@ mod tls;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub use listener::{Server, ServerSettings};
+pub use listener::Server;
 pub use peer::Peers;
+pub use site::ServerSettings;
 pub use tls::{Tls, TlsError};
 
 /// A connection, encrypted or not.

@@ -12,14 +12,26 @@ use http::request::Parts as Head;
 use http::{HeaderValue, Method, Request, Response};
 use hyper::body::Incoming;
 
-use super::connection::Connection;
-use super::listener::ServerSettings;
+use super::connection_state::Connection;
+use super::tls::Tls;
 use super::{body, peer};
 use crate::console;
 use crate::endpoint::no_such_path;
-use crate::keys::Access;
+use crate::keys::{Access, Keys};
 use crate::node::{Node, refuse};
 use crate::reply::Reply;
+
+/// How a port behaves.
+pub struct ServerSettings {
+    /// With it, the port speaks only TLS.
+    pub tls: Option<Tls>,
+    /// Who may read the metrics.
+    pub keys: Keys,
+    /// The most connections from clients. Peers' do not count.
+    pub max_connections: u32,
+    /// The metrics, as Prometheus text.
+    pub render_metrics: Box<dyn Fn() -> String + Send + Sync>,
+}
 
 /// What all of a port's connections share.
 pub(super) struct Site {

@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Number, json};
 
-use super::{Declarations, Record, Source};
+use super::record::{Declarations, Record, Source};
 
 pub(super) fn open(
     path: &Path,

@@ -4,27 +4,16 @@ mod csv;
 mod ndjson;
 mod npy;
 mod parquet;
+mod record;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use indicatif::ProgressBar;
-use serde_json::value::{RawValue, to_raw_value};
-use serde_json::{Map, Value};
 
 pub use self::npy::Npy;
-
-/// A record with this key is a schema. No attribute's name may start with `$`.
-pub(crate) const SCHEMA_KEY: &str = "$schema";
-
-/// One row's values as JSON text, which keeps every number as it was written.
-pub(crate) type Record = BTreeMap<String, Box<RawValue>>;
-
-/// Declarations by attribute, as the API takes them.
-pub(crate) type Declarations = Map<String, Value>;
+pub(crate) use self::record::{Declarations, Record, SCHEMA_KEY, Source};
+use self::record::{encode_vector, vector_declaration};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Format {
@@ -51,13 +40,6 @@ pub(crate) struct Input {
     /// Leave this column out. May be repeated.
     #[arg(long, value_name = "NAME")]
     drop_column: Vec<String>,
-}
-
-/// An open file.
-pub(crate) struct Source {
-    /// The types that the format itself implies.
-    pub implied: Declarations,
-    pub records: Box<dyn Iterator<Item = Result<Record>> + Send>,
 }
 
 impl Format {
@@ -151,14 +133,4 @@ impl Input {
     fn vector_name(&self) -> &str {
         self.vector_column.as_deref().unwrap_or("vector")
     }
-}
-
-/// The node takes the dimension from the first row.
-fn vector_declaration() -> Value {
-    serde_json::json!({"ann": true})
-}
-
-fn encode_vector(elements: &[f32]) -> Result<Box<RawValue>> {
-    let bytes: Vec<u8> = elements.iter().flat_map(|element| element.to_le_bytes()).collect();
-    Ok(to_raw_value(&STANDARD.encode(bytes))?)
 }

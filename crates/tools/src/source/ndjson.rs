@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 
-use super::{Declarations, Record, Source};
+use super::record::{Declarations, Record, Source};
 
 /// Twice the largest document. A longer line is a file of some other kind.
 const MOST_LINE_BYTES: u64 = 128 << 20;

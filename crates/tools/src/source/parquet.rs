@@ -17,7 +17,7 @@ use parquet::schema::types::{Type, TypePtr};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
-use super::{Declarations, Source, encode_vector, vector_declaration};
+use super::record::{Declarations, Source, encode_vector, vector_declaration};
 
 const DAY_MS: i64 = 86_400_000;
 

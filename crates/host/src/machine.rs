@@ -1,0 +1,41 @@
+//! The interface that a real machine and a simulated one both provide.
+
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+
+use crate::Instant;
+
+/// What a machine, real or simulated, provides. Code uses it through [`Host`](crate::Host).
+pub trait Machine: Send + Sync + 'static {
+    /// Elapsed time, counting any suspension.
+    fn now(&self) -> Instant;
+    /// Milliseconds since 1970.
+    fn wall_time(&self) -> i64;
+    /// Completes once `duration` has elapsed.
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    /// Unpredictable bits.
+    fn random(&self) -> u64;
+    /// Runs a task until it ends or the process does.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// Runs CPU-bound work away from the async threads.
+    fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>);
+    /// Whether the async threads have fallen behind.
+    fn is_congested(&self) -> bool {
+        false
+    }
+}
+
+/// Which threads run a piece of CPU-bound work. Lanes never queue behind one another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Searching, for a waiting client.
+    Query,
+    /// A search so short that waking a thread would cost a good part of it. It runs at once on the
+    /// calling thread, unless the machine would rather queue it with the other searches.
+    Brief,
+    /// Parsing, encoding and applying writes, and loading blocks.
+    Write,
+    /// Indexing, at a lower scheduling priority.
+    Background,
+}

@@ -1,0 +1,75 @@
+//! What is known of one connection, and when it has stayed too long.
+
+use std::time::Duration;
+
+use freshet_host::Instant;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use hyper::upgrade::OnUpgrade;
+use parking_lot::Mutex;
+
+use super::{Binding, peer};
+
+/// The time from one reply to the end of the next request's headers. It is longer than load
+/// balancers keep a connection, so that they never reuse one that is being closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The same, until a request has shown a good key.
+const STRANGER_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Which connections are to close.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Sweep {
+    /// These finish the request in hand first.
+    pub(super) opened_before: Instant,
+    pub(super) idle_before: Instant,
+}
+
+pub(super) struct Connection {
+    /// The earliest that the client can have connected.
+    pub(super) opened: Instant,
+    binding: Binding,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// `None` while a request is being answered.
+    idle_since: Option<Instant>,
+    /// `None` once a request has shown a good key.
+    stranger_since: Option<Instant>,
+    /// Runs once HTTP has ended; gives the rest of the connection's life if the peer is genuine.
+    peer: Option<BoxFuture<'static, Option<BoxFuture<'static, ()>>>>,
+}
+
+impl Connection {
+    pub(super) fn new(opened: Instant, binding: Binding, now: Instant) -> Self {
+        let state = State { idle_since: Some(now), stranger_since: Some(now), peer: None };
+        Self { opened, binding, state: Mutex::new(state) }
+    }
+
+    /// `None` while a request is being answered.
+    pub(super) fn set_idle_since(&self, time: Option<Instant>) {
+        self.state.lock().idle_since = time;
+    }
+
+    /// Once HTTP has ended: the rest of the connection's life, if it has become a genuine peer's.
+    pub(super) async fn into_peer_link(self) -> Option<BoxFuture<'static, ()>> {
+        let handshake = self.state.into_inner().peer?;
+        handshake.await
+    }
+
+    pub(super) fn trust(&self) {
+        self.state.lock().stranger_since = None;
+    }
+
+    pub(super) fn become_peer(&self, upgrade: OnUpgrade, called: peer::Called) {
+        self.state.lock().peer = Some(peer::accept(upgrade, self.binding, called).boxed());
+    }
+
+    pub(super) fn has_overstayed(&self, now: Instant, sweep: Sweep) -> bool {
+        let state = self.state.lock();
+        let Some(idle_since) = state.idle_since else { return false };
+        let allowed = if state.stranger_since.is_some() { STRANGER_TIMEOUT } else { IDLE_TIMEOUT };
+        // Requests that need no key must not keep a place in a full port, or anyone could fill it.
+        now - idle_since > allowed || state.stranger_since.unwrap_or(idle_since) < sweep.idle_before
+    }
+}
