@@ -72,7 +72,7 @@ fn run(dimensions: usize, encode: Encode) -> Result<(), Box<dyn std::error::Erro
     time("write of 10 rows: bind", || request.bind(&name, Some(&schema)));
 
     let rows = batch.upserts.into_iter().map(|mut document| {
-        document.vector = None;
+        document.vectors = Default::default();
         Row { document, distance: Some(0.123_456_7) }
     });
     let answers = vec![Answer::Rows(rows.collect())];

@@ -257,7 +257,8 @@ impl Buffer {
     fn row(&mut self, row: &Row, schema: &Schema, options: ReplyOptions) {
         self.open_row(row);
         let document = &row.document;
-        if let (Some(vector), Some(attribute)) = (&document.vector, &schema.vector) {
+        for (id, vector) in document.vectors.iter() {
+            let Some(attribute) = schema.vector(id) else { continue };
             self.member(&attribute.name).vector(vector, options);
         }
         for (id, value) in &document.attributes {

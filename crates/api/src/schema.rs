@@ -120,7 +120,7 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
     let entry = |type_name: String, filterable: Option<bool>, setting: Option<Value>| json!({"type": type_name, "filterable": filterable, "full_text_search": setting});
     let mut entries = Map::new();
     entries.insert("id".into(), entry(schema.id.to_string(), None, None));
-    if let Some(vector) = &schema.vector {
+    for vector in &schema.vectors {
         let mut described = entry(DeclaredType::from(vector).to_string(), None, None);
         described["ann"] = true.into();
         entries.insert(vector.name.clone(), described);
@@ -140,7 +140,7 @@ pub fn summarise(schema: &Schema) -> Map<String, Value> {
     for entry in entries.values_mut().filter_map(Value::as_object_mut) {
         entry.retain(|_, value| !value.is_null());
     }
-    if let Some(vector) = &schema.vector {
+    for vector in &schema.vectors {
         entries[&vector.name]["ann"] = json!({"distance_metric": vector.metric.name()});
     }
     entries

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{AttributeId, Document, Field, Filter, Id, Operator, Schema, Value};
+use crate::{AttributeId, Document, Field, Filter, Id, Operator, Schema, Value, Vectors};
 
 /// One atomic write. Its parts take effect in the order of the fields, and no id appears twice
 /// among `upserts`, `patches` and `deletes`.
@@ -57,7 +57,7 @@ impl Patch {
 
     /// The patch as the incoming row that a condition's `$ref_new` reads.
     pub fn as_row(&self, id: Id) -> Document {
-        Document { id, vector: None, attributes: self.values().collect() }
+        Document { id, vectors: Vectors::NONE, attributes: self.values().collect() }
     }
 
     fn values(&self) -> impl Iterator<Item = (AttributeId, Value)> {

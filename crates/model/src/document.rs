@@ -3,10 +3,11 @@
 use std::fmt;
 use std::sync::Arc;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use smallvec::SmallVec;
 use zerocopy::IntoBytes;
 
-use crate::{AttributeId, Field, Scalar, Value};
+use crate::{AttributeId, Field, Scalar, Value, VectorId};
 
 const _: () = assert!(cfg!(target_endian = "little"), "stored arrays are little-endian");
 
@@ -54,13 +55,93 @@ impl<'de> Deserialize<'de> for Vector {
     }
 }
 
+/// A document's vectors, by [`VectorId`]. A stored document has one for each vector attribute, and
+/// a returned one has those that were asked for. A single vector takes no allocation of its own.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Vectors(SmallVec<[Option<Vector>; 1]>);
+
+impl Vectors {
+    /// None at all.
+    pub const NONE: Self = Self(SmallVec::new_const());
+
+    /// The vector of that attribute.
+    pub fn get(&self, id: VectorId) -> Option<&Vector> {
+        self.0.get(usize::from(id.0))?.as_ref()
+    }
+
+    /// Gives that attribute a vector.
+    pub fn set(&mut self, id: VectorId, vector: Vector) {
+        let place = usize::from(id.0);
+        if self.0.len() <= place {
+            self.0.resize(place + 1, None);
+        }
+        self.0[place] = Some(vector);
+    }
+
+    /// Each vector, in ascending order of attribute.
+    pub fn iter(&self) -> impl Iterator<Item = (VectorId, &Vector)> {
+        VectorId::all().zip(&self.0).filter_map(|(id, vector)| Some((id, vector.as_ref()?)))
+    }
+
+    /// Only those of the attributes in `ids`.
+    pub fn only(&self, ids: &[VectorId]) -> Self {
+        let mut chosen = Self::NONE;
+        for (id, vector) in ids.iter().filter_map(|&id| Some((id, self.get(id)?))) {
+            chosen.set(id, vector.clone());
+        }
+        chosen
+    }
+}
+
+/// The vectors of the first attributes, in order.
+impl FromIterator<Vector> for Vectors {
+    fn from_iter<I: IntoIterator<Item = Vector>>(vectors: I) -> Self {
+        Self(vectors.into_iter().map(Some).collect())
+    }
+}
+
+impl From<Vector> for Vectors {
+    fn from(only: Vector) -> Self {
+        Self::from_iter([only])
+    }
+}
+
+/// A plain list, since only whole documents are stored.
+impl Serialize for Vectors {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        use ser::{Error as _, SerializeSeq};
+        let mut list = serializer.serialize_seq(Some(self.0.len()))?;
+        for vector in &self.0 {
+            let missing = || S::Error::custom("a stored document lacks a vector");
+            list.serialize_element(vector.as_ref().ok_or_else(missing)?)?;
+        }
+        list.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Vectors {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct List;
+        impl<'de> de::Visitor<'de> for List {
+            type Value = Vectors;
+            fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                formatter.write_str("a list of vectors")
+            }
+            fn visit_seq<A: de::SeqAccess<'de>>(self, mut list: A) -> Result<Vectors, A::Error> {
+                std::iter::from_fn(|| list.next_element::<Vector>().transpose()).collect()
+            }
+        }
+        deserializer.deserialize_seq(List)
+    }
+}
+
 /// One row.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Document {
     /// Its id.
     pub id: Id,
-    /// Present exactly when the namespace has a vector attribute (or, in a reply, when asked for).
-    pub vector: Option<Vector>,
+    /// Its vectors.
+    pub vectors: Vectors,
     /// Its non-null attributes, in ascending order of attribute.
     pub attributes: Vec<(AttributeId, Value)>,
 }
@@ -82,9 +163,10 @@ impl Document {
 
     /// The size that billing and backlog limits count.
     pub fn logical_bytes(&self) -> u64 {
-        let vector = self.vector.as_ref().map_or(0, |vector| size_of_val(&*vector.0) as u64);
+        let vectors: u64 =
+            self.vectors.iter().map(|(_, vector)| size_of_val(&*vector.0) as u64).sum();
         let elements = self.attributes.iter().flat_map(|(_, value)| value.elements());
-        self.id.0.logical_bytes() + vector + elements.map(Scalar::logical_bytes).sum::<u64>()
+        self.id.0.logical_bytes() + vectors + elements.map(Scalar::logical_bytes).sum::<u64>()
     }
 }
 

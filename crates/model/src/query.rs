@@ -1,6 +1,6 @@
 //! A query that has been checked against the schema.
 
-use crate::{AttributeId, Field, Filter, Vector};
+use crate::{AttributeId, Field, Filter, Vector, VectorId};
 
 /// One query. A multi-query is several of these on one snapshot.
 #[derive(Clone, Debug, PartialEq)]
@@ -34,6 +34,8 @@ pub enum Output {
 pub enum Ranking {
     /// By ascending distance.
     Nearest {
+        /// Of this attribute.
+        attribute: VectorId,
         /// From this.
         vector: Vector,
         /// kNN rather than ANN.
@@ -51,8 +53,8 @@ pub enum Ranking {
 /// The parts of a document to return beside its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Projection {
-    /// The vector.
-    pub vector: bool,
+    /// These vectors, in ascending order.
+    pub vectors: Vec<VectorId>,
     /// These attributes, in ascending order.
     pub attributes: Vec<AttributeId>,
 }
@@ -64,4 +66,13 @@ pub enum Aggregate {
     Count,
     /// The sum of a numeric scalar field, skipping nulls.
     Sum(Field),
+}
+
+/// What a measurement of recall searches for.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RecallQuery {
+    /// Which documents count.
+    pub filter: Option<Filter>,
+    /// The caller's own vector, with its attribute. Without one, stored vectors are sampled.
+    pub own_query: Option<(VectorId, Vector)>,
 }

@@ -9,12 +9,26 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttributeId(pub u16);
 
+/// A vector attribute's place in [`Schema::vectors`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct VectorId(pub u8);
+
+impl VectorId {
+    /// The vector that most namespaces have alone.
+    pub const FIRST: Self = Self(0);
+
+    /// Every id there can be, in ascending order, to number a list with.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..=u8::MAX).map(Self)
+    }
+}
+
 /// Something that can be filtered or ordered on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Field {
     /// The document's id.
     Id,
-    /// An attribute other than the vector.
+    /// An attribute other than a vector.
     Attribute(AttributeId),
 }
 
@@ -71,7 +85,7 @@ impl fmt::Display for ValueType {
     }
 }
 
-/// An attribute other than the id and the vector.
+/// An attribute other than the id and the vectors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attribute {
     /// Its name in the API.
@@ -130,7 +144,7 @@ pub enum Precision {
     F16,
 }
 
-/// The namespace's vector attribute.
+/// An attribute that holds a vector in every document.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VectorAttribute {
     /// Its name in the API.
@@ -163,9 +177,9 @@ impl VectorAttribute {
 pub struct Schema {
     /// `Uint`, `String` or `Uuid`.
     pub id: ScalarType,
-    /// Fixed by the first write.
+    /// Indexed by [`VectorId`]. The first write fixes them, and they all have one metric.
     #[serde(deserialize_with = "lossless")]
-    pub vector: Option<VectorAttribute>,
+    pub vectors: Vec<VectorAttribute>,
     /// Indexed by [`AttributeId`].
     #[serde(deserialize_with = "lossless")]
     pub attributes: Vec<Attribute>,
@@ -176,22 +190,33 @@ pub struct Schema {
 
 impl Schema {
     /// A schema that no newer version has added to.
-    pub fn new(
-        id: ScalarType,
-        vector: Option<VectorAttribute>,
-        attributes: Vec<Attribute>,
-    ) -> Self {
-        Self { id, vector, attributes, unknown: Unknown::NONE }
+    pub fn new(id: ScalarType, vectors: Vec<VectorAttribute>, attributes: Vec<Attribute>) -> Self {
+        Self { id, vectors, attributes, unknown: Unknown::NONE }
     }
 
-    /// The attribute of that name, other than the id and the vector.
+    /// The attribute of that name, other than the id and the vectors.
     pub fn attribute(&self, name: &str) -> Option<(AttributeId, &Attribute)> {
         let index = self.attributes.iter().position(|attribute| attribute.name == name)?;
         Some((AttributeId(index as u16), &self.attributes[index]))
     }
 
-    /// The vector attribute, if it has that name.
-    pub fn vector_named(&self, name: &str) -> Option<&VectorAttribute> {
-        self.vector.as_ref().filter(|vector| vector.name == name)
+    /// The vector attribute with that id.
+    pub fn vector(&self, id: VectorId) -> Option<&VectorAttribute> {
+        self.vectors.get(usize::from(id.0))
+    }
+
+    /// The vector attribute of that name.
+    pub fn vector_named(&self, name: &str) -> Option<(VectorId, &VectorAttribute)> {
+        VectorId::all().zip(&self.vectors).find(|(_, vector)| vector.name == name)
+    }
+
+    /// The id of each vector attribute, in ascending order.
+    pub fn vector_ids(&self) -> impl Iterator<Item = VectorId> + use<> {
+        VectorId::all().take(self.vectors.len())
+    }
+
+    /// How many numbers all of a document's vectors have together.
+    pub fn total_dimensions(&self) -> usize {
+        self.vectors.iter().map(|vector| vector.dimensions as usize).sum()
     }
 }

@@ -1,15 +1,17 @@
 //! Checks that stored documents fit the schema, so that the layers above can rely on it.
 
 use freshet_format::Damaged;
-use freshet_model::{AttributeId, Changes, Id, Scalar, Schema, Value};
+use freshet_model::{AttributeId, Changes, Id, Scalar, Schema, Value, Vector, VectorAttribute};
 
 /// Checks everything about `changes` but that their ids are distinct.
 pub(crate) fn check_changes(schema: &Schema, changes: &Changes) -> Result<(), Damaged> {
-    let dimensions = schema.vector.as_ref().map(|vector| vector.dimensions as usize);
     for document in &changes.upserts {
         check_id(schema, &document.id)?;
-        let vector = document.vector.as_ref().map(|vector| &*vector.0);
-        if vector.map(<[f32]>::len) != dimensions || !vector.is_none_or(all_finite) {
+        let fits = |(id, vector): (_, &Vector)| {
+            schema.vector(id).is_some_and(|attribute| vector_fits(attribute, &vector.0))
+        };
+        let vectors = || document.vectors.iter();
+        if vectors().count() != schema.vectors.len() || !vectors().all(fits) {
             return Err(Damaged::new("vector does not fit the schema"));
         }
         if !document.attributes.is_sorted_by(|left, right| left.0 < right.0) {
@@ -38,7 +40,8 @@ pub(crate) fn check_value(
     if fits { Ok(()) } else { Err(Damaged::new("attribute does not fit the schema")) }
 }
 
-pub(crate) fn all_finite(numbers: &[f32]) -> bool {
+pub(crate) fn vector_fits(attribute: &VectorAttribute, numbers: &[f32]) -> bool {
     // No early exit, so that it vectorises.
-    numbers.iter().fold(true, |finite, number| finite & number.is_finite())
+    let is_finite = numbers.iter().fold(true, |finite, number| finite & number.is_finite());
+    is_finite && numbers.len() == attribute.dimensions as usize
 }

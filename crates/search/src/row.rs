@@ -1,9 +1,9 @@
-//! The stored form of one document without its vector: its id, then a cell for each attribute.
+//! The stored form of one document without its vectors: its id, then a cell for each attribute.
 //!
 //! Cells carry their length, so reading the id or one attribute decodes nothing else.
 
 use freshet_format::Damaged;
-use freshet_model::{AttributeId, Document, Float, Id, Scalar, ScalarType, Schema, Value};
+use freshet_model::{AttributeId, Document, Float, Id, Scalar, ScalarType, Schema, Value, Vectors};
 use serde::{Deserialize, Serialize};
 
 use crate::fit;
@@ -149,12 +149,12 @@ impl<'a> StoredRow<'a> {
             .transpose()
     }
 
-    /// The document with only `attributes`, which ascend, and no vector.
+    /// The document with only `attributes`, which ascend, and no vectors.
     pub fn decode(self, schema: &Schema, attributes: &[AttributeId]) -> Result<Document, Damaged> {
         let (id, mut cells) = self.split()?;
         let id = Id(id.to_scalar()?);
         fit::check_id(schema, &id)?;
-        let mut document = Document { id, vector: None, attributes: Vec::new() };
+        let mut document = Document { id, vectors: Vectors::NONE, attributes: Vec::new() };
         let mut wanted = attributes;
         while !wanted.is_empty() {
             let Some(cell) = cells.next().transpose()? else { break };

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use freshet_format::{ObjectId, ReadError, Reader};
 use freshet_host::planted;
-use freshet_model::{Id, Schema, Size, Vector};
+use freshet_model::{Id, Schema, Size, Vector, VectorId};
 
 use crate::key::Key;
 use crate::segment::Split;
@@ -151,14 +151,15 @@ impl Snapshot {
         self.0.size
     }
 
-    /// The vectors of up to `count` live documents, chosen by `seed`.
+    /// The vectors that up to `count` live documents have for `attribute`, chosen by `seed`.
     pub fn sample_vectors(
         &self,
+        attribute: VectorId,
         count: usize,
         seed: u64,
         reader: &Reader,
     ) -> Result<Vec<Vector>, ReadError> {
-        if self.0.schema.vector.is_none() {
+        if self.0.schema.vector(attribute).is_none() {
             return Ok(Vec::new());
         }
         let mut chosen = choose(count as u64, self.0.size.rows, seed).into_iter().peekable();
@@ -167,13 +168,14 @@ impl Snapshot {
         let mut round = Round::default();
         let mut vectors = Vec::new();
         for LiveSegment { segment, hidden } in &self.0.segments {
+            let index = segment.indexes().vectors.get(attribute)?;
             for row in bitmap::ones(&hidden.live(segment.rows())).filter(|_| is_chosen()) {
-                vectors.extend(round.attempt(segment.vector(row, reader))?);
+                vectors.extend(round.attempt(index.vector(row, reader))?);
             }
         }
         let live = self.0.tail.select(None)?;
         let documents = live.documents(&self.0.tail).filter(|_| is_chosen());
-        vectors.extend(documents.filter_map(|document| document.vector.clone()));
+        vectors.extend(documents.filter_map(|document| document.vectors.get(attribute).cloned()));
         round.finish().map(|()| vectors)
     }
 

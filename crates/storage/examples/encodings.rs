@@ -143,7 +143,7 @@ fn changes(rows: usize, dimensions: usize, text_bytes: usize) -> Changes {
         let values = small.chain([Scalar::String(String::from_utf8_lossy(passage).into())]);
         Document {
             id: Id(Scalar::Uint(rand::random_range(0..1 << 30))),
-            vector: Some(Vector((0..dimensions).map(|_| rand::random()).collect())),
+            vectors: Vector((0..dimensions).map(|_| rand::random()).collect()).into(),
             attributes: (0..).map(AttributeId).zip(values.map(Value::Scalar)).collect(),
         }
     };

@@ -26,7 +26,7 @@ const AGE: Age = Age(Duration::from_secs(8));
 fn schema() -> Arc<Schema> {
     let vector = VectorAttribute::new("vector", 2, Precision::F32, Metric::Cosine);
     let text = Attribute::new("text", ValueType { element: ScalarType::String, array: false });
-    Arc::new(Schema::new(ScalarType::Uint, Some(vector), vec![text]))
+    Arc::new(Schema::new(ScalarType::Uint, vec![vector], vec![text]))
 }
 
 fn head() -> Head {
@@ -38,8 +38,8 @@ fn head() -> Head {
 }
 
 fn entry() -> Entry {
-    let vector = Some(Vector([0.5, -1.0].into()));
-    let upserts = vec![Document { id: Id(Scalar::Uint(1)), vector, attributes: vec![] }];
+    let vectors = Vector([0.5, -1.0].into()).into();
+    let upserts = vec![Document { id: Id(Scalar::Uint(1)), vectors, attributes: vec![] }];
     Entry {
         position: POSITION,
         committed: Slot(4),
@@ -146,7 +146,7 @@ fn a_new_field_anywhere_in_a_head_is_written_back_or_refused_as_newer() {
         }
     }
     let schema = ".contents.schema";
-    let parts = [format!("{schema}.vector"), format!("{schema}.attributes")];
+    let parts = [format!("{schema}.vectors"), format!("{schema}.attributes")];
     for path in ["", schema, &parts[0], &parts[1], ".contents.segments"] {
         assert!(kept.iter().any(|kept| kept == path), "{path} is not among {kept:?}");
     }

@@ -56,7 +56,8 @@ impl Index {
                 if is_narrow {
                     widened.extend_from_slice(self.floats(&block[place], &mut scratch));
                 } else {
-                    places.push(place.start as u32..place.end as u32);
+                    let own = self.directory.place_in_record();
+                    places.push((place.start + own.start) as u32..(place.start + own.end) as u32);
                 }
             }
             blocks.extend((!is_narrow).then_some((block, places)));

@@ -3,15 +3,18 @@
 use std::ops::Range;
 
 use freshet_format::BlockWriter;
-use freshet_model::VectorAttribute;
+use freshet_model::{Precision, VectorAttribute};
+use half::f16;
+use half::vec::HalfFloatVecExt;
 use zerocopy::IntoBytes;
 
 use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
 use crate::frame::{COORDINATE_LIMIT, Frame};
 use crate::groups::Groups;
-use crate::index::Directory;
+use crate::index::{Directory, VECTOR_ALIGNMENT};
 use crate::kernels::{Width, floats};
 use crate::kmeans;
+use crate::mapping::MappingPages;
 use crate::points::{Points, map_tasks};
 use crate::rotation::rotate;
 
@@ -40,7 +43,7 @@ fn code_width(rows: usize, dimensions: usize) -> Width {
 
 /// Clusters vectors, then writes their index.
 pub struct IndexBuilder<'a> {
-    vectors: &'a [&'a [f32]],
+    vectors: Vec<&'a [f32]>,
     order: Vec<u32>,
     /// Then the centres of groups. Rotated; once they are written, exactly as a search will decode them.
     centroids: Vec<Vec<f32>>,
@@ -49,7 +52,7 @@ pub struct IndexBuilder<'a> {
 
 impl<'a> IndexBuilder<'a> {
     /// Clusters `vectors` (there may be none), each of the attribute's length and precision.
-    pub fn new(attribute: &VectorAttribute, vectors: &'a [&'a [f32]], seed: u64) -> Self {
+    pub fn new(attribute: &VectorAttribute, vectors: &[&'a [f32]], seed: u64) -> Self {
         let frame = Frame::around(attribute.metric, attribute.dimensions as usize, vectors);
         let points = Points::new(&frame, vectors);
         let mut clusters = kmeans::cluster(&points, cluster_rows(vectors.len()), seed);
@@ -66,6 +69,8 @@ impl<'a> IndexBuilder<'a> {
             groups,
             centroids_offset: 0,
             codes_offset: 0,
+            record_offset: 0,
+            mapping: None,
         };
         let (mut order, mut centroids) = (Vec::with_capacity(vectors.len()), Vec::new());
         for kmeans::Cluster { centroid, rows } in clusters {
@@ -78,12 +83,39 @@ impl<'a> IndexBuilder<'a> {
             centroid.resize(directory.code_shape().dimensions(), 0.0);
             rotate(centroid);
         }
-        Self { vectors, order, centroids, directory }
+        Self { vectors: vectors.to_vec(), order, centroids, directory }
     }
 
-    /// Row `r` of the segment is `vectors[order[r]]`.
+    /// The code at position `p` is that of `vectors[order[p]]`. Unless a mapping is written, row `p` of
+    /// the segment must be too.
     pub fn order(&self) -> &[u32] {
         &self.order
+    }
+
+    /// Places its vector after the first `bytes` of each row's record of vectors, and gives the
+    /// record's size with it.
+    pub fn place_in_record(&mut self, bytes: u32) -> u32 {
+        self.directory.record_offset = bytes.next_multiple_of(VECTOR_ALIGNMENT);
+        self.directory.place_in_record().end as u32
+    }
+
+    /// Appends the stored form of `vectors[number]` to a `record` that has those placed before it.
+    pub fn append_vector(&self, number: usize, record: &mut Vec<u8>) {
+        let (place, vector) = (self.directory.place_in_record(), self.vectors[number]);
+        assert!(record.len() <= place.start, "vectors are appended in the order of their places");
+        record.resize(place.start, 0);
+        match self.directory.precision {
+            Precision::F32 => record.extend_from_slice(vector.as_bytes()),
+            Precision::F16 => {
+                record.extend_from_slice(Vec::<f16>::from_f32_slice(vector).as_bytes());
+            }
+        }
+    }
+
+    /// Gives the index an order of its own, in a segment where `vectors[n]` is row `row_numbers[n]`.
+    pub fn write_mapping(&mut self, row_numbers: &[u32], writer: &mut BlockWriter) {
+        let rows = Vec::from_iter(self.order.iter().map(|&number| row_numbers[number as usize]));
+        self.directory.mapping = Some(MappingPages::write(&rows, writer));
     }
 
     /// Writes what every query needs.

@@ -1,7 +1,10 @@
 //! A segment's vector index as it is stored: two strips, of centroids and of codes. The full
 //! vectors are in the segment's row table.
 //!
-//! Rows are in cluster order. Opening checks everything that later indexing relies on, and the
+//! Codes are in cluster order, and so are the segment's rows, unless there is a
+//! [mapping](crate::mapping). Then what this crate calls the row of a code is only its position.
+//!
+//! Opening checks everything that later indexing relies on, and the
 //! reader checks each block's size, so no contents can cause a read out of bounds.
 
 use std::borrow::Cow;
@@ -15,12 +18,13 @@ use freshet_model::{Precision, Vector};
 use half::f16;
 use half::slice::HalfFloatSliceExt;
 use serde::{Deserialize, Serialize};
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::FromBytes;
 
 use crate::frame::Frame;
 use crate::groups::{GroupRadii, Groups};
 use crate::kernels::MAX_DIMENSIONS;
 use crate::kernels::{Shape, Width};
+use crate::mapping::{Mapping, MappingPages};
 use crate::strip::Strip;
 
 /// Large, because a query looks up each block that it touches, and scans much of it.
@@ -53,6 +57,12 @@ pub struct Directory {
     pub(crate) groups: Groups,
     pub(crate) centroids_offset: u64,
     pub(crate) codes_offset: u64,
+    /// Where this attribute's full vector starts, in the record that has all of a row's vectors.
+    #[serde(default)]
+    pub(crate) record_offset: u32,
+    /// `None` if the segment's rows are in the order of these clusters.
+    #[serde(default)]
+    pub(crate) mapping: Option<MappingPages>,
 }
 
 impl Directory {
@@ -75,6 +85,16 @@ impl Directory {
     pub(crate) fn is_better_scanned(&self) -> bool {
         self.beyond_codes
             || self.frame.center.len() <= SHORT_DIMENSIONS && self.rows() <= FEW_SHORT_ROWS
+    }
+
+    /// Where its full vector lies in each row's record of vectors.
+    pub(crate) fn place_in_record(&self) -> Range<usize> {
+        let element_bytes = match self.precision {
+            Precision::F32 => size_of::<f32>(),
+            Precision::F16 => size_of::<f16>(),
+        };
+        let start = self.record_offset as usize;
+        start..start + self.frame.center.len() * element_bytes
     }
 
     pub(crate) fn centroid_shape(&self) -> Shape {
@@ -102,39 +122,8 @@ impl Directory {
     }
 }
 
-/// The size of a full vector in a row table.
-pub fn stored_bytes(precision: Precision, dimensions: usize) -> usize {
-    dimensions
-        * match precision {
-            Precision::F32 => size_of::<f32>(),
-            Precision::F16 => size_of::<f16>(),
-        }
-}
-
-/// Gives full vectors the form that they have in a row table.
-pub struct VectorEncoder {
-    precision: Precision,
-    halves: Vec<f16>,
-}
-
-impl VectorEncoder {
-    /// For vectors that are stored at `precision`.
-    pub fn new(precision: Precision) -> Self {
-        Self { precision, halves: Vec::new() }
-    }
-
-    /// The stored form of `vector`.
-    pub fn encode<'a>(&'a mut self, vector: &'a [f32]) -> &'a [u8] {
-        match self.precision {
-            Precision::F32 => vector.as_bytes(),
-            Precision::F16 => {
-                self.halves.resize(vector.len(), f16::ZERO);
-                self.halves.convert_from_f32_slice(vector);
-                self.halves.as_bytes()
-            }
-        }
-    }
-}
+/// Each vector in a record starts at a multiple of this, so that it can be viewed where it lies.
+pub(crate) const VECTOR_ALIGNMENT: u32 = align_of::<f32>() as u32;
 
 /// A segment's vector index.
 pub struct Index {
@@ -159,7 +148,9 @@ impl Index {
             && (0.0..f32::INFINITY).contains(code_error)
             && starts.first() == Some(&0)
             && starts.last() == Some(&rows.rows())
-            && rows.vector_bytes() == stored_bytes(directory.precision, frame.center.len())
+            && directory.record_offset.is_multiple_of(VECTOR_ALIGNMENT)
+            && directory.place_in_record().end <= rows.vector_bytes()
+            && directory.mapping.as_ref().is_none_or(|pages| pages.fit(rows.rows()))
             && starts.is_sorted_by(|left, right| left < right)
             && directory.groups.is_sound(starts.len() - 1)
             && [inner_radii, outer_radii].iter().all(|radii| {
@@ -174,8 +165,33 @@ impl Index {
     }
 
     /// Its blocks, those that queries need most first.
-    pub fn code_blocks(&self) -> Vec<BlockRef> {
-        self.centroids.blocks().chain(self.codes.blocks()).collect()
+    pub fn blocks(&self) -> Vec<BlockRef> {
+        let mapping = self.directory.mapping.iter().flat_map(MappingPages::blocks);
+        self.centroids.blocks().chain(mapping).chain(self.codes.blocks()).collect()
+    }
+
+    /// Checks its mapping, if it has one. `reader` holds every block.
+    pub fn check(&self, reader: &Reader) -> Result<(), ReadError> {
+        self.mapping(reader).map_or(Ok(()), Mapping::check)
+    }
+
+    /// How its order differs from that of the segment's rows, if it does.
+    pub(crate) fn mapping<'a>(&'a self, reader: &'a Reader) -> Option<Mapping<'a>> {
+        let pages = self.directory.mapping.as_ref()?;
+        Some(Mapping { pages, row_count: self.rows.rows(), object: self.object, reader })
+    }
+
+    /// The row whose code is at `position`.
+    pub(crate) fn row_at(&self, position: u32, reader: &Reader) -> Result<u32, ReadError> {
+        self.mapping(reader).map_or(Ok(position), |mapping| mapping.row_at(position))
+    }
+
+    /// Notes what it takes to locate the full vectors of the codes at `positions`.
+    pub(crate) fn want_locations(&self, positions: Range<u32>, reader: &Reader) {
+        match self.mapping(reader) {
+            Some(mapping) => mapping.want_rows_at(positions),
+            None => self.rows.want_locations(positions, reader),
+        }
     }
 
     /// Where its codes are to be had.
@@ -207,8 +223,9 @@ impl Index {
         reader.borrow(self.object, strip.block_of(row)?)
     }
 
-    /// Views a full vector's record, through `widened` if it is stored narrow.
-    pub(crate) fn floats<'a>(&self, bytes: &'a [u8], widened: &'a mut Vec<f32>) -> &'a [f32] {
+    /// Views its vector in a row's record of vectors, through `widened` if it is stored narrow.
+    pub(crate) fn floats<'a>(&self, record: &'a [u8], widened: &'a mut Vec<f32>) -> &'a [f32] {
+        let bytes = &record[self.directory.place_in_record()];
         const ALIGNED: &str = "records are aligned, and hold whole elements";
         match self.directory.precision {
             Precision::F32 => <[f32]>::ref_from_bytes(bytes).expect(ALIGNED),

@@ -10,6 +10,7 @@ use crate::exact::ExactScan;
 use crate::frame::COORDINATE_LIMIT;
 use crate::index::Index;
 use crate::kernels::floats;
+use crate::mapping::Reordered;
 use crate::probe::Probe;
 use crate::rerank::Rerank;
 use crate::tail::TailScan;
@@ -142,10 +143,15 @@ impl Nearest {
                     None => Stage::Probe(Box::default()),
                 },
                 Stage::Probe(probe) => {
+                    let reordered = reorder(parts, reader);
                     let segments = (0..).zip(parts.segments);
                     let targets: Vec<_> = segments
                         .filter(|(_, (index, rows))| !is_exact(index) && rows.estimate() > 0)
                         .map(|(segment, &(index, candidates))| {
+                            let candidates = match reordered.get(segment as usize) {
+                                Some(Some(positions)) => positions,
+                                _ => candidates,
+                            };
                             Target::new(segment, index, candidates, best, reader)
                         })
                         .collect();
@@ -160,6 +166,16 @@ impl Nearest {
             };
         }
     }
+}
+
+/// Each segment's candidates in the order of its codes, if that is not the order of its rows.
+/// Usually no segment has a mapping, and then the list is empty.
+fn reorder<'a>(parts: &Parts<'a>, reader: &'a Reader) -> Vec<Option<Reordered<'a>>> {
+    let reordered = || {
+        let segments = parts.segments.iter();
+        segments.map(|&(index, rows)| Some(Reordered::new(index.mapping(reader)?, rows)))
+    };
+    if reordered().any(|it| it.is_some()) { reordered().collect() } else { Vec::new() }
 }
 
 /// The chunks that have candidates.

@@ -97,17 +97,18 @@ fn offer<'a>(
         let mut loaded = [const { None }; BATCH_ROWS];
         for (entry, slot) in batch.iter().filter(|entry| cutoff.admits(entry)).zip(&mut loaded) {
             let index = index_of(entry.segment);
-            let record = index.rows.get(entry.row, RowRecord::Vector, reader);
-            if let Some(record) = Round::default().attempt(record)? {
-                kernels::prefetch(&record);
-                *slot = Some((entry, index, record));
+            let read = |row| Ok((row, index.rows.get(row, RowRecord::Vector, reader)?));
+            let found = index.row_at(entry.row, reader).and_then(read);
+            if let Some((row, record)) = Round::default().attempt(found)? {
+                kernels::prefetch(&record[index.directory.place_in_record()]);
+                *slot = Some((entry.segment, row, index, record));
             } else {
                 waiting.push(*entry);
             }
         }
-        for (entry, index, record) in loaded.iter().flatten() {
+        for (segment, row, index, record) in loaded.iter().flatten() {
             let vector = index.floats(record, &mut widened);
-            best.offer(Part::Segment(entry.segment), entry.row, vector)?;
+            best.offer(Part::Segment(*segment), *row, vector)?;
         }
     }
     Ok(())

@@ -152,7 +152,7 @@ impl<'a> Target<'a> {
         }
         // It may have arrived since it was looked for, so this can succeed.
         let Some(block) = Round::default().attempt(reader.borrow(index.object, place))? else {
-            index.rows.want_locations(index.codes.rows_around(row), reader);
+            index.want_locations(index.codes.rows_around(row), reader);
             return Ok(CodeBlock::Missing);
         };
         Ok(CodeBlock::Whole(block))

@@ -98,13 +98,15 @@ fn check_batch(batch: Batch, before: &Namespace) {
             condition.holds(stored, Some(row));
         }
     }
-    for Document { vector, .. } in &batch.upserts {
-        let length = vector.as_ref().map(|vector| vector.0.len() as u32);
-        assert_eq!(length, schema.vector.as_ref().map(|vector| vector.dimensions));
-        assert!(vector.iter().flat_map(|vector| &*vector.0).all(|element| element.is_finite()));
+    for Document { vectors, .. } in &batch.upserts {
+        let lengths = vectors.iter().map(|(_, vector)| vector.0.len() as u32);
+        assert!(lengths.eq(schema.vectors.iter().map(|vector| vector.dimensions)));
+        assert!(
+            vectors.iter().flat_map(|(_, vector)| &*vector.0).all(|element| element.is_finite())
+        );
     }
     if let Some(old) = &before.schema {
-        assert_eq!((old.id, &old.vector), (schema.id, &schema.vector));
+        assert_eq!((old.id, &old.vectors), (schema.id, &schema.vectors));
         for (index, old) in old.attributes.iter().enumerate() {
             let new = &schema.attributes[index];
             assert_eq!((&old.name, old.value_type()), (&new.name, new.value_type()));

@@ -1,7 +1,7 @@
 //! Queries, recall measurements and listings.
 
 use freshet_api::{ListRequest, ReplyOptions, parse_list, parse_query, parse_recall};
-use freshet_model::{Aggregate, Field, Output, Projection, Ranking, Vector};
+use freshet_model::{Aggregate, Field, Output, Projection, Ranking, Vector, VectorId};
 
 use crate::fixture::{LIBRARY, Namespace, assert_refusals};
 
@@ -22,7 +22,11 @@ fn the_limit_has_three_spellings_and_the_default_order_is_by_id() {
 #[test]
 fn a_query_vector_is_numbers_or_base64() {
     for (rank_by, exact) in [(r#""ANN", [1, 0.5]"#, false), (r#""kNN", "AACAPwAAAD8=""#, true)] {
-        let expected = Ranking::Nearest { vector: Vector([1.0, 0.5].into()), exact };
+        let expected = Ranking::Nearest {
+            attribute: VectorId::FIRST,
+            vector: Vector([1.0, 0.5].into()),
+            exact,
+        };
         let output = output(&format!(r#"{{"top_k": 1, "rank_by": ["vector", {rank_by}]}}"#));
         assert!(matches!(output, Output::Rows { ranking, .. } if ranking == expected));
     }
@@ -43,7 +47,7 @@ fn attributes_are_included_or_excluded_by_name() {
         let query = namespace.query(format!(r#"{{"top_k": 1, {field}}}"#)).unwrap().remove(0);
         let Output::Rows { projection, .. } = query.output else { panic!("{field}") };
         let ids: Vec<_> = projection.attributes.iter().map(|id| id.0).collect();
-        assert_eq!((projection.vector, ids), (vector, attributes), "{field}");
+        assert_eq!((!projection.vectors.is_empty(), ids), (vector, attributes), "{field}");
     }
 }
 

@@ -74,7 +74,7 @@ fn bad_declarations_are_refused() {
         400 | vector type | "vector": "string"
         400 | vector type | "new": {"type": "string", "ann": true}
         400 | dimensions | "new": {"type": "[0]f32", "ann": true}
-        400 | several vector attributes | "new": {"type": "[2]f32", "ann": true}
+        400 | cannot add the vector `new` | "new": {"type": "[2]f32", "ann": true}
         400 | needs a `type` | "new": {"filterable": false}
         400 | not a string | "year": {"full_text_search": true}
         400 | must not start with `$` | "$new": "int"

@@ -127,7 +127,7 @@ proptest! {
         let forms = [format!("{floats:?}"), format!("{doubles:?}"), format!("{:?}", STANDARD.encode(&bytes))];
         for form in forms {
             let namespace = Namespace::with(&with_vector(name, &format!("[{}]f32", floats.len()), &form));
-            let stored = namespace.documents[0].vector.clone().unwrap().0;
+            let stored = namespace.documents[0].vectors.get(freshet_model::VectorId::FIRST).unwrap().0.clone();
             let stored: Vec<u8> = stored.iter().flat_map(|float| float.to_le_bytes()).collect();
             prop_assert_eq!(&stored, &bytes);
         }

@@ -8,10 +8,16 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use super::{read_bare, write_bare};
 use crate::DecodeError;
 
-/// A list of enums, such as an attribute's indexes, from which reading drops the unknown variants.
+/// A list of enums, such as a segment's indexes, from which reading drops the unknown variants.
 /// They are lost, so it does not belong in an object that is written back.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Kinds<T>(pub Vec<T>);
+
+impl<T> Default for Kinds<T> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
 
 impl<T> Deref for Kinds<T> {
     type Target = [T];

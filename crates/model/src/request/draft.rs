@@ -4,16 +4,16 @@
 
 use std::sync::Arc;
 
-use super::limits::MAX_ATTRIBUTES;
+use super::limits::{MAX_ATTRIBUTES, MAX_VECTORS};
 use super::table::Column;
-use super::{Declaration, DeclaredType, Literal, Operations, VECTOR, unsupported};
+use super::{Declaration, DeclaredType, Literal, Operations, VECTOR};
 use crate::{
     Attribute, Error, Id, Metric, Precision, Scalar, ScalarType, Schema, ValueType,
     VectorAttribute, refuse,
 };
 
 impl Operations {
-    /// The id and the vector, which a namespace's first write fixes. If the write does not
+    /// The id and the vectors, which a namespace's first write fixes. If the write does not
     /// `create` the namespace, what it leaves unsaid does not matter.
     pub(super) fn first_schema(&self, create: bool) -> Result<Schema, Error> {
         let declared = self.declaration("id").and_then(|declaration| declaration.declared_type);
@@ -25,30 +25,46 @@ impl Operations {
             }
             _ => ScalarType::Uint,
         };
-        Ok(Schema::new(id, self.first_vector(create)?, Vec::new()))
+        Ok(Schema::new(id, self.first_vectors(create)?, Vec::new()))
     }
 
-    fn first_vector(&self, create: bool) -> Result<Option<VectorAttribute>, Error> {
-        let declaration = self.declarations().find(|declaration| declaration.is_vector());
-        let name = declaration.map_or(VECTOR, |declaration| &declaration.name);
+    /// The vectors that are declared, and the attribute `vector` if rows have it. That one comes
+    /// first and the others follow by name, since the order of a JSON object's keys means nothing.
+    fn first_vectors(&self, create: bool) -> Result<Vec<VectorAttribute>, Error> {
+        let declared = || self.declarations().filter(|declaration| declaration.is_vector());
+        let mut names: Vec<&str> = declared().map(|it| it.name.as_str()).chain([VECTOR]).collect();
+        names.sort_unstable_by_key(|name| (*name != VECTOR, *name));
+        names.dedup();
+        let metric = self.metric.or_else(|| declared().find_map(|declaration| declaration.metric));
+        let mut vectors = Vec::new();
+        for name in names {
+            let Some((dimensions, precision)) = self.vector_type(name)? else { continue };
+            if vectors.len() == MAX_VECTORS {
+                refuse!("cannot add `{name}`: a namespace may have at most {MAX_VECTORS} vectors");
+            }
+            let metric = match metric {
+                Some(metric) => metric,
+                None if create => refuse!("the first write with vectors needs `distance_metric`"),
+                None => Metric::Cosine,
+            };
+            vectors.push(VectorAttribute::new(name, dimensions, precision, metric));
+        }
+        Ok(vectors)
+    }
+
+    /// The type that the vector `name` is declared with, or else that of its first value.
+    fn vector_type(&self, name: &str) -> Result<Option<(u32, Precision)>, Error> {
         let column = self.upserts.as_ref().and_then(|upserts| upserts.find(name));
         let first = column.map(Column::vectors).transpose()?.and_then(<[_]>::first);
-        let (dimensions, precision) = match (declaration.and_then(|it| it.declared_type), first) {
-            (Some(DeclaredType::Vector(dimensions, precision)), _) => (dimensions, precision),
-            (_, Some(vector)) => (vector.0.len() as u32, Precision::F32),
-            (_, None) => return Ok(None),
-        };
-        let metric = match self.metric.or(declaration.and_then(|declaration| declaration.metric)) {
-            Some(metric) => metric,
-            None if create => refuse!("the first write with vectors needs `distance_metric`"),
-            None => Metric::Cosine,
-        };
-        Ok(Some(VectorAttribute::new(name, dimensions, precision, metric)))
+        Ok(match self.declaration(name).and_then(|declaration| declaration.declared_type) {
+            Some(DeclaredType::Vector(dimensions, precision)) => Some((dimensions, precision)),
+            _ => first.map(|vector| (vector.0.len() as u32, Precision::F32)),
+        })
     }
 
     /// `schema` with this write's declarations and inferences.
     pub(super) fn extend_schema(&self, mut schema: Arc<Schema>) -> Result<Arc<Schema>, Error> {
-        if let Some(vector) = &schema.vector {
+        if let Some(vector) = schema.vectors.first() {
             vector.check_metric(self.metric)?;
         }
         for declaration in self.declarations() {
@@ -60,7 +76,7 @@ impl Operations {
                 continue;
             }
             if name == VECTOR && column.values().next().is_some() {
-                return Err(another_vector(&schema, name));
+                return Err(late_vector(name));
             }
             if let Some(value_type) = self.infer(name) {
                 add_attribute(&mut schema, name, value_type)?;
@@ -77,7 +93,7 @@ impl Operations {
             let id_type = ValueType { element: schema.id, array: false };
             return check_same_type(declaration, DeclaredType::Value(id_type));
         }
-        if let Some(vector) = schema.vector_named(name) {
+        if let Some((_, vector)) = schema.vector_named(name) {
             vector.check_metric(declaration.metric)?;
             check_same_type(declaration, vector.into())?;
             if !declaration.is_vector() {
@@ -86,7 +102,7 @@ impl Operations {
             return Ok(());
         }
         if declaration.is_vector() {
-            return Err(another_vector(schema, name));
+            return Err(late_vector(name));
         }
         let index = match (schema.attribute(name), declaration.declared_type) {
             (Some((id, attribute)), _) => {
@@ -170,14 +186,9 @@ fn add_attribute(
     Ok(index)
 }
 
-fn another_vector(schema: &Schema, name: &str) -> Error {
-    match &schema.vector {
-        Some(vector) => unsupported(&format!(
-            "having several vector attributes (`{name}` beside `{}`)",
-            vector.name
-        )),
-        None => Error::Invalid(format!(
-            "cannot add the vector `{name}`: a namespace has one only if its first write does"
-        )),
-    }
+fn late_vector(name: &str) -> Error {
+    Error::Invalid(format!(
+        "cannot add the vector `{name}`: a namespace has only the vectors that its first write \
+         gives a type or values"
+    ))
 }

@@ -5,8 +5,10 @@
 pub const MAX_ID_BYTES: usize = 64;
 /// The length of an attribute's name.
 pub const MAX_ATTRIBUTE_NAME_BYTES: usize = 128;
-/// Attributes in a namespace, beside the id and the vector.
+/// Attributes in a namespace, beside the id and the vectors.
 pub const MAX_ATTRIBUTES: usize = 1024;
+/// Vector attributes in a namespace.
+pub const MAX_VECTORS: usize = 8;
 /// The length of a vector.
 pub const MAX_DIMENSIONS: usize = 10_752;
 /// A query's offset plus its limit.
@@ -43,3 +45,8 @@ pub const MAX_FULL_TEXT_SEARCH_BYTES: usize = 1024;
 pub const MAX_RECALL_SAMPLES: usize = 1000;
 /// The rows of all the exact answers that one measurement of recall returns.
 pub const MAX_GROUND_TRUTH_ROWS: usize = 100_000;
+
+// An `AttributeId` has 16 bits and a `VectorId` has 8.
+const _: () = assert!(MAX_ATTRIBUTES <= 1 << 16 && MAX_VECTORS <= 1 << 8);
+// One query of a measurement of recall can always return its exact answer.
+const _: () = assert!(MAX_QUERY_ROWS <= MAX_GROUND_TRUTH_ROWS);

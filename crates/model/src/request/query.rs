@@ -3,8 +3,8 @@
 use super::expression::{filterable_field, find_field};
 use super::{Expression, excerpt};
 use crate::{
-    Aggregate, AttributeId, Error, Filter, Metric, Output, Projection, Query, Ranking, ScalarType,
-    Schema, ValueType, Vector, refuse,
+    Aggregate, AttributeId, Error, Metric, Output, Projection, Query, Ranking, RecallQuery,
+    ScalarType, Schema, ValueType, Vector, refuse,
 };
 
 /// One query or several, not yet bound.
@@ -102,23 +102,27 @@ impl QueryRequest {
 }
 
 impl RecallRequest {
-    /// Checks that the namespace has vectors, and gives the filter and the caller's own query.
-    pub fn bind(&self, schema: &Schema) -> Result<(Option<Filter>, Option<Vector>), Error> {
-        if schema.vector.is_none() {
+    /// Checks that the namespace has vectors, and that the request fits them.
+    pub fn bind(&self, schema: &Schema) -> Result<RecallQuery, Error> {
+        if schema.vectors.is_empty() {
             refuse!("recall cannot be measured in a namespace without vectors");
         }
-        let vector = match self.rank_by.as_ref().map(|rank_by| rank_by.bind(schema)).transpose()? {
-            None => None,
-            Some(Ranking::Nearest { vector, exact: false }) => Some(vector),
-            Some(_) => refuse!("recall can only be measured for a `rank_by` with `ANN`"),
-        };
-        Ok((self.filter.as_ref().map(|filter| filter.bind(schema)).transpose()?, vector))
+        let own_query =
+            match self.rank_by.as_ref().map(|rank_by| rank_by.bind(schema)).transpose()? {
+                None => None,
+                Some(Ranking::Nearest { attribute, vector, exact: false }) => {
+                    Some((attribute, vector))
+                }
+                Some(_) => refuse!("recall can only be measured for a `rank_by` with `ANN`"),
+            };
+        let filter = self.filter.as_ref().map(|filter| filter.bind(schema)).transpose()?;
+        Ok(RecallQuery { filter, own_query })
     }
 }
 
 impl Subquery {
     fn bind(&self, schema: &Schema) -> Result<Query, Error> {
-        match (&schema.vector, self.metric) {
+        match (schema.vectors.first(), self.metric) {
             (Some(vector), metric) => vector.check_metric(metric)?,
             (None, Some(_)) => refuse!("`distance_metric`: the namespace has no vectors"),
             (None, None) => {}
@@ -146,12 +150,12 @@ impl RankBy {
     fn bind(&self, schema: &Schema) -> Result<Ranking, Error> {
         match self {
             Self::Nearest { name, vector, exact } => {
-                let Some(attribute) = schema.vector_named(name) else {
+                let Some((attribute, declared)) = schema.vector_named(name) else {
                     let problem = find_field(schema, name).err().unwrap_or("not a vector");
                     refuse!("cannot rank by distance on `{}`: {problem}", excerpt(name));
                 };
-                attribute.check(vector)?;
-                Ok(Ranking::Nearest { vector: vector.clone(), exact: *exact })
+                declared.check(vector)?;
+                Ok(Ranking::Nearest { attribute, vector: vector.clone(), exact: *exact })
             }
             Self::Field { name, descending } => match filterable_field(schema, name) {
                 Ok((_, ValueType { array: true, .. })) => {
@@ -169,16 +173,18 @@ impl Attributes {
         let (Self::Only(names) | Self::Except(names)) = self;
         let mut named = Projection::default();
         for name in names.iter().filter(|name| *name != "id") {
-            match schema.attribute(name) {
-                Some((id, _)) => named.attributes.push(id),
-                None if schema.vector_named(name).is_some() => named.vector = true,
-                None if matches!(self, Self::Except(_)) => {}
-                None => refuse!(
+            match (schema.attribute(name), schema.vector_named(name)) {
+                (Some((id, _)), _) => named.attributes.push(id),
+                (_, Some((id, _))) => named.vectors.push(id),
+                _ if matches!(self, Self::Except(_)) => {}
+                _ => refuse!(
                     "cannot include `{}` in `include_attributes`: attribute not found in schema",
                     excerpt(name)
                 ),
             }
         }
+        named.vectors.sort_unstable();
+        named.vectors.dedup();
         named.attributes.sort_unstable();
         named.attributes.dedup();
         if matches!(self, Self::Only(_)) {
@@ -186,7 +192,7 @@ impl Attributes {
         }
         let all = (0..schema.attributes.len() as u16).map(AttributeId);
         Ok(Projection {
-            vector: schema.vector.is_some() && !named.vector,
+            vectors: schema.vector_ids().filter(|id| !named.vectors.contains(id)).collect(),
             attributes: all.filter(|id| named.attributes.binary_search(id).is_err()).collect(),
         })
     }

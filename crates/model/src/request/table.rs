@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use super::limits::{MAX_ATTRIBUTES, MAX_ID_BYTES, MAX_WRITE_ROWS, MAX_WRITE_VALUES};
+use super::limits::{MAX_ATTRIBUTES, MAX_ID_BYTES, MAX_VECTORS, MAX_WRITE_ROWS, MAX_WRITE_VALUES};
 use super::vector::{vector_from_base64, vector_from_numbers};
 use super::{Literal, check_attribute_name};
 use crate::{AttributeId, Document, Error, Id, Scalar, ScalarType, Value, Vector, refuse};
@@ -80,8 +80,7 @@ impl Table {
     fn add_column(&mut self, name: &str) -> Result<usize, Error> {
         check_attribute_name(name)?;
         let index = self.columns.len();
-        // One more than the limit, for the vector.
-        if index > MAX_ATTRIBUTES {
+        if index >= MAX_ATTRIBUTES + MAX_VECTORS {
             refuse!("a namespace may have at most {MAX_ATTRIBUTES} attributes");
         }
         let name: Arc<str> = name.into();
@@ -117,7 +116,7 @@ impl Table {
         Ok(())
     }
 
-    /// Reads as vectors the columns that look like them. Only the schema can say which one is,
+    /// Reads as vectors the columns that look like them. Only the schema can say which are,
     /// and by then the write may hold up its namespace's commit path.
     pub(super) fn prepare_vectors(&self) {
         for column in &self.columns {

@@ -8,7 +8,7 @@ use super::table::{check_distinct, check_value_count};
 use super::{Declaration, Expression, Literal, Table, VECTOR};
 use crate::{
     Affected, AttributeId, Batch, Document, Error, Metric, Name, Patch, ScalarType, Schema,
-    Selection, Value, WriteOutcome, refuse,
+    Selection, Value, VectorId, Vectors, WriteOutcome, refuse,
 };
 
 /// The parts of a write, as the client gave them.
@@ -187,16 +187,16 @@ impl ByFilter {
 }
 
 fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> {
-    let blank = |id| Document { id, vector: None, attributes: Vec::new() };
+    let blank = |id| Document { id, vectors: Vectors::NONE, attributes: Vec::new() };
     let mut documents: Vec<_> = table.typed_ids(schema.id)?.into_iter().map(blank).collect();
-    if let Some(attribute) = &schema.vector {
+    for (id, attribute) in VectorId::all().zip(&schema.vectors) {
         let column = table.find(&attribute.name);
         let vectors = column.map(|column| column.vectors()).transpose()?.unwrap_or_default();
         if vectors.len() != documents.len() {
             refuse!("every upserted row must have the vector `{}`", attribute.name);
         }
         for (document, vector) in documents.iter_mut().zip(vectors) {
-            document.vector = Some(attribute.stored(vector)?);
+            document.vectors.set(id, attribute.stored(vector)?);
         }
     }
     for_each_cell(table, schema, |row, attribute, value| {
@@ -206,8 +206,8 @@ fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> 
 }
 
 fn bind_patches(table: &Table, rows: usize, schema: &Schema) -> Result<Vec<Patch>, Error> {
-    let vector = schema.vector.as_ref().map_or(VECTOR, |vector| &vector.name);
-    if table.find(vector).is_some() {
+    let mut vectors = schema.vectors.iter().map(|vector| vector.name.as_str()).chain([VECTOR]);
+    if let Some(vector) = vectors.find(|name| table.find(name).is_some()) {
         refuse!("a patch cannot change the vector `{vector}`: upsert the whole document");
     }
     let mut patches = vec![Patch::default(); rows];
@@ -216,7 +216,7 @@ fn bind_patches(table: &Table, rows: usize, schema: &Schema) -> Result<Vec<Patch
 }
 
 /// Gives `visit` each cell with its row, in ascending order of attribute. A column that is not in
-/// the schema is the vector, or has only nulls and empty arrays, which cannot be stored untyped.
+/// the schema is a vector, or has only nulls and empty arrays, which cannot be stored untyped.
 fn for_each_cell(
     table: &Table,
     schema: &Schema,

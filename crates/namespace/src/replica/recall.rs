@@ -10,7 +10,8 @@ use std::sync::Arc;
 use freshet_host::{Instant, Lane};
 use freshet_model::request::RecallRequest;
 use freshet_model::{
-    Answer, Field, Filter, GroundTruth, Output, Projection, Query, Ranking, Recall, Row, Vector,
+    Answer, Field, Filter, GroundTruth, Output, Projection, Query, Ranking, Recall, RecallQuery,
+    Row, Vector, VectorId,
 };
 use freshet_search::Snapshot;
 
@@ -34,24 +35,24 @@ pub(crate) async fn measure_recall(
     request: &RecallRequest,
 ) -> Result<Recall, Failure> {
     let snapshot = replica.fresh(freshness, deadline).await?.snapshot;
-    let (filter, own_query) = request.bind(snapshot.schema())?;
+    let RecallQuery { filter, own_query } = request.bind(snapshot.schema())?;
     let mut loader = Loader::for_query(&replica.context, &replica.name, replica.cache.clone());
     let max_copies = if own_query.is_some() { 0 } else { MAX_COPIES };
     let vectors = match own_query {
-        Some(vector) => vec![vector],
+        Some(own_query) => vec![own_query],
         None => sample(replica, &mut loader, &snapshot, request.samples).await?,
     };
     let (mut recall, mut ann_rows, mut exact_rows) = (0.0, 0, 0);
     let mut ground_truth = request.include_ground_truth.then(Vec::new);
-    for vector in &vectors {
-        let query = nearest(vector, true, max_copies + request.top_k, filter.clone());
+    for (attribute, vector) in &vectors {
+        let query = nearest(*attribute, vector, true, max_copies + request.top_k, filter.clone());
         let mut exact =
             rows(replica.search(freshness, deadline, &mut loader, &snapshot, query).await?);
         let copies = count_copies(&distances(&exact), request.top_k);
         let others = without(filter.clone(), exact.drain(..copies));
         exact.truncate(request.top_k);
 
-        let query = nearest(vector, false, request.top_k, others);
+        let query = nearest(*attribute, vector, false, request.top_k, others);
         let found = rows(replica.search(freshness, deadline, &mut loader, &snapshot, query).await?);
         recall += share_found(&distances(&found), &distances(&exact));
         ann_rows += found.len();
@@ -70,20 +71,33 @@ pub(crate) async fn measure_recall(
     })
 }
 
+/// Up to `count` stored vectors, shared evenly among the vector attributes.
 async fn sample(
     replica: &Replica,
     loader: &mut Loader<'_>,
     snapshot: &Snapshot,
     count: usize,
-) -> Result<Vec<Vector>, Failure> {
-    let (snapshot, seed) = (snapshot.clone(), replica.context.host.random());
-    let vectors =
-        loader.run(Some(Lane::Query), move |reader| snapshot.sample_vectors(count, seed, reader));
-    Ok(vectors.await?)
+) -> Result<Vec<(VectorId, Vector)>, Failure> {
+    let attributes = snapshot.schema().vectors.len();
+    let mut samples = Vec::new();
+    for attribute in snapshot.schema().vector_ids() {
+        let share = (usize::from(attribute.0)..count).step_by(attributes).len();
+        let (snapshot, seed) = (snapshot.clone(), replica.context.host.random());
+        let read = move |reader: &_| snapshot.sample_vectors(attribute, share, seed, reader);
+        let vectors = loader.run(Some(Lane::Query), read).await?;
+        samples.extend(vectors.into_iter().map(|vector| (attribute, vector)));
+    }
+    Ok(samples)
 }
 
-fn nearest(vector: &Vector, exact: bool, limit: usize, filter: Option<Filter>) -> Query {
-    let ranking = Ranking::Nearest { vector: vector.clone(), exact };
+fn nearest(
+    attribute: VectorId,
+    vector: &Vector,
+    exact: bool,
+    limit: usize,
+    filter: Option<Filter>,
+) -> Query {
+    let ranking = Ranking::Nearest { attribute, vector: vector.clone(), exact };
     let output = Output::Rows { ranking, offset: 0, limit, projection: Projection::default() };
     Query { filter, output }
 }

@@ -28,7 +28,7 @@ const MAX_PARTIAL_PASSES: usize = 2;
 type Passed = (Result<Answer, ReadError>, Search, Reader);
 
 pub(super) fn is_worth_sharing(snapshot: &Snapshot) -> bool {
-    let dimensions = snapshot.schema().vector.as_ref().map_or(0, |vector| vector.dimensions);
+    let dimensions = snapshot.schema().vectors.iter().map(|it| it.dimensions).max().unwrap_or(0);
     snapshot.size().unindexed_rows * u64::from(dimensions) >= SHARED_TAIL_NUMBERS
 }
 
@@ -119,7 +119,7 @@ mod tests {
     async fn an_abandoned_search_lets_go_of_its_snapshot_without_a_pass() {
         let scans = SharedScans::new(Host::virtual_time(0), Arc::default());
         let wait = || {
-            let schema = Arc::new(Schema::new(ScalarType::Uint, None, vec![]));
+            let schema = Arc::new(Schema::new(ScalarType::Uint, vec![], vec![]));
             let held = Arc::downgrade(&schema);
             let reader = Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()));
             let snapshot = Snapshot::open(schema, vec![], &reader).unwrap();

@@ -221,7 +221,7 @@ mod tests {
             Self {
                 sequencer: Sequencer::new(&state, settings.idempotency_window),
                 backlog: Backlog::new(&settings, Arc::default(), &state.tail, Instant::default()),
-                schema: Arc::new(Schema::new(ScalarType::Uint, None, vec![])),
+                schema: Arc::new(Schema::new(ScalarType::Uint, vec![], vec![])),
             }
         }
 

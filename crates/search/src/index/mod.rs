@@ -1,3 +1,156 @@
-//! The kinds of index, each in a folder of its own.
+//! The kinds of index: columns for filters and orderings, and vectors for nearest neighbours.
+//!
+//! Each kind has a folder with its builder, its reader and its form in the tail, and implements
+//! [`Kind`]. This file is the only list of the kinds. Segments and the tail handle them all as one,
+//! through the types here, and only a query asks for a particular kind.
+//!
+//! To add a kind, write its folder, give it a variant of [`Layout`] and a field in each struct
+//! here, and follow the compiler's errors. Older builds skip a variant that they do not know.
 
 pub(crate) mod column;
+mod kind;
+pub(crate) mod vector;
+
+use std::sync::Arc;
+
+use freshet_format::{
+    BlockRef, BlockWriter, Damaged, Kinds, ObjectId, ReadError, Reader, RowTable,
+};
+use freshet_model::{Document, Schema};
+use serde::{Deserialize, Serialize};
+
+use self::column::Columns;
+pub(crate) use self::kind::{Benefit, Builder, Kind, NewRows, Origin, Source, Wish, cover};
+use self::vector::VectorIndexes;
+
+/// What a segment's directory says of one kind.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Layout {
+    Columns(<Columns as Kind>::Layout),
+    Vectors(<VectorIndexes as Kind>::Layout),
+}
+
+/// All of a segment's indexes.
+pub(crate) struct Indexes {
+    pub columns: Columns,
+    pub vectors: VectorIndexes,
+}
+
+/// What a merge reads of all a segment's indexes.
+pub(crate) struct Inputs {
+    columns: <Columns as Kind>::Input,
+    vectors: <VectorIndexes as Kind>::Input,
+}
+
+/// The builders of all a new segment's indexes.
+pub(crate) struct Builders<'a> {
+    columns: <Columns as Kind>::Builder<'a>,
+    /// This one also chooses the order of the rows.
+    pub vectors: <VectorIndexes as Kind>::Builder<'a>,
+}
+
+/// All the indexes of one log entry.
+pub(crate) struct TailIndexes {
+    pub columns: <Columns as Kind>::Tail,
+    pub vectors: <VectorIndexes as Kind>::Tail,
+}
+
+impl Kind for Indexes {
+    type Layout = Kinds<Layout>;
+    type Input = Inputs;
+    type Builder<'a> = Builders<'a>;
+    type Tail = TailIndexes;
+
+    fn builder<'a>(
+        rows: NewRows<'a>,
+        sources: &[Source<'a, Inputs>],
+    ) -> Result<Builders<'a>, Damaged> {
+        Ok(Builders {
+            columns: Columns::builder(rows, &narrow(sources, |inputs| &inputs.columns))?,
+            vectors: VectorIndexes::builder(rows, &narrow(sources, |inputs| &inputs.vectors))?,
+        })
+    }
+
+    fn open(
+        layouts: Kinds<Layout>,
+        object: ObjectId,
+        table: &Arc<RowTable>,
+    ) -> Result<Self, Damaged> {
+        let (mut columns, mut vectors) = Default::default();
+        for layout in layouts.0 {
+            match layout {
+                Layout::Columns(layout) => columns = layout,
+                Layout::Vectors(layout) => vectors = layout,
+            }
+        }
+        Ok(Self {
+            columns: Columns::open(columns, object, table)?,
+            vectors: VectorIndexes::open(vectors, object, table)?,
+        })
+    }
+
+    fn blocks(&self) -> Vec<BlockRef> {
+        let Self { columns, vectors } = self;
+        [vectors.blocks(), columns.blocks()].concat()
+    }
+
+    fn load(&self, schema: &Schema, rows: &[u32], reader: &Reader) -> Result<Inputs, ReadError> {
+        // Every kind is tried before the first error, so that all missing blocks are noted.
+        let columns = self.columns.load(schema, rows, reader);
+        let vectors = self.vectors.load(schema, rows, reader);
+        Ok(Inputs { columns: columns?, vectors: vectors? })
+    }
+
+    fn merge_bytes(&self, rows: u32) -> u64 {
+        let Self { columns, vectors } = self;
+        columns.merge_bytes(rows) + vectors.merge_bytes(rows)
+    }
+
+    fn check(&self, reader: &Reader) -> Result<(), ReadError> {
+        let Self { columns, vectors } = self;
+        columns.check(reader)?;
+        vectors.check(reader)
+    }
+
+    fn tail(schema: &Schema, documents: &[Document]) -> Result<TailIndexes, Damaged> {
+        Ok(TailIndexes {
+            columns: Columns::tail(schema, documents)?,
+            vectors: VectorIndexes::tail(schema, documents)?,
+        })
+    }
+}
+
+impl Builder for Builders<'_> {
+    type Layout = Kinds<Layout>;
+
+    fn write_front(&mut self, writer: &mut BlockWriter) {
+        let Self { columns, vectors } = self;
+        columns.write_front(writer);
+        vectors.write_front(writer);
+    }
+
+    fn finish(
+        self,
+        row_numbers: &[u32],
+        writer: &mut BlockWriter,
+        wishes: &mut Vec<Wish>,
+    ) -> Result<Kinds<Layout>, Damaged> {
+        let Self { columns, vectors } = self;
+        Ok(Kinds(vec![
+            Layout::Columns(columns.finish(row_numbers, writer, wishes)?),
+            Layout::Vectors(vectors.finish(row_numbers, writer, wishes)?),
+        ]))
+    }
+}
+
+/// `sources` as one kind sees them.
+fn narrow<'a, Input>(
+    sources: &[Source<'a, Inputs>],
+    of_kind: fn(&Inputs) -> &Input,
+) -> Vec<Source<'a, Input>> {
+    let narrow = |source: &Source<'a, Inputs>| match *source {
+        Source::Log(documents) => Source::Log(documents),
+        Source::Segment(inputs) => Source::Segment(of_kind(inputs)),
+    };
+    sources.iter().map(narrow).collect()
+}

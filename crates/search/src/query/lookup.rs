@@ -38,7 +38,10 @@ impl Snapshot {
             }))?;
         }
         let attributes = (0..=u16::MAX).take(self.schema().attributes.len()).map(AttributeId);
-        let whole = Projection { vector: true, attributes: attributes.collect() };
+        let whole = Projection {
+            vectors: self.schema().vector_ids().collect(),
+            attributes: attributes.collect(),
+        };
         for (index, place) in found {
             documents[index] = round.attempt(place.document(self, &whole, reader))?;
         }

@@ -13,7 +13,9 @@ mod scope;
 use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
-use freshet_model::{Aggregate, Answer, Document, Field, Output, Projection, Query, Ranking, Row};
+use freshet_model::{
+    Aggregate, Answer, Document, Field, Output, Projection, Query, Ranking, Row, Vectors,
+};
 
 use self::aggregate::Aggregates;
 use self::nearest::ByDistance;
@@ -65,14 +67,13 @@ impl Search {
             }
             Output::Rows { ranking, offset, limit, projection } => {
                 let page = Page { offset, limit, projection };
-                match (ranking, &schema.vector) {
+                match ranking {
                     _ if limit == 0 => Work::Nothing,
-                    (Ranking::Nearest { .. }, None) => Work::Nothing,
-                    (Ranking::Nearest { vector, exact }, Some(attribute)) => {
-                        let search = ByDistance::new(attribute, vector, page.end(), exact);
-                        Work::Nearest(Box::new(search), page)
+                    Ranking::Nearest { attribute, vector, exact } => {
+                        let search = ByDistance::new(schema, attribute, vector, page.end(), exact);
+                        search.map_or(Work::Nothing, |search| Work::Nearest(Box::new(search), page))
                     }
-                    (Ranking::Field { field, descending }, _) => {
+                    Ranking::Field { field, descending } => {
                         Work::Ordered(ByField::new(field, descending, page.end(), segments), page)
                     }
                 }
@@ -159,7 +160,7 @@ impl Search {
                 if search.field() == Field::Id && page.projection == Projection::default() =>
             {
                 let ids = search.ids(scope, reader)?.into_iter().skip(page.offset);
-                let document = |id| Document { id, vector: None, attributes: Vec::new() };
+                let document = |id| Document { id, vectors: Vectors::NONE, attributes: Vec::new() };
                 let rows = ids.map(|id| Row { document: document(id), distance: None });
                 return Ok(Answer::Rows(rows.collect()));
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_format::{Damaged, ReadError, Reader, Tier};
-use freshet_model::{Projection, Vector, VectorAttribute};
+use freshet_model::{Projection, Schema, Vector, VectorId};
 
 use super::rows::{Place, Ranked, rank};
 use super::scope::Scope;
@@ -18,6 +18,7 @@ const FEW_ROWS: u64 = 64;
 
 pub(super) struct ByDistance {
     nearest: Nearest,
+    attribute: VectorId,
     query: Vector,
     count: usize,
     exact: bool,
@@ -26,9 +27,16 @@ pub(super) struct ByDistance {
 }
 
 impl ByDistance {
-    pub fn new(attribute: &VectorAttribute, query: Vector, count: usize, exact: bool) -> Self {
-        let nearest = Nearest::new(attribute, query.clone(), count, exact);
-        Self { nearest, query, count, exact, waited_for_filter: false, tail: None }
+    /// `None` if the namespace has no such vector.
+    pub fn new(
+        schema: &Schema,
+        attribute: VectorId,
+        query: Vector,
+        count: usize,
+        exact: bool,
+    ) -> Option<Self> {
+        let nearest = Nearest::new(schema.vector(attribute)?, query.clone(), count, exact);
+        Some(Self { nearest, attribute, query, count, exact, waited_for_filter: false, tail: None })
     }
 
     pub fn cost(&self, segment_rows: u64, tail_rows: u64) -> Duration {
@@ -50,9 +58,10 @@ impl ByDistance {
 
     /// Scans the tails of searches that are through their segments, in one pass.
     pub fn share_tails(searches: Vec<(&mut Self, &Snapshot)>) {
-        let ready = searches.into_iter().filter_map(|(Self { nearest, tail, .. }, snapshot)| {
-            Some((nearest, masks(tail.as_ref()?, snapshot).ok()?))
-        });
+        let ready =
+            searches.into_iter().filter_map(|(Self { nearest, attribute, tail, .. }, snapshot)| {
+                Some((nearest, masks(tail.as_ref()?, *attribute, snapshot).ok()?))
+            });
         let (searches, masks): (Vec<_>, Vec<_>) = ready.unzip();
         let tails: Vec<_> = masks.iter().map(|masks| as_candidates(masks)).collect();
         Nearest::share_tails(&mut Vec::from_iter(
@@ -73,7 +82,7 @@ impl ByDistance {
         }
         round.finish().inspect_err(|_| {
             // From disk a round costs less than the reads that it would take to spare one.
-            if has_codes_in_bucket(&scope.snapshot, reader) {
+            if has_codes_in_bucket(&scope.snapshot, self.attribute, reader) {
                 self.waited_for_filter = true;
                 self.foresee(scope, reader);
             }
@@ -86,12 +95,12 @@ impl ByDistance {
         if std::mem::take(&mut self.waited_for_filter) {
             self.skip_codes(snapshot, &matches, reader);
         }
-        let segments = with_indexes(live, &matches)?;
+        let segments = with_indexes(live, self.attribute, &matches)?;
         let tail = match &mut self.tail {
             Some(tail) => tail,
             unset => unset.insert(snapshot.tail().select(filter.as_ref())?),
         };
-        let masks = masks(tail, snapshot)?;
+        let masks = masks(tail, self.attribute, snapshot)?;
         let parts = Parts { segments: &segments, tail: &as_candidates(&masks) };
         step(&mut self.nearest, &parts, reader)
     }
@@ -108,7 +117,7 @@ impl ByDistance {
         let guess =
             |(live, estimate): (&LiveSegment, u32)| Guess::new(live.segment.rows(), estimate);
         let guesses: Vec<_> = live.iter().zip(estimates).map(guess).collect();
-        let segments = with_indexes(live, &guesses).ok()?;
+        let segments = with_indexes(live, self.attribute, &guesses).ok()?;
         self.nearest.want_codes(&Parts { segments: &segments, tail: &[] }, reader);
         Some(())
     }
@@ -119,10 +128,10 @@ impl ByDistance {
         let few = |count: fn(&Matches<'_>) -> u32| {
             matches.iter().map(|matches| u64::from(count(matches))).sum::<u64>() <= 4 * FEW_ROWS
         };
-        let Some(attribute) = &snapshot.schema().vector else { return };
+        let Some(attribute) = snapshot.schema().vector(self.attribute) else { return };
         if few(|matches| matches.estimate()) && few(|matches| matches.count()) {
             self.nearest = Nearest::new(attribute, self.query.clone(), self.count, true);
-            let vector = Projection { vector: true, attributes: Vec::new() };
+            let vector = Projection { vectors: vec![self.attribute], attributes: Vec::new() };
             for (matches, segment) in matches.iter().zip(0..) {
                 for row in matches.to_list() {
                     // Only for the note of what is missing; damage shows again when it is read.
@@ -133,26 +142,29 @@ impl ByDistance {
     }
 }
 
-fn has_codes_in_bucket(snapshot: &Snapshot, reader: &Reader) -> bool {
-    let mut indexes = snapshot.live_segments().iter().flat_map(|live| live.segment.vectors());
+fn has_codes_in_bucket(snapshot: &Snapshot, attribute: VectorId, reader: &Reader) -> bool {
+    let segments = snapshot.live_segments().iter();
+    let mut indexes = segments.flat_map(|live| live.segment.indexes().vectors.get(attribute));
     indexes.any(|index| index.code_tier(reader) == Tier::Bucket)
 }
 
 fn with_indexes<'a>(
     segments: &'a [LiveSegment],
+    attribute: VectorId,
     candidates: &'a [impl Candidates],
 ) -> Result<Vec<(&'a Index, &'a dyn Candidates)>, Damaged> {
-    let pairs = segments.iter().zip(candidates);
-    pairs.map(|(live, rows)| Ok((live.segment.vectors()?, rows as &dyn Candidates))).collect()
+    let indexes = segments.iter().map(|live| live.segment.indexes().vectors.get(attribute));
+    indexes.zip(candidates).map(|(index, rows)| Ok((index?, rows as &dyn Candidates))).collect()
 }
 
 fn masks<'a>(
     matches: &'a TailMatches,
+    attribute: VectorId,
     snapshot: &'a Snapshot,
 ) -> Result<Vec<(&'a TailVectors, Mask<'a>)>, Damaged> {
     matches
         .by_chunk(snapshot.tail())
-        .map(|(chunk, mask)| Ok((chunk.vectors()?, Mask(mask))))
+        .map(|(chunk, mask)| Ok((chunk.indexes().vectors.get(attribute)?, Mask(mask))))
         .collect()
 }
 

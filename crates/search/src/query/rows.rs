@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use freshet_format::{ReadError, Reader, RowRecord};
-use freshet_model::{Document, Projection, Row};
+use freshet_model::{Document, Projection, Row, VectorId, Vectors};
 
 use super::scope::Scope;
 use crate::row::StoredRow;
 use crate::scan::Window;
+use crate::segment::Segment;
 use crate::{Round, Snapshot};
 use freshet_vector::Part;
 
@@ -30,14 +31,16 @@ impl Place {
         projection: &Projection,
         reader: &Reader,
     ) -> Result<Document, ReadError> {
-        let with_vector = projection.vector && snapshot.schema().vector.is_some();
         match self.part {
             Part::Segment(index) => {
                 let segment = &snapshot.live_segments()[index as usize].segment;
-                let vector = with_vector.then(|| segment.vector(self.row, reader));
+                let vectors = read_vectors(segment, self.row, &projection.vectors, reader);
                 let record = segment.table().get(self.row, RowRecord::Attributes, reader)?;
-                let (vector, stored) = (vector.transpose()?, StoredRow(&record));
-                Ok(Document { vector, ..stored.decode(snapshot.schema(), &projection.attributes)? })
+                let (vectors, stored) = (vectors?, StoredRow(&record));
+                Ok(Document {
+                    vectors,
+                    ..stored.decode(snapshot.schema(), &projection.attributes)?
+                })
             }
             Part::Chunk(index) => {
                 let chunk = &snapshot.tail().chunks()[index as usize].chunk;
@@ -46,12 +49,29 @@ impl Place {
                 let attributes = attributes.filter_map(|id| Some((*id, whole.get(*id)?.clone())));
                 Ok(Document {
                     id: whole.id.clone(),
-                    vector: whole.vector.as_ref().filter(|_| with_vector).cloned(),
+                    vectors: whole.vectors.only(&projection.vectors),
                     attributes: attributes.collect(),
                 })
             }
         }
     }
+}
+
+/// The vectors that `row` has for `attributes`. All that are missing are noted at once.
+fn read_vectors(
+    segment: &Segment,
+    row: u32,
+    attributes: &[VectorId],
+    reader: &Reader,
+) -> Result<Vectors, ReadError> {
+    let (mut round, mut vectors) = (Round::default(), Vectors::NONE);
+    for &attribute in attributes {
+        let index = segment.indexes().vectors.get(attribute)?;
+        if let Some(vector) = round.attempt(index.vector(row, reader))? {
+            vectors.set(attribute, vector);
+        }
+    }
+    round.finish().map(|()| vectors)
 }
 
 /// Reads the documents of some ranked rows, a window at a time: a page of an export lies all over

@@ -6,6 +6,7 @@ use freshet_model::{Changes, Schema};
 use super::Built;
 use super::build::{Version, build};
 use crate::fit;
+use crate::index::{Origin, Source};
 use crate::key::Key;
 use crate::row::{self, StoredRow};
 
@@ -27,13 +28,15 @@ pub fn fold(
     }
     let mut rows = ends.windows(2).map(|ends| StoredRow(&bytes[ends[0]..ends[1]]));
     let mut versions = Vec::new();
-    for entry in &changes {
-        versions.extend(entry.upserts.iter().zip(&mut rows).map(|(document, row)| {
-            let vector = document.vector.as_ref().map_or(&[][..], |vector| &vector.0);
-            Version { id: Key::of(&document.id.0), document: Some((row, vector)) }
+    for (entry, source) in changes.iter().zip(0..) {
+        let upserts = entry.upserts.iter().zip(&mut rows).zip(0..);
+        versions.extend(upserts.map(|((document, stored), place)| Version {
+            id: Key::of(&document.id.0),
+            document: Some((stored, Origin { source, place })),
         }));
         let deletes = entry.deletes.iter();
         versions.extend(deletes.map(|id| Version { id: Key::of(&id.0), document: None }));
     }
-    build(object, schema, versions, keep_tombstones)
+    let sources: Vec<_> = changes.iter().map(|entry| Source::Log(&entry.upserts)).collect();
+    build(object, schema, &sources, versions, keep_tombstones)
 }

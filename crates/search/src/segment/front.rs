@@ -8,6 +8,7 @@ use freshet_format::{BlockRef, Unknown};
 use serde::{Deserialize, Serialize};
 
 use super::Directory;
+use crate::index::{Benefit, Wish, cover};
 
 /// Apart from its codes, a front has this much for each row, or the least if that is more.
 const BYTES_PER_ROW: u64 = 64;
@@ -32,11 +33,11 @@ pub struct Front {
     pub unknown: Unknown,
 }
 
-/// `ends` is where the pages that locate rows lie.
+/// Queries need `always`, whatever its size. The indexes' `wishes` are granted while there is room.
 pub(super) fn choose(
     directory: &Directory,
-    ends: Range<u64>,
-    vector_front: Range<u64>,
+    always: Range<u64>,
+    mut wishes: Vec<Wish>,
     directory_block: BlockRef,
 ) -> Front {
     let entries = u64::from(directory.rows) + u64::from(directory.tombstones.end().code);
@@ -46,18 +47,20 @@ pub(super) fn choose(
         [cover(directory.tombstones.pages.iter().copied()), cover(directory.ids.lookup_blocks())];
     let for_writes = widen(vec![directory_block.range()], ids, budget);
 
-    // A missing dictionary of one page leaves a filter with no estimate. The rest of a column can
-    // be fetched beside the codes, or else costs a round of its own.
-    let small = directory.columns().filter(|column| column.dictionary.pages.len() == 1);
-    let whole = directory.columns().map(|it| cover(it.lookup_blocks().chain(it.bitmap_blocks())));
-    let wishes = small.map(|column| column.dictionary.pages[0].range()).chain(whole);
-    let needed = with(with(for_writes.clone(), ends), vector_front.clone());
-    let for_queries = widen(needed, wishes, budget);
+    // The sort is stable, so among equals the wish that was made first wins.
+    wishes.sort_by_key(|wish| wish.benefit);
+    let (wishes, bulk) =
+        wishes.split_at(wishes.partition_point(|wish| wish.benefit <= Benefit::SavesRequest));
+    let ranges = wishes.iter().map(|wish| wish.range.clone());
+    let for_queries = widen(with(for_writes.clone(), always), ranges, budget);
 
-    let codes = directory.vectors.iter().flat_map(|vectors| vectors.code_blocks());
-    let mut codes = codes.filter(|block| !vector_front.contains(&block.offset)).peekable();
-    let code_block_bytes = codes.peek().map_or(0, |first| first.range().end - first.offset) as u32;
-    Front { for_writes, for_queries, codes: cover(codes), code_block_bytes, unknown: Unknown::NONE }
+    let (codes, code_block_bytes) = match bulk.first() {
+        Some(Wish { benefit: Benefit::Bulk { block_bytes }, range }) => {
+            (range.clone(), *block_bytes)
+        }
+        _ => (0..0, 0),
+    };
+    Front { for_writes, for_queries, codes, code_block_bytes, unknown: Unknown::NONE }
 }
 
 /// Adds to `ranges` each of `wishes` that leaves them within `budget` bytes.
@@ -74,11 +77,6 @@ fn widen(
         }
     }
     ranges
-}
-
-/// The range of `blocks`, which lie end to end.
-fn cover(blocks: impl Iterator<Item = BlockRef>) -> Range<u64> {
-    blocks.map(BlockRef::range).reduce(|first, last| first.start..last.end).unwrap_or(0..0)
 }
 
 /// The union of `ranges` and `range`, as ascending ranges that do not touch.

@@ -7,11 +7,12 @@ use freshet_format::{Block, ObjectId, ReadError, Reader, RowRecord};
 use freshet_model::Schema;
 
 use super::build::{Version, build, survey};
-use super::{Built, Segment, SegmentInfo, ensure};
+use super::{Built, Segment, SegmentInfo};
+use crate::blocks::ensure;
 use crate::dictionary::PAGE_KEYS;
+use crate::index::{Inputs, Kind, Origin, Source};
 use crate::row::StoredRow;
-use crate::{Hidden, Round, bitmap, fit};
-use freshet_vector::AllVectors;
+use crate::{Hidden, Round, bitmap};
 
 /// Merges adjacent segments, leaving out their hidden rows; `None` if nothing is left.
 /// It reads only the blocks that hold live rows. Tombstones may be dropped only if the namespace's
@@ -33,11 +34,12 @@ pub fn merge(
     // Growing it would hold two copies of the largest list that a merge has.
     let entries = |it: &Input| it.live.len() + it.tombstones.len() * PAGE_KEYS;
     let mut versions = Vec::with_capacity(loaded.iter().map(entries).sum());
-    for input in &loaded {
+    for (input, source) in loaded.iter().zip(0..) {
         input.list_tombstones(schema, &mut versions)?;
-        input.list_rows(schema, &mut versions)?;
+        input.list_rows(schema, source, &mut versions)?;
     }
-    Ok(build(object, schema, versions, keep_tombstones)?)
+    let sources: Vec<_> = loaded.iter().map(|input| Source::Segment(&input.indexes)).collect();
+    Ok(build(object, schema, &sources, versions, keep_tombstones)?)
 }
 
 /// Reads every id, row, vector and tombstone as a merge would, and builds nothing. Of filter
@@ -46,9 +48,10 @@ pub fn check(schema: &Schema, info: &SegmentInfo, reader: &Reader) -> Result<(),
     let input = Input::load(schema, info, &Hidden::default(), true, reader)?;
     input.segment.through(reader).get_all(&input.segment.blocks())?;
     input.segment.table().check(reader)?;
+    input.segment.indexes().check(reader)?;
     let mut versions = Vec::new();
     input.list_tombstones(schema, &mut versions)?;
-    input.list_rows(schema, &mut versions)?;
+    input.list_rows(schema, 0, &mut versions)?;
     versions.sort_unstable_by_key(|version| version.id);
     ensure(versions.is_sorted_by(|left, right| left.id < right.id), "an id is listed twice")?;
     let rows: Vec<_> = versions.iter().filter_map(|version| Some(version.document?.0)).collect();
@@ -63,7 +66,7 @@ struct Input {
     live: Vec<u32>,
     rows: Vec<Block>,
     tombstones: Vec<Block>,
-    vectors: Option<AllVectors>,
+    indexes: Inputs,
 }
 
 impl Input {
@@ -83,11 +86,8 @@ impl Input {
         let rows = blocks.get_all(&places?);
         let tombstones =
             blocks.get_all(if keep_tombstones { &segment.tombstones().pages } else { &[] });
-        let vectors = match schema.vector {
-            Some(_) => Some(segment.vectors()?.all_vectors(&live, reader)?),
-            None => None,
-        };
-        Ok(Self { segment, live, rows: rows?, tombstones: tombstones?, vectors })
+        let indexes = segment.indexes().load(schema, &live, reader)?;
+        Ok(Self { segment, live, rows: rows?, tombstones: tombstones?, indexes })
     }
 
     fn list_tombstones<'b>(
@@ -106,22 +106,20 @@ impl Input {
         Ok(())
     }
 
+    /// `source` is this input's place among those of the merge.
     fn list_rows<'b>(
         &'b self,
         schema: &Schema,
+        source: u32,
         versions: &mut Vec<Version<'b>>,
     ) -> Result<(), ReadError> {
-        let dimensions = schema.vector.as_ref().map_or(0, |vector| vector.dimensions as usize);
-        let mut vectors = self.vectors.iter().flat_map(AllVectors::iter);
         let table = self.segment.table();
         let runs = table.runs(&self.live).zip(&self.rows);
-        for (row, block) in runs.flat_map(|(run, block)| run.iter().map(move |&row| (row, block))) {
-            let vector = vectors.next().unwrap_or_default();
-            let fits = vector.len() == dimensions && fit::all_finite(vector);
-            ensure(fits, "vector does not fit the schema")?;
+        let rows = runs.flat_map(|(run, block)| run.iter().map(move |&row| (row, block)));
+        for ((row, block), place) in rows.zip(0..) {
             let stored = StoredRow(&block[table.locate(block, row, RowRecord::Attributes)?]);
             let id = stored.id_key(schema)?;
-            versions.push(Version { id, document: Some((stored, vector)) });
+            versions.push(Version { id, document: Some((stored, Origin { source, place })) });
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Segments: immutable objects that hold documents, their indexes and tombstones.
 //!
 //! A segment is a run of blocks that ends with its directory. Rows are numbered in the order of
-//! their vectors' clusters. Opening checks the directory so thoroughly that no later use of it
+//! their first vectors' clusters. Opening checks the directory so thoroughly that no later use of it
 //! can go out of bounds; what blocks hold is checked as it is used. `docs/formats.md` has the layout.
 
 mod build;
@@ -19,7 +19,7 @@ use freshet_format::envelope::{self, Stored};
 use freshet_format::{
     BlockRef, Damaged, Kinds, ObjectId, ReadError, Reader, RowLayout, RowTable, Unknown,
 };
-use freshet_model::{AttributeId, Field, Vector};
+use freshet_model::{AttributeId, Field};
 use serde::{Deserialize, Serialize};
 
 pub use self::fold::fold;
@@ -31,7 +31,7 @@ pub use self::split::{Share, Split, share_count};
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Dictionary;
 use crate::index::column::{Column, Shape};
-use freshet_vector as vector;
+use crate::index::{self, Indexes, Kind};
 
 /// What the head records of a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +82,7 @@ pub struct Built {
 }
 
 /// Where everything in a segment lies.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Directory {
     rows: u32,
     logical_bytes: u64,
@@ -91,15 +91,9 @@ struct Directory {
     ids: Column,
     tombstones: Dictionary,
     /// The attributes that some row holds, ascending. All others are null throughout.
-    attributes: Vec<(AttributeId, Kinds<AttributeIndex>)>,
+    attributes: Vec<AttributeId>,
     /// Taken out when the segment is opened.
-    vectors: Option<vector::Directory>,
-}
-
-/// One index of an attribute. A new kind is a new variant, which older builds skip.
-#[derive(Debug, Serialize, Deserialize)]
-enum AttributeIndex {
-    Column(Column),
+    indexes: Kinds<index::Layout>,
 }
 
 impl Stored for Directory {
@@ -110,19 +104,13 @@ impl Directory {
     fn check(&self, info: &SegmentInfo) -> Result<(), Damaged> {
         self.tombstones.check()?;
         self.ids.check(self.rows)?;
-        self.columns().try_for_each(|column| column.check(self.rows))?;
         let sound = self.rows == info.rows
             && self.tombstones.end().code == info.tombstones
             && self.ids.dictionary.end().code == self.rows
             && self.ids.present == self.rows
             && matches!(self.ids.shape, Shape::Scalar { .. })
-            && self.attributes.is_sorted_by(|left, right| left.0 < right.0);
+            && self.attributes.is_sorted_by(|left, right| left < right);
         ensure(sound, "directory does not describe this segment")
-    }
-
-    fn columns(&self) -> impl Iterator<Item = &Column> {
-        let indexes = self.attributes.iter().flat_map(|(_, indexes)| indexes.iter());
-        indexes.map(|AttributeIndex::Column(column)| column)
     }
 }
 
@@ -140,7 +128,7 @@ pub struct Segment {
     info: SegmentInfo,
     directory: Directory,
     table: Arc<RowTable>,
-    vectors: Option<vector::Index>,
+    indexes: Indexes,
 }
 
 impl Segment {
@@ -154,9 +142,8 @@ impl Segment {
         ensure(u64::from(info.rows) * 8 <= info.bytes, "more rows than the object can hold")?;
         let layout = std::mem::take(&mut directory.table);
         let table = Arc::new(RowTable::open(info.contents, info.rows, layout)?);
-        let open = |vectors| vector::Index::open(info.contents, table.clone(), vectors);
-        let vectors = directory.vectors.take().map(open).transpose()?;
-        let segment = Self { info: info.clone(), directory, table, vectors };
+        let indexes = Indexes::open(std::mem::take(&mut directory.indexes), info.contents, &table)?;
+        let segment = Self { info: info.clone(), directory, table, indexes };
         let mut blocks = segment.blocks();
         blocks.sort_unstable();
         let apart = blocks.is_sorted_by(|left, right| left.range().end <= right.offset);
@@ -173,10 +160,8 @@ impl Segment {
     pub fn blocks(&self) -> Vec<BlockRef> {
         let directory = &self.directory;
         let mut blocks = vec![self.info.directory];
-        blocks.extend(self.vectors.iter().flat_map(vector::Index::code_blocks));
-        for column in directory.columns().chain([&directory.ids]) {
-            blocks.extend(column.lookup_blocks().chain(column.bitmap_blocks()));
-        }
+        blocks.extend(self.indexes.blocks());
+        blocks.extend(directory.ids.blocks());
         blocks.extend(&directory.tombstones.pages);
         blocks.extend(self.table.pages().chain(self.table.blocks()));
         blocks
@@ -202,23 +187,16 @@ impl Segment {
         &self.directory.tombstones
     }
 
-    pub(crate) fn vectors(&self) -> Result<&vector::Index, Damaged> {
-        self.vectors.as_ref().ok_or_else(|| Damaged::new("segment has no vectors"))
-    }
-
-    pub(crate) fn vector(&self, row: u32, reader: &Reader) -> Result<Vector, ReadError> {
-        self.vectors()?.vector(row, reader)
+    pub(crate) fn indexes(&self) -> &Indexes {
+        &self.indexes
     }
 
     pub(crate) fn access(&self, field: Field) -> Access<'_> {
         let Field::Attribute(attribute) = field else { return Access::Column(self.ids()) };
-        let attributes = &self.directory.attributes;
-        match attributes.binary_search_by_key(&attribute, |(id, _)| *id) {
-            Err(_) => Access::Null,
-            Ok(index) => match attributes[index].1.first() {
-                Some(AttributeIndex::Column(column)) => Access::Column(column),
-                None => Access::Rows,
-            },
+        match self.indexes.columns.get(attribute) {
+            Some(column) => Access::Column(column),
+            None if self.directory.attributes.binary_search(&attribute).is_ok() => Access::Rows,
+            None => Access::Null,
         }
     }
 

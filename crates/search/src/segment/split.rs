@@ -14,12 +14,11 @@ use freshet_vector::{Parcel, divide};
 
 use super::live::LiveSegment;
 use super::{Segment, SegmentInfo};
+use crate::index::Kind;
 use crate::{Hidden, prorate};
 
-/// Beside its inputs and its output, a merge holds lists of this much for each row or tombstone,
-/// and of this much for each posting of the column that it is inverting.
+/// Beside its inputs and its output, a merge holds lists of this much for each row or tombstone.
 const LIST_BYTES_PER_ENTRY: u64 = 170;
-const LIST_BYTES_PER_POSTING: u64 = 64;
 
 /// Shares are planned to take this much of a job's memory on average, and this much more than the
 /// average at most. The slack lets a boundary go around a dense region.
@@ -57,15 +56,8 @@ impl Segment {
 
     /// The memory for so many of its `rows`, apart from the blocks that they are read from.
     fn merge_bytes_for_rows(&self, rows: u32) -> u64 {
-        let postings = self.directory.columns().map(|column| column.dictionary.end().posting);
-        let postings = u64::from(postings.fold(self.rows(), u32::max));
-        // A column's distinct keys are copied once more while it is written.
-        let keys = self.directory.columns().map(|column| {
-            column.dictionary.pages.iter().map(|page| u64::from(page.payload_bytes)).sum::<u64>()
-        });
-        let all = self.info.bytes + postings * LIST_BYTES_PER_POSTING + keys.max().unwrap_or(0);
-        let widened = self.vectors.as_ref().map_or(0, |index| index.widened_bytes());
-        prorate(all, rows, self.rows()) + u64::from(rows) * (LIST_BYTES_PER_ENTRY + widened as u64)
+        let all = self.info.bytes + self.indexes.merge_bytes(self.rows());
+        prorate(all, rows, self.rows()) + u64::from(rows) * LIST_BYTES_PER_ENTRY
     }
 }
 
@@ -111,7 +103,7 @@ impl Split {
         }
         let (mut round, mut clusters) = (Round::default(), Vec::new());
         for (input, LiveSegment { segment, .. }) in self.inputs.iter().enumerate() {
-            let found = match &segment.vectors {
+            let found = match segment.indexes.vectors.first() {
                 Some(index) => round.attempt(index.clusters(reader))?.unwrap_or_default(),
                 None => vec![(0..segment.rows(), Vec::new())],
             };

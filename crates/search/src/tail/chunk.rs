@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use freshet_format::Damaged;
-use freshet_model::{AttributeId, Changes, Document, Field, Id, Schema};
+use freshet_model::{Changes, Document, Id, Schema};
 
 use crate::blocks::ensure;
-use crate::index::column::Columns;
+use crate::index::{Indexes, Kind, TailIndexes};
 use crate::predicate::Prepared;
 use crate::{bitmap, fit};
-use freshet_vector::TailVectors;
 
 /// One entry's changes, prepared for scanning. Built once, while the entry's PUT is in flight.
 #[derive(Clone)]
@@ -20,10 +19,7 @@ struct Contents {
     documents: Vec<Document>,
     /// Ascending.
     deletes: Vec<Id>,
-    vectors: Option<TailVectors>,
-    columns: Columns,
-    /// The attributes that were not filterable then, and so have no column. Ascending.
-    unindexed: Vec<AttributeId>,
+    indexes: TailIndexes,
     document_bytes: u64,
     delete_bytes: u64,
 }
@@ -40,22 +36,12 @@ impl Chunk {
             && documents.iter().all(|document| deletes.binary_search(&document.id).is_err());
         ensure(distinct, "an entry changes an id twice")?;
 
-        let vectors = documents.iter().filter_map(|document| document.vector.clone());
-        let vectors = schema.vector.as_ref().map(|it| TailVectors::new(it, vectors.collect()));
-        let unindexed = schema.attributes.iter().zip(0..=u16::MAX).filter(|(it, _)| !it.filterable);
-        let unindexed: Vec<_> = unindexed.map(|(_, index)| AttributeId(index)).collect();
-        let indexed = |field| match field {
-            Field::Id => true,
-            Field::Attribute(attribute) => unindexed.binary_search(&attribute).is_err(),
-        };
         Ok(Self(Arc::new(Contents {
-            vectors: vectors.transpose()?,
-            columns: Columns::new(&documents, indexed),
+            indexes: Indexes::tail(schema, &documents)?,
             document_bytes: documents.iter().map(Document::logical_bytes).sum(),
             delete_bytes: deletes.iter().map(|id| id.0.logical_bytes()).sum(),
             documents,
             deletes,
-            unindexed,
         })))
     }
 
@@ -74,8 +60,8 @@ impl Chunk {
         upserts.chain(self.0.deletes.iter().map(|id| (id, None)))
     }
 
-    pub(crate) fn vectors(&self) -> Result<&TailVectors, Damaged> {
-        self.0.vectors.as_ref().ok_or_else(|| Damaged::new("log entry has no vectors"))
+    pub(crate) fn indexes(&self) -> &TailIndexes {
+        &self.0.indexes
     }
 
     pub(super) fn document_bytes(&self) -> u64 {
@@ -90,8 +76,9 @@ impl Chunk {
 
     /// Clears from `mask` the rows that fail the filter.
     pub(super) fn refine(&self, prepared: &Prepared, mask: &mut [u64]) -> Result<(), Damaged> {
-        if !self.0.unindexed.iter().any(|id| prepared.attributes.binary_search(id).is_ok()) {
-            return self.0.columns.refine(&prepared.predicate, mask);
+        let columns = &self.0.indexes.columns;
+        if columns.cover(&prepared.attributes) {
+            return columns.refine(&prepared.predicate, mask);
         }
         let mut matched = vec![0; mask.len()];
         bitmap::ones(mask)

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use freshet_model::{
     Aggregate, Answer, AttributeId, Document, Field, Filter, Id, Output, Projection, Query,
-    Ranking, Scalar, ScalarType, Schema, Value, Vector,
+    Ranking, Scalar, ScalarType, Schema, Value, Vector, VectorId, Vectors,
 };
 use freshet_search::{Chunk, Purpose, Segment, Snapshot, fold};
 use rand::RngExt;
@@ -37,7 +37,7 @@ static LARGE: LazyLock<Table> = LazyLock::new(|| {
     let mut table = Table::new(generator.schema.clone());
     for (count, deleting) in [(ROWS, 0.0), (5000, 0.2), (500, 0.2)] {
         let (mut upserts, deletes) = generator.changes(count, deleting);
-        upserts.iter_mut().for_each(|it| it.vector = Some(random_vector(&mut generator)));
+        upserts.iter_mut().for_each(|it| it.vectors = random_vector(&mut generator).into());
         table.write(upserts, deletes);
         table.fold_all();
     }
@@ -105,7 +105,8 @@ fn opening_for_a_write_reads_enough_to_apply_it_and_little_else() {
 
 #[test]
 fn a_query_takes_one_round_if_opening_could_afford_the_codes_and_otherwise_two() {
-    let nearest = Ranking::Nearest { vector: random_vector(&mut generator()), exact: false };
+    let vector = random_vector(&mut generator());
+    let nearest = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false };
     let query = rows(None, nearest, 10);
     for (allowance_bytes, rounds) in [(60 << 20, 1), (16 << 20, 2), (1 << 20, 2)] {
         let (memory, bytes) = LARGE.opened(Purpose::Query, allowance_bytes);
@@ -152,11 +153,58 @@ fn a_nearest_query_takes_two_rounds_after_the_fronts() {
     let (fronts, mut generator) = (LARGE.fronts(), generator());
     let everything = Arc::new(LARGE.objects.blocks.clone());
     for filter in filters {
-        let nearest = Ranking::Nearest { vector: random_vector(&mut generator), exact: false };
+        let nearest = Ranking::Nearest {
+            attribute: VectorId::FIRST,
+            vector: random_vector(&mut generator),
+            exact: false,
+        };
         let query = rows(Some(filter), nearest, 10);
         let (answer, fetches) = LARGE.query_from(fronts.clone(), &query);
         assert!(fetches.rounds <= 2, "{fetches:?} for {:?}", query.filter);
         assert_eq!(answer, LARGE.query_from(everything.clone(), &query).0);
+    }
+}
+
+/// A small vector that numbers the rows, and one like [`LARGE`]'s that clusters quite differently.
+#[test]
+fn a_further_vector_is_found_as_well_and_as_soon_as_the_first() {
+    const COUNT: u32 = 70_000;
+    let (mut generator, further) = (generator(), VectorId(1));
+    generator.schema.vectors[0].dimensions = 3;
+    generator.add_vector(64, freshet_model::Precision::F32);
+    let mut table = Table::new(generator.schema.clone());
+    for (count, deleting) in [(COUNT, 0.0), (20_000, 0.5)] {
+        let (mut upserts, deletes) = generator.changes(count, deleting);
+        upserts.iter_mut().for_each(|it| it.vectors.set(further, random_vector(&mut generator)));
+        table.write(upserts, deletes);
+        table.fold_all();
+    }
+    let (fronts, everything) = (table.fronts(), Arc::new(table.objects.blocks.clone()));
+    // From nearly all rows down to a few hundred, on both sides of what counts as sparse.
+    for number in [2, 600_000, 950_000, 1_030_000, 1_044_000] {
+        let since = Bound::Included(scalar(ScalarType::Datetime, number));
+        let filter = Filter::Range(field(1), since, Bound::Unbounded);
+        let mut found = 0;
+        for _ in 0..10 {
+            let vector = random_vector(&mut generator);
+            let [query, exact] = [false, true].map(|exact| {
+                let ranking =
+                    Ranking::Nearest { attribute: further, vector: vector.clone(), exact };
+                rows(Some(filter.clone()), ranking, 10)
+            });
+            let (answer, fetches) = table.query_from(fronts.clone(), &query);
+            assert!(fetches.rounds <= 2, "{fetches:?} for {filter:?}");
+            assert_eq!(answer, table.query_from(everything.clone(), &query).0);
+            assert_eq!(answer, table.query(&query));
+            let (Answer::Rows(answer), Answer::Rows(nearest)) =
+                (answer, table.query_from(everything.clone(), &exact).0)
+            else {
+                panic!("a ranking gives rows")
+            };
+            assert!(answer.iter().all(|row| filter.matches(&table.documents[&row.document.id])));
+            found += answer.iter().filter(|row| nearest.contains(row)).count();
+        }
+        assert!(found >= 90, "found {found} of 100 for {filter:?}");
     }
 }
 
@@ -173,11 +221,11 @@ fn a_page_of_an_export_reads_little_more_than_its_rows() {
 #[test]
 fn a_scan_of_an_attribute_made_filterable_later_goes_window_by_window() {
     let attributes = vec![attribute(ScalarType::String, false, false)];
-    let mut table = Table::new(Schema::new(ScalarType::Uint, None, attributes));
+    let mut table = Table::new(Schema::new(ScalarType::Uint, Vec::new(), attributes));
     let texts = ["a", "b"].map(|letter| Scalar::String(letter.repeat(50_000).into()));
     let document = |number: u64| {
         let attributes = vec![(AttributeId(0), Value::Scalar(texts[number as usize % 2].clone()))];
-        Document { id: Id(Scalar::Uint(number)), vector: None, attributes }
+        Document { id: Id(Scalar::Uint(number)), vectors: Vectors::NONE, attributes }
     };
     table.write((0..2000).map(document).collect(), Vec::new());
     table.fold_all();
@@ -197,17 +245,17 @@ fn a_scan_of_an_attribute_made_filterable_later_goes_window_by_window() {
 #[test]
 fn a_long_page_of_whole_documents_goes_window_by_window() {
     let attributes = vec![attribute(ScalarType::String, false, false)];
-    let mut table = Table::new(Schema::new(ScalarType::Uint, None, attributes));
+    let mut table = Table::new(Schema::new(ScalarType::Uint, Vec::new(), attributes));
     let text = Value::Scalar(Scalar::String("a".repeat(6000).into()));
     let document = |number: u64| {
         let attributes = vec![(AttributeId(0), text.clone())];
-        Document { id: Id(Scalar::Uint(number)), vector: None, attributes }
+        Document { id: Id(Scalar::Uint(number)), vectors: Vectors::NONE, attributes }
     };
     table.write((0..12_000).map(document).collect(), Vec::new());
     table.fold_all();
 
     let ranking = Ranking::Field { field: Field::Id, descending: false };
-    let projection = Projection { vector: false, attributes: vec![AttributeId(0)] };
+    let projection = Projection { vectors: Vec::new(), attributes: vec![AttributeId(0)] };
     let output = Output::Rows { ranking, offset: 0, limit: 10_000, projection };
     let query = Query { filter: None, output };
     let (answer, fetches) = table.query_from(table.fronts(), &query);

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use freshet_format::{Block, BlockKey, Damaged, ObjectId};
-use freshet_model::{Changes, Document, Id, Scalar, ScalarType, Value, Vector};
+use freshet_model::{Changes, Document, Id, Precision, Scalar, ScalarType, Value, Vector, Vectors};
 use freshet_search::{Chunk, Hidden, Search, Segment, SegmentInfo, Snapshot, check, fold, merge};
 use rand::RngExt;
 
@@ -53,7 +53,11 @@ fn exercise(
 
 fn fuzz(seed: u64, ids: u32, trials: usize) -> usize {
     let dimensions = seed.is_multiple_of(2).then_some(3);
-    let mut generator = Generator::new(seed, ID_TYPES[seed as usize % 3], dimensions, ids);
+    fuzz_with(Generator::new(seed, ID_TYPES[seed as usize % 3], dimensions, ids), seed, trials)
+}
+
+fn fuzz_with(mut generator: Generator, seed: u64, trials: usize) -> usize {
+    let ids = generator.ids;
     generator.add_attribute(attribute(ScalarType::String, true, true), 30, 0.9);
     (0..3).for_each(|_| generator.add_random_attribute());
     let mut table = Table::new(generator.schema.clone());
@@ -101,6 +105,17 @@ fn mutated_segments_with_several_pages_never_cause_a_panic() {
 }
 
 #[test]
+fn mutated_segments_with_several_vectors_never_cause_a_panic() {
+    let fuzz = |seed| {
+        let mut generator = Generator::new(seed, ScalarType::Uint, Some(3), 200);
+        generator.add_vector(20, Precision::F16);
+        fuzz_with(generator, seed, 500)
+    };
+    let detected: usize = (40..46).map(fuzz).sum();
+    assert!(detected > 1000, "only {detected} were noticed");
+}
+
+#[test]
 fn a_head_that_misdescribes_a_segment_is_an_error() {
     let mut generator = Generator::new(0, ScalarType::Uint, Some(2), 10);
     let mut table = Table::new(generator.schema.clone());
@@ -125,9 +140,10 @@ fn changes_that_do_not_fit_the_schema_are_errors() {
     let with = |attributes| Document { attributes, ..sound.clone() };
     let unfit = [
         Document { id: Id(Scalar::Int(0)), ..sound.clone() },
-        Document { vector: None, ..sound.clone() },
-        Document { vector: Some(Vector(Arc::new([1.0]))), ..sound.clone() },
-        Document { vector: Some(Vector(Arc::new([1.0, f32::NAN]))), ..sound.clone() },
+        Document { vectors: Vectors::NONE, ..sound.clone() },
+        Document { vectors: Vector(Arc::new([1.0])).into(), ..sound.clone() },
+        Document { vectors: Vector(Arc::new([1.0, f32::NAN])).into(), ..sound.clone() },
+        Document { vectors: vec![generator.vector(2); 2].into_iter().collect(), ..sound.clone() },
         with(vec![(known, Value::Scalar(Scalar::Uint(0)))]),
         with(vec![(known, Value::Array(value.elements().into()))]),
         with(vec![(known, value.clone()), (known, value.clone())]),

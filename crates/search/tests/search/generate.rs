@@ -5,7 +5,7 @@ use std::ops::Bound;
 use freshet_model::{
     Aggregate, Attribute, AttributeId, Document, Field, Filter, Float, Id, Metric, Output,
     Precision, Projection, Query, Ranking, Scalar, ScalarType, Schema, Value, Vector,
-    VectorAttribute,
+    VectorAttribute, VectorId,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -80,8 +80,17 @@ pub struct Generator {
 impl Generator {
     /// Documents will have ids numbered below `ids`.
     pub fn new(seed: u64, id: ScalarType, dimensions: Option<u32>, ids: u32) -> Self {
-        let schema = Schema::new(id, dimensions.map(vector_attribute), Vec::new());
+        let schema = Schema::new(id, Vec::from_iter(dimensions.map(vector_attribute)), Vec::new());
         Self { random: StdRng::seed_from_u64(seed), schema, ids, spreads: Vec::new() }
+    }
+
+    pub fn add_vector(&mut self, dimensions: u32, precision: Precision) {
+        let name = format!("vector{}", self.schema.vectors.len());
+        self.schema.vectors.push(VectorAttribute {
+            name,
+            precision,
+            ..vector_attribute(dimensions)
+        });
     }
 
     pub fn add_attribute(&mut self, attribute: Attribute, distinct: u32, present: f64) {
@@ -107,11 +116,27 @@ impl Generator {
     }
 
     /// Many vectors are equal, or differ by a hair.
-    pub fn vector(&mut self) -> Option<Vector> {
-        let dimensions = self.schema.vector.as_ref()?.dimensions;
+    pub fn vector(&mut self, dimensions: u32) -> Vector {
         let step = self.pick(&[0.0, 1.0 / 64.0, 1.0, 1.0, 1.0]);
         let coordinate = |_| 4.0 + step * self.random.random_range(-4..=4) as f32;
-        Some(Vector((0..dimensions).map(coordinate).collect()))
+        Vector((0..dimensions).map(coordinate).collect())
+    }
+
+    /// One for each vector attribute.
+    fn vectors(&mut self) -> Vec<Vector> {
+        let lengths: Vec<_> = self.schema.vectors.iter().map(|it| it.dimensions).collect();
+        lengths.into_iter().map(|dimensions| self.vector(dimensions)).collect()
+    }
+
+    /// A query for one of the vector attributes, if there are any.
+    fn query_vector(&mut self) -> Option<(VectorId, Vector)> {
+        let mut vectors = self.vectors();
+        let place = match vectors.len() {
+            0 => return None,
+            1 => 0,
+            count => self.random.random_range(0..count),
+        };
+        Some((VectorId(place as u8), vectors.swap_remove(place)))
     }
 
     pub fn document(&mut self, number: u32) -> Document {
@@ -127,7 +152,7 @@ impl Generator {
                 attributes.push((AttributeId(index as u16), value));
             }
         }
-        Document { id: self.id(number), vector: self.vector(), attributes }
+        Document { id: self.id(number), vectors: self.vectors().into_iter().collect(), attributes }
     }
 
     /// Upserts and deletes of up to `count` distinct ids.
@@ -197,16 +222,18 @@ impl Generator {
         let ordered = self.field(|it| it.filterable && !it.array);
         let depth = self.pick(&[0, 0, 1, 2, 3]);
         let filter = self.random.random_bool(0.85).then(|| self.filter(depth, ordered));
-        let ranking = match (self.random.random_range(0..3), self.vector()) {
+        let ranking = match (self.random.random_range(0..3), self.query_vector()) {
             (0, _) => return Query { filter, output: self.aggregates() },
-            (1, Some(vector)) => {
-                Ranking::Nearest { vector, exact: !approximate || self.random.random() }
+            (1, Some((attribute, vector))) => {
+                Ranking::Nearest { attribute, vector, exact: !approximate || self.random.random() }
             }
             _ => Ranking::Field { field: ordered, descending: self.random.random() },
         };
         let mut attributes: Vec<_> = (0..self.spreads.len() as u16).map(AttributeId).collect();
         attributes.retain(|_| self.random.random());
-        let projection = Projection { vector: self.random.random(), attributes };
+        let mut vectors: Vec<_> = VectorId::all().take(self.schema.vectors.len().max(1)).collect();
+        vectors.retain(|id| self.random.random() && self.schema.vector(*id).is_some());
+        let projection = Projection { vectors, attributes };
         let (offset, limit) = (self.pick(&[0, 0, 0, 1, 7, 300]), self.pick(&[1, 3, 10, 100, 2000]));
         Query { filter, output: Output::Rows { ranking, offset, limit, projection } }
     }

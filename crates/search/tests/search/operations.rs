@@ -57,10 +57,12 @@ fn check_lookups(table: &Table, generator: &mut Generator) {
     let expected: Vec<_> = matches.map(|document| document.id.clone()).take(limit).collect();
     assert_eq!(objects.read(|reader| snapshot.matching_ids(&filter, limit, reader)), expected);
 
-    let sample = objects.read(|reader| snapshot.sample_vectors(5, 1, reader));
-    let live = || documents.values().filter_map(|document| document.vector.as_ref());
-    assert_eq!(sample.len(), live().take(5).count());
-    assert!(sample.iter().all(|vector| live().any(|live| live == vector)));
+    for id in table.schema.vector_ids() {
+        let sample = objects.read(|reader| snapshot.sample_vectors(id, 5, 1, reader));
+        let live = || documents.values().filter_map(|document| document.vectors.get(id));
+        assert_eq!(sample.len(), live().take(5).count());
+        assert!(sample.iter().all(|vector| live().any(|live| live == vector)));
+    }
 }
 
 fn step(table: &mut Table, generator: &mut Generator, merging: &mut Option<Merged>) {
@@ -97,7 +99,10 @@ fn step(table: &mut Table, generator: &mut Generator, merging: &mut Option<Merge
 fn run_history(seed: u64, ids: u32, steps: usize) {
     println!("seed {seed}");
     let dimensions = [None, Some(1), Some(5), Some(33)][seed as usize / 3 % 4];
-    let mut generator = Generator::new(seed, ID_TYPES[seed as usize % 3], dimensions, ids);
+    run_steps(Generator::new(seed, ID_TYPES[seed as usize % 3], dimensions, ids), steps);
+}
+
+fn run_steps(mut generator: Generator, steps: usize) {
     (0..4).for_each(|_| generator.add_random_attribute());
     let mut table = Table::new(generator.schema.clone());
     let mut merging = None;
@@ -121,6 +126,17 @@ fn histories_over_hundreds_of_ids_agree_with_a_plain_map() {
 #[test]
 fn histories_that_fill_several_dictionary_pages_agree_with_a_plain_map() {
     (300..312).for_each(|seed| run_history(seed, 5000, 30));
+}
+
+#[test]
+fn histories_with_several_vectors_agree_with_a_plain_map() {
+    for (seed, ids) in (400..430).zip([12, 600, 600, 1000, 5000].into_iter().cycle()) {
+        println!("seed {seed}");
+        let mut generator = Generator::new(seed, ID_TYPES[seed as usize % 3], Some(5), ids);
+        generator.add_vector(33, Precision::F32);
+        generator.add_vector(if seed % 2 == 0 { 1 } else { 20 }, Precision::F16);
+        run_steps(generator, 30);
+    }
 }
 
 #[test]
@@ -189,7 +205,7 @@ fn every_subset_of_a_columns_outermost_values_selects_the_right_rows() {
 #[test]
 fn vectors_of_half_precision_survive_a_merge() {
     let mut generator = Generator::new(0, ScalarType::Uint, Some(5), 300);
-    generator.schema.vector.as_mut().unwrap().precision = Precision::F16;
+    generator.schema.vectors[0].precision = Precision::F16;
     let mut table = Table::new(generator.schema.clone());
     for _ in 0..2 {
         let (upserts, deletes) = generator.changes(200, 0.1);

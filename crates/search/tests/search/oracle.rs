@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_model::{
     Aggregate, Answer, Document, Id, Metric, Number, Output, Projection, Query, Ranking, Row,
-    Scalar, Schema, Vector,
+    Scalar, Schema, Vector, VectorId, Vectors,
 };
 
 /// Checks `answer` to `query`. ANN is given few enough rows to find the nearest, but of many equal
@@ -22,7 +22,9 @@ pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query,
         }
         (Output::Rows { ranking, offset, limit, projection }, Answer::Rows(rows)) => {
             let distance = |document: &Document| match ranking {
-                Ranking::Nearest { vector, .. } => Some(distance(schema, vector, document)),
+                Ranking::Nearest { attribute, vector, .. } => {
+                    Some(distance(schema, *attribute, vector, document))
+                }
                 Ranking::Field { .. } => None,
             };
             // Stable sorts leave ties in order of id.
@@ -84,15 +86,18 @@ fn check_number(matches: &[&Document], aggregate: Aggregate, number: Number, que
 
 /// The tests' coordinates are small multiples of powers of two, so that this is exact and equal
 /// distances really tie.
-fn distance(schema: &Schema, query: &Vector, document: &Document) -> f32 {
-    assert_eq!(schema.vector.as_ref().unwrap().metric, Metric::EuclideanSquared);
-    let pairs = query.0.iter().zip(document.vector.as_ref().unwrap().0.iter());
+fn distance(schema: &Schema, attribute: VectorId, query: &Vector, document: &Document) -> f32 {
+    assert_eq!(schema.vector(attribute).unwrap().metric, Metric::EuclideanSquared);
+    let pairs = query.0.iter().zip(document.vectors.get(attribute).unwrap().0.iter());
     pairs.map(|(left, right)| (left - right) * (left - right)).sum()
 }
 
 fn project(document: &Document, projection: &Projection) -> Document {
     let mut document = document.clone();
-    document.vector.take_if(|_| !projection.vector);
+    let all = std::mem::replace(&mut document.vectors, Vectors::NONE);
+    for (id, vector) in all.iter().filter(|(id, _)| projection.vectors.contains(id)) {
+        document.vectors.set(id, vector.clone());
+    }
     document.attributes.retain(|(id, _)| projection.attributes.contains(id));
     document
 }

@@ -7,7 +7,7 @@ use crate::table::Table;
 
 fn table() -> Table {
     let attributes = vec![attribute(ScalarType::String, false, false)];
-    Table::new(Schema::new(ScalarType::Uint, Some(vector_attribute(1)), attributes))
+    Table::new(Schema::new(ScalarType::Uint, vec![vector_attribute(1)], attributes))
 }
 
 fn id(number: u64) -> Id {
@@ -18,8 +18,8 @@ fn id(number: u64) -> Id {
 fn document(number: u64, text_bytes: usize) -> Document {
     let text = Value::Scalar(Scalar::String("x".repeat(text_bytes).into()));
     let position = (number % 4 * 1000) as f32 + number as f32 / 1e4;
-    let (vector, attributes) = (Some(Vector([position].into())), vec![(AttributeId(0), text)]);
-    Document { id: id(number), vector, attributes }
+    let (vectors, attributes) = (Vector([position].into()).into(), vec![(AttributeId(0), text)]);
+    Document { id: id(number), vectors, attributes }
 }
 
 fn four_segments() -> Table {

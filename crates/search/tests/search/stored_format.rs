@@ -22,9 +22,10 @@ impl envelope::Stored for Fixture {
     const MAGIC: [u8; 4] = *b"TEST";
 }
 
-/// Every type as a scalar, then an array, then an attribute without a column.
+/// Two vectors, every type as a scalar, then an array, then an attribute without a column.
 fn generator() -> Generator {
     let mut generator = Generator::new(0, ScalarType::String, Some(4), ROWS + 10);
+    generator.add_vector(19, freshet_model::Precision::F16);
     TYPES
         .iter()
         .for_each(|element| generator.add_attribute(attribute(*element, false, true), 13, 1.0));
@@ -46,9 +47,10 @@ fn changes(schema: &Schema) -> Changes {
             (number % 11 != u32::from(index)).then_some((AttributeId(index), value))
         });
         let vector = Vector([2, 3, 5, 7].map(|modulus| (number % modulus) as f32).into());
+        let further = Vector((2..21).map(|modulus| (number % modulus) as f32).collect());
         Document {
             id: Id(scalar(schema.id, number)),
-            vector: Some(vector),
+            vectors: [vector, further].into_iter().collect(),
             attributes: attributes.collect(),
         }
     };

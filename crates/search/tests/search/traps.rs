@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshet_model::{
     Aggregate, Answer, AttributeId, Changes, Document, Filter, Float, Id, Number, Output, Query,
-    Ranking, Scalar, ScalarType, Schema, Value, Vector,
+    Ranking, Scalar, ScalarType, Schema, Value, Vector, VectorId, Vectors,
 };
 use freshet_search::{Chunk, Search};
 
@@ -13,7 +13,7 @@ use crate::table::Table;
 
 fn table() -> Table {
     let attributes = vec![attribute(ScalarType::Uint, false, true)];
-    Table::new(Schema::new(ScalarType::Uint, Some(vector_attribute(1)), attributes))
+    Table::new(Schema::new(ScalarType::Uint, vec![vector_attribute(1)], attributes))
 }
 
 fn id(number: u64) -> Id {
@@ -22,7 +22,7 @@ fn id(number: u64) -> Id {
 
 fn document(number: u64, position: f32, colour: u64) -> Document {
     let attributes = vec![(AttributeId(0), Value::Scalar(Scalar::Uint(colour)))];
-    Document { id: id(number), vector: Some(Vector([position].into())), attributes }
+    Document { id: id(number), vectors: Vector([position].into()).into(), attributes }
 }
 
 /// Rows 0 to `count`, each at its own number and of colour 0.
@@ -32,7 +32,11 @@ fn line(count: u64) -> Vec<Document> {
 
 fn near_zero(colour: Option<u64>, limit: usize) -> Query {
     let filter = colour.map(|colour| Filter::In(field(0), vec![Scalar::Uint(colour)]));
-    rows(filter, Ranking::Nearest { vector: Vector([0.0].into()), exact: false }, limit)
+    rows(
+        filter,
+        Ranking::Nearest { attribute: VectorId::FIRST, vector: Vector([0.0].into()), exact: false },
+        limit,
+    )
 }
 
 fn ids_of(answer: Answer) -> Vec<Id> {
@@ -172,7 +176,7 @@ fn merging_only_newer_segments_does_not_revive_older_rows() {
 #[test]
 fn a_sum_survives_partial_sums_beyond_the_range_of_floats() {
     let attributes = vec![attribute(ScalarType::Float, false, true)];
-    let mut table = Table::new(Schema::new(ScalarType::Uint, None, attributes));
+    let mut table = Table::new(Schema::new(ScalarType::Uint, Vec::new(), attributes));
     let output = Output::Aggregates(vec![("sum".into(), Aggregate::Sum(field(0)))]);
     let sum = Query { filter: None, output };
     let expected = Answer::Aggregates(vec![("sum".into(), Number::Float(2.5))]);
@@ -180,7 +184,7 @@ fn a_sum_survives_partial_sums_beyond_the_range_of_floats() {
     let values = [f64::MAX, f64::MAX, 2.5, f64::MIN, f64::MIN];
     let documents = values.into_iter().zip(0..).map(|(value, number)| {
         let attributes = vec![(AttributeId(0), Value::Scalar(Scalar::Float(Float(value))))];
-        Document { id: id(number), vector: None, attributes }
+        Document { id: id(number), vectors: Vectors::NONE, attributes }
     });
     table.write(documents.collect(), vec![]);
     assert_eq!(table.query(&sum), expected);

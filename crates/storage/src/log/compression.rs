@@ -22,8 +22,8 @@ pub(super) struct Compressed {
 impl Compressed {
     /// `None` unless it saves an eighth of `plain`, which is the stored form of an entry with `changes`.
     pub fn new(plain: &[u8], changes: &Changes) -> Option<Self> {
-        let vectors = changes.upserts.iter().filter_map(|document| document.vector.as_ref());
-        let vector_bytes: usize = vectors.map(|vector| size_of_val(&*vector.0)).sum();
+        let vectors = changes.upserts.iter().flat_map(|document| document.vectors.iter());
+        let vector_bytes: usize = vectors.map(|(_, vector)| size_of_val(&*vector.0)).sum();
         if plain.len() < MIN_BYTES || vector_bytes > plain.len() / 4 * 3 {
             return None;
         }

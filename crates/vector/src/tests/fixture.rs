@@ -118,11 +118,11 @@ impl Fixture {
             let mut builder = IndexBuilder::new(&attribute, &inputs, 7);
             let positions = builder.order().iter().map(|&input| start + input as usize).collect();
             let mut writer = BlockWriter::new(object);
-            let vector_bytes = stored_bytes(attribute.precision, attribute.dimensions as usize);
-            let mut table = RowWriter::new(vector_bytes as u32, &writer);
-            let mut encoder = VectorEncoder::new(attribute.precision);
+            let mut table = RowWriter::new(builder.place_in_record(0), &writer);
             for &input in builder.order() {
-                table.push(encoder.encode(inputs[input as usize]), &[], &mut writer);
+                let mut record = Vec::new();
+                builder.append_vector(input as usize, &mut record);
+                table.push(&record, &[], &mut writer);
             }
             table.flush(&mut writer);
             let index_offset = writer.offset();

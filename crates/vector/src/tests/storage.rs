@@ -28,7 +28,7 @@ fn vectors_come_back_as_they_were_written() {
         assert_eq!(*index.vector(2999, &reader).unwrap().0, expected[2999 * 33..]);
         assert!(index.vector(3000, &reader).is_err());
         assert_eq!(
-            index.code_blocks().len() + index.rows.blocks().chain(index.rows.pages()).count(),
+            index.blocks().len() + index.rows.blocks().chain(index.rows.pages()).count(),
             fixture.blocks.len()
         );
     }

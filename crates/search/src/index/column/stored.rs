@@ -115,8 +115,9 @@ impl Column {
         self.dictionary.pages.iter().chain(&self.postings).copied()
     }
 
-    pub fn bitmap_blocks(&self) -> impl Iterator<Item = BlockRef> {
-        self.bitmaps().flat_map(|bitmap| bitmap.pages.iter().copied())
+    /// All its blocks, which lie end to end.
+    pub fn blocks(&self) -> impl Iterator<Item = BlockRef> {
+        self.lookup_blocks().chain(self.bitmaps().flat_map(|bitmap| bitmap.pages.iter().copied()))
     }
 
     pub fn want_postings(&self, postings: Range<u32>, blocks: Blocks<'_>) {

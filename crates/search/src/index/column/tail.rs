@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use freshet_format::Damaged;
-use freshet_model::{Document, Field};
+use freshet_model::{AttributeId, Document, Field, Schema};
 use smallvec::{SmallVec, smallvec};
 
 use crate::bitmap;
@@ -18,8 +18,13 @@ type Mask = SmallVec<[u64; 16]>;
 const STEPS: usize = 16;
 const LEAST_STRIDE: usize = 32;
 
-/// A chunk's columns, ascending by field. A field that is null throughout has none.
-pub(crate) struct Columns(Vec<(Field, Column)>);
+/// A chunk's columns.
+pub(crate) struct TailColumns {
+    /// Ascending by field. A field that is null throughout has none.
+    columns: Vec<(Field, Column)>,
+    /// The attributes that were not filterable then, and so have no column. Ascending.
+    unindexed: Vec<AttributeId>,
+}
 
 struct Column {
     postings: Postings,
@@ -31,9 +36,11 @@ struct Column {
     stride: usize,
 }
 
-impl Columns {
-    /// Indexes the id, and those attributes of `documents` that `indexed` accepts.
-    pub fn new(documents: &[Document], indexed: impl Fn(Field) -> bool) -> Self {
+impl TailColumns {
+    /// Indexes the id and the filterable attributes of `documents`.
+    pub fn new(schema: &Schema, documents: &[Document]) -> Self {
+        let unindexed = schema.attributes.iter().zip(0..=u16::MAX).filter(|(it, _)| !it.filterable);
+        let unindexed: Vec<_> = unindexed.map(|(_, index)| AttributeId(index)).collect();
         let mut cells = Vec::new();
         for (document, row) in documents.iter().zip(0u32..) {
             cells.push((Field::Id, row, std::slice::from_ref(&document.id.0)));
@@ -42,7 +49,10 @@ impl Columns {
                 attributes.map(|(id, value)| (Field::Attribute(*id), row, value.elements())),
             );
         }
-        cells.retain(|(field, ..)| indexed(*field));
+        cells.retain(|(field, ..)| match field {
+            Field::Id => true,
+            Field::Attribute(attribute) => unindexed.binary_search(attribute).is_err(),
+        });
         cells.sort_by_key(|(field, ..)| *field);
         let columns = cells.chunk_by(|left, right| left.0 == right.0).map(|cells| {
             let mut present = vec![0; bitmap::words_for(documents.len() as u32)];
@@ -53,7 +63,12 @@ impl Columns {
             }
             (cells[0].0, Column::new(Postings::new(pairs), present))
         });
-        Self(columns.collect())
+        Self { columns: columns.collect(), unindexed }
+    }
+
+    /// Whether a filter on the ascending `attributes` can be answered from these columns.
+    pub fn cover(&self, attributes: &[AttributeId]) -> bool {
+        self.unindexed.iter().all(|id| attributes.binary_search(id).is_err())
     }
 
     /// Clears from `mask` the rows that fail `predicate`.
@@ -69,11 +84,13 @@ impl Columns {
                 bitmap::subtract(mask, &unmatched);
             }
             Predicate::Not(inner) => self.remove(inner, mask)?,
-            Predicate::Test(test) => match self.0.binary_search_by_key(&test.field, |it| it.0) {
-                Ok(index) => self.0[index].1.refine(test, mask)?,
-                Err(_) if test.null => {}
-                Err(_) => mask.fill(0),
-            },
+            Predicate::Test(test) => {
+                match self.columns.binary_search_by_key(&test.field, |it| it.0) {
+                    Ok(index) => self.columns[index].1.refine(test, mask)?,
+                    Err(_) if test.null => {}
+                    Err(_) => mask.fill(0),
+                }
+            }
         }
         Ok(())
     }

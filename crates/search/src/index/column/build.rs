@@ -1,0 +1,80 @@
+//! Writes a new segment's columns. They are inverted one at a time, so little is held at once.
+
+use freshet_format::{BlockWriter, Damaged};
+use freshet_model::{Attribute, AttributeId};
+
+use super::stored::Column;
+use crate::index::kind::{Benefit, Builder, NewRows, Wish, cover};
+use crate::postings::Postings;
+use crate::row::{Cell, Items};
+
+pub(crate) struct ColumnsBuilder<'a>(pub NewRows<'a>);
+
+impl Builder for ColumnsBuilder<'_> {
+    type Layout = Vec<(AttributeId, Column)>;
+
+    fn finish(
+        self,
+        row_numbers: &[u32],
+        writer: &mut BlockWriter,
+        wishes: &mut Vec<Wish>,
+    ) -> Result<Self::Layout, Damaged> {
+        let NewRows { schema, stored, populated, .. } = self.0;
+        // Each row's cells that no column has taken yet. Attributes ascend here as they do in a row.
+        let cells = stored.iter().map(|row| Ok(row.split()?.1));
+        let mut unread: Vec<Items<'_, Cell<'_>>> = cells.collect::<Result<_, Damaged>>()?;
+        let mut columns = Vec::new();
+        for &attribute in populated {
+            let cells = take_cells(attribute, &mut unread, row_numbers)?;
+            let declared = &schema.attributes[usize::from(attribute.0)];
+            if !declared.filterable {
+                continue;
+            }
+            let column = write_column(declared, cells, stored.len() as u32, writer)?;
+            // A filter estimates its matches from a dictionary's fences, unless it has just one page.
+            if let [only] = column.dictionary.pages[..] {
+                wishes.push(Wish { benefit: Benefit::SavesRound, range: only.range() });
+            }
+            wishes.push(Wish { benefit: Benefit::SavesRequest, range: cover(column.blocks()) });
+            columns.push((attribute, column));
+        }
+        Ok(columns)
+    }
+}
+
+/// Takes the cell of `attribute` from each row whose next unread cell it is.
+fn take_cells<'a>(
+    attribute: AttributeId,
+    unread: &mut [Items<'a, Cell<'a>>],
+    row_numbers: &[u32],
+) -> Result<Vec<(Cell<'a>, u32)>, Damaged> {
+    let mut cells = Vec::new();
+    for (unread, row) in unread.iter_mut().zip(row_numbers) {
+        let mut rest = unread.clone();
+        if let Some(cell) = rest.next().transpose()?.filter(|cell| cell.attribute == attribute) {
+            cells.push((cell, *row));
+            *unread = rest;
+        }
+    }
+    Ok(cells)
+}
+
+fn write_column(
+    declared: &Attribute,
+    cells: Vec<(Cell<'_>, u32)>,
+    rows: u32,
+    writer: &mut BlockWriter,
+) -> Result<Column, Damaged> {
+    let (mut pairs, mut arrays) = (Vec::with_capacity(cells.len()), Vec::new());
+    for (cell, row) in cells {
+        if declared.array {
+            arrays.push(row);
+            for element in cell.elements() {
+                pairs.push((element?.key(declared.element)?, row));
+            }
+        } else {
+            pairs.push((cell.scalar()?.key(declared.element)?, row));
+        }
+    }
+    Column::write(rows, &Postings::new(pairs), declared.array.then_some(&arrays), writer)
+}

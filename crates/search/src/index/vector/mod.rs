@@ -1,0 +1,100 @@
+//! Vector indexes, one for each vector attribute. [`freshet_vector`] does the clustering and searching.
+//!
+//! A search is fast because it reads each cluster's codes as one run, so an index keeps them in the
+//! order of its clusters. Two vectors of a document cluster differently, and a segment has only one
+//! numbering of rows. So the first vector decides that numbering, and each further index stores a
+//! mapping between its own order and the rows. A namespace with one vector has none, and pays nothing.
+//!
+//! All of a row's full vectors lie together in the row table, so a merge that takes a run of rows
+//! reads nothing else, and one read serves both re-ranking and the reply.
+
+mod build;
+mod tail;
+
+use std::sync::Arc;
+
+use freshet_format::{BlockRef, Damaged, ObjectId, ReadError, Reader, Round, RowTable};
+use freshet_model::{Document, Schema, VectorId};
+use freshet_vector::{AllVectors, Directory, Index};
+
+use self::build::VectorsBuilder;
+use self::tail::TailVectorIndexes;
+use super::kind::{Kind, NewRows, Source};
+use crate::blocks::ensure;
+use crate::fit;
+
+/// A builder's lists for each row: its vector's address, its position, its radius and its mapping.
+/// Those of the first vector are counted with the rows.
+const MERGE_BYTES_PER_FURTHER_VECTOR: usize = 32;
+
+/// A segment's vector indexes, by [`VectorId`].
+pub(crate) struct VectorIndexes(Vec<Index>);
+
+impl VectorIndexes {
+    pub fn get(&self, attribute: VectorId) -> Result<&Index, Damaged> {
+        self.0.get(usize::from(attribute.0)).ok_or_else(|| Damaged::new("segment lacks a vector"))
+    }
+
+    /// The index whose clusters the segment's rows follow.
+    pub fn first(&self) -> Option<&Index> {
+        self.0.first()
+    }
+}
+
+impl Kind for VectorIndexes {
+    type Layout = Vec<Directory>;
+    /// A merge clusters the full vectors afresh.
+    type Input = Vec<AllVectors>;
+    type Builder<'a> = VectorsBuilder<'a>;
+    type Tail = TailVectorIndexes;
+
+    fn builder<'a>(
+        rows: NewRows<'a>,
+        sources: &[Source<'a, Self::Input>],
+    ) -> Result<VectorsBuilder<'a>, Damaged> {
+        VectorsBuilder::new(rows, sources)
+    }
+
+    fn open(
+        layout: Self::Layout,
+        object: ObjectId,
+        table: &Arc<RowTable>,
+    ) -> Result<Self, Damaged> {
+        let open = |directory| Index::open(object, table.clone(), directory);
+        layout.into_iter().map(open).collect::<Result<_, _>>().map(Self)
+    }
+
+    fn blocks(&self) -> Vec<BlockRef> {
+        self.0.iter().flat_map(Index::blocks).collect()
+    }
+
+    fn load(
+        &self,
+        schema: &Schema,
+        rows: &[u32],
+        reader: &Reader,
+    ) -> Result<Self::Input, ReadError> {
+        ensure(self.0.len() == schema.vectors.len(), "segment has the wrong number of vectors")?;
+        let (mut round, mut loaded) = (Round::default(), Vec::new());
+        for (index, attribute) in self.0.iter().zip(&schema.vectors) {
+            let Some(vectors) = round.attempt(index.all_vectors(rows, reader))? else { continue };
+            let fits = |vector: &[f32]| fit::vector_fits(attribute, vector);
+            ensure(vectors.iter().all(fits), "vector does not fit the schema")?;
+            loaded.push(vectors);
+        }
+        round.finish().map(|()| loaded)
+    }
+
+    fn merge_bytes(&self, rows: u32) -> u64 {
+        let further = self.0.len().saturating_sub(1) * MERGE_BYTES_PER_FURTHER_VECTOR;
+        u64::from(rows) * (further + self.0.iter().map(Index::widened_bytes).sum::<usize>()) as u64
+    }
+
+    fn check(&self, reader: &Reader) -> Result<(), ReadError> {
+        self.0.iter().try_for_each(|index| index.check(reader))
+    }
+
+    fn tail(schema: &Schema, documents: &[Document]) -> Result<TailVectorIndexes, Damaged> {
+        TailVectorIndexes::new(schema, documents)
+    }
+}
