@@ -120,6 +120,25 @@ def test_managing_a_namespace(namespace, name):
     assert not namespace.exists()
 
 
+def test_several_vectors(name):
+    namespace = Turbopuffer(base_url=URLS[0], max_retries=0).namespace(name)
+    namespace.write(
+        upsert_rows=[{"id": 1, "title": [1, 0], "body": [0, 0, 2]}, {"id": 2, "title": [0, 1], "body": [2, 0, 0]}],
+        schema={"title": {"type": "[2]f16", "ann": True}, "body": {"type": "[3]f32", "ann": True}},
+        distance_metric="euclidean_squared",
+    )
+    by_title, by_body = namespace.multi_query(
+        queries=[
+            {"rank_by": ("title", "ANN", [1, 0]), "top_k": 1, "include_attributes": ["body"]},
+            {"rank_by": ("body", "ANN", [1, 0, 0]), "top_k": 1, "include_attributes": ["title"]},
+        ]
+    ).results
+    assert [(row.id, row["$dist"], row["body"]) for row in by_title.rows] == [(1, 0, [0, 0, 2])]
+    assert [(row.id, row["$dist"], row["title"]) for row in by_body.rows] == [(2, 1, [0, 1])]
+    assert namespace.schema()["title"].type == "[2]f16"
+    assert namespace.recall(num=2, top_k=1).avg_recall == 1
+
+
 def test_errors_become_the_right_exceptions(namespace, name):
     with pytest.raises(turbopuffer.AuthenticationError):
         Turbopuffer(base_url=URLS[0], api_key="wrong").namespace(name).schema()

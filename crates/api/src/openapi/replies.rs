@@ -76,9 +76,9 @@ fn schema() -> Value {
     let setting = either(&[boolean(), json!({"type": "object"}), null()]);
     map(object(&["type", "filterable", "full_text_search"], [
         ("type", named("Type"), "The attribute's type."),
-        ("filterable", either(&[boolean(), null()]), "Null for the id and the vector."),
+        ("filterable", either(&[boolean(), null()]), "Null for the id and vectors."),
         ("full_text_search", setting, "As it was given; null when off."),
-        ("ann", boolean(), "Only for the vector."),
+        ("ann", boolean(), "Only for a vector."),
     ]))
 }
 

@@ -49,7 +49,7 @@ fn declaration() -> Value {
     object(&[], [
         ("type", named("Type"), "It can never change."),
         ("filterable", boolean(), "Whether queries may filter and order on the attribute."),
-        ("ann", either(&[boolean(), ann]), "Required for a vector."),
+        ("ann", either(&[boolean(), ann]), "Required for a vector. The first write may declare up to 8."),
         ("full_text_search", text_search, "Stored only. It makes `filterable` default to false."),
     ])
 }
@@ -165,7 +165,7 @@ fn multi_query() -> Value {
 fn recall() -> Value {
     let rank_by = tuple(&[string(), one_of(&["ANN"]), named("Vector")]);
     object(&[], [
-        ("num", integer_up_to(MAX_RECALL_SAMPLES), "How many stored vectors to use as queries."),
+        ("num", integer_up_to(MAX_RECALL_SAMPLES), "How many stored vectors to use as queries, shared among the vector attributes."),
         ("top_k", integer_up_to(MAX_QUERY_ROWS), "How many rows each asks for."),
         ("filters", named("Filter"), "Applied to both searches."),
         ("rank_by", rank_by, "Your own query, in place of stored vectors. `num` is then 1."),

@@ -249,6 +249,30 @@ async fn vectors_from_npy_join_their_attributes() {
 }
 
 #[tokio::test]
+async fn several_vectors_are_imported_and_survive_an_export() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let csv = save(
+        &folder,
+        "a.csv",
+        "id,title,body\n1,\"[1,2]\",\"[3,4,5]\"\n2,\"[6,7]\",\"[8,9,0.5]\"\n",
+    );
+    let flags = "--metric cosine_distance --vector-column title --vector-column body";
+    tool(&cluster, &format!(r#"import first {csv} {flags} --schema {{"body":"[3]f16"}}"#))
+        .await
+        .ok();
+    let (schema, rows) = exported(&cluster, "first").await;
+    assert_eq!([&schema["title"]["type"], &schema["body"]["type"]], ["[2]f32", "[3]f16"]);
+    assert_eq!(rows[1], json!({"id": 2, "title": [6.0, 7.0], "body": [8.0, 9.0, 0.5]}));
+
+    for (name, encoding) in [("plain", ""), ("packed", " --base64")] {
+        let text = tool(&cluster, &format!("export first{encoding}")).await.ok().stdout;
+        let file = save(&folder, "export.ndjson", text);
+        tool(&cluster, &format!("import {name} {file}")).await.ok();
+        assert_eq!(exported(&cluster, name).await, (schema.clone(), rows.clone()));
+    }
+}
+
+#[tokio::test]
 async fn https_works_only_with_a_trusted_certificate() {
     let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();

@@ -34,31 +34,31 @@ async function runQuery() {
   try {
     const reply = await call(`${path}/query`, byId("query-body").value, keepDigits);
     const { schema } = await call(`${path}/metadata`);
-    const vector = Object.keys(schema).find((name) => schema[name].ann);
+    const vectors = Object.keys(schema).filter((name) => schema[name].ann);
     const answers = (reply.results ?? [reply]).map((answer) => answer.rows ?? [answer.aggregations]);
     const { server_total_ms: took, cache_temperature: cache } = reply.performance;
     const cut = answers.some((rows) => rows.length > MOST_ROWS_SHOWN) ? `; the first ${MOST_ROWS_SHOWN} are shown` : "";
-    const tables = answers.map((rows) => resultTable(namespace, vector, rows.slice(0, MOST_ROWS_SHOWN)));
+    const tables = answers.map((rows) => resultTable(namespace, vectors, rows.slice(0, MOST_ROWS_SHOWN)));
     show("", `${count(answers.flat().length)} rows in ${took} ms, from a ${cache} cache${cut}`, tables);
   } catch (error) {
     show("error", error.message, []);
   }
 }
 
-function resultTable(namespace, vector, rows) {
+function resultTable(namespace, vectors, rows) {
   // An attribute may be named like something that every object inherits.
   const valueOf = (row, name) => (Object.hasOwn(row, name) ? row[name] : undefined);
   const cell = (value) => {
     const text = (typeof value === "string" ? value : (JSON.stringify(value) ?? NONE)).slice(0, MOST_CELL_CHARACTERS);
     return element("span", { title: text }, text);
   };
-  const similar = (row) => {
+  const similar = (vector) => (row) => {
     const onclick = () => browse(namespace, { ...FIRST_ROWS, rank_by: [vector, "ANN", row[vector]] });
     return element("button", { className: "quiet", onclick }, "Find similar");
   };
   const names = [...new Set(rows.flatMap(Object.keys))];
-  const columns = names.filter((name) => name !== vector).map((name) => [name, (row) => cell(valueOf(row, name))]);
-  if (names.includes(vector)) columns.push([vector, similar]);
+  const columns = names.filter((name) => !vectors.includes(name)).map((name) => [name, (row) => cell(valueOf(row, name))]);
+  columns.push(...names.filter((name) => vectors.includes(name)).map((name) => [name, similar(name)]));
   return fillTable(element("table", {}), columns, rows);
 }
 

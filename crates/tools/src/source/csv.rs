@@ -15,7 +15,7 @@ use super::record::{Declarations, Record, Source};
 pub(super) fn open(
     path: &Path,
     declared: &Declarations,
-    vector: &str,
+    vectors: &[String],
     bar: &ProgressBar,
 ) -> Result<Source> {
     let mut survey = Reader::from_path(path)?;
@@ -32,10 +32,9 @@ pub(super) fn open(
     let (mut implied, mut quoted) = (Declarations::new(), Vec::new());
     for (name, found) in names.iter().zip(types) {
         let given = declared.get(name).and_then(|declaration| declaration["type"].as_str());
-        quoted.push(
-            name != vector && matches!(given.or(found), Some("string" | "uuid" | "datetime")),
-        );
-        if let Some(found) = found.filter(|_| name != vector) {
+        let is_vector = vectors.iter().any(|vector| vector == name);
+        quoted.push(!is_vector && matches!(given.or(found), Some("string" | "uuid" | "datetime")));
+        if let Some(found) = found.filter(|_| !is_vector) {
             implied.insert(name.into(), json!({"type": found}));
         }
     }

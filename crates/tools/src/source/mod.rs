@@ -9,6 +9,7 @@ mod record;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use freshet_model::request::VECTOR;
 use indicatif::ProgressBar;
 
 pub use self::npy::Npy;
@@ -34,9 +35,10 @@ pub(crate) struct Input {
     /// For .npy: an NDJSON, Parquet or CSV file with one row for each vector, in the same order.
     #[arg(long, value_name = "FILE")]
     attributes: Option<PathBuf>,
-    /// The column that holds the vector [default: `vector`, or Parquet's only list of floats].
+    /// A column that holds a vector [default: `vector`, or Parquet's only list of floats]. May be
+    /// repeated. A .npy file's vectors take the first name.
     #[arg(long, value_name = "NAME")]
-    vector_column: Option<String>,
+    vector_column: Vec<String>,
     /// Leave this column out. May be repeated.
     #[arg(long, value_name = "NAME")]
     drop_column: Vec<String>,
@@ -68,7 +70,7 @@ impl Input {
             (_, None) => self.open_table(&self.file, format, declared, bar)?,
             (_, Some(_)) => bail!("--attributes goes only with a .npy file"),
         };
-        if let Some(name) = &self.vector_column {
+        for name in &self.vector_column {
             source.implied.insert(name.clone(), vector_declaration());
         }
         Ok(source)
@@ -81,14 +83,15 @@ impl Input {
         declared: &Declarations,
         bar: &ProgressBar,
     ) -> Result<Source> {
-        let vector = match self.format()? {
-            Format::Npy => Some(self.vector_name()),
-            _ => self.vector_column.as_deref(),
-        };
+        // Parquet may guess which column is the vector, but only if nothing else says so.
+        let may_guess = self.vector_column.is_empty() && self.format()? != Format::Npy;
+        let vectors = self.vector_names();
         let opened = match format {
             Format::Ndjson => ndjson::open(path, bar),
-            Format::Parquet => parquet::open(path, vector, &self.drop_column, bar),
-            Format::Csv => csv::open(path, declared, self.vector_name(), bar),
+            Format::Parquet => {
+                parquet::open(path, (!may_guess).then_some(vectors), &self.drop_column, bar)
+            }
+            Format::Csv => csv::open(path, declared, &vectors, bar),
             Format::Npy => bail!("attributes cannot come from a .npy file"),
         };
         let Source { mut implied, records } =
@@ -104,7 +107,7 @@ impl Input {
     }
 
     fn open_vectors(&self, declared: &Declarations, bar: &ProgressBar) -> Result<Source> {
-        let (vectors, name) = (Npy::open(&self.file)?, self.vector_name().to_owned());
+        let (vectors, name) = (Npy::open(&self.file)?, self.vector_names().swap_remove(0));
         bar.set_length(vectors.rows());
         let Source { implied, records } = match &self.attributes {
             Some(path) => {
@@ -130,7 +133,8 @@ impl Input {
         Ok(Source { implied, records: Box::new(records) })
     }
 
-    fn vector_name(&self) -> &str {
-        self.vector_column.as_deref().unwrap_or("vector")
+    /// At least one.
+    fn vector_names(&self) -> Vec<String> {
+        if self.vector_column.is_empty() { vec![VECTOR.into()] } else { self.vector_column.clone() }
     }
 }

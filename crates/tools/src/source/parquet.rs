@@ -31,7 +31,7 @@ struct Column {
 
 pub(super) fn open(
     path: &Path,
-    vector: Option<&str>,
+    vectors: Option<Vec<String>>,
     dropped: &[String],
     bar: &ProgressBar,
 ) -> Result<Source> {
@@ -41,12 +41,12 @@ pub(super) fn open(
     let mut fields = metadata.schema().get_fields().to_vec();
     fields.retain(|field| dropped.iter().all(|name| name != field.name()));
     let columns = fields.iter().map(Column::of).collect::<Result<Vec<_>>>()?;
-    let vector = vector.or_else(|| find_vector(&columns)).map(str::to_owned);
+    let vectors = vectors.unwrap_or_else(|| vec![guess_vector(&columns).into()]);
 
     let declare = |column: &Column| {
         let prefix = if column.array { "[]" } else { "" };
         let declaration = match column.element? {
-            _ if vector.as_ref() == Some(&column.name) => vector_declaration(),
+            _ if vectors.contains(&column.name) => vector_declaration(),
             element => json!({"type": format!("{prefix}{element}")}),
         };
         Some((column.name.clone(), declaration))
@@ -57,7 +57,7 @@ pub(super) fn open(
     let rows = RowIter::from_file_into(Box::new(file)).project(Some(projection))?;
     let records = bar.wrap_iter(rows).map(move |row| {
         let convert = |((name, field), column): ((String, Field), &Column)| {
-            let value = column.convert(&field, vector.as_ref() == Some(&name));
+            let value = column.convert(&field, vectors.contains(&name));
             Ok((name, value.with_context(|| format!("column `{}`", column.name))?))
         };
         row?.into_columns().into_iter().zip(&columns).map(convert).collect()
@@ -65,11 +65,11 @@ pub(super) fn open(
     Ok(Source { implied, records: Box::new(records) })
 }
 
-fn find_vector(columns: &[Column]) -> Option<&str> {
+fn guess_vector(columns: &[Column]) -> &str {
     let is_float_list = |column: &&Column| column.array && column.element == Some("float");
     match columns.iter().filter(is_float_list).collect::<Vec<_>>()[..] {
-        [only] if columns.iter().all(|column| column.name != "vector") => Some(&only.name),
-        _ => Some("vector"),
+        [only] if columns.iter().all(|column| column.name != "vector") => &only.name,
+        _ => "vector",
     }
 }
 
