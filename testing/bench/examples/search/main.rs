@@ -71,6 +71,9 @@ struct Options {
     /// Give each row this much text, which queries return.
     #[arg(long, default_value_t = 0)]
     text_bytes: usize,
+    /// Search a second vector attribute. The first, which orders the rows, has nothing to do with it.
+    #[arg(long)]
+    further: bool,
     /// Also measure each class with its data in each of these states.
     #[arg(long, value_delimiter = ',')]
     states: Vec<tiers::State>,

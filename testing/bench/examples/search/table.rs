@@ -92,9 +92,10 @@ impl Table {
             Filter::All => String::new(),
             filter => format!(r#","filters":{filter}"#),
         };
+        let name = &self.snapshot.schema().vectors.last().context("no vector")?.name;
         let returned = if self.has_text { r#","include_attributes":["text"]"# } else { "" };
         let body = format!(
-            r#"{{"rank_by":["vector","{kind}",{vector:?}],"top_k":{top_k}{filters}{returned}}}"#
+            r#"{{"rank_by":["{name}","{kind}",{vector:?}],"top_k":{top_k}{filters}{returned}}}"#
         );
         let (request, _) = freshet_api::parse_query(body.as_bytes())?;
         request.bind(self.snapshot.schema())?.pop().context("no query")
@@ -135,19 +136,26 @@ fn write(
     ids: Range<u32>,
     schema: Option<&Arc<Schema>>,
 ) -> Result<(Arc<Schema>, Vec<Document>)> {
-    let (text, declared) = match options.text_bytes {
-        0 => (String::new(), ""),
-        bytes => (
-            format!(r#","text":"{}""#, "x".repeat(bytes)),
-            r#""schema":{"text":{"type":"string","filterable":false}},"#,
-        ),
-    };
+    let (mut text, mut declared) = (String::new(), Vec::new());
+    if options.text_bytes > 0 {
+        text = format!(r#","text":"{}""#, "x".repeat(options.text_bytes));
+        declared.push(r#""text":{"type":"string","filterable":false}"#);
+    }
+    declared.extend(options.further.then_some(r#""further":{"ann":true}"#));
     let rows = ids.map(|id| {
         let (vector, attributes) = options.distortions.row(data, id);
-        format!(r#"{{"id":{id},"vector":{vector:?},{attributes}{text}}}"#)
+        if !options.further {
+            return format!(r#"{{"id":{id},"vector":{vector:?},{attributes}{text}}}"#);
+        }
+        let unrelated = id.wrapping_mul(0x9e37_79b9) % options.segments[0].max(1);
+        let (first, _) = options.distortions.row(data, unrelated);
+        format!(r#"{{"id":{id},"vector":{first:?},"further":{vector:?},{attributes}{text}}}"#)
     });
     let (rows, metric) = (rows.collect::<Vec<_>>().join(","), options.metric.wire_name());
-    let body = format!(r#"{{"distance_metric":"{metric}",{declared}"upsert_rows":[{rows}]}}"#);
+    let declared = declared.join(",");
+    let body = format!(
+        r#"{{"distance_metric":"{metric}","schema":{{{declared}}},"upsert_rows":[{rows}]}}"#
+    );
     let freshet_api::Write::Batch(request) = freshet_api::parse_write(body.as_bytes())? else {
         bail!("not a write of rows");
     };
