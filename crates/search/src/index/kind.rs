@@ -121,6 +121,8 @@ pub(crate) struct Wish {
 /// What a cold query gains from a [`Wish`], the greatest gain first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Benefit {
+    /// Every search of some index starts with these blocks.
+    StartsSearch,
     /// Without these blocks, it cannot tell which others to ask for.
     SavesRound,
     /// They could be fetched beside others that it needs anyway.

@@ -73,7 +73,7 @@ impl Builder for VectorsBuilder<'_> {
             let middle = writer.offset();
             index.write_front(writer);
             let ranges = [start..middle, middle..writer.offset()];
-            wishes.extend(ranges.map(|range| Wish { benefit: Benefit::SavesRound, range }));
+            wishes.extend(ranges.map(|range| Wish { benefit: Benefit::StartsSearch, range }));
         }
         let back = writer.offset();
         let layout = Vec::from_iter(self.indexes.into_iter().map(|index| index.write_back(writer)));
