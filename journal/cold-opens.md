@@ -11,7 +11,7 @@ of *serial* round trips, and a round of many parallel reads costs the slowest of
 | 3 | codes and filter data | the seal; *beside it, the codes* |
 | 4 | full vectors and rows | full vectors and rows |
 
-The head holds the fronts' byte ranges, so nothing is read to learn what to read. Up to 48 MiB of segments are read whole in
+The head holds the fronts' byte ranges, so nothing is read to learn what to read. A small namespace is read whole in
 round 2, and then the query needs no more. Reading beside the claim is safe: if the claim succeeds, the head had not changed.
 
 All figures are from otherwise idle 8-core virtual machines, one run each unless several are given.
@@ -50,6 +50,31 @@ and its answer is thrown away (f5fe518). The real search then finds its blocks i
 Only one query is rehearsed for each open: in a failover thousands wait, and searching twice for each would slow the recovery.
 It does nothing for namespaces that are read whole, so the p50 of `cold-mix` stayed at 492-496 ms. My first comparison used
 namespaces of 150,000 rows, freshly loaded, and showed nothing (844 and 745 ms without, 770 and 762 with).
+
+## Three rounds: the codes come with the claim
+The table at the top is how it began. At 768 dimensions a search in round 3 asked for most of a segment's codes anyway, up to all 104 MB of a
+million rows. So opening for a query now reads them in round 2, in ranges of 2 MiB that are verified as they arrive, and round 3 reads the
+shortlist's [rows](row-reads.md). Three more things changed in [`opening.rs`](../crates/search/src/segment/opening.rs).
+
+- All segments are read to the same depth. Before, the newest 48 MiB were read whole even when an older segment forced another round.
+- A write that reads no rows fetches only directories and ids, about 12 bytes a row with numeric ids.
+- A query that finds centroids missing asks for up to 32 MiB of codes with them, so one that follows such a write still takes two rounds.
+
+    freshet bench cold-large --dimensions 768 --namespaces 6 --rows 780000 --largest 130000 --query-rate 2
+    freshet bench cold-large --dimensions 768 --namespaces 1 --rows 1000000 --largest 1000000 --node-flags "--cache-memory 4GiB"
+
+| Rows | | p50 ms, each run | Slowest |
+|---|---|---|--:|
+| 130,000 (48 queries a run) | db8f05e | 786, 778 | 901 |
+| | **Codes with the claim** | 606, 631, 655 | 852 |
+| 1,000,000 (8 queries a run) | Codes in a round of their own (`--cache-memory 1GiB`) | 909, 868, 885 | 1,065 |
+| | **Codes with the claim** | 795, 827, 819 | 1,049 |
+
+The runs at a million rows alternated; the others did not, since the disk held only one data set.
+
+**The aims of 600 and 800 ms are missed, by up to 55 and 27 ms.** One single read and two wide rounds are about 570 ms. At a million rows, round 2
+moves 168 MB and takes 400-440 ms on a machine that also runs the bucket. A filter whose column did not fit in the front still costs a fourth round.
+Hedging was left as it is: at 100-200 ms spread evenly, the slowest of 30 reads is late by too little for a second request to overtake it.
 
 ## Not measured
 Long string ids. They make the ids' dictionary too large for the front, which costs a namespace with several segments or a log one more round.
