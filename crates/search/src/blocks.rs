@@ -46,8 +46,8 @@ impl LastPage {
 }
 
 #[inline]
-pub(crate) fn ensure(sound: bool, fault: &'static str) -> Result<(), Damaged> {
-    if sound { Ok(()) } else { Err(Damaged::new(fault)) }
+pub(crate) fn ensure(is_valid: bool, fault: &'static str) -> Result<(), Damaged> {
+    if is_valid { Ok(()) } else { Err(Damaged::new(fault)) }
 }
 
 /// Splits `count` items off the front of `bytes`.

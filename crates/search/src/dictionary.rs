@@ -1,4 +1,4 @@
-//! A sorted dictionary in pages: from a key to its code and to the place of its postings.
+//! A sorted dictionary in pages: from a key to its ordinal and to the place of its postings.
 //!
 //! The directory keeps one *fence* for each page, so a look-up reads one block. A page of `n` keys is
 //! `numbers (8 each) | starts` or `ends (4 each) | starts | bytes`. The `n + 1` starts of postings
@@ -18,12 +18,12 @@ pub(crate) const PAGE_KEYS: usize = 1024;
 /// Ends a page of long strings early.
 const PAGE_BYTES: usize = 64 << 10;
 /// The greatest key is cut to this length in the directory.
-const CEILING_BYTES: usize = 64;
+const MAX_UPPER_BOUND_BYTES: usize = 64;
 
 /// A place between two keys: how many keys, and how many postings, lie below it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Position {
-    pub code: u32,
+    pub ordinal: u32,
     pub posting: u32,
 }
 
@@ -35,8 +35,8 @@ pub(crate) struct Span {
 }
 
 impl Span {
-    pub fn codes(self) -> Range<u32> {
-        self.start.code..self.end.code
+    pub fn ordinals(self) -> Range<u32> {
+        self.start.ordinal..self.end.ordinal
     }
 
     pub fn postings(self) -> Range<u32> {
@@ -81,14 +81,16 @@ impl Dictionary {
             };
             let previous = first.checked_sub(1).map(|index| keys.get(index)).transpose()?;
             dictionary.fences.push(fence(previous, keys.get(first)?));
-            dictionary.starts.push(Position { code: end as u32, posting: postings.starts[end] });
+            dictionary.starts.push(Position { ordinal: end as u32, posting: postings.starts[end] });
             dictionary.pages.push(writer.push(&payload));
             first = end;
         }
         match keys.len().checked_sub(1).map(|last| keys.get(last)).transpose()? {
             // No byte of UTF-8 is 0xff.
-            Some(Key::Bytes(bytes)) if bytes.len() > CEILING_BYTES => {
-                dictionary.fences.push(Key::Bytes(&[&bytes[..CEILING_BYTES], &[0xff]].concat()));
+            Some(Key::Bytes(bytes)) if bytes.len() > MAX_UPPER_BOUND_BYTES => {
+                dictionary
+                    .fences
+                    .push(Key::Bytes(&[&bytes[..MAX_UPPER_BOUND_BYTES], &[0xff]].concat()));
             }
             Some(greatest) => dictionary.fences.push(greatest),
             None => {}
@@ -99,15 +101,16 @@ impl Dictionary {
     pub fn check(&self) -> Result<(), Damaged> {
         let pages = self.pages.len();
         let ascending = |left: &Position, right: &Position| {
-            left.code < right.code
+            left.ordinal < right.ordinal
                 && left.posting < right.posting
-                && right.code - left.code <= (right.posting - left.posting).min(PAGE_KEYS as u32)
+                && right.ordinal - left.ordinal
+                    <= (right.posting - left.posting).min(PAGE_KEYS as u32)
         };
-        let sound = self.starts.len() == pages + 1
+        let is_valid = self.starts.len() == pages + 1
             && self.starts[0] == Position::default()
             && self.starts.is_sorted_by(ascending)
             && self.fences.view().len() == pages + usize::from(pages > 0);
-        ensure(sound, "dictionary pages out of order")
+        ensure(is_valid, "dictionary pages out of order")
     }
 
     /// Above every key.
@@ -124,9 +127,9 @@ impl Dictionary {
         Span { start: self.starts[pages.start], end: self.starts[pages.end] }
     }
 
-    /// The index of the page that holds `code`, which exists.
-    pub fn page_of(&self, code: u32) -> usize {
-        self.starts.partition_point(|start| start.code <= code) - 1
+    /// The index of the page that holds `ordinal`, which exists.
+    pub fn page_of(&self, ordinal: u32) -> usize {
+        self.starts.partition_point(|start| start.ordinal <= ordinal) - 1
     }
 
     /// The pages whose postings overlap `postings`.
@@ -176,8 +179,8 @@ impl Dictionary {
     /// `block`, the page at `index`, ready to be searched.
     pub fn page<'a>(&self, index: usize, block: &'a Block) -> Result<Page<'a>, Damaged> {
         let span = self.span_of(index..index + 1);
-        let count = span.codes().len();
-        let stored_starts = if self.end().code == self.end().posting { 0 } else { count + 1 };
+        let count = span.ordinals().len();
+        let stored_starts = if self.end().ordinal == self.end().posting { 0 } else { count + 1 };
         if let Keys::Numbers(_) = self.fences.view() {
             let (numbers, rest) = take_array(block, count)?;
             let (starts, _) = take_array(rest, stored_starts)?;
@@ -211,11 +214,11 @@ impl Page<'_> {
     /// The position just below the page's key at `index`, which may be one past the last.
     #[inline]
     pub fn position(&self, index: usize) -> Result<Position, Damaged> {
-        let code = self.span.start.code + index as u32;
-        let posting = self.starts.get(index).copied().unwrap_or(code);
+        let ordinal = self.span.start.ordinal + index as u32;
+        let posting = self.starts.get(index).copied().unwrap_or(ordinal);
         let inside = (self.span.start.posting..=self.span.end.posting).contains(&posting);
         ensure(inside, "postings outside their page")?;
-        Ok(Position { code, posting })
+        Ok(Position { ordinal, posting })
     }
 }
 
@@ -236,8 +239,9 @@ impl<'a> Finder<'a> {
         // Both before either's error, so that both pages are noted as missing.
         let (start, end) = (self.seek(&interval.start), self.seek(&interval.end));
         let span = Span { start: start?, end: end? };
-        let sound = span.start.code <= span.end.code && span.start.posting <= span.end.posting;
-        ensure(sound, "keys out of order")?;
+        let is_valid =
+            span.start.ordinal <= span.end.ordinal && span.start.posting <= span.end.posting;
+        ensure(is_valid, "keys out of order")?;
         Ok(span)
     }
 

@@ -10,7 +10,6 @@ mod bitmap;
 mod blocks;
 mod dictionary;
 mod filter;
-mod fit;
 mod hidden;
 mod index;
 mod key;
@@ -22,6 +21,7 @@ mod scan;
 mod segment;
 mod snapshot;
 mod tail;
+mod validate;
 
 use std::ops::Range;
 

@@ -4,10 +4,10 @@
 
 use crate::key::{Key, KeyList};
 
-/// Distinct keys in ascending order. A key's place in that order is its *code*.
+/// Distinct keys in ascending order. A key's place in that order is its *ordinal*.
 pub(crate) struct Postings {
     pub keys: KeyList,
-    /// Where each code's rows start in `rows`, and at the end how many there are.
+    /// Where each ordinal's rows start in `rows`, and at the end how many there are.
     pub starts: Vec<u32>,
     pub rows: Vec<u32>,
 }

@@ -6,8 +6,8 @@ use freshet_format::Damaged;
 use freshet_model::{AttributeId, Document, Float, Id, Scalar, ScalarType, Schema, Value, Vectors};
 use serde::{Deserialize, Serialize};
 
-use crate::fit;
 use crate::key::Key;
+use crate::validate;
 
 /// A [`Scalar`] that borrows its bytes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -153,7 +153,7 @@ impl<'a> StoredRow<'a> {
     pub fn decode(self, schema: &Schema, attributes: &[AttributeId]) -> Result<Document, Damaged> {
         let (id, mut cells) = self.split()?;
         let id = Id(id.to_scalar()?);
-        fit::check_id(schema, &id)?;
+        validate::check_id(schema, &id)?;
         let mut document = Document { id, vectors: Vectors::NONE, attributes: Vec::new() };
         let mut wanted = attributes;
         while !wanted.is_empty() {
@@ -162,7 +162,7 @@ impl<'a> StoredRow<'a> {
             if wanted.first() == Some(&cell.attribute) {
                 wanted = &wanted[1..];
                 let value = cell.to_value()?;
-                fit::check_value(schema, cell.attribute, &value)?;
+                validate::check_value(schema, cell.attribute, &value)?;
                 document.attributes.push((cell.attribute, value));
             }
         }

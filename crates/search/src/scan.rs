@@ -13,7 +13,7 @@ use crate::row::StoredRow;
 use crate::segment::Segment;
 
 /// The least that one segment's scan asks for, however many segments share the window.
-const LEAST_SHARE_BYTES: u64 = 1 << 20;
+const MIN_SHARE_BYTES: u64 = 1 << 20;
 /// What a posting and its key take in a column, roughly.
 const POSTING_BYTES: u64 = 16;
 
@@ -27,13 +27,13 @@ pub(crate) struct Window {
 
 impl Window {
     /// About how many bytes one query's scans ask for in a round.
-    pub const BYTES: u64 = 32 << 20;
+    pub const MAX_BYTES: u64 = 32 << 20;
     /// For a caller that starts afresh in every round, and so must keep everything.
     pub const UNBOUNDED: Self =
         Self { share_bytes: u64::MAX, consumed_bytes: 0, has_read_rows: false };
 
     pub fn shared_by(segments: usize) -> Self {
-        let share_bytes = LEAST_SHARE_BYTES.max(Self::BYTES / segments.max(1) as u64);
+        let share_bytes = MIN_SHARE_BYTES.max(Self::MAX_BYTES / segments.max(1) as u64);
         Self { share_bytes, consumed_bytes: 0, has_read_rows: false }
     }
 
@@ -100,22 +100,22 @@ impl RowScan {
 }
 
 /// Visits a column's postings in order of key, and within one key in ascending order of id.
-pub(crate) struct Walk {
+pub(crate) struct ColumnScan {
     span: Span,
-    /// The codes not yet finished.
-    codes: Range<u32>,
-    /// How many postings of the current code have been visited.
+    /// The ordinals not yet finished.
+    ordinals: Range<u32>,
+    /// How many postings of the current ordinal have been visited.
     visited: u32,
     descending: bool,
     /// How many postings to ask for when a block is missing. It grows while the walk goes on.
     ahead: u64,
 }
 
-impl Walk {
+impl ColumnScan {
     /// A walk over `span` that is expected to stop after about `expected` postings.
     pub fn new(span: Span, descending: bool, expected: u64) -> Self {
         let ahead = expected.saturating_mul(2).saturating_add(PAGE_KEYS as u64);
-        Self { span, codes: span.codes(), visited: 0, descending, ahead }
+        Self { span, ordinals: span.ordinals(), visited: 0, descending, ahead }
     }
 
     pub fn run(
@@ -128,16 +128,18 @@ impl Walk {
     ) -> Result<(), ReadError> {
         let (dictionary, blocks) = (&column.dictionary, segment.through(reader));
         let mut postings = column.postings(segment.rows(), blocks);
-        while let Some(code) = self.current() {
-            let index = dictionary.page_of(code);
+        while let Some(ordinal) = self.current() {
+            let index = dictionary.page_of(ordinal);
             let block = blocks.get(dictionary.pages[index]).inspect_err(|_| {
                 let page = dictionary.span_of(index..index + 1).postings();
                 let from = if self.descending { page.end } else { page.start };
                 self.want_from(from, column, blocks, window);
             })?;
             let page = dictionary.page(index, &block)?;
-            while let Some(code) = self.current().filter(|code| page.span.codes().contains(code)) {
-                let place = (code - page.span.start.code) as usize;
+            while let Some(ordinal) =
+                self.current().filter(|ordinal| page.span.ordinals().contains(ordinal))
+            {
+                let place = (ordinal - page.span.start.ordinal) as usize;
                 let key = page.keys.get(place)?;
                 let all = page.position(place)?.posting..page.position(place + 1)?.posting;
                 ensure(!all.is_empty(), "key without postings")?;
@@ -147,14 +149,14 @@ impl Walk {
                         .next_run(from..all.end.min(from.saturating_add(PAGE_KEYS as u32)))
                         .inspect_err(|_| self.want_from(from, column, blocks, window))?;
                     if run.iter().try_for_each(|row| visit(key, *row)).is_break() {
-                        self.codes = 0..0;
+                        self.ordinals = 0..0;
                         return Ok(());
                     }
                     self.visited += run.len() as u32;
                     window.consume(size_of_val(run) as u64);
                 }
                 self.visited = 0;
-                if self.descending { self.codes.end -= 1 } else { self.codes.start += 1 }
+                if self.descending { self.ordinals.end -= 1 } else { self.ordinals.start += 1 }
             }
             window.consume(block.len() as u64);
         }
@@ -162,7 +164,11 @@ impl Walk {
     }
 
     fn current(&self) -> Option<u32> {
-        if self.descending { self.codes.clone().next_back() } else { self.codes.clone().next() }
+        if self.descending {
+            self.ordinals.clone().next_back()
+        } else {
+            self.ordinals.clone().next()
+        }
     }
 
     fn want_from(&mut self, from: u32, column: &Column, blocks: Blocks<'_>, window: &Window) {

@@ -9,7 +9,7 @@ use half::vec::HalfFloatVecExt;
 use zerocopy::IntoBytes;
 
 use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
-use crate::frame::{COORDINATE_LIMIT, Frame};
+use crate::frame::{Frame, MAX_COORDINATE};
 use crate::groups::Groups;
 use crate::index::{Directory, VECTOR_ALIGNMENT};
 use crate::kernels::{Width, floats};
@@ -19,7 +19,7 @@ use crate::points::{Points, map_tasks};
 use crate::rotation::rotate;
 
 /// Codes up to this size go in the front, which saves a cold query a round trip.
-const FRONT_CODE_BYTES: u64 = 4 << 20;
+const MAX_FRONT_CODE_BYTES: u64 = 4 << 20;
 /// How many blocks of codes are encoded before they are written, to bound memory.
 const BLOCKS_AT_ONCE: usize = 128;
 
@@ -135,7 +135,7 @@ impl<'a> IndexBuilder<'a> {
     }
 
     fn codes_in_front(&self) -> bool {
-        self.directory.codes().payload_bytes() <= FRONT_CODE_BYTES
+        self.directory.codes().payload_bytes() <= MAX_FRONT_CODE_BYTES
     }
 
     fn vector(&self, row: u32) -> &[f32] {
@@ -192,12 +192,12 @@ impl<'a> IndexBuilder<'a> {
             }
             cluster += usize::from(row == starts[cluster + 1]);
             let centroid = &self.centroids[cluster];
-            let surcharge = frame.place(self.vector(row), &mut point);
+            let extra_distance = frame.place(self.vector(row), &mut point);
             rotate(&mut point);
             floats::add_scaled(&mut point, centroid, -1.0);
             codes.push(&point, |squared_length, scale, odd| {
                 radii.push(squared_length.sqrt());
-                squared_length + surcharge + 2.0 * scale * floats::dot(centroid, odd)
+                squared_length + extra_distance + 2.0 * scale * floats::dot(centroid, odd)
             });
         }
         (codes, radii)
@@ -213,7 +213,7 @@ fn beyond_codes(frame: &Frame, vectors: &[&[f32]]) -> bool {
     let beyond = sample.filter(|vector| {
         frame.place(vector, &mut point);
         let largest = floats::largest(&point);
-        largest >= COORDINATE_LIMIT || (largest > 0.0 && largest < 1e3 * NEGLIGIBLE_LENGTH)
+        largest >= MAX_COORDINATE || (largest > 0.0 && largest < 1e3 * NEGLIGIBLE_LENGTH)
     });
     beyond.count() * 50 > size
 }

@@ -11,7 +11,7 @@
 
 use zerocopy::IntoBytes;
 
-use crate::kernels::{CodeRows, Factors, Shape, Weights, Width, floats};
+use crate::kernels::{CodeLayout, CodeRows, Factors, Weights, Width, floats};
 
 /// A vector shorter than this is coded as zero, since its squares would underflow.
 pub const NEGLIGIBLE_LENGTH: f32 = 1e-15;
@@ -58,7 +58,7 @@ impl RoundedQuery {
 
 /// Coded rows as they are built.
 pub struct Codes {
-    shape: Shape,
+    shape: CodeLayout,
     bytes: Vec<u8>,
     /// The integers of the last row's code.
     odd: Vec<f32>,
@@ -69,7 +69,7 @@ pub struct Codes {
 }
 
 impl Codes {
-    pub fn with_capacity(shape: Shape, rows: usize) -> Self {
+    pub fn with_capacity(shape: CodeLayout, rows: usize) -> Self {
         let bytes = Vec::with_capacity(rows * shape.row_bytes());
         let odd = vec![0.0; shape.dimensions()];
         Self { shape, bytes, odd, worst_error: 0.0, total_error: 0.0 }

@@ -1,6 +1,6 @@
 //! What a search has learned of how directly things point from their centres at its query.
 
-use crate::kernels::cosines::Tail;
+use crate::kernels::cosines::Distribution;
 
 /// Until it has seen this many clusters, a search rules out only those that are out of reach. The
 /// first dozen or two are often all on one subject, and agree more than the rest will.
@@ -15,7 +15,7 @@ const MIN_DEVIATION: f32 = 1e-6;
 /// The weighted mean and deviation of some cosines.
 #[derive(Clone, Default)]
 pub struct Evidence {
-    /// How many there were, before any faded. A doubtful one counts for less than one.
+    /// How many there were, before any faded. A uncertain one counts for less than one.
     count: f32,
     weight: f64,
     sum: f64,
@@ -40,10 +40,10 @@ impl Evidence {
     }
 
     /// The chance of reaching each cosine, if enough has been seen to tell.
-    pub fn tail(&self) -> Option<Tail> {
+    pub fn tail(&self) -> Option<Distribution> {
         (self.count >= MIN_EVIDENCE).then(|| {
             let deviation = self.deviation();
-            Tail {
+            Distribution {
                 mean: self.mean(),
                 linear: HALVINGS[0] / deviation,
                 quadratic: HALVINGS[1] / (deviation * deviation),

@@ -3,12 +3,12 @@
 use freshet_format::{ReadError, Reader, Round, RowRecord};
 
 use crate::Part;
-use crate::best::Best;
 use crate::candidates::{Candidates, list_range};
 use crate::index::Index;
+use crate::top_k::TopK;
 
 /// One round asks for at most about this many bytes.
-const WINDOW_BYTES: u64 = 64 << 20;
+const MAX_WINDOW_BYTES: u64 = 64 << 20;
 /// The filter is evaluated on this many rows at a time.
 const STEP_ROWS: u32 = 4096;
 
@@ -27,7 +27,7 @@ impl ExactScan {
         &mut self,
         part: Part,
         (index, candidates): (&Index, &dyn Candidates),
-        best: &mut Best,
+        best: &mut TopK,
         reader: &Reader,
     ) -> Result<(), ReadError> {
         let end = index.directory.rows();
@@ -38,7 +38,7 @@ impl ExactScan {
             reader.unpin_all();
         }
         while self.next_row < end
-            && (self.waiting.is_empty() || reader.missing_cost() < WINDOW_BYTES)
+            && (self.waiting.is_empty() || reader.missing_cost() < MAX_WINDOW_BYTES)
         {
             let step = self.next_row..end.min(self.next_row.saturating_add(STEP_ROWS));
             rows.clear();
@@ -55,7 +55,7 @@ impl ExactScan {
         part: Part,
         index: &Index,
         rows: &[u32],
-        best: &mut Best,
+        best: &mut TopK,
         reader: &Reader,
     ) -> Result<(), ReadError> {
         let mut widened = Vec::new();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::kernels::floats;
 
 /// No coordinate of a point exceeds this, so that sums of squares stay finite in `f32`.
-pub const COORDINATE_LIMIT: f32 = 1e15;
+pub const MAX_COORDINATE: f32 = 1e15;
 /// How many vectors the centre is estimated from.
 const CENTER_SAMPLE: usize = 128;
 /// A vector this many times as long as the median is left out of the centre.
@@ -57,7 +57,7 @@ impl Frame {
 
     /// As [`Self::place`], given the vector's [`normalizer`].
     pub fn place_scaled(&self, vector: &[f32], scale: f64, point: &mut [f32]) {
-        floats::center_into(vector, scale, &self.center, COORDINATE_LIMIT, point);
+        floats::center_into(vector, scale, &self.center, MAX_COORDINATE, point);
         point[self.center.len()..].fill(0.0);
     }
 }

@@ -19,7 +19,7 @@ use freshet_format::ReadError;
 
 use crate::evidence::Evidence;
 use crate::index::Directory;
-use crate::kernels::cosines::{self, Shells, Tail};
+use crate::kernels::cosines::{self, Distribution, Shells};
 use crate::ranking::least;
 use crate::target::Target;
 
@@ -92,7 +92,7 @@ impl Ranked {
         cosines::all_needed(shells, &self.penalties[part.clone()], limit, &mut self.keys[part]);
     }
 
-    fn risk(&self, tail: Option<Tail>) -> f32 {
+    fn risk(&self, tail: Option<Distribution>) -> f32 {
         match tail {
             Some(tail) => cosines::count_expected(&self.keys, tail),
             None => cosines::count_possible(&self.keys),

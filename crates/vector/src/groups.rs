@@ -19,7 +19,7 @@ const MIN_GROUPED_CLUSTERS: usize = 768;
 const GROUP_CLUSTERS: usize = 24;
 
 /// What a directory says of a segment's groups. A small segment has none. Their centres are stored
-/// after the centroids, in the same strip.
+/// after the centroids, in the same array.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Groups {
     /// One more than each group's last cluster.

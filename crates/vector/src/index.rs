@@ -1,4 +1,4 @@
-//! A segment's vector index as it is stored: two strips, of centroids and of codes. The full
+//! A segment's vector index as it is stored: two arrays, of centroids and of codes. The full
 //! vectors are in the segment's row table.
 //!
 //! Codes are in cluster order, and so are the segment's rows, unless there is a
@@ -23,9 +23,9 @@ use zerocopy::FromBytes;
 use crate::frame::Frame;
 use crate::groups::{GroupRadii, Groups};
 use crate::kernels::MAX_DIMENSIONS;
-use crate::kernels::{Shape, Width};
+use crate::kernels::{CodeLayout, Width};
 use crate::mapping::{Mapping, MappingPages};
-use crate::strip::Strip;
+use crate::paged_array::PagedArray;
 
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
@@ -71,8 +71,8 @@ impl Directory {
         self.codes().blocks().collect()
     }
 
-    pub(crate) fn code_shape(&self) -> Shape {
-        Shape::new(self.width, self.frame.center.len())
+    pub(crate) fn code_shape(&self) -> CodeLayout {
+        CodeLayout::new(self.width, self.frame.center.len())
     }
 
     /// The dimensions that a code's error is spread over. Padding adds none: rotating a short
@@ -97,8 +97,8 @@ impl Directory {
         start..start + self.frame.center.len() * element_bytes
     }
 
-    pub(crate) fn centroid_shape(&self) -> Shape {
-        Shape::new(Width::Eight, self.code_shape().dimensions())
+    pub(crate) fn centroid_shape(&self) -> CodeLayout {
+        CodeLayout::new(Width::Eight, self.code_shape().dimensions())
     }
 
     pub(crate) fn rows(&self) -> u32 {
@@ -109,15 +109,15 @@ impl Directory {
         self.starts.len() as u32 - 1
     }
 
-    pub(crate) fn centroids(&self) -> Strip {
+    pub(crate) fn centroids(&self) -> PagedArray {
         let row_bytes = self.centroid_shape().row_bytes();
         let rows = self.clusters() + self.groups.count();
-        Strip::new(self.centroids_offset, rows, row_bytes, CODE_BLOCK_BYTES)
+        PagedArray::new(self.centroids_offset, rows, row_bytes, CODE_BLOCK_BYTES)
     }
 
-    pub(crate) fn codes(&self) -> Strip {
+    pub(crate) fn codes(&self) -> PagedArray {
         let row_bytes = self.code_shape().row_bytes();
-        Strip::new(self.codes_offset, self.rows(), row_bytes, CODE_BLOCK_BYTES)
+        PagedArray::new(self.codes_offset, self.rows(), row_bytes, CODE_BLOCK_BYTES)
             .in_pieces(CODE_PIECE_BYTES)
     }
 }
@@ -130,8 +130,8 @@ pub struct Index {
     pub(crate) object: ObjectId,
     pub(crate) directory: Directory,
     pub(crate) group_radii: GroupRadii,
-    pub(crate) centroids: Strip,
-    pub(crate) codes: Strip,
+    pub(crate) centroids: PagedArray,
+    pub(crate) codes: PagedArray,
     pub(crate) rows: Arc<RowTable>,
 }
 
@@ -143,7 +143,7 @@ impl Index {
         directory: Directory,
     ) -> Result<Self, Damaged> {
         let Directory { frame, starts, code_error, inner_radii, outer_radii, .. } = &directory;
-        let sound = (1..=MAX_DIMENSIONS).contains(&frame.center.len())
+        let is_valid = (1..=MAX_DIMENSIONS).contains(&frame.center.len())
             && frame.center.iter().all(|value| value.is_finite())
             && (0.0..f32::INFINITY).contains(code_error)
             && starts.first() == Some(&0)
@@ -156,7 +156,7 @@ impl Index {
             && [inner_radii, outer_radii].iter().all(|radii| {
                 radii.len() == starts.len() - 1 && radii.iter().all(|radius| *radius >= 0.0)
             });
-        if !sound {
+        if !is_valid {
             return Err(Damaged::new("inconsistent vector directory"));
         }
         let (centroids, codes) = (directory.centroids(), directory.codes());
@@ -213,14 +213,14 @@ impl Index {
         self.directory.starts[cluster as usize]..self.directory.starts[cluster as usize + 1]
     }
 
-    /// The block of `strip` that holds `row`.
+    /// The block of `array` that holds `row`.
     pub(crate) fn block<'r>(
         &self,
-        strip: &Strip,
+        array: &PagedArray,
         row: u32,
         reader: &'r Reader,
     ) -> Result<Cow<'r, Block>, ReadError> {
-        reader.borrow(self.object, strip.block_of(row)?)
+        reader.borrow(self.object, array.block_of(row)?)
     }
 
     /// Views its vector in a row's record of vectors, through `widened` if it is stored narrow.

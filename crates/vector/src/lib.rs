@@ -6,7 +6,6 @@
 //! a search returns as many rows as were asked for or as match, each with its true distance.
 
 mod all_vectors;
-mod best;
 mod build;
 mod candidates;
 mod codes;
@@ -21,6 +20,7 @@ mod kmeans;
 mod mapping;
 mod nearest;
 mod neighbor;
+mod paged_array;
 mod parts;
 mod points;
 mod probe;
@@ -30,11 +30,11 @@ mod rerank;
 mod rotation;
 mod scorer;
 mod shortlist;
-mod strip;
 mod tail;
 mod target;
 #[cfg(test)]
 mod tests;
+mod top_k;
 
 pub use all_vectors::AllVectors;
 pub use build::IndexBuilder;

@@ -5,9 +5,8 @@ use std::time::Duration;
 use freshet_format::{Damaged, ReadError, Reader};
 use freshet_model::{Metric, Vector, VectorAttribute};
 
-use crate::best::Best;
 use crate::exact::ExactScan;
-use crate::frame::COORDINATE_LIMIT;
+use crate::frame::MAX_COORDINATE;
 use crate::index::Index;
 use crate::kernels::floats;
 use crate::mapping::Reordered;
@@ -15,6 +14,7 @@ use crate::probe::Probe;
 use crate::rerank::Rerank;
 use crate::tail::TailScan;
 use crate::target::Target;
+use crate::top_k::TopK;
 use crate::{Candidates, Chunks, Neighbor, Part, Parts, TailVectors};
 
 enum Stage {
@@ -29,7 +29,7 @@ enum Stage {
 
 /// One nearest-neighbour search in progress. It keeps its place between rounds.
 pub struct Nearest {
-    best: Best,
+    best: TopK,
     exact: bool,
     stage: Stage,
 }
@@ -38,9 +38,9 @@ impl Nearest {
     /// A search for the `count` rows nearest to `query`.
     pub fn new(attribute: &VectorAttribute, query: Vector, count: usize, exact: bool) -> Self {
         let clamped = attribute.metric == Metric::EuclideanSquared
-            && floats::largest(&query.0) >= COORDINATE_LIMIT;
+            && floats::largest(&query.0) >= MAX_COORDINATE;
         Self {
-            best: Best::new(attribute.metric, query, count.max(1)),
+            best: TopK::new(attribute.metric, query, count.max(1)),
             exact: exact || clamped,
             stage: if count == 0 {
                 Stage::Done(Ok(()))

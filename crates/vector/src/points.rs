@@ -4,7 +4,7 @@ use rayon::prelude::*;
 
 use crate::codes::{Codes, RoundedQuery, byte_step};
 use crate::frame::Frame;
-use crate::kernels::{Batch, Shape, Weights, Width, floats};
+use crate::kernels::{Batch, CodeLayout, Weights, Width, floats};
 
 /// A build of more numbers than this uses every core. The result is the same either way.
 const PARALLEL_NUMBERS: usize = 16 << 20;
@@ -31,7 +31,7 @@ pub struct Points {
 
 impl Points {
     pub fn new(frame: &Frame, vectors: &[&[f32]]) -> Self {
-        let dimensions = Shape::new(Width::Eight, frame.center.len()).dimensions();
+        let dimensions = CodeLayout::new(Width::Eight, frame.center.len()).dimensions();
         let mut points = Self { dimensions, rows: vectors.len(), pages: Vec::new() };
         points.pages = points.map(vectors.chunks(TASK_ROWS).collect(), |vectors| {
             let mut point = vec![0.0; dimensions];
@@ -84,7 +84,7 @@ impl Points {
     /// Codes of whole bytes for `points`, to score rows against.
     pub fn encode(&self, points: impl ExactSizeIterator<Item = impl AsRef<[f32]>>) -> Codes {
         let mut codes =
-            Codes::with_capacity(Shape::new(Width::Eight, self.dimensions), points.len());
+            Codes::with_capacity(CodeLayout::new(Width::Eight, self.dimensions), points.len());
         points.for_each(|point| codes.push(point.as_ref(), |squared_length, _, _| squared_length));
         codes
     }

@@ -51,8 +51,8 @@ const OTHER_SEGMENT_WEIGHT: f32 = 0.2;
 /// A search that lacks codes from the bucket asks for those of this many times the square root of a
 /// segment's clusters, or of this many times the clusters that it has visited. Bytes cost less than
 /// a round there. From disk it asks for one band at a time.
-const FORESEEN_ROOTS: usize = 24;
-const FORESEEN_GROWTH: usize = 4;
+const READ_AHEAD_ROOTS: usize = 24;
+const READ_AHEAD_GROWTH: usize = 4;
 
 /// An approximate search, which keeps its place while it waits for codes.
 #[derive(Default)]
@@ -100,7 +100,7 @@ impl Probe {
             return Ok(scorer.tally.shortlist.finish());
         }
         for walk in walks.iter().filter(|walk| walk.is_in_bucket(targets)) {
-            let foreseen = walk.clone().foresee(targets, &mut scorer);
+            let foreseen = walk.clone().read_ahead(targets, &mut scorer);
             scorer.round.attempt(foreseen)?;
         }
         self.0 = Some(Progress { tally: scorer.tally, sparse, walks });
@@ -334,7 +334,7 @@ impl Walk {
     }
 
     /// Notes the missing codes of as many clusters as a search is at all likely to visit.
-    fn foresee<'a>(
+    fn read_ahead<'a>(
         &mut self,
         targets: &'a [Target<'a>],
         scorer: &mut Scorer<'a>,
@@ -342,8 +342,8 @@ impl Walk {
         let clusters = self.frontier.taken() + self.frontier.remaining();
         // The fewer of a cluster's rows match, the more clusters a search visits.
         let thinning = (self.occupied * self.rows_per_cluster / self.matches.max(1)).max(1);
-        let usual = FORESEEN_ROOTS * (clusters * thinning).isqrt();
-        let wanted = usual.max(FORESEEN_GROWTH * self.occupied);
+        let usual = READ_AHEAD_ROOTS * (clusters * thinning).isqrt();
+        let wanted = usual.max(READ_AHEAD_GROWTH * self.occupied);
         while self.occupied < wanted && self.frontier.remaining() > 0 {
             let clusters = (wanted - self.occupied).max(self.frontier.taken() / 4);
             self.advance(targets, clusters, scorer)?;

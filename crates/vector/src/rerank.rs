@@ -10,9 +10,9 @@
 
 use freshet_format::{ReadError, Reader, Round, RowRecord, Tier};
 
-use crate::best::Best;
 use crate::index::Index;
 use crate::shortlist::{Cutoff, Entry};
+use crate::top_k::TopK;
 use crate::{Part, kernels};
 
 /// How many full vectors are loaded from memory together.
@@ -46,7 +46,7 @@ impl Rerank {
     pub fn run<'a>(
         &mut self,
         index_of: impl Fn(u32) -> &'a Index + Copy,
-        best: &mut Best,
+        best: &mut TopK,
         reader: &Reader,
     ) -> Result<(), ReadError> {
         let Self { entries, next, waiting } = self;
@@ -87,7 +87,7 @@ fn wave_end(start: usize, count: usize) -> usize {
 fn offer<'a>(
     entries: &[Entry],
     index_of: impl Fn(u32) -> &'a Index,
-    best: &mut Best,
+    best: &mut TopK,
     reader: &Reader,
     waiting: &mut Vec<Entry>,
 ) -> Result<(), ReadError> {

@@ -19,9 +19,9 @@ const BATCH_ROWS: usize = 1024;
 const FIRST_BATCH_ROWS: usize = 48;
 /// Up to this many candidates in a segment are all scored.
 pub const FEW_CANDIDATES: usize = 1024;
-/// Rounding a query moves it off a row that equals it, and that row's estimate is then in doubt.
-/// It is allowed this many times its doubt, so that such a row is never lost.
-const ROUNDING_DOUBTS: f32 = 3.0;
+/// Rounding a query moves it off a row that equals it, and that row's estimate is then uncertain.
+/// It is allowed this many times its uncertainty, so that such a row is never lost.
+const ROUNDING_UNCERTAINTIES: f32 = 3.0;
 
 /// What scoring has come to, which is kept while a search waits for blocks.
 pub struct Tally {
@@ -190,15 +190,16 @@ impl<'a> Scorer<'a> {
         // An error of unit length moves an estimate by this much for each unit of distance.
         let reach =
             2.0 * self.tally.deviations / (index.directory.error_dimensions() as f32).sqrt();
-        let (code_doubt, query_doubt) = (reach * index.directory.code_error, reach * query.error);
+        let (code_uncertainty, query_uncertainty) =
+            (reach * index.directory.code_error, reach * query.error);
         let cutoff = self.tally.shortlist.cutoff();
         let (radius, widening) = (cutoff.radius, cutoff.widening());
         let reserve = if radius.is_finite() { radius + query.error } else { 0.0 };
-        let margin = (widening * reserve + ROUNDING_DOUBTS * query.error) * code_doubt;
+        let margin = (widening * reserve + ROUNDING_UNCERTAINTIES * query.error) * code_uncertainty;
         let largest_terms = query.squared_length + floats::largest(scores) + reserve * reserve;
         let slack = (query.error + NEGLIGIBLE_LENGTH).powi(2) + ROUNDING * largest_terms;
         self.batch.score(query.weights(margin), scores);
-        let limit = radius * (radius + widening * query_doubt) + slack;
+        let limit = radius * (radius + widening * query_uncertainty) + slack;
         select(scores, (f32::NEG_INFINITY, limit), &mut self.places);
         self.tally.shortlist.extend(self.places.iter().map(|&place| {
             let place = place as usize;
@@ -207,8 +208,8 @@ impl<'a> Scorer<'a> {
                 segment: *segment,
                 row: rows[place],
                 estimate: scores[place] + margin * scale,
-                doubt: code_doubt * scale + query_doubt,
-                slack: slack + ROUNDING_DOUBTS * code_doubt * scale * query.error,
+                uncertainty: code_uncertainty * scale + query_uncertainty,
+                slack: slack + ROUNDING_UNCERTAINTIES * code_uncertainty * scale * query.error,
             }
         }));
         margin

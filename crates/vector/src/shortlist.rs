@@ -5,18 +5,18 @@
 //! last row, or within more of its first: when the answer is one row, or copies of one, a single
 //! unlucky estimate would lose all of it.
 
-use crate::best::Best;
+use crate::top_k::TopK;
 
-/// How many times its doubt an estimate is raised by before it may push other rows out. The least of
-/// many doubtful estimates is far too low, and must not displace a nearer row whose estimate is good.
+/// How many times its uncertainty an estimate is raised by before it may push other rows out. The least of
+/// many uncertain estimates is far too low, and must not displace a nearer row whose estimate is good.
 const CAUTION: f32 = 1.0;
 /// The same, when judging how far the answer's last row probably is.
 const LIKELY_CAUTION: f32 = 0.5;
 
-/// How many times its doubt a row is allowed against the answer's first row, when that row's
+/// How many times its uncertainty a row is allowed against the answer's first row, when that row's
 /// distance is measured, and when it is the least of many estimates and so probably too low.
-const MEASURED_FIRST_DOUBTS: f32 = 1.7;
-const ESTIMATED_FIRST_DOUBTS: f32 = 2.0;
+const MEASURED_FIRST_UNCERTAINTIES: f32 = 1.7;
+const ESTIMATED_FIRST_UNCERTAINTIES: f32 = 2.0;
 
 /// Fewer entries than this are not worth pruning before the end.
 const MIN_PRUNED_ENTRIES: usize = 2048;
@@ -31,16 +31,16 @@ pub struct Entry {
     pub row: u32,
     pub estimate: f32,
     /// How far the estimate may be off, for each unit of the true distance.
-    pub doubt: f32,
+    pub uncertainty: f32,
     /// How far it may be off besides, through rounding.
     pub slack: f32,
 }
 
 impl Entry {
-    /// The bits of its estimate, raised by so many `doubts`.
-    fn raised(&self, doubts: f32) -> u32 {
+    /// The bits of its estimate, raised by so many `uncertainties`.
+    fn raised(&self, uncertainties: f32) -> u32 {
         let estimate = self.estimate.max(f32::MIN_POSITIVE);
-        (estimate + self.slack + doubts * self.doubt * estimate.sqrt()).to_bits()
+        (estimate + self.slack + uncertainties * self.uncertainty * estimate.sqrt()).to_bits()
     }
 
     /// A key that orders entries by their estimates.
@@ -55,31 +55,31 @@ pub struct Cutoff {
     /// The distance of the answer's last row, and that of its first.
     pub radius: f32,
     nearest_radius: f32,
-    first_doubts: f32,
+    first_uncertainties: f32,
 }
 
 impl Cutoff {
     /// The cutoff that the rows measured so far allow.
-    pub fn of_measured(best: &Best) -> Self {
+    pub fn of_measured(best: &TopK) -> Self {
         let (radius, nearest_radius) = (best.radius(), best.nearest_radius());
-        Self { radius, nearest_radius, first_doubts: MEASURED_FIRST_DOUBTS }
+        Self { radius, nearest_radius, first_uncertainties: MEASURED_FIRST_UNCERTAINTIES }
     }
 
     fn of_estimates(radius: f32, nearest_radius: f32) -> Self {
-        Self { radius, nearest_radius, first_doubts: ESTIMATED_FIRST_DOUBTS }
+        Self { radius, nearest_radius, first_uncertainties: ESTIMATED_FIRST_UNCERTAINTIES }
     }
 
     pub fn admits(self, entry: &Entry) -> bool {
-        let Self { radius, nearest_radius, first_doubts } = self;
-        let last = radius * (radius + entry.doubt);
-        let first = nearest_radius * (nearest_radius + first_doubts * entry.doubt);
+        let Self { radius, nearest_radius, first_uncertainties } = self;
+        let last = radius * (radius + entry.uncertainty);
+        let first = nearest_radius * (nearest_radius + first_uncertainties * entry.uncertainty);
         let estimate = entry.estimate - entry.slack;
         radius.is_infinite() | (estimate <= last) | (estimate <= first)
     }
 
-    /// Every entry that it admits is within this many times its doubt of `radius`.
+    /// Every entry that it admits is within this many times its uncertainty of `radius`.
     pub fn widening(self) -> f32 {
-        (self.first_doubts * self.nearest_radius / self.radius).max(1.0)
+        (self.first_uncertainties * self.nearest_radius / self.radius).max(1.0)
     }
 }
 

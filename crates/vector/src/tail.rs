@@ -2,7 +2,7 @@
 //!
 //! A row is skipped only if a lower bound on its distance, worked out from a code, is beyond the
 //! answer so far. Every other row is measured in full, so the result is that of brute force. The
-//! scan is bound by memory, so rows pass through a coarse sieve first and a fine one after it.
+//! scan is bound by memory, so rows pass through a coarse prefilter first and a fine one after it.
 //!
 //! Let `t` be the answer's radius plus the error of rounding the query. A row within the radius is
 //! within `t` of the rounded query, so its estimate is at most `t^2 + 2 t * error` (see `codes`).
@@ -14,21 +14,21 @@ use freshet_model::{Vector, VectorAttribute};
 use zerocopy::IntoBytes;
 
 use crate::Part;
-use crate::best::Best;
 use crate::candidates::{Candidates, list_range};
 use crate::codes::{Codes, NEGLIGIBLE_LENGTH, RoundedQuery};
-use crate::frame::{COORDINATE_LIMIT, Frame};
+use crate::frame::{Frame, MAX_COORDINATE};
 use crate::kernels::MAX_DIMENSIONS;
-use crate::kernels::{Batch, Shape, Width, floats, prefetch, select};
+use crate::kernels::{Batch, CodeLayout, Width, floats, prefetch, select};
 use crate::rotation::rotate;
+use crate::top_k::TopK;
 
 /// A window's fine codes are at most this large, so that they stay in the processor's cache for
 /// the other searches that share a pass.
-const WINDOW_BYTES: usize = 512 << 10;
-/// Each sieve is used on no fewer rows than this, which cost as much as preparing the query for it.
-const SIEVE_ROWS: [usize; 2] = [48, 3];
-/// After the coarse sieve has let most rows through, it is left out for this many windows.
-const REST_WINDOWS: u32 = 7;
+const MAX_WINDOW_BYTES: usize = 512 << 10;
+/// Each prefilter is used on no fewer rows than this, which cost as much as preparing the query for it.
+const MIN_PREFILTER_ROWS: [usize; 2] = [48, 3];
+/// After the coarse prefilter has let most rows through, it is left out for this many windows.
+const SKIPPED_WINDOWS: u32 = 7;
 /// Widens each computed error, whose own sum was rounded.
 const ERROR_SLACK: f32 = 1.01;
 /// A rotation takes at most 64 steps, each of which errs by half a unit in the last place.
@@ -43,7 +43,7 @@ pub struct TailVectors {
     /// The centre of the chunk's frame.
     center: Rotated,
     /// Codes of the rotated points, coarse and then fine.
-    sieves: [Codes; 2],
+    prefilters: [Codes; 2],
 }
 
 impl TailVectors {
@@ -51,33 +51,33 @@ impl TailVectors {
     pub fn new(attribute: &VectorAttribute, vectors: Vec<Vector>) -> Result<Self, Damaged> {
         let dimensions = attribute.dimensions as usize;
         let floats: Vec<&[f32]> = vectors.iter().map(|vector| &*vector.0).collect();
-        let sound =
+        let is_valid =
             |vector: &&[f32]| vector.len() == dimensions && floats::largest(vector).is_finite();
-        if !(1..=MAX_DIMENSIONS).contains(&dimensions) || !floats.iter().all(sound) {
+        if !(1..=MAX_DIMENSIONS).contains(&dimensions) || !floats.iter().all(is_valid) {
             return Err(Damaged::new("vector does not fit the schema"));
         }
         let frame = Frame::around(attribute.metric, dimensions, &floats);
-        let coarse = Shape::new(Width::Four, dimensions);
-        let fine = Shape::new(Width::Eight, coarse.dimensions());
-        let mut sieves = [coarse, fine].map(|shape| Codes::with_capacity(shape, vectors.len()));
+        let coarse = CodeLayout::new(Width::Four, dimensions);
+        let fine = CodeLayout::new(Width::Eight, coarse.dimensions());
+        let mut prefilters = [coarse, fine].map(|shape| Codes::with_capacity(shape, vectors.len()));
         let mut point = vec![0.0; fine.dimensions()];
         for vector in floats {
-            let surcharge = frame.place(vector, &mut point);
+            let extra_distance = frame.place(vector, &mut point);
             rotate(&mut point);
-            for codes in &mut sieves {
+            for codes in &mut prefilters {
                 codes.push(&point, |squared_length, _, _| {
-                    discounted(squared_length + surcharge, point.len())
+                    discounted(squared_length + extra_distance, point.len())
                 });
             }
         }
         let center = Rotated::new(&frame.center, 1.0, fine);
-        Ok(Self { vectors, dimensions, center, sieves })
+        Ok(Self { vectors, dimensions, center, prefilters })
     }
 
     /// The ranges of rows in which it is scanned.
     pub(crate) fn windows(&self) -> impl Iterator<Item = Range<u32>> {
         let rows = self.vectors.len() as u32;
-        let step = (WINDOW_BYTES / self.dimensions).clamp(64, 1024) as u32;
+        let step = (MAX_WINDOW_BYTES / self.dimensions).clamp(64, 1024) as u32;
         (0..rows).step_by(step as usize).map(move |start| start..rows.min(start + step))
     }
 }
@@ -91,13 +91,13 @@ struct Rotated {
 }
 
 impl Rotated {
-    fn new(vector: &[f32], scale: f64, shape: Shape) -> Self {
+    fn new(vector: &[f32], scale: f64, shape: CodeLayout) -> Self {
         let mut values = vec![0.0; shape.dimensions()];
-        floats::center_into(vector, scale, &vec![0.0; vector.len()], COORDINATE_LIMIT, &mut values);
+        floats::center_into(vector, scale, &vec![0.0; vector.len()], MAX_COORDINATE, &mut values);
         rotate(&mut values);
         let length = floats::dot(&values, &values).sqrt();
         let error =
-            if length < COORDINATE_LIMIT / 4.0 { ROTATION_ERROR * length } else { f32::INFINITY };
+            if length < MAX_COORDINATE / 4.0 { ROTATION_ERROR * length } else { f32::INFINITY };
         Self { values, error }
     }
 }
@@ -116,8 +116,8 @@ pub struct TailScan<'a> {
     prepared: Option<Part>,
     point: Vec<f32>,
     query: RoundedQuery,
-    /// For how many more windows the coarse sieve is left out.
-    resting: u32,
+    /// For how many more windows the coarse prefilter is left out.
+    windows_to_skip: u32,
     rows: Vec<u32>,
     batch: Batch<'a>,
     scores: Vec<f32>,
@@ -127,13 +127,13 @@ pub struct TailScan<'a> {
 impl<'a> TailScan<'a> {
     pub fn new() -> Self {
         let (point, query, rows, scores, places) = Default::default();
-        let batch = Batch::new(Shape::new(Width::Eight, 1));
+        let batch = Batch::new(CodeLayout::new(Width::Eight, 1));
         Self {
             rotated: None,
             prepared: None,
             point,
             query,
-            resting: 0,
+            windows_to_skip: 0,
             rows,
             batch,
             scores,
@@ -146,7 +146,7 @@ impl<'a> TailScan<'a> {
         &mut self,
         (part, chunk, candidates): (Part, &'a TailVectors, &dyn Candidates),
         window: Range<u32>,
-        best: &mut Best,
+        best: &mut TopK,
     ) -> Result<(), Damaged> {
         if chunk.dimensions != best.query.0.len() {
             return Err(Damaged::new("log entry differs from the schema in its dimensions"));
@@ -158,15 +158,15 @@ impl<'a> TailScan<'a> {
         for row in self.rows.drain(..best.lacking().min(self.rows.len())) {
             best.offer(part, row, &chunk.vectors[row as usize].0)?;
         }
-        let [coarse, fine] = &chunk.sieves;
+        let [coarse, fine] = &chunk.prefilters;
         let before = self.rows.len();
-        if before >= SIEVE_ROWS[0] && self.resting == 0 {
-            self.sift(part, chunk, coarse, best);
-            self.resting = if 2 * self.rows.len() > before { REST_WINDOWS } else { 0 };
+        if before >= MIN_PREFILTER_ROWS[0] && self.windows_to_skip == 0 {
+            self.prefilter(part, chunk, coarse, best);
+            self.windows_to_skip = if 2 * self.rows.len() > before { SKIPPED_WINDOWS } else { 0 };
         } else {
-            self.resting = self.resting.saturating_sub(1);
+            self.windows_to_skip = self.windows_to_skip.saturating_sub(1);
         }
-        if self.rows.len() < SIEVE_ROWS[1] {
+        if self.rows.len() < MIN_PREFILTER_ROWS[1] {
             self.rows.iter().for_each(|&row| prefetch(chunk.vectors[row as usize].0.as_bytes()));
             return self
                 .rows
@@ -174,7 +174,7 @@ impl<'a> TailScan<'a> {
                 .try_for_each(|&row| best.offer(part, row, &chunk.vectors[row as usize].0));
         }
 
-        let mut limit = self.sift(part, chunk, fine, best);
+        let mut limit = self.prefilter(part, chunk, fine, best);
         for (&row, &place) in self.rows.iter().zip(&self.places) {
             if self.scores[place as usize] <= limit {
                 best.offer(part, row, &chunk.vectors[row as usize].0)?;
@@ -188,7 +188,7 @@ impl<'a> TailScan<'a> {
     }
 
     /// Drops the rows that `codes` rule out, and returns the limit that the others' scores met.
-    fn sift(&mut self, part: Part, chunk: &TailVectors, codes: &'a Codes, best: &Best) -> f32 {
+    fn prefilter(&mut self, part: Part, chunk: &TailVectors, codes: &'a Codes, best: &TopK) -> f32 {
         let shape = codes.rows().shape;
         self.batch.reset(shape);
         self.batch.push(codes.rows(), &self.rows);
@@ -215,7 +215,7 @@ impl<'a> TailScan<'a> {
     }
 
     /// A margin, and a limit that no row in the answer scores above under that or a wider margin.
-    fn bound(&self, codes: &Codes, best: &Best) -> (f32, f32) {
+    fn bound(&self, codes: &Codes, best: &TopK) -> (f32, f32) {
         let radius = best.radius() + ERROR_SLACK * self.query.error + 4.0 * NEGLIGIBLE_LENGTH;
         if radius > MAX_RADIUS {
             return (0.0, f32::INFINITY);

@@ -5,13 +5,13 @@ use std::cell::OnceCell;
 
 use freshet_format::{Block, Damaged, ReadError, Reader, Record, Round, Tier};
 
-use crate::best::Best;
 use crate::candidates::{Candidates, list_range};
 use crate::codes::RoundedQuery;
 use crate::index::Index;
-use crate::kernels::{Batch, CodeRows, Shape};
+use crate::kernels::{Batch, CodeLayout, CodeRows};
+use crate::paged_array::PagedArray;
 use crate::rotation::rotate;
-use crate::strip::Strip;
+use crate::top_k::TopK;
 
 /// A search would ask the bucket for most of so few codes anyway, once it had ranked the centroids.
 const MAX_UNSEEN_CODE_BYTES: u64 = 32 << 20;
@@ -41,7 +41,7 @@ impl<'a> Target<'a> {
         segment: u32,
         index: &'a Index,
         candidates: &'a dyn Candidates,
-        best: &Best,
+        best: &TopK,
         reader: &'a Reader,
     ) -> Self {
         let mut point = vec![0.0; index.directory.code_shape().dimensions()];
@@ -53,14 +53,14 @@ impl<'a> Target<'a> {
 
     /// Appends the distance of the centroid of each of `clusters`, which never descend.
     pub fn measure(&self, clusters: &[u32], distances: &mut Vec<f32>) -> Result<(), ReadError> {
-        let (strip, shape) = (&self.index.centroids, self.index.directory.centroid_shape());
+        let (array, shape) = (&self.index.centroids, self.index.directory.centroid_shape());
         let mut round = Round::default();
-        for run in strip.runs(clusters) {
+        for run in array.runs(clusters) {
             let start = distances.len();
             distances.resize(start + run.len(), self.query.squared_length);
-            if let Some(block) = round.attempt(self.index.block(strip, run[0], self.reader))? {
+            if let Some(block) = round.attempt(self.index.block(array, run[0], self.reader))? {
                 let mut batch = Batch::new(shape);
-                batch.push(view(strip, shape, run[0], &block), run);
+                batch.push(view(array, shape, run[0], &block), run);
                 batch.score(self.query.weights(0.0), &mut distances[start..]);
             }
         }
@@ -117,18 +117,18 @@ impl<'a> Target<'a> {
 
     /// Sets `batch` to the codes of ascending `rows`.
     pub fn gather<'t>(&'t self, rows: &[u32], batch: &mut Batch<'t>) -> Result<(), ReadError> {
-        let (strip, shape) = (&self.index.codes, self.index.directory.code_shape());
+        let (array, shape) = (&self.index.codes, self.index.directory.code_shape());
         let mut round = Round::default();
         batch.reset(shape);
-        for run in strip.runs(rows) {
-            let cell = &self.blocks[strip.block_number(run[0])];
+        for run in array.runs(rows) {
+            let cell = &self.blocks[array.block_number(run[0])];
             let block = match cell.get() {
                 Some(block) => block,
                 None => self.look_up(run[0]).map(|block| cell.get_or_init(|| block))?,
             };
             round.attempt(match block {
                 CodeBlock::Whole(block) => {
-                    batch.push_with_gaps(view(strip, shape, run[0], block), strip.gaps(), run);
+                    batch.push_with_gaps(view(array, shape, run[0], block), array.gaps(), run);
                     Ok(())
                 }
                 CodeBlock::InPieces(pieces) => self.gather_pieces(pieces, run, batch),
@@ -186,7 +186,7 @@ impl<'a> Target<'a> {
     }
 }
 
-/// Views the block of `strip` that holds `row`.
-fn view<'a>(strip: &Strip, shape: Shape, row: u32, block: &'a Block) -> CodeRows<'a> {
-    CodeRows { shape, first_row: strip.rows_around(row).start, bytes: block }
+/// Views the block of `array` that holds `row`.
+fn view<'a>(array: &PagedArray, shape: CodeLayout, row: u32, block: &'a Block) -> CodeRows<'a> {
+    CodeRows { shape, first_row: array.rows_around(row).start, bytes: block }
 }

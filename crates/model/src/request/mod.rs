@@ -5,11 +5,11 @@
 //! serial commit path, so it mostly hands out `Arc`s that were filled earlier.
 
 mod declaration;
-mod draft;
 mod expression;
 pub mod limits;
 mod literal;
 mod query;
+mod schema_change;
 mod table;
 mod vector;
 mod write;

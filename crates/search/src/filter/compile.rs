@@ -1,7 +1,7 @@
 //! Chooses, for each test of a predicate, the cheapest way that one segment can answer it.
 //!
 //! When a block is missing, compiling goes on: it notes every block that the test may need and
-//! stands a guess in for it, so that one round fetches all and the search can foresee its own.
+//! stands a guess in for it, so that one round fetches all and the search can predict its own.
 
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ use super::plan::{Plan, Rule};
 use crate::bitmap;
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Finder;
-use crate::index::column::{Column, Frequent, Shape, Step, StoredBitmap};
+use crate::index::column::{Bitmaps, Column, Frequent, Step, StoredBitmap};
 use crate::key::Cut;
 use crate::predicate::{Predicate, Test, complement};
 use crate::segment::{Access, Segment};
@@ -21,7 +21,7 @@ const BITMAP_AS_POSTINGS_ONE_IN: u32 = 256;
 /// Up to one row in this many is kept as a sorted list: sorting costs less than a bitmap would.
 const LISTED_ONE_IN: u32 = 512;
 /// Each part of a combination may hold a bitmap, so longer ones are evaluated as they are compiled.
-const MOST_PARTS: usize = 8;
+const MAX_PARTS: usize = 8;
 
 /// Compiles predicates whose fields are all either indexed or null in the segment.
 pub(super) struct Compiler<'a> {
@@ -52,7 +52,7 @@ impl<'a> Compiler<'a> {
     fn join(&mut self, parts: &[Predicate], join: fn(Vec<Plan>) -> Plan) -> Result<Plan, Damaged> {
         let mut plans = Vec::new();
         for part in parts {
-            if plans.len() == MOST_PARTS {
+            if plans.len() == MAX_PARTS {
                 let joined = join(plans);
                 plans = vec![if self.guessed {
                     guess(joined.share)
@@ -71,10 +71,10 @@ impl<'a> Compiler<'a> {
         }
         match &column.shape {
             // Nulls have no postings, but their complement does.
-            Shape::Scalar { .. } => {
+            Bitmaps::Scalar { .. } => {
                 Ok(self.values(column, &complement(test.intervals.iter().cloned()))?.not())
             }
-            Shape::Array { present, .. } => {
+            Bitmaps::Array { present, .. } => {
                 let null = self.combine(column, &[present], &[], column.present)?.not();
                 Ok(Plan::any(vec![null, self.values(column, &test.intervals)?]))
             }
@@ -101,9 +101,9 @@ impl<'a> Compiler<'a> {
             }
         }
         match &column.shape {
-            _ if !complete => self.foresee(column, intervals),
-            Shape::Scalar { steps } => self.scalars(column, steps, &spans),
-            Shape::Array { frequent, .. } => self.elements(column, frequent, &spans),
+            _ if !complete => self.read_ahead(column, intervals),
+            Bitmaps::Scalar { steps } => self.scalars(column, steps, &spans),
+            Bitmaps::Array { frequent, .. } => self.elements(column, frequent, &spans),
         }
     }
 
@@ -203,7 +203,7 @@ impl<'a> Compiler<'a> {
         let Some(runs) = self.fetched(column.load_postings(postings, self.blocks))? else {
             return Ok(guess(share));
         };
-        let array = matches!(column.shape, Shape::Array { .. });
+        let array = matches!(column.shape, Bitmaps::Array { .. });
         let is_short = bitmaps.is_empty() && listed <= rows / LISTED_ONE_IN;
         Ok(Plan::deferred(share, move || {
             // Only a forged block has a row beyond the last, and evaluating cannot fail.
@@ -224,33 +224,33 @@ impl<'a> Compiler<'a> {
     }
 
     /// Notes what a test may need once its dictionary pages have come, and guesses its share.
-    fn foresee(&self, column: &Column, intervals: &[Range<Cut>]) -> Result<Plan, Damaged> {
+    fn read_ahead(&self, column: &Column, intervals: &[Range<Cut>]) -> Result<Plan, Damaged> {
         let (mut likely, mut reach) = (0, Vec::new());
         for interval in intervals {
             let start = column.dictionary.bracket(&interval.start)?;
             let end = column.dictionary.bracket(&interval.end)?;
             let one_key = matches!((&interval.start, &interval.end), (Cut::At(low, _), Cut::At(high, _)) if low == high);
             // A range whose ends lie in one page or two may hold much of a page.
-            let share_of_page = if one_key { start.codes().len().max(1) } else { 2 };
+            let share_of_page = if one_key { start.ordinals().len().max(1) } else { 2 };
             likely += (start.end.posting..end.start.posting).len()
                 + start.postings().len() / share_of_page;
             match &column.shape {
-                Shape::Scalar { steps } => {
+                Bitmaps::Scalar { steps } => {
                     reach.extend(
                         [start, end].map(|it| widen_to_steps(column, steps, it.postings())),
                     );
                 }
-                Shape::Array { .. } => reach.push(start.start.posting..end.end.posting),
+                Bitmaps::Array { .. } => reach.push(start.start.posting..end.end.posting),
             }
         }
         crate::coalesce(&mut reach);
         for span in reach {
             let bitmaps: Vec<&StoredBitmap> = match &column.shape {
-                Shape::Scalar { steps } => {
+                Bitmaps::Scalar { steps } => {
                     let inside = |step: &&Step| (span.start..=span.end).contains(&step.posting);
                     steps.iter().filter(inside).map(|step| &step.rows).collect()
                 }
-                Shape::Array { frequent, .. } => {
+                Bitmaps::Array { frequent, .. } => {
                     within(frequent, &span).map(|it| &it.rows).collect()
                 }
             };

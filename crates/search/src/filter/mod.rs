@@ -7,4 +7,4 @@ mod compile;
 mod plan;
 mod selection;
 
-pub(crate) use selection::{Matches, Selection};
+pub(crate) use selection::{Matches, SegmentFilter};

@@ -20,7 +20,7 @@ use freshet_vector::Candidates;
 const WORDS_PER_LONE_FILL: usize = 256;
 
 /// One segment's part of a filter, which may take several rounds to get ready.
-pub(crate) enum Selection {
+pub(crate) enum SegmentFilter {
     /// Blocks are missing. The share of rows that match is a guess.
     Waiting {
         share: f64,
@@ -41,7 +41,7 @@ pub(crate) struct Fills {
     whole: OnceCell<Vec<u64>>,
 }
 
-impl Selection {
+impl SegmentFilter {
     pub const NEW: Self = Self::Waiting { share: 1.0 };
 
     /// Gets ready, as far as the blocks in memory allow.

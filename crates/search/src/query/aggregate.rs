@@ -8,7 +8,7 @@ use freshet_model::{Aggregate, Answer, Field, Number, ScalarType};
 use super::ordered::POSTINGS_PER_ROW_READ;
 use super::scope::{Scope, SegmentScope, key_in_row, type_of_field};
 use crate::key::{Key, float_of, signed_of};
-use crate::scan::{RowScan, Walk};
+use crate::scan::{ColumnScan, RowScan};
 use crate::segment::Access;
 use crate::{Round, bitmap};
 use freshet_vector::Candidates;
@@ -30,7 +30,7 @@ enum Progress {
     Unplanned,
     Rows(RowScan),
     /// A walk of the whole column, and the rows that count.
-    Column(Walk, Vec<u64>),
+    Column(ColumnScan, Vec<u64>),
     Done,
 }
 
@@ -177,8 +177,11 @@ impl Progress {
                 let read_cost = u64::from(matches.estimate()) * POSTINGS_PER_ROW_READ;
                 *self = match access {
                     Access::Column(column) if u64::from(column.present) < read_cost => {
-                        let walk =
-                            Walk::new(column.dictionary.whole(), false, column.present.into());
+                        let walk = ColumnScan::new(
+                            column.dictionary.whole(),
+                            false,
+                            column.present.into(),
+                        );
                         Self::Column(walk, matches.to_bitmap())
                     }
                     _ => Self::Rows(RowScan::new(matches.to_list())),

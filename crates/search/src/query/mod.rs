@@ -20,7 +20,7 @@ use freshet_model::{
 use self::aggregate::Aggregates;
 use self::nearest::ByDistance;
 use self::ordered::ByField;
-use self::rows::{Page, Reading};
+use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
 use crate::Snapshot;
 use crate::predicate::{Prepared, Test};
@@ -42,8 +42,8 @@ pub struct Search {
 }
 
 enum Work {
-    Nearest(Box<ByDistance>, Page),
-    Ordered(ByField, Page),
+    Nearest(Box<ByDistance>, ResultPage),
+    Ordered(ByField, ResultPage),
     /// The ranking is done, and only the documents are left to read.
     Reading(Box<Reading>),
     Aggregates(Aggregates),
@@ -66,7 +66,7 @@ impl Search {
                 Work::Aggregates(Aggregates::new(aggregates, segments))
             }
             Output::Rows { ranking, offset, limit, projection } => {
-                let page = Page { offset, limit, projection };
+                let page = ResultPage { offset, limit, projection };
                 match ranking {
                     _ if limit == 0 => Work::Nothing,
                     Ranking::Nearest { attribute, vector, exact } => {
@@ -93,7 +93,7 @@ impl Search {
             unindexed.map(|segment| u64::from(segment.rows()) * DECODED_ROW_NANOS).sum()
         };
         let returning =
-            |page: &Page| snapshot.size().rows.min(page.end() as u64) * RETURNED_ROW_NANOS;
+            |page: &ResultPage| snapshot.size().rows.min(page.end() as u64) * RETURNED_ROW_NANOS;
         let filtering = filter.as_ref().map_or(0, |filter| {
             let parts = (segments.len() + snapshot.tail().chunks().len()) as u64;
             let scans = filter.attributes.iter().map(|id| decoding(Field::Attribute(*id)));

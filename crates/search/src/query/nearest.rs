@@ -84,7 +84,7 @@ impl ByDistance {
             // From disk a round costs less than the reads that it would take to spare one.
             if has_codes_in_bucket(&scope.snapshot, self.attribute, reader) {
                 self.waited_for_filter = true;
-                self.foresee(scope, reader);
+                self.read_ahead(scope, reader);
             }
         })?;
 
@@ -107,7 +107,7 @@ impl ByDistance {
 
     /// While filter data is missing, lets a throwaway search over made-up candidates note the
     /// codes that the real one is likely to read, so that they come in the same round.
-    fn foresee(&self, scope: &Scope, reader: &Reader) -> Option<()> {
+    fn read_ahead(&self, scope: &Scope, reader: &Reader) -> Option<()> {
         let live = scope.snapshot.live_segments();
         let estimates = scope.selections.iter().zip(live).map(|(it, live)| it.estimate(live));
         let estimates: Vec<u32> = estimates.collect::<Option<_>>()?;

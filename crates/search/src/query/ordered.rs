@@ -13,11 +13,11 @@ use freshet_model::{Field, Id};
 use super::rows::{Place, Ranked, rank};
 use super::scope::{Scope, SegmentScope, key_in_row};
 use crate::dictionary::Finder;
-use crate::filter::Selection;
+use crate::filter::SegmentFilter;
 use crate::index::column::Column;
 use crate::key::{Cut, Key, OwnedKey};
 use crate::predicate::Predicate;
-use crate::scan::{RowScan, Walk};
+use crate::scan::{ColumnScan, RowScan};
 use crate::segment::Access;
 use crate::{Round, bitmap};
 use freshet_vector::{Candidates, Part};
@@ -51,12 +51,12 @@ impl Order {
 
 pub(super) struct ByField {
     order: Order,
-    segments: Vec<Leaders>,
+    segments: Vec<FirstRows>,
 }
 
 /// The search for one segment's first rows.
 #[derive(Default)]
-struct Leaders {
+struct FirstRows {
     /// What is left to do, last first; `None` until it is planned.
     passes: Option<Vec<Pass>>,
     /// Keys, with their ids where the order of finding does not settle ties, and rows.
@@ -67,14 +67,14 @@ enum Pass {
     /// Reads every match.
     Rows(RowScan),
     /// Walks the field's column.
-    Values(Walk),
+    Values(ColumnScan),
     /// Walks the column of ids for the rows in which the field is null, marked here.
-    Nulls(Walk, Option<Vec<u64>>),
+    Nulls(ColumnScan, Option<Vec<u64>>),
 }
 
 impl ByField {
     pub fn new(field: Field, descending: bool, count: usize, segments: usize) -> Self {
-        let segments = (0..segments).map(|_| Leaders::default()).collect();
+        let segments = (0..segments).map(|_| FirstRows::default()).collect();
         Self { order: Order { field, descending, count }, segments }
     }
 
@@ -104,8 +104,8 @@ impl ByField {
     ) -> Result<Vec<(Option<Key<'a>>, Place)>, ReadError> {
         let order = self.order;
         let mut round = Round::default();
-        for (index, leaders) in self.segments.iter_mut().enumerate() {
-            round.attempt(leaders.run(order, &mut scope.segment(index, reader)))?;
+        for (index, first_rows) in self.segments.iter_mut().enumerate() {
+            round.attempt(first_rows.run(order, &mut scope.segment(index, reader)))?;
         }
         round.finish()?;
 
@@ -128,8 +128,8 @@ impl ByField {
         order.keep_first(&mut in_tail);
 
         let mut all: Vec<_> = in_tail.into_iter().map(|(key, _, place)| (key, place)).collect();
-        for (leaders, segment) in self.segments.iter().zip(0..) {
-            all.extend(leaders.found.iter().map(|(key, _, row)| {
+        for (first_rows, segment) in self.segments.iter().zip(0..) {
+            all.extend(first_rows.found.iter().map(|(key, _, row)| {
                 (key.as_ref().map(OwnedKey::as_key), Place::in_segment(segment, *row))
             }));
         }
@@ -138,7 +138,7 @@ impl ByField {
     }
 }
 
-impl Leaders {
+impl FirstRows {
     fn run(&mut self, order: Order, scope: &mut SegmentScope<'_>) -> Result<(), ReadError> {
         let mut passes = match self.passes.take() {
             Some(passes) => passes,
@@ -168,7 +168,7 @@ impl Leaders {
             (Pass::Values(_), _) => return Ok(()),
             (Pass::Nulls(walk, Some(nulls)), _) => (walk, segment.ids(), Some(&*nulls)),
             (Pass::Nulls(walk, unset), _) => {
-                let nulls = Selection::nulls(order.field, segment, scope.reader)?;
+                let nulls = SegmentFilter::nulls(order.field, segment, scope.reader)?;
                 (walk, segment.ids(), Some(&*unset.insert(nulls)))
             }
         };
@@ -237,10 +237,10 @@ fn plan(order: Order, scope: &mut SegmentScope<'_>) -> Result<Vec<Pass>, ReadErr
     if estimate == 0 || (!implied && estimate * POSTINGS_PER_ROW_READ < expected) {
         return Ok(vec![Pass::Rows(RowScan::new(matches.to_list()))]);
     }
-    let values = span.map(|span| Pass::Values(Walk::new(span, order.descending, expected)));
+    let values = span.map(|span| Pass::Values(ColumnScan::new(span, order.descending, expected)));
     let nulls = (null_rows > 0).then(|| {
         let expected = expected.saturating_mul(u64::from(rows / null_rows));
-        Pass::Nulls(Walk::new(live.segment.ids().dictionary.whole(), false, expected), None)
+        Pass::Nulls(ColumnScan::new(live.segment.ids().dictionary.whole(), false, expected), None)
     });
     let passes = if order.descending { [nulls, values] } else { [values, nulls] };
     Ok(passes.into_iter().flatten().collect())

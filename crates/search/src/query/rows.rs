@@ -102,7 +102,7 @@ impl Documents {
         let Scope { snapshot, window, .. } = scope;
         let mut round = Round::default();
         for (place, index) in std::mem::take(&mut self.pending) {
-            if !round.is_complete() && reader.missing_cost() >= Window::BYTES {
+            if !round.is_complete() && reader.missing_cost() >= Window::MAX_BYTES {
                 self.pending.push((place, index));
             } else if let Some(document) =
                 round.attempt(place.document(snapshot, projection, reader))?
@@ -152,13 +152,13 @@ pub(super) fn rank<T: PartialEq>(
 
 /// The part of a ranking that a query returns.
 #[derive(Default)]
-pub(super) struct Page {
+pub(super) struct ResultPage {
     pub offset: usize,
     pub limit: usize,
     pub projection: Projection,
 }
 
-impl Page {
+impl ResultPage {
     pub fn end(&self) -> usize {
         self.offset.saturating_add(self.limit)
     }
@@ -171,30 +171,30 @@ pub(super) struct Reading {
     wanted: Range<usize>,
     projection: Projection,
     /// The ties that the page's ends cut through, whose ids decide which rows are on it.
-    contested: Option<Documents>,
+    cut_ties: Option<Documents>,
     page: Option<Documents>,
 }
 
 impl Reading {
     /// `ranked` holds every row that ties with the page's last.
-    pub fn new(ranked: Vec<Ranked>, page: Page) -> Self {
+    pub fn new(ranked: Vec<Ranked>, page: ResultPage) -> Self {
         let wanted = page.offset.min(ranked.len())..page.end().min(ranked.len());
         let cut = [wanted.start, wanted.end]
             .map(|index| ranked.get(index).map(|it| it.rank).filter(|rank| *rank < index));
         let tied = (0..ranked.len()).filter(|index| cut.contains(&Some(ranked[*index].rank)));
-        let contested = Some(Documents::new(&ranked, tied));
-        Self { ranked, wanted, projection: page.projection, contested, page: None }
+        let cut_ties = Some(Documents::new(&ranked, tied));
+        Self { ranked, wanted, projection: page.projection, cut_ties, page: None }
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Row>, ReadError> {
-        let Self { ranked, wanted, projection, contested, page } = self;
-        if let Some(ties) = contested {
+        let Self { ranked, wanted, projection, cut_ties, page } = self;
+        if let Some(ties) = cut_ties {
             let by_id = ties.run(ranked, &Projection::default(), scope, reader)?;
             let settled: Vec<_> = by_id.iter().map(|(index, _)| ranked[*index]).collect();
             for tie in settled.chunk_by(|left, right| left.rank == right.rank) {
                 ranked[tie[0].rank..][..tie.len()].copy_from_slice(tie);
             }
-            *contested = None;
+            *cut_ties = None;
         }
         let page = page.get_or_insert_with(|| Documents::new(ranked, wanted.clone()));
         let documents = page.run(ranked, projection, scope, reader)?.into_iter();

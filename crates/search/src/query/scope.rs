@@ -4,7 +4,7 @@ use freshet_format::{Damaged, ReadError, Reader};
 use freshet_model::{Field, Filter, ScalarType, Schema};
 
 use crate::Snapshot;
-use crate::filter::{Matches, Selection};
+use crate::filter::{Matches, SegmentFilter};
 use crate::key::Key;
 use crate::predicate::Prepared;
 use crate::row::StoredRow;
@@ -16,7 +16,7 @@ pub(super) struct Scope {
     pub snapshot: Snapshot,
     pub filter: Option<Prepared>,
     /// One for each segment.
-    pub selections: Vec<Selection>,
+    pub selections: Vec<SegmentFilter>,
     pub window: Window,
 }
 
@@ -25,7 +25,7 @@ pub(super) struct SegmentScope<'a> {
     pub schema: &'a Schema,
     pub live: &'a LiveSegment,
     pub filter: Option<&'a Prepared>,
-    pub selection: &'a mut Selection,
+    pub selection: &'a mut SegmentFilter,
     pub window: &'a mut Window,
     pub reader: &'a Reader,
 }
@@ -35,7 +35,7 @@ impl Scope {
         let segments = snapshot.live_segments().len();
         Self {
             filter: filter.map(|filter| Prepared::new(snapshot.schema(), filter)),
-            selections: (0..segments).map(|_| Selection::NEW).collect(),
+            selections: (0..segments).map(|_| SegmentFilter::NEW).collect(),
             window: Window::shared_by(segments),
             snapshot,
         }

@@ -90,7 +90,7 @@ pub(super) fn build(
         contents: object,
         bytes: writer.offset(),
         rows,
-        tombstones: directory.tombstones.end().code,
+        tombstones: directory.tombstones.end().ordinal,
         index_offset,
         directory: directory_block,
         front: front::choose(&directory, always, wishes, directory_block),

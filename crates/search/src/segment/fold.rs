@@ -5,10 +5,10 @@ use freshet_model::{Changes, Schema};
 
 use super::Built;
 use super::build::{Version, build};
-use crate::fit;
 use crate::index::{Origin, Source};
 use crate::key::Key;
 use crate::row::{self, StoredRow};
+use crate::validate;
 
 /// Folds consecutive entries' changes, oldest first, into a segment; `None` if nothing is left.
 /// Deterministic, given `object`. Tombstones may be dropped only if there is no older segment.
@@ -20,7 +20,7 @@ pub fn fold(
 ) -> Result<Option<Built>, Damaged> {
     let (mut bytes, mut ends) = (Vec::new(), vec![0]);
     for entry in &changes {
-        fit::check_changes(schema, entry)?;
+        validate::check_changes(schema, entry)?;
         for document in &entry.upserts {
             row::encode(document, &mut bytes);
             ends.push(bytes.len());

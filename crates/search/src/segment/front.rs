@@ -40,7 +40,7 @@ pub(super) fn choose(
     mut wishes: Vec<Wish>,
     directory_block: BlockRef,
 ) -> Front {
-    let entries = u64::from(directory.rows) + u64::from(directory.tombstones.end().code);
+    let entries = u64::from(directory.rows) + u64::from(directory.tombstones.end().ordinal);
     let budget = MIN_BUDGET_BYTES.max(entries * BYTES_PER_ROW);
 
     let ids =

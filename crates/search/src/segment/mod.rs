@@ -30,7 +30,7 @@ pub use self::opening::{Purpose, ranges_to_open};
 pub use self::split::{Share, Split, share_count};
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Dictionary;
-use crate::index::column::{Column, Shape};
+use crate::index::column::{Bitmaps, Column};
 use crate::index::{self, Indexes, Kind};
 
 /// What the head records of a segment.
@@ -104,13 +104,13 @@ impl Directory {
     fn check(&self, info: &SegmentInfo) -> Result<(), Damaged> {
         self.tombstones.check()?;
         self.ids.check(self.rows)?;
-        let sound = self.rows == info.rows
-            && self.tombstones.end().code == info.tombstones
-            && self.ids.dictionary.end().code == self.rows
+        let is_valid = self.rows == info.rows
+            && self.tombstones.end().ordinal == info.tombstones
+            && self.ids.dictionary.end().ordinal == self.rows
             && self.ids.present == self.rows
-            && matches!(self.ids.shape, Shape::Scalar { .. })
+            && matches!(self.ids.shape, Bitmaps::Scalar { .. })
             && self.attributes.is_sorted_by(|left, right| left < right);
-        ensure(sound, "directory does not describe this segment")
+        ensure(is_valid, "directory does not describe this segment")
     }
 }
 

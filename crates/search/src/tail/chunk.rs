@@ -8,7 +8,7 @@ use freshet_model::{Changes, Document, Id, Schema};
 use crate::blocks::ensure;
 use crate::index::{Indexes, Kind, TailIndexes};
 use crate::predicate::Prepared;
-use crate::{bitmap, fit};
+use crate::{bitmap, validate};
 
 /// One entry's changes, prepared for scanning. Built once, while the entry's PUT is in flight.
 #[derive(Clone)]
@@ -27,7 +27,7 @@ struct Contents {
 impl Chunk {
     /// Encodes `changes`, or finds that they do not fit `schema`.
     pub fn new(schema: &Schema, changes: Changes) -> Result<Self, Damaged> {
-        fit::check_changes(schema, &changes)?;
+        validate::check_changes(schema, &changes)?;
         let Changes { upserts: mut documents, mut deletes } = changes;
         documents.sort_unstable_by(|left, right| left.id.cmp(&right.id));
         deletes.sort_unstable();

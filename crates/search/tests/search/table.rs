@@ -17,7 +17,7 @@ use freshet_search::{
 };
 
 /// More than any test needs: a computation that goes on longer makes no progress.
-const MOST_ROUNDS: usize = 200;
+const MAX_ROUNDS: usize = 200;
 
 pub type Memory = HashMap<BlockKey, Block>;
 
@@ -78,7 +78,7 @@ impl Objects {
             }
             let (records, missing) = (reader.take_missing_records(), reader.take_missing());
             assert!(records.len() + missing.len() > 0, "stopped without saying what is missing");
-            assert!(fetches.rounds < MOST_ROUNDS, "no progress");
+            assert!(fetches.rounds < MAX_ROUNDS, "no progress");
             let mut bytes = 0;
             for (object, RecordRef { block, record }) in records {
                 let found = self.blocks.get(&block.key(object));

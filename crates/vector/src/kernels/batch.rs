@@ -6,7 +6,7 @@
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 
-use super::layout::{CodeRows, Factors, Shape, Weights, prefetch, split_row};
+use super::layout::{CodeLayout, CodeRows, Factors, Weights, prefetch, split_row};
 use super::simd::{Simd, vectorised};
 
 /// The kernels take this many rows at a time.
@@ -33,19 +33,19 @@ impl Gaps {
 }
 
 pub struct Batch<'a> {
-    pub(super) shape: Shape,
+    pub(super) shape: CodeLayout,
     /// Each points to a whole row of `shape` that lives for `'a`.
     pub(super) starts: Vec<*const u8>,
     rows: PhantomData<&'a [u8]>,
 }
 
 impl<'a> Batch<'a> {
-    pub fn new(shape: Shape) -> Self {
+    pub fn new(shape: CodeLayout) -> Self {
         Self { shape, starts: Vec::new(), rows: PhantomData }
     }
 
     /// Empties it, to take rows of `shape`.
-    pub fn reset(&mut self, shape: Shape) {
+    pub fn reset(&mut self, shape: CodeLayout) {
         self.shape = shape;
         self.starts.clear();
     }

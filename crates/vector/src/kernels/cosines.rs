@@ -21,7 +21,7 @@ pub struct Shells<'a> {
 /// The chance of reaching a cosine: a half at the mean, and halved `linear * x + quadratic * x^2`
 /// more times at `x` above it.
 #[derive(Clone, Copy)]
-pub struct Tail {
+pub struct Distribution {
     pub mean: f32,
     pub linear: f32,
     pub quadratic: f32,
@@ -74,7 +74,7 @@ vectorised! {
 
     /// How many of them are expected to be reached. One that is far below the mean counts many
     /// times over, since its cluster probably has many rows that near.
-    pub fn count_expected(cosines: &[f32], tail: Tail) -> f32 {
+    pub fn count_expected(cosines: &[f32], tail: Distribution) -> f32 {
         sum(cosines, cosines, |cosine, _| {
             let excess = cosine - tail.mean;
             let halvings = excess * (tail.linear + tail.quadratic * excess.max(0.0));

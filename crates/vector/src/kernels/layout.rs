@@ -47,12 +47,12 @@ pub struct Factors {
 /// The layout of a coded row: its code, then its [`Factors`]. Keeping them together makes a row
 /// that a filter picks out cost the fewest cache lines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shape {
+pub struct CodeLayout {
     pub width: Width,
     lanes: usize,
 }
 
-impl Shape {
+impl CodeLayout {
     /// The smallest that holds `dimensions`.
     pub fn new(width: Width, dimensions: usize) -> Self {
         Self { width, lanes: dimensions.div_ceil(LANE_BYTES * width.fields()) }
@@ -75,7 +75,7 @@ impl Shape {
 /// Consecutive coded rows.
 #[derive(Clone, Copy)]
 pub struct CodeRows<'a> {
-    pub shape: Shape,
+    pub shape: CodeLayout,
     /// The number of the first row.
     pub first_row: u32,
     pub bytes: &'a [u8],

@@ -20,7 +20,7 @@ mod simd;
 mod tests;
 
 pub use batch::{Batch, Gaps};
-pub use layout::{CodeRows, Factors, MAX_DIMENSIONS, Shape, Weights, Width, prefetch};
+pub use layout::{CodeLayout, CodeRows, Factors, MAX_DIMENSIONS, Weights, Width, prefetch};
 pub use panel::Panel;
 pub use select::{list_bits, select};
 #[cfg(test)]

@@ -19,7 +19,7 @@ fn scalar_dot(width: Width, weights: &[i8], code: &[u8]) -> i32 {
 }
 
 /// Random rows, or the ones whose sums are likeliest to overflow, and weights to match.
-fn sample(shape: Shape, extreme: bool, random: &mut Xoshiro256PlusPlus) -> (Vec<u8>, Vec<i8>) {
+fn sample(shape: CodeLayout, extreme: bool, random: &mut Xoshiro256PlusPlus) -> (Vec<u8>, Vec<i8>) {
     let mut bytes = Vec::new();
     for _ in 0..ROWS {
         bytes.extend((0..shape.code_bytes()).map(|_| if extreme { 255 } else { random.random() }));
@@ -45,7 +45,7 @@ fn every_instruction_set_scores_as_scalar_code_does() {
     for width in [Width::One, Width::Two, Width::Four, Width::Eight] {
         for dimensions in [1, 48, 128, 384, 512, 768, 1536, 16_384] {
             for extreme in [false, true] {
-                let shape = Shape::new(width, dimensions);
+                let shape = CodeLayout::new(width, dimensions);
                 let (bytes, values) = sample(shape, extreme, &mut random);
                 let (codes, weights) =
                     (CodeRows { shape, first_row: 7, bytes: &bytes }, weights(&values, 0.1));
@@ -70,7 +70,7 @@ fn every_instruction_set_scores_as_scalar_code_does() {
 #[test]
 #[should_panic = "row outside its codes"]
 fn a_batch_refuses_a_row_that_its_codes_lack() {
-    let shape = Shape::new(Width::Eight, 16);
+    let shape = CodeLayout::new(Width::Eight, 16);
     Batch::new(shape).push(CodeRows { shape, first_row: 7, bytes: &[0; 48] }, &[7, 8, 9]);
 }
 
@@ -78,7 +78,7 @@ fn a_batch_refuses_a_row_that_its_codes_lack() {
 fn every_instruction_set_finds_the_first_nearest_centroid() {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
     for (dimensions, count) in [(16, 1), (16, 200), (128, 16), (768, 37)] {
-        let shape = Shape::new(Width::Eight, dimensions);
+        let shape = CodeLayout::new(Width::Eight, dimensions);
         let samples: [_; Panel::ROWS] = std::array::from_fn(|_| sample(shape, false, &mut random));
         let codes = CodeRows { shape, first_row: 0, bytes: &samples[0].0 };
         let rows = samples.each_ref().map(|(_, values)| weights(values, 0.0));

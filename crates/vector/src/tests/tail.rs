@@ -11,11 +11,11 @@ use freshet_model::{Metric, Vector, VectorAttribute};
 use half::f16;
 
 use super::fixture::{METRICS, attribute, noise};
-use crate::best::Best;
 use crate::codes::Codes;
 use crate::frame::Frame;
-use crate::kernels::{Shape, Width, for_each_instruction_set};
+use crate::kernels::{CodeLayout, Width, for_each_instruction_set};
 use crate::rotation::rotate;
+use crate::top_k::TopK;
 use crate::{Candidates, Nearest, Neighbor, Part, Parts, TailVectors, dot};
 
 /// Sizes on both sides of each at which the scan changes its method, and one of several windows.
@@ -51,7 +51,7 @@ impl Case {
     }
 
     fn brute_force(&self, metric: Metric, chunks: &[Rows]) -> Vec<Neighbor> {
-        let mut best = Best::new(metric, Vector(self.query[..].into()), self.count);
+        let mut best = TopK::new(metric, Vector(self.query[..].into()), self.count);
         for (chunk, number) in chunks[self.first_chunk..].iter().zip(0..) {
             for (vector, row) in chunk.iter().zip(0..) {
                 if self.matches.0 >> (row % 64) & 1 == 1 {
@@ -171,10 +171,13 @@ fn error_directions(rows: &Rows, width: Width) -> Rows {
         let (mut point, mut error) = (vec![0.0; dimensions], Vec::new());
         frame.place(row, &mut point);
         rotate(&mut point);
-        Codes::with_capacity(Shape::new(width, dimensions), 1).push(&point, |_, scale, code| {
-            error.extend(point.iter().zip(code).map(|(value, code)| value - scale * code));
-            0.0
-        });
+        Codes::with_capacity(CodeLayout::new(width, dimensions), 1).push(
+            &point,
+            |_, scale, code| {
+                error.extend(point.iter().zip(code).map(|(value, code)| value - scale * code));
+                0.0
+            },
+        );
         let length = dot(&error, &error).sqrt();
         rotated_axes.iter().map(|axis| dot(axis, &error) / length).collect()
     };
@@ -198,7 +201,7 @@ fn a_row_is_found_from_the_direction_in_which_its_code_errs_most() {
             };
             let case = |query| Case { query, count: 1, matches: Pattern(!0), first_chunk: 0 };
             let cases: Vec<_> = moved(reach).map(case).collect();
-            // The rivals come in small chunks, or the coarse sieve would fail on them and be rested.
+            // The rivals come in small chunks, or the coarse prefilter would fail on them and be rested.
             let rivals: Rows = moved(2.0001 * reach).collect();
             let chunks = Vec::from_iter(rivals.chunks(16).chain([&rows[..]]).map(<[_]>::to_vec));
             assert_exact(

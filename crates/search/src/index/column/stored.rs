@@ -25,7 +25,7 @@ const STEPS: u32 = 32;
 /// An element of more than one row in this many gets a bitmap, at most twice its postings' size.
 const FREQUENT_ONE_IN: u32 = 64;
 /// Fewer postings than this are read in the time that it takes to look a bitmap up.
-const LEAST_POSTINGS_FOR_BITMAP: u32 = 256;
+const MIN_POSTINGS_FOR_BITMAP: u32 = 256;
 
 /// Where a column lies.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,12 +34,12 @@ pub(crate) struct Column {
     pub present: u32,
     pub dictionary: Dictionary,
     postings: Vec<BlockRef>,
-    pub shape: Shape,
+    pub shape: Bitmaps,
 }
 
 /// What a column has beside its postings.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Shape {
+pub(crate) enum Bitmaps {
     /// Ascending. The rows of any interval are two steps' bitmaps, corrected by a few postings.
     Scalar { steps: Vec<Step> },
     /// The rows that are not null, and the frequent elements in ascending order.
@@ -74,11 +74,11 @@ impl Column {
         let pages = pages.collect();
         let present = arrays.unwrap_or(&postings.rows).len() as u32;
         let shape = match arrays {
-            Some(arrays) => Shape::Array {
+            Some(arrays) => Bitmaps::Array {
                 present: StoredBitmap::write(&bitmap::of(rows, arrays), writer),
                 frequent: write_frequent(rows, postings, writer),
             },
-            None => Shape::Scalar { steps: write_steps(rows, postings, writer) },
+            None => Bitmaps::Scalar { steps: write_steps(rows, postings, writer) },
         };
         Ok(Self { present, dictionary, postings: pages, shape })
     }
@@ -88,23 +88,23 @@ impl Column {
         let end = self.dictionary.end();
         check_pages(&self.postings, end.posting as usize, PAGE_POSTINGS, size_of::<u32>())?;
         self.bitmaps().try_for_each(|bitmap| bitmap.check(rows))?;
-        let sound = match &self.shape {
-            Shape::Scalar { steps } => {
+        let is_valid = match &self.shape {
+            Bitmaps::Scalar { steps } => {
                 let places = steps.iter().map(|step| step.posting);
                 self.present == end.posting && places.chain([end.posting]).is_sorted()
             }
-            Shape::Array { frequent, .. } => {
+            Bitmaps::Array { frequent, .. } => {
                 let places = frequent.iter().flat_map(|it| [it.postings.start, it.postings.end]);
                 places.chain([end.posting]).is_sorted()
             }
         };
-        ensure(sound && self.present <= rows, "column does not add up")
+        ensure(is_valid && self.present <= rows, "column does not add up")
     }
 
     fn bitmaps(&self) -> impl Iterator<Item = &StoredBitmap> {
         let (steps, present, frequent) = match &self.shape {
-            Shape::Scalar { steps } => (&steps[..], None, &[][..]),
-            Shape::Array { present, frequent } => (&[][..], Some(present), &frequent[..]),
+            Bitmaps::Scalar { steps } => (&steps[..], None, &[][..]),
+            Bitmaps::Array { present, frequent } => (&[][..], Some(present), &frequent[..]),
         };
         let steps = steps.iter().map(|step| &step.rows);
         steps.chain(present).chain(frequent.iter().map(|element| &element.rows))
@@ -185,11 +185,12 @@ impl Column {
 
 /// Puts a step on both sides of each key with many rows, and evenly between the others.
 fn write_steps(rows: u32, postings: &Postings, writer: &mut BlockWriter) -> Vec<Step> {
-    let stride = (rows / STEPS).max(LEAST_POSTINGS_FOR_BITMAP);
+    let stride = (rows / STEPS).max(MIN_POSTINGS_FOR_BITMAP);
     let mut below = vec![0; bitmap::words_for(rows)];
     let (mut steps, mut last) = (Vec::new(), 0);
-    for (code, &posting) in postings.starts.iter().enumerate() {
-        let next_is_wide = postings.starts.get(code + 1).is_some_and(|end| end - posting >= stride);
+    for (ordinal, &posting) in postings.starts.iter().enumerate() {
+        let next_is_wide =
+            postings.starts.get(ordinal + 1).is_some_and(|end| end - posting >= stride);
         let due = posting - last >= stride || (next_is_wide && posting > last);
         // Below the end of a column without nulls is every row, which needs no bitmap.
         if due && posting < rows {
@@ -202,7 +203,7 @@ fn write_steps(rows: u32, postings: &Postings, writer: &mut BlockWriter) -> Vec<
 }
 
 fn write_frequent(rows: u32, postings: &Postings, writer: &mut BlockWriter) -> Vec<Frequent> {
-    let limit = (rows / FREQUENT_ONE_IN).max(LEAST_POSTINGS_FOR_BITMAP);
+    let limit = (rows / FREQUENT_ONE_IN).max(MIN_POSTINGS_FOR_BITMAP);
     let frequent = postings.starts.windows(2).filter(|ends| ends[1] - ends[0] > limit);
     let write = |ends: &[u32]| {
         let words = bitmap::of(rows, &postings.rows[ends[0] as usize..ends[1] as usize]);

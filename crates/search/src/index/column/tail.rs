@@ -16,7 +16,7 @@ type Mask = SmallVec<[u64; 16]>;
 
 /// A column has up to this many steps, so a test reads about one posting in 32 at most.
 const STEPS: usize = 16;
-const LEAST_STRIDE: usize = 32;
+const MIN_STRIDE: usize = 32;
 
 /// A chunk's columns.
 pub(crate) struct TailColumns {
@@ -106,7 +106,7 @@ impl TailColumns {
 
 impl Column {
     fn new(postings: Postings, present: Vec<u64>) -> Self {
-        let stride = postings.rows.len().div_ceil(STEPS).max(LEAST_STRIDE);
+        let stride = postings.rows.len().div_ceil(STEPS).max(MIN_STRIDE);
         let mut below = vec![0; present.len()];
         let mut steps = below.clone();
         for rows in postings.rows.chunks(stride) {
@@ -119,10 +119,10 @@ impl Column {
         Self { postings, present, steps, stride }
     }
 
-    /// Adds the rows of `codes` to `matched`, which holds none but those of other codes.
-    fn mark(&self, codes: Range<usize>, matched: &mut [u64]) {
+    /// Adds the rows of `ordinals` to `matched`, which holds none but those of other ordinals.
+    fn mark(&self, ordinals: Range<usize>, matched: &mut [u64]) {
         let Postings { starts, rows, .. } = &self.postings;
-        let (start, end) = (starts[codes.start] as usize, starts[codes.end] as usize);
+        let (start, end) = (starts[ordinals.start] as usize, starts[ordinals.end] as usize);
         if end - start <= self.stride || self.steps.is_empty() {
             return bitmap::set_each(matched, &rows[start..end]);
         }
@@ -141,18 +141,18 @@ impl Column {
             matched.iter_mut().zip(&self.present).for_each(|(word, present)| *word = !present);
         }
         let keys = self.postings.keys.view();
-        let mut mark = |codes| self.mark(codes, matched);
+        let mut mark = |ordinals| self.mark(ordinals, matched);
         if test.intervals.len() <= keys.len() {
             for interval in &test.intervals {
                 mark(keys.rank_of_cut(&interval.start)?..keys.rank_of_cut(&interval.end)?);
             }
         } else {
             // A long list meets many small chunks: look the keys up in it instead.
-            for code in 0..keys.len() {
-                let key = keys.get(code)?;
+            for ordinal in 0..keys.len() {
+                let key = keys.get(ordinal)?;
                 let next = test.intervals.partition_point(|interval| is_below(&interval.end, key));
                 if test.intervals.get(next).is_some_and(|interval| is_below(&interval.start, key)) {
-                    mark(code..code + 1);
+                    mark(ordinal..ordinal + 1);
                 }
             }
         }

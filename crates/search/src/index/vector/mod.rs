@@ -21,7 +21,7 @@ use self::build::VectorsBuilder;
 use self::tail::TailVectorIndexes;
 use super::kind::{Kind, NewRows, Source};
 use crate::blocks::ensure;
-use crate::fit;
+use crate::validate;
 
 /// A builder's lists for each row: its vector's address, its position, its radius and its mapping.
 /// Those of the first vector are counted with the rows.
@@ -78,7 +78,7 @@ impl Kind for VectorIndexes {
         let (mut round, mut loaded) = (Round::default(), Vec::new());
         for (index, attribute) in self.0.iter().zip(&schema.vectors) {
             let Some(vectors) = round.attempt(index.all_vectors(rows, reader))? else { continue };
-            let fits = |vector: &[f32]| fit::vector_fits(attribute, vector);
+            let fits = |vector: &[f32]| validate::vector_fits(attribute, vector);
             ensure(vectors.iter().all(fits), "vector does not fit the schema")?;
             loaded.push(vectors);
         }

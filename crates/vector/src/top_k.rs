@@ -13,7 +13,7 @@ use crate::{Neighbor, Part};
 const ROUNDING: f64 = 1e-6;
 
 /// The nearest rows so far, with every row that ties with the last of them.
-pub struct Best {
+pub struct TopK {
     pub query: Vector,
     /// The query's [`normalizer`].
     pub query_scale: f64,
@@ -26,7 +26,7 @@ pub struct Best {
     found: Vec<Neighbor>,
 }
 
-impl Best {
+impl TopK {
     /// `count` must be at least 1.
     pub fn new(metric: Metric, query: Vector, count: usize) -> Self {
         let query_scale = normalizer(metric, &query.0);

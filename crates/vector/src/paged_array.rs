@@ -1,7 +1,7 @@
 //! Rows of one size in consecutive blocks, so that a row's place is a matter of arithmetic and a
 //! directory does not grow with its segment.
 //!
-//! The blocks of a strip may be cut into *pieces*: records of a few rows, which can be read alone.
+//! The blocks of an array may be cut into *pieces*: records of a few rows, which can be read alone.
 
 use std::ops::Range;
 
@@ -9,9 +9,9 @@ use freshet_format::{Block, BlockRef, BlockWriter, Damaged, HEADER_BYTES, Record
 
 use crate::kernels::Gaps;
 
-/// The shape of a strip.
+/// The shape of an array.
 #[derive(Clone, Copy, Debug)]
-pub struct Strip {
+pub struct PagedArray {
     /// Where the first block starts.
     pub offset: u64,
     rows: u32,
@@ -22,7 +22,7 @@ pub struct Strip {
     piece_shift: Option<u32>,
 }
 
-/// Some rows of a strip that can be read without the rest of their block.
+/// Some rows of an array that can be read without the rest of their block.
 pub struct Piece {
     /// Its place among the pieces of its block.
     pub number: usize,
@@ -30,14 +30,14 @@ pub struct Piece {
     pub place: RecordRef,
 }
 
-impl Strip {
+impl PagedArray {
     /// Blocks hold as many rows as fit in `block_bytes`, rounded down to a power of two.
     pub fn new(offset: u64, rows: u32, row_bytes: usize, block_bytes: usize) -> Self {
         let shift = (block_bytes / row_bytes).max(1).ilog2();
         Self { offset, rows, row_bytes: row_bytes as u32, shift, piece_shift: None }
     }
 
-    /// The strip with its blocks cut into pieces, by the same rule.
+    /// The array with its blocks cut into pieces, by the same rule.
     pub fn in_pieces(self, piece_bytes: usize) -> Self {
         let piece_shift = (piece_bytes / self.row_bytes as usize).max(1).ilog2().min(self.shift);
         Self { piece_shift: Some(piece_shift), ..self }
@@ -69,12 +69,12 @@ impl Strip {
 
     /// How many pieces a full block has.
     pub fn pieces_in_block(&self) -> usize {
-        1 << (self.shift - self.piece_shift.expect("the strip has pieces"))
+        1 << (self.shift - self.piece_shift.expect("the array has pieces"))
     }
 
     /// The piece that holds `row`.
     pub fn piece_of(&self, row: u32) -> Result<Piece, Damaged> {
-        let shift = self.piece_shift.expect("the strip has pieces");
+        let shift = self.piece_shift.expect("the array has pieces");
         let (block, block_rows) = (self.block_of(row)?, self.rows_around(row));
         let first_row = row >> shift << shift;
         let rows = (block_rows.end - first_row).min(1 << shift);
