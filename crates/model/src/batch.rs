@@ -1,4 +1,7 @@
 //! A write that has been checked against the schema, but not yet against the stored documents.
+//!
+//! Conditions, patches and filters depend on the writes before this one, so they stay unresolved
+//! until the batch has its place in the log. Resolving them gives the [`Changes`](crate::Changes) to store.
 
 use std::sync::Arc;
 

@@ -1,4 +1,7 @@
 //! Documents, and the changes to them that the log stores.
+//!
+//! The log holds only whole documents and deleted ids, never patches or conditions. So replaying an
+//! entry needs no earlier data, and cannot come out differently from the first time.
 
 use std::fmt;
 use std::sync::Arc;

@@ -1,4 +1,7 @@
 //! A query that has been checked against the schema.
+//!
+//! It names attributes by number, and its values have their types, so running it cannot fail for
+//! anything that the client did.
 
 use crate::{AttributeId, Field, Filter, Vector, VectorId};
 

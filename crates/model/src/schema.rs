@@ -1,4 +1,7 @@
 //! A namespace's schema. It only grows: an attribute keeps its number and its type for ever.
+//!
+//! So a segment or log entry that was written under an older schema reads the same under every later
+//! one, and changing the schema rewrites nothing.
 
 use std::fmt;
 

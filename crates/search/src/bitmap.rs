@@ -1,4 +1,7 @@
 //! Sets of rows as plain words: row `r` is bit `r % 64` of word `r / 64`.
+//!
+//! They are not compressed, so that a search can test just the rows of one cluster, in a cached block
+//! where it lies. `examples/bitmaps.rs` measures that against `roaring`.
 
 pub(crate) fn words_for(rows: u32) -> usize {
     rows.div_ceil(64) as usize

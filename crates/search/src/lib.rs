@@ -1,10 +1,17 @@
-//! Snapshots, segments, the tail and query execution, with no I/O.
+//! Answers queries over a namespace's documents, and builds the indexes for that. It does no I/O.
 //!
-//! A [`Snapshot`] is a list of [`Segment`]s and a tail of [`Chunk`]s; a [`Search`] answers one query
-//! from it. Indexers [`fold`] log entries into segments and [`merge`] segments into fewer.
+//! Most documents are in [`Segment`]s: immutable, indexed objects in the bucket. The latest writes
+//! are only in the log, and are held in memory as the *tail*, one [`Chunk`] for each log entry. A
+//! [`Snapshot`] is the two together, and a [`Search`] answers one query from one snapshot. Indexers
+//! [`fold`] log entries into a segment, and [`merge`] segments into fewer.
 //!
-//! Whatever takes a [`Reader`](freshet_format::Reader) may stop with
-//! [`Missing`](freshet_format::ReadError::Missing), and is then called again.
+//! A segment may be far larger than memory, yet a query whose data is in memory should not pay for
+//! asynchronous code. So everything here is synchronous and reads through a
+//! [`Reader`](freshet_format::Reader). If blocks are not at hand, it notes all that it can tell it
+//! will need, and stops with [`Missing`](freshet_format::ReadError::Missing). The caller fetches
+//! them together and calls again. Each such *round* may be a trip to the bucket, so rounds are kept few.
+//!
+//! Start at `snapshot`, then `index` for the kinds of index, and `query` for how they are used.
 
 mod bitmap;
 mod blocks;

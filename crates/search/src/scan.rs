@@ -1,5 +1,8 @@
 //! Scans of a segment that keep their place, so that data larger than memory passes through a
 //! window: of the row table in order of row, and of a column in order of key.
+//!
+//! A query keeps the blocks that it has fetched until it ends. Without a window, one scan of a large
+//! namespace would hold all of it.
 
 use std::ops::{ControlFlow, Range};
 
@@ -14,6 +17,7 @@ use crate::segment::Segment;
 
 /// The least that one segment's scan asks for, however many segments share the window.
 const MIN_SHARE_BYTES: u64 = 1 << 20;
+const _: () = assert!(MIN_SHARE_BYTES <= Window::MAX_BYTES);
 /// What a posting and its key take in a column, roughly.
 const POSTING_BYTES: u64 = 16;
 

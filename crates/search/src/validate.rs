@@ -1,4 +1,7 @@
-//! Checks that stored documents fit the schema, so that the layers above can rely on it.
+//! Checks that documents read from the log or from a segment fit the schema.
+//!
+//! A checksum does not show that the writer was right. Indexes and replies rely on each value having
+//! its declared type, so a document that does not is refused here as damaged, before it can cause a panic.
 
 use freshet_format::Damaged;
 use freshet_model::{AttributeId, Changes, Id, Scalar, Schema, Value, Vector, VectorAttribute};

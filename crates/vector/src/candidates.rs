@@ -1,4 +1,7 @@
 //! The rows that a search may return.
+//!
+//! Filtering a search's results afterwards could leave too few. So the search is told which rows are
+//! live and match, and never scores any other.
 
 use std::ops::Range;
 

@@ -15,7 +15,7 @@ const MIN_DEVIATION: f32 = 1e-6;
 /// The weighted mean and deviation of some cosines.
 #[derive(Clone, Default)]
 pub struct Evidence {
-    /// How many there were, before any faded. A uncertain one counts for less than one.
+    /// How many there were, before any faded. An uncertain one counts for less than one.
     count: f32,
     weight: f64,
     sum: f64,

@@ -7,10 +7,14 @@
 use freshet_model::Metric;
 use serde::{Deserialize, Serialize};
 
-use crate::kernels::floats;
+use crate::kernels::{MAX_DIMENSIONS, floats};
 
 /// No coordinate of a point exceeds this, so that sums of squares stay finite in `f32`.
 pub const MAX_COORDINATE: f32 = 1e15;
+const _: () = {
+    let greatest_difference = 2.0 * MAX_COORDINATE;
+    assert!((greatest_difference * greatest_difference * MAX_DIMENSIONS as f32).is_finite());
+};
 /// How many vectors the centre is estimated from.
 const CENTER_SAMPLE: usize = 128;
 /// A vector this many times as long as the median is left out of the centre.

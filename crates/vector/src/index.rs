@@ -31,6 +31,7 @@ use crate::paged_array::PagedArray;
 const CODE_BLOCK_BYTES: usize = 320 << 10;
 /// About the least that a disk reads, since a selective filter leaves a row or two in a cluster.
 const CODE_PIECE_BYTES: usize = 4 << 10;
+const _: () = assert!(CODE_PIECE_BYTES <= CODE_BLOCK_BYTES);
 
 /// Vectors this short are no larger than their codes, and their codes' errors are far from normally
 /// distributed. This few of them are scanned, which keeps a small search exact.

@@ -1,9 +1,15 @@
 //! Nearest-neighbour search over segments and the tail. It knows rows only by number.
 //!
-//! A segment's rows lie in clusters. A search ranks the centroids, scores the matching rows of the
-//! nearest clusters by their compressed codes until the others are unlikely to hold better ones,
-//! and reads the full vectors of a shortlist. The tail is then scanned exactly. Whatever the path,
-//! a search returns as many rows as were asked for or as match, each with its true distance.
+//! Measuring the distance to every vector takes too long, and most are not in memory. So a segment's
+//! vectors are grouped into *clusters*, each around a *centroid*, and each vector is also stored as
+//! a *code*: a copy compressed to a few bits a dimension, from which its distance can be estimated.
+//!
+//! A search ranks the centroids, and scores the codes of the matching rows in the nearest clusters,
+//! until the other clusters are unlikely to hold better rows. It then reads the full vectors of a
+//! *shortlist*, and measures those. The tail, which has the latest writes, is scanned exactly.
+//!
+//! Whatever the path, a search returns as many rows as were asked for or as match, each with its
+//! true distance. Only which rows it finds in segments is approximate. [`Nearest`] is the place to start.
 
 mod all_vectors;
 mod build;

@@ -7,8 +7,8 @@
 
 use crate::top_k::TopK;
 
-/// How many times its uncertainty an estimate is raised by before it may push other rows out. The least of
-/// many uncertain estimates is far too low, and must not displace a nearer row whose estimate is good.
+/// How many times its uncertainty an estimate is raised by before it may push other rows out. The
+/// least of many uncertain estimates is far too low, and must not displace a row with a good one.
 const CAUTION: f32 = 1.0;
 /// The same, when judging how far the answer's last row probably is.
 const LIKELY_CAUTION: f32 = 0.5;
@@ -17,6 +17,8 @@ const LIKELY_CAUTION: f32 = 0.5;
 /// distance is measured, and when it is the least of many estimates and so probably too low.
 const MEASURED_FIRST_UNCERTAINTIES: f32 = 1.7;
 const ESTIMATED_FIRST_UNCERTAINTIES: f32 = 2.0;
+// Otherwise the shortlist would have dropped rows that re-ranking still wants.
+const _: () = assert!(MEASURED_FIRST_UNCERTAINTIES <= ESTIMATED_FIRST_UNCERTAINTIES);
 
 /// Fewer entries than this are not worth pruning before the end.
 const MIN_PRUNED_ENTRIES: usize = 2048;

@@ -1,4 +1,7 @@
 //! True distances, and the nearest rows found so far.
+//!
+//! Every distance in an answer is measured here, from the full vector, in one way. So a row has the
+//! same distance in the tail as in any segment, and indexing never reorders an answer.
 
 use std::collections::BinaryHeap;
 
@@ -29,6 +32,7 @@ pub struct TopK {
 impl TopK {
     /// `count` must be at least 1.
     pub fn new(metric: Metric, query: Vector, count: usize) -> Self {
+        assert!(count > 0, "an answer has room for a row");
         let query_scale = normalizer(metric, &query.0);
         let (distances, found) = Default::default();
         Self { query, query_scale, count, metric, distances, nearest: f64::INFINITY, found }

@@ -22,6 +22,8 @@ const BITMAP_AS_POSTINGS_ONE_IN: u32 = 256;
 const LISTED_ONE_IN: u32 = 512;
 /// Each part of a combination may hold a bitmap, so longer ones are evaluated as they are compiled.
 const MAX_PARTS: usize = 8;
+// Evaluating them leaves one, which must make room for the next.
+const _: () = assert!(MAX_PARTS >= 2);
 
 /// Compiles predicates whose fields are all either indexed or null in the segment.
 pub(super) struct Compiler<'a> {

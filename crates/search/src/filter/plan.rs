@@ -12,6 +12,7 @@ use crate::{Hidden, bitmap};
 /// ones for a pass over many rows.
 const CLUSTER_WORDS: usize = 16;
 const BATCH_WORDS: usize = 256;
+const _: () = assert!(CLUSTER_WORDS <= BATCH_WORDS);
 
 pub(crate) struct Plan {
     pub(super) rule: Rule,

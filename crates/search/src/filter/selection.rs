@@ -1,4 +1,7 @@
 //! The rows of one segment that are live and pass a query's filter.
+//!
+//! Getting ready may take several rounds, and asking afterwards takes none. A hidden row never
+//! matches, whatever the filter, so no later stage needs to know about deletes or overwrites.
 
 use std::cell::{Cell, OnceCell};
 

@@ -63,7 +63,8 @@ pub(crate) trait Kind: Sized {
     fn tail(schema: &Schema, documents: &[Document]) -> Result<Self::Tail, Damaged>;
 }
 
-/// Writes one kind's indexes into a new segment, in the order of these methods.
+/// Writes one kind's indexes into a new segment, in the order of these methods. The *front* is the
+/// part of a segment that a node fetches as it opens it, before it knows what a query will read.
 pub(crate) trait Builder {
     type Layout;
 

@@ -1,4 +1,8 @@
 //! Ranking by distance: hands every part's live, matching rows to the vector search.
+//!
+//! A cold query would spend one round on its filter, and only then learn which compressed vectors it
+//! needs. To save that round, it also runs a trial search over guessed matches while it waits. The
+//! guess decides only what is fetched early, never the answer.
 
 use std::time::Duration;
 

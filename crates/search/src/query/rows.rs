@@ -1,4 +1,7 @@
 //! The last stage of a ranking: break ties by id, cut out the page, and read its documents.
+//!
+//! Segments rank rows without knowing their ids, but an answer must not depend on how the documents
+//! are divided among segments. So where the page's edge cuts through equal ranks, the ids are read first.
 
 use std::ops::Range;
 

@@ -68,6 +68,7 @@ pub(super) fn build(
         NewRows { schema, stored: &stored, populated: &attributes, origins: &origins, seed };
     let mut indexes = Indexes::builder(new_rows, sources)?;
     let row_numbers = indexes.vectors.row_numbers();
+    assert_eq!(row_numbers.len(), ids.len(), "every row has a number");
 
     let mut writer = BlockWriter::new(object);
     writer.reserve(generous_size(schema, &stored));

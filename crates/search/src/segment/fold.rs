@@ -1,4 +1,6 @@
 //! Folding: a run of log entries becomes one segment, in which the last write of each id wins.
+//!
+//! A delete becomes a *tombstone*: an id with no row, which hides that id in older segments.
 
 use freshet_format::{Damaged, ObjectId};
 use freshet_model::{Changes, Schema};

@@ -16,6 +16,8 @@ const MAX_WHOLE_BYTES: u64 = 64 << 20;
 const MAX_INDEX_BYTES: u64 = 192 << 20;
 /// Codes are asked for in ranges of about one request, so that each is verified as it arrives.
 const CODE_RANGE_BYTES: u64 = 2 << 20;
+// Reading everything must not be allowed where reading only the indexes would not be.
+const _: () = assert!(MAX_WHOLE_BYTES <= MAX_INDEX_BYTES);
 
 /// What a namespace is opened for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,4 +1,7 @@
-//! A chunk: one log entry's changes, indexed once and then never changed.
+//! A chunk: one log entry's changes in memory, with an index of each kind.
+//!
+//! A query must see a write as soon as it is acknowledged, long before a segment holds it. So each
+//! entry is indexed on its own, once, and never changed. Snapshots can then share it without locks.
 
 use std::sync::Arc;
 

@@ -63,6 +63,7 @@ impl Tail {
 
     /// The tail without its oldest `entries`, and those of their ids that the rest changes again.
     pub fn without_oldest(&self, entries: usize) -> (Self, Vec<&Id>) {
+        assert!(entries <= self.chunks.len(), "only entries in the tail can have been folded");
         let (folded, kept) = self.chunks.split_at(entries);
         let first_sequence = self.first_sequence + entries as u64;
         let mut rest = Self { chunks: kept.to_vec(), first_sequence, latest: self.latest.clone() };

@@ -5,6 +5,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// Beyond the API's limit, and low enough that no integer dot product overflows.
 pub const MAX_DIMENSIONS: usize = 16_384;
+// A code's byte is at most 255 and a weight at most 127, and the sum of their products is doubled.
+const _: () = assert!(2 * 255 * 127 * MAX_DIMENSIONS <= i32::MAX as usize);
 const _: () = assert!(MAX_DIMENSIONS >= freshet_model::request::limits::MAX_DIMENSIONS);
 
 /// A row's code is a whole number of these many bytes.

@@ -201,7 +201,7 @@ fn a_row_is_found_from_the_direction_in_which_its_code_errs_most() {
             };
             let case = |query| Case { query, count: 1, matches: Pattern(!0), first_chunk: 0 };
             let cases: Vec<_> = moved(reach).map(case).collect();
-            // The rivals come in small chunks, or the coarse prefilter would fail on them and be rested.
+            // The rivals come in small chunks, or the coarse prefilter would fail on them and be skipped.
             let rivals: Rows = moved(2.0001 * reach).collect();
             let chunks = Vec::from_iter(rivals.chunks(16).chain([&rows[..]]).map(<[_]>::to_vec));
             assert_exact(

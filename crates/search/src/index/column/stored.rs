@@ -3,6 +3,9 @@
 //! Its dictionary turns an interval of keys into an interval of postings, and so into an exact
 //! count. Few rows are read from the postings; for many, bitmaps stand in for most of them. Within
 //! one key, postings are in order of id.
+//!
+//! A *posting* is the number of a row that holds a key. A *step* is a stored bitmap of all rows below
+//! some key, so the rows of a wide interval are the difference of two steps, with a few corrections.
 
 use std::ops::Range;
 

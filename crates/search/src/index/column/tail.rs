@@ -1,4 +1,7 @@
 //! The index of one field in one chunk, and the evaluation of predicates over such indexes.
+//!
+//! It works as a [stored column](super::stored) does, but is small and in memory, so a test is
+//! evaluated at once for all of the chunk's rows.
 
 use std::ops::Range;
 
