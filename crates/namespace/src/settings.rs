@@ -21,6 +21,9 @@ pub struct Settings {
     pub shed_above_cores: f64,
     /// The least time between one namespace's log PUTs.
     pub commit_interval: Duration,
+    /// A quiet namespace gets a checkpoint of its hidden rows if opening it would otherwise look up
+    /// more ids than this.
+    pub checkpoint_lookups: u64,
     /// An idempotency key or a resend is remembered for at least this long.
     pub idempotency_window: Duration,
 }
@@ -36,6 +39,7 @@ impl Default for Settings {
             max_open_namespaces: 8192,
             shed_above_cores: f64::MAX,
             commit_interval: Duration::from_millis(45),
+            checkpoint_lookups: 100_000,
             idempotency_window: Duration::from_secs(300),
         }
     }

@@ -6,9 +6,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshet_format::Damaged;
+use freshet_format::ObjectId;
 use freshet_host::{Instant, Lane};
 use freshet_model::{Document, Error, Id, Name, Schema};
-use freshet_search::{Chunk, Purpose, Segment, Snapshot};
+use freshet_search::{Checkpoint, Chunk, Purpose, Segment, Snapshot};
+use freshet_storage::checkpoint::read_checkpoint;
 use freshet_storage::errors::{damaged, not_found};
 use freshet_storage::head::{Contents, Head};
 use freshet_storage::log::{Entry, Logged};
@@ -129,6 +131,31 @@ impl Live {
         Ok(Self { snapshot: opened.await?, created_at, updated_at })
     }
 
+    /// The same, with the help of a `checkpoint` if that can be read.
+    async fn open_from(
+        checkpoint: ObjectId,
+        context: &Context,
+        name: &Name,
+        contents: &Contents,
+        purpose: Purpose,
+    ) -> Result<Self, Error> {
+        let Contents { schema, segments, created_at, updated_at } = contents.clone();
+        let mut loader = Loader::new(context, name);
+        let (opened, checkpoint) = futures::join!(
+            loader.open(&segments, purpose, |opened, _| Ok(opened)),
+            read_checkpoint(&context.bucket, name, checkpoint),
+        );
+        let checkpoint = checkpoint.unwrap_or_else(|error| {
+            tracing::debug!(namespace = %name, %error, "opening without the checkpoint");
+            Checkpoint::default()
+        });
+        let opened = opened?;
+        let snapshot = loader.run(Some(Lane::Write), move |reader| {
+            Snapshot::open_from(&checkpoint, schema.clone(), opened.clone(), reader)
+        });
+        Ok(Self { snapshot: snapshot.await?, created_at, updated_at })
+    }
+
     /// What a head says of these documents, once it covers the segments of `self`.
     pub(crate) fn contents(&self) -> Contents {
         Contents {
@@ -202,7 +229,11 @@ impl State {
         purpose: Purpose,
     ) -> Result<Option<Live>, Error> {
         let Some(contents) = &head.contents else { return Ok(None) };
-        Live::open(context, name, contents, purpose).await.map(Some)
+        match &head.checkpoint {
+            Some(info) => Live::open_from(info.object, context, name, contents, purpose).await,
+            None => Live::open(context, name, contents, purpose).await,
+        }
+        .map(Some)
     }
 
     /// The state at the start of `head`'s epoch: its segments followed by the whole log.

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use freshet_format::ObjectId;
 use serde::{Deserialize, Serialize};
 
 use crate::bitmap;
@@ -22,6 +23,19 @@ type Page = [u64; PAGE_WORDS];
 pub struct Hidden {
     pages: Arc<Vec<Option<Arc<Page>>>>,
     count: u32,
+}
+
+/// The hidden rows of each of one snapshot's segments, by the name of its object. Among these
+/// segments, no ids need to be compared again.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Checkpoint(pub(crate) Vec<(ObjectId, Hidden)>);
+
+impl Checkpoint {
+    /// What it says of the segment named `object`, unless that does not fit its `rows`.
+    pub(crate) fn get(&self, object: ObjectId, rows: u32) -> Option<&Hidden> {
+        let (_, hidden) = self.0.iter().find(|(covered, _)| *covered == object)?;
+        (rows - hidden.live_among(0..rows) == hidden.count).then_some(hidden)
+    }
 }
 
 impl Hidden {

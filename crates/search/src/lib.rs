@@ -33,7 +33,7 @@ mod validate;
 use std::ops::Range;
 
 use freshet_format::Round;
-pub use hidden::Hidden;
+pub use hidden::{Checkpoint, Hidden};
 pub use query::Search;
 pub use segment::{
     Built, Front, Purpose, Segment, SegmentInfo, Share, Split, check, fold, merge, ranges_to_open,

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a row is hidden exactly when a newer segment or chunk holds, or held, a row or a
 //! tombstone with its id. So each id has at most one live row, and queries never compare ids to
-//! find it. Hidden rows are derived from ids, and are not stored anywhere.
+//! find it. Hidden rows are derived from ids. A [`Checkpoint`] only saves doing that again.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
@@ -17,7 +17,7 @@ use crate::key::Key;
 use crate::segment::Split;
 use crate::segment::{LiveSegment, Segment};
 use crate::tail::{Chunk, Tail};
-use crate::{Hidden, Round, bitmap};
+use crate::{Checkpoint, Hidden, Round, bitmap};
 
 /// Segments and exactly the log they lack, as one immutable value. Cheap to clone.
 #[derive(Clone)]
@@ -49,16 +49,37 @@ impl Snapshot {
         segments: Vec<Arc<Segment>>,
         reader: &Reader,
     ) -> Result<Self, ReadError> {
+        Self::open_from(&Checkpoint::default(), schema, segments, reader)
+    }
+
+    /// The same, comparing only the pairs of segments that `checkpoint` does not cover. It may
+    /// already hide rows that the log after these segments replaces.
+    pub fn open_from(
+        checkpoint: &Checkpoint,
+        schema: Arc<Schema>,
+        segments: Vec<Arc<Segment>>,
+        reader: &Reader,
+    ) -> Result<Self, ReadError> {
         let mut round = Round::default();
-        let mut live: Vec<LiveSegment> = Vec::new();
+        let (mut live, mut covered) = (Vec::<LiveSegment>::new(), Vec::new());
         for newer in segments {
-            for older in &mut live {
-                round.attempt(older.hide_under(&newer, reader))?;
+            let known = checkpoint.get(newer.info().object, newer.rows());
+            for (older, &is_covered) in live.iter_mut().zip(&covered) {
+                if !(is_covered && known.is_some()) {
+                    round.attempt(older.hide_under(&newer, reader))?;
+                }
             }
-            live.push(LiveSegment::new(newer));
+            covered.push(known.is_some());
+            live.push(LiveSegment { segment: newer, hidden: known.cloned().unwrap_or_default() });
         }
         round.finish()?;
         Ok(Self::new(schema, live, Tail::default()))
+    }
+
+    /// Its hidden rows, for a later [`Self::open_from`].
+    pub fn checkpoint(&self) -> Checkpoint {
+        let segments = self.0.segments.iter();
+        Checkpoint(segments.map(|live| (live.segment.info().object, live.hidden.clone())).collect())
     }
 
     /// With more entries in the tail (one chunk each, oldest first), under the schema after them.

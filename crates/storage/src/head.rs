@@ -17,6 +17,7 @@ use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
+use crate::checkpoint::CheckpointInfo;
 use crate::errors::{unreachable, unreadable};
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position};
@@ -44,6 +45,9 @@ pub struct Head {
     pub contents: Option<Contents>,
     /// The objects holding the receipts of the log before `position`, oldest first.
     pub receipts: Vec<ReceiptsInfo>,
+    /// The hidden rows of some of the segments, if working them out would slow an open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<CheckpointInfo>,
     /// The namespace's age when an owner last revised the head.
     pub age: Age,
     /// What a newer version added, to be written back as it was.
@@ -131,6 +135,7 @@ impl Head {
             position,
             contents: None,
             receipts: vec![],
+            checkpoint: None,
             age: Age::default(),
             unknown: Unknown::NONE,
         }
@@ -144,6 +149,7 @@ impl Head {
     /// Creates, replaces or deletes the namespace, and so starts the next generation.
     pub fn replace_contents(&mut self, contents: Option<Contents>) {
         self.contents = contents;
+        self.checkpoint = None;
         self.generation = Generation(self.generation.0.wrapping_add(1));
     }
 
@@ -187,6 +193,7 @@ impl Head {
             Part::Log(position) => position >= self.position,
             Part::Segment(id) => self.segments().iter().any(|segment| segment.object == id),
             Part::Receipts(id) => self.names_receipts(id),
+            Part::Checkpoint(id) => self.checkpoint.as_ref().is_some_and(|it| it.object == id),
         }
     }
 
@@ -202,6 +209,7 @@ impl Head {
             Part::Log(position) => position < self.position,
             Part::Segment(id) => orphaned(id) && self.segments().iter().all(|s| s.object != id),
             Part::Receipts(id) => orphaned(id) && !self.names_receipts(id),
+            Part::Checkpoint(id) => orphaned(id) && !self.needs(part),
         }
     }
 

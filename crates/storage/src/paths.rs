@@ -40,6 +40,8 @@ pub enum Part {
     Segment(ObjectId),
     /// The receipts of entries that have been indexed.
     Receipts(ObjectId),
+    /// The hidden rows of some segments.
+    Checkpoint(ObjectId),
 }
 
 impl Part {
@@ -50,6 +52,7 @@ impl Part {
             Self::Log(at) => format!("{prefix}log/{:010}/{:012}", at.epoch.0, at.slot.0),
             Self::Segment(id) => format!("{prefix}segments/{}", file_name(id)),
             Self::Receipts(id) => format!("{prefix}receipts/{}", file_name(id)),
+            Self::Checkpoint(id) => format!("{prefix}checkpoints/{}", file_name(id)),
         }
     }
 
@@ -63,6 +66,7 @@ impl Part {
             }
             ("segments", file) => parse_file_name(file).map(Self::Segment),
             ("receipts", file) => parse_file_name(file).map(Self::Receipts),
+            ("checkpoints", file) => parse_file_name(file).map(Self::Checkpoint),
             _ => None,
         }
     }
@@ -85,7 +89,12 @@ mod tests {
     fn keys_parse_back_only_under_their_own_namespace() {
         let (name, longer) = (Name::new("a").unwrap(), Name::new("a.b").unwrap());
         let id = Epoch(7).object_id(u128::MAX - 5);
-        for part in [Part::Log(Epoch(3).start().next()), Part::Segment(id), Part::Receipts(id)] {
+        for part in [
+            Part::Log(Epoch(3).start().next()),
+            Part::Segment(id),
+            Part::Receipts(id),
+            Part::Checkpoint(id),
+        ] {
             assert_eq!(Part::parse(&name, &part.key(&name)), Some(part));
             assert_eq!(Part::parse(&name, &part.key(&longer)), None);
         }

@@ -223,7 +223,7 @@ impl Collector {
     }
 
     /// Discards what `old` needed and the saved head `new` does not: the log `entries` that it
-    /// passed, segments and receipts.
+    /// passed, segments, receipts and a checkpoint.
     pub(crate) fn discard_replaced(&self, old: &Head, new: &Head, entries: &[TailEntry]) {
         let context = &self.tenure.context;
         let mut parts: Vec<Part> = entries.iter().map(|entry| Part::Log(entry.position)).collect();
@@ -237,6 +237,8 @@ impl Collector {
         );
         let expired = old.receipts.iter().filter(|info| !new.names_receipts(info.object));
         parts.extend(expired.map(|info| Part::Receipts(info.object)));
+        let checkpoint = old.checkpoint.as_ref().map(|info| Part::Checkpoint(info.object));
+        parts.extend(checkpoint.filter(|part| !new.needs(*part)));
         parts.retain(|part| !(planted("leak-merged-segments") && matches!(part, Part::Segment(_))));
         self.discard(context.host.now() + context.settings.grace, parts);
         let markers = std::mem::take(&mut self.ledger.lock().offered_markers);

@@ -60,7 +60,7 @@ impl Collector {
                         tail.contains(&position) && !planted("collect-inherited-tail");
                     position.epoch < self.tenure.epoch && !was_replayed
                 }
-                Part::Segment(id) | Part::Receipts(id) => {
+                Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) => {
                     Epoch::of(id) == self.tenure.epoch && !self.is_open(id) && !head.needs(part)
                 }
             }

@@ -12,6 +12,7 @@ use freshet_format::ObjectId;
 use freshet_host::planted;
 use freshet_model::Error;
 use freshet_search::SegmentInfo;
+use freshet_storage::checkpoint::CheckpointInfo;
 use freshet_storage::head::{Contents, Head, ReceiptsInfo};
 use freshet_storage::position::Position;
 
@@ -34,6 +35,8 @@ pub(super) enum Replaces {
         inputs: Vec<ObjectId>,
         known: Vec<ObjectId>,
     },
+    /// The head's checkpoint, with this one.
+    Checkpoint(CheckpointInfo),
 }
 
 pub(super) struct Finished {
@@ -77,16 +80,30 @@ impl Publication {
                     segments.splice(run.clone(), infos);
                     steps.push(Step::Merge { run, outputs: built, known });
                 }
+                Replaces::Checkpoint(info) => {
+                    if !is_useful(&info, &segments) {
+                        continue;
+                    }
+                    head.checkpoint = Some(info);
+                }
             }
             outputs.extend(products.into_iter().map(|product| product.output));
             outputs.extend(receipts.map(|(_, file)| file));
         }
         head.position = state.position_after(folded_entries);
+        // One that was just taken stays for now, since its output is kept.
+        let is_new = |id| outputs.iter().any(|output: &Output| output.id() == id);
+        head.checkpoint.take_if(|info| !is_useful(info, &segments) && !is_new(info.object));
         if let Documents::Live(live) = &state.documents {
             head.contents = Some(Contents { segments, ..live.contents() });
         }
         Self { head, steps, outputs }
     }
+}
+
+/// Whether a checkpoint covers any pair of `segments`.
+fn is_useful(checkpoint: &CheckpointInfo, segments: &[SegmentInfo]) -> bool {
+    segments.iter().filter(|info| checkpoint.segments.contains(&info.object)).count() >= 2
 }
 
 /// Where `inputs` stand side by side among `segments`.
@@ -112,7 +129,10 @@ pub(super) async fn publish(
     drop(state);
     head.receipts.retain(|info| !expired.contains(&info.object));
     let old = &saved.head;
-    if steps.is_empty() && head.position == old.position && head.receipts == old.receipts {
+    let is_unchanged = head.position == old.position
+        && head.receipts == old.receipts
+        && head.checkpoint == old.checkpoint;
+    if steps.is_empty() && is_unchanged {
         return Ok(());
     }
     let change = HeadChange { head, outputs, update: Update::Publish(steps) };

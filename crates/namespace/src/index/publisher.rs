@@ -9,12 +9,16 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
-use freshet_host::{Instant, Task};
+use freshet_host::{Instant, Lane, Task};
 use freshet_model::Error;
 use freshet_search::Snapshot;
+use freshet_storage::checkpoint::{CheckpointInfo, encode_checkpoint};
+use freshet_storage::errors::unreachable;
 use freshet_storage::head::Head;
-use freshet_storage::job::Work;
+use freshet_storage::job::{Work, time_limit};
+use freshet_storage::paths::Part;
 use freshet_storage::receipts::Receipt;
 use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use tokio::sync::watch;
@@ -71,6 +75,7 @@ struct Publisher {
     schedule: Schedule,
     /// In log order.
     folds: Vec<Running>,
+    /// And the storing of a checkpoint, which like them can be published at any time.
     merges: Vec<Running>,
     updates: watch::Receiver<()>,
     is_retiring: watch::Receiver<bool>,
@@ -107,6 +112,7 @@ impl Publisher {
         // Under the head's lock, the replica is in line with the head.
         let saved = self.tenure.head.lock().await;
         let (position, receipts) = (saved.head.position, saved.head.receipts.clone());
+        let checkpointed = saved.head.checkpoint.clone().map_or(Vec::new(), |info| info.segments);
         self.updates.mark_unchanged();
         let state = self.tenure.replica.read(State::clone)?;
         drop(saved);
@@ -116,15 +122,18 @@ impl Publisher {
         let now = self.tenure.context.host.now();
         self.cancel_overtaken(&state);
         let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
+        let is_checkpointing =
+            self.merges.iter().any(|job| matches!(job.replaces, Replaces::Checkpoint(_)));
         let merge_limit_bytes = merge_limit_bytes(&self.tenure);
         let is_retiring = *self.is_retiring.borrow_and_update();
         let Plan { jobs, expired_receipts, alarm } = self.schedule.plan(&Facts {
             now,
             tail: &state.tail,
-            segments: &self.shapes(&state),
+            segments: &self.shapes(&state, &checkpointed),
             receipts: &receipts,
             running_folds: &self.folds.iter().map(Running::entries).collect::<Vec<_>>(),
-            running_merges: self.merges.len(),
+            running_merges: self.merges.len() - usize::from(is_checkpointing),
+            is_checkpointing,
             backlog_limit_bytes,
             merge_limit_bytes,
             is_retiring,
@@ -168,17 +177,19 @@ impl Publisher {
             Replaces::Segments { inputs, .. } => {
                 segments.iter().any(|segment| segment.info().object == inputs[0])
             }
+            Replaces::Checkpoint(_) => true,
         };
         self.folds.retain(is_current);
         self.merges.retain(is_current);
     }
 
-    fn shapes(&self, state: &State) -> Vec<(ObjectId, Shape)> {
+    fn shapes(&self, state: &State, checkpointed: &[ObjectId]) -> Vec<(ObjectId, Shape)> {
         let segments = state.documents.snapshot().into_iter().flat_map(Snapshot::segments);
         let shapes = segments.map(|(segment, hidden)| {
             let info = segment.info();
             let merging = self.merges.iter().any(|job| job.merges(info.object));
-            (info.object, Shape { merging, ..Shape::of(segment, hidden) })
+            let checkpointed = checkpointed.contains(&info.object);
+            (info.object, Shape { merging, checkpointed, ..Shape::of(segment, hidden) })
         });
         shapes.collect()
     }
@@ -210,7 +221,27 @@ impl Publisher {
                 let merge = async move { merge.run(&tenure, &collector).await };
                 self.merges.push(self.spawn(replaces, time_limit, merge, Vec::new()));
             }
+            NewJob::Checkpoint => self.start_checkpoint(snapshot),
         }
+    }
+
+    fn start_checkpoint(&mut self, snapshot: &Snapshot) {
+        let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
+        let (output, checkpoint) = (collector.new_output(Part::Checkpoint), snapshot.checkpoint());
+        let segments = snapshot.segments().map(|(segment, _)| segment.info().object).collect();
+        let replaces = Replaces::Checkpoint(CheckpointInfo { object: output.id(), segments });
+        let store = async move {
+            let key = Part::Checkpoint(output.id()).key(&tenure.name);
+            let encode = move || encode_checkpoint(checkpoint);
+            let body = tenure.context.host.compute(Lane::Background, encode).await;
+            collector.ensure_marker().await?;
+            let put =
+                |bucket: Bucket| async move { bucket.put(&key, body).await.map_err(unreachable) };
+            collector.put_watched(put).await?;
+            metrics::counter!("freshet_checkpoints_total").increment(1);
+            Ok(vec![Product { segment: None, output }])
+        };
+        self.merges.push(self.spawn(replaces, time_limit(0, 1), store, Vec::new()));
     }
 
     fn spawn(
@@ -276,7 +307,7 @@ impl Running {
     fn entries(&self) -> usize {
         match self.replaces {
             Replaces::Entries { count, .. } => count,
-            Replaces::Segments { .. } => 0,
+            Replaces::Segments { .. } | Replaces::Checkpoint(_) => 0,
         }
     }
 

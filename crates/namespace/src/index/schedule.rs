@@ -42,6 +42,7 @@ pub(super) struct Facts<'a> {
     /// How many entries each running fold has. Together they are the start of the tail.
     pub running_folds: &'a [usize],
     pub running_merges: usize,
+    pub is_checkpointing: bool,
     pub backlog_limit_bytes: u64,
     /// The most memory that one job of a merge may take.
     pub merge_limit_bytes: u64,
@@ -54,6 +55,7 @@ pub(super) struct Facts<'a> {
 pub(super) enum NewJob {
     Fold { entries: Range<usize>, keep_tombstones: bool },
     Merge { run: Range<usize>, keep_tombstones: bool },
+    Checkpoint,
 }
 
 /// What is due.
@@ -123,7 +125,8 @@ impl Schedule {
         let has_data = !facts.tail.is_empty() || !shapes.is_empty();
         if has_data && plan.is_due(self.retry_from, facts.now) {
             self.plan_folds(facts, &shapes, &mut plan);
-            self.plan_merges(facts, shapes, &mut plan);
+            self.plan_merges(facts, shapes.clone(), &mut plan);
+            self.plan_checkpoint(facts, &shapes, &mut plan);
         }
         for info in facts.receipts {
             if plan.is_due(self.expiry(info), facts.now) {
@@ -219,6 +222,15 @@ impl Schedule {
         }
     }
 
+    fn plan_checkpoint(&self, facts: &Facts, shapes: &[Shape], plan: &mut Plan) {
+        // One that is taken while segments are still being replaced is soon out of date.
+        let is_settled = facts.tail.is_empty() && facts.running_merges == 0 && plan.jobs.is_empty();
+        let is_quiet = is_settled && facts.now >= self.last_write + QUIET_AFTER;
+        let is_needed =
+            policy::needs_checkpoint(shapes, is_quiet, self.settings.checkpoint_lookups);
+        plan.jobs.extend((is_needed && !facts.is_checkpointing).then_some(NewJob::Checkpoint));
+    }
+
     fn expiry(&self, info: &ReceiptsInfo) -> Instant {
         let expiry = self.clock.time_of(info.last_issued + self.settings.idempotency_window);
         let is_inherited = Epoch::of(info.object) < self.epoch;
@@ -268,6 +280,7 @@ mod tests {
             receipts: &[],
             running_folds: &[],
             running_merges: 0,
+            is_checkpointing: false,
             backlog_limit_bytes: 256 << 20,
             merge_limit_bytes: 4 << 30,
             is_retiring: false,

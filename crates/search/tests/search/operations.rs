@@ -79,7 +79,12 @@ fn step(table: &mut Table, generator: &mut Generator, merging: &mut Option<Merge
                 *merging = Some(table.build_split_merge(start..end, divisor));
             }
         },
-        6 => table.reopen(),
+        6 => {
+            table.reopen();
+            if generator.random.random() {
+                table.checkpoint = table.snapshot.checkpoint();
+            }
+        }
         7 => {
             let index = generator.random.random_range(0..generator.schema.attributes.len());
             generator.schema.attributes[index].filterable ^= true;

@@ -1,6 +1,7 @@
-//! Merges that are split into shares. The random histories check that they change no answer.
+//! Split merges and checkpoints. The random histories check that they change no answer.
 
 use freshet_model::{AttributeId, Document, Id, Scalar, ScalarType, Schema, Value, Vector};
+use freshet_search::Snapshot;
 
 use crate::generate::{attribute, vector_attribute};
 use crate::table::Table;
@@ -75,4 +76,23 @@ fn a_tombstone_hides_older_segments_but_no_sibling() {
     let ids = Vec::from_iter((0..100).map(id));
     let found = table.objects.read(|reader| table.snapshot.documents(&ids, reader));
     assert_eq!(found, Vec::from_iter((0..100).map(|it| (it < 50).then(|| document(it, 1)))));
+}
+
+#[test]
+fn opening_from_a_checkpoint_reads_no_ids_unless_a_segment_is_newer() {
+    let mut table = four_segments();
+    table.write((0..10).map(|number| document(number, 1)).collect(), vec![id(10)]);
+    table.fold_all();
+    let checkpoint = table.snapshot.checkpoint();
+    let open = |table: &Table| {
+        let segments = Vec::from_iter(table.snapshot.segments().map(|(it, _)| it.clone()));
+        let open =
+            |it: &_| Snapshot::open_from(&checkpoint, table.schema.clone(), segments.clone(), it);
+        let (opened, fetches) = table.objects.try_read_from(Default::default(), open).unwrap();
+        (opened.size().rows, fetches.bytes)
+    };
+    assert_eq!(open(&table), (39_999, 0));
+    table.write(vec![], vec![id(0), id(11)]);
+    table.fold_all();
+    assert_eq!(open(&table).0, 39_997);
 }

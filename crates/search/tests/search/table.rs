@@ -13,7 +13,8 @@ use freshet_format::{
 };
 use freshet_model::{Answer, Changes, Document, Id, Query, Schema};
 use freshet_search::{
-    Built, Chunk, Purpose, Search, Segment, SegmentInfo, Snapshot, fold, merge, ranges_to_open,
+    Built, Checkpoint, Chunk, Purpose, Search, Segment, SegmentInfo, Snapshot, fold, merge,
+    ranges_to_open,
 };
 
 /// More than any test needs: a computation that goes on longer makes no progress.
@@ -133,13 +134,22 @@ pub struct Table {
     pub objects: Objects,
     pub documents: BTreeMap<Id, Document>,
     pub log: Vec<Changes>,
+    /// What [`Self::reopen`] starts from.
+    pub checkpoint: Checkpoint,
 }
 
 impl Table {
     pub fn new(schema: Schema) -> Self {
         let (schema, objects) = (Arc::new(schema), Objects::default());
         let snapshot = objects.read(|reader| Snapshot::open(schema.clone(), Vec::new(), reader));
-        Self { schema, snapshot, objects, documents: BTreeMap::new(), log: Vec::new() }
+        Self {
+            schema,
+            snapshot,
+            objects,
+            documents: BTreeMap::new(),
+            log: Vec::new(),
+            checkpoint: Checkpoint::default(),
+        }
     }
 
     pub fn write(&mut self, upserts: Vec<Document>, deletes: Vec<Id>) {
@@ -207,8 +217,9 @@ impl Table {
     pub fn reopen(&mut self) {
         let segments = self.snapshot.segments().map(|(it, _)| self.objects.open(it.info()));
         let segments: Vec<_> = segments.collect();
-        let opened =
-            self.objects.read(|it| Snapshot::open(self.schema.clone(), segments.clone(), it));
+        let opened = self.objects.read(|it| {
+            Snapshot::open_from(&self.checkpoint, self.schema.clone(), segments.clone(), it)
+        });
         let chunk = |changes: &Changes| Chunk::new(&self.schema, changes.clone()).unwrap();
         let chunks: Vec<_> = self.log.iter().map(chunk).collect();
         self.snapshot = self.objects.read(|it| opened.append(self.schema.clone(), &chunks, it));

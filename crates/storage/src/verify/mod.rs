@@ -13,6 +13,7 @@ use freshet_bucket::{Bucket, Listed, parse_upload_note};
 use freshet_host::Host;
 use freshet_model::{Error, Name};
 
+use crate::checkpoint::read_checkpoint;
 use crate::errors::{missing, not_found, unavailable};
 use crate::head::{Head, SavedHead};
 use crate::list::list_all;
@@ -134,6 +135,10 @@ impl Round<'_> {
                 let read = read_receipts(self.verifier.bucket, self.name, id).await;
                 self.note(Part::Receipts(id), read.map(drop))?;
             }
+        }
+        if let Some(id) = head.checkpoint.as_ref().map(|info| info.object) {
+            let read = read_checkpoint(self.verifier.bucket, self.name, id).await;
+            self.note(Part::Checkpoint(id), read.map(drop))?;
         }
         self.check_segments().await
     }

@@ -195,6 +195,7 @@ fn draw_settings(dice: &Dice) -> Settings {
         max_open_namespaces: dice.pick(&[2, usual.max_open_namespaces, usual.max_open_namespaces]),
         commit_interval: dice.pick(&[ms(1), usual.commit_interval]),
         shed_above_cores: dice.pick(&[1e-5, usual.shed_above_cores]),
+        checkpoint_lookups: dice.pick(&[0, 2, usual.checkpoint_lookups]),
         idempotency_window: crate::client::RESEND_LIMIT * 2,
         ..usual
     }

@@ -46,6 +46,11 @@ const MAX_UNMERGED_SEGMENTS: usize = 32;
 /// Segments are rewritten once one part in this many is hidden.
 const WASTE_PARTS: u64 = 5;
 
+/// While it is being written, a namespace gets a checkpoint only for this many times the usual
+/// look-ups, and for one in this many of its rows. That keeps checkpoints small beside the writes.
+const BUSY_CHECKPOINT_FACTOR: u64 = 20;
+const BUSY_CHECKPOINT_ROWS_DIVISOR: u64 = 4;
+
 /// The part of the tail that no fold has been started for.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Unfolded {
@@ -81,6 +86,8 @@ pub(super) struct Shape {
     pub merge_bytes: u64,
     pub tombstone_bytes: u64,
     pub family: Option<u64>,
+    /// The head's checkpoint has its hidden rows.
+    pub checkpointed: bool,
     /// A running merge has it as an input.
     pub merging: bool,
     /// Its deleted rows are due to leave the bucket.
@@ -129,6 +136,17 @@ pub(super) fn may_fold(segments: &[Shape], limit_bytes: u64) -> bool {
 pub(crate) fn is_merged(snapshot: &Snapshot, limit_bytes: u64) -> bool {
     let shapes = snapshot.segments().map(|(segment, hidden)| Shape::of(segment, hidden));
     choose_merge(&shapes.collect::<Vec<_>>(), true, limit_bytes).is_none()
+}
+
+/// Whether opening the namespace would look up so many ids that it should get a new checkpoint.
+pub(super) fn needs_checkpoint(segments: &[Shape], is_quiet: bool, least_lookups: u64) -> bool {
+    let lookups = segments.iter().enumerate().map(|(index, newer)| {
+        let older = segments[..index].iter().filter(|it| !(it.checkpointed && newer.checkpointed));
+        older.count() as u64 * (u64::from(newer.rows) + u64::from(newer.tombstones))
+    });
+    let for_rows = total(segments, |shape| shape.rows.into()) / BUSY_CHECKPOINT_ROWS_DIVISOR;
+    let while_busy = least_lookups.saturating_mul(BUSY_CHECKPOINT_FACTOR).max(for_rows);
+    lookups.sum::<u64>() > if is_quiet { least_lookups } else { while_busy }
 }
 
 /// A tombstone is needed only while an older segment holds a row that it might be hiding.

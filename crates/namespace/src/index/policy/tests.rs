@@ -104,3 +104,14 @@ fn folding_stops_while_merges_lag() {
     assert!(may_fold(&[megabytes(5); MAX_UNMERGED_SEGMENTS - 1], LIMIT_BYTES));
     assert!(!may_fold(&[megabytes(5); MAX_UNMERGED_SEGMENTS], LIMIT_BYTES));
 }
+
+#[test]
+fn a_checkpoint_is_due_for_the_pairs_of_segments_that_the_last_one_lacks() {
+    let new = |rows| Shape { rows, ..Shape::default() };
+    let old = |rows| Shape { checkpointed: true, ..new(rows) };
+    let is_due = |segments: &[Shape]| [true, false].map(|it| needs_checkpoint(segments, it, 100));
+    assert_eq!(is_due(&[new(1_000_000)]), [false, false]);
+    assert_eq!(is_due(&[old(1_000_000), old(1_000_000), new(50)]), [false, false]);
+    assert_eq!(is_due(&[old(1_000_000), old(1_000_000), new(51)]), [true, false]);
+    assert_eq!(is_due(&[new(1_000_000), old(1_000_000)]), [true, true]);
+}
