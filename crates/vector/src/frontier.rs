@@ -130,8 +130,8 @@ pub struct Frontier {
     /// The cosines that the best rows of visited clusters reached, and the best centroids of groups.
     rows_reached: Evidence,
     centroids_reached: Evidence,
-    /// The nearest estimate and the weight of each visited cluster that may be in the answer.
-    sources: Vec<(f32, f32)>,
+    /// The nearest estimate, weight and target of each visited cluster that may be in the answer.
+    sources: Vec<(f32, f32, u32)>,
 }
 
 impl Frontier {
@@ -142,7 +142,7 @@ impl Frontier {
         let (clusters, groups) = (directory.clusters(), &directory.groups);
         self.all_clusters += clusters as usize;
         if groups.count() == 0 {
-            return self.measure(targets, target, &Vec::from_iter(0..clusters));
+            return self.measure(targets, target, std::slice::from_ref(&(0..clusters)));
         }
         let first_group = self.centres.len();
         segment.measure(&Vec::from_iter(clusters..clusters + groups.count()), &mut self.centres)?;
@@ -241,13 +241,14 @@ impl Frontier {
         let weight = (spread / (TIGHT_SHARE * clusters.distances[at])).min(1.0);
         // Where a filter leaves some clusters full and others nearly empty, the full ones matter.
         self.rows_reached.add(cosine, weight, weight * share);
-        self.sources.push((nearest, weight));
+        self.sources.push((nearest, weight, clusters.places[at].target));
     }
 
-    /// How many visited clusters have a candidate within `limit`, which must never rise.
-    pub fn sources(&mut self, limit: f32) -> f32 {
-        self.sources.retain(|&(nearest, _)| nearest <= limit);
-        self.sources.iter().map(|(_, weight)| weight).sum()
+    /// Adds to each target's count its visited clusters that have a candidate within `limit`, which
+    /// must never rise.
+    pub fn count_sources(&mut self, limit: f32, counts: &mut [f32]) {
+        self.sources.retain(|&(nearest, ..)| nearest <= limit);
+        self.sources.iter().for_each(|&(_, weight, target)| counts[target as usize] += weight);
     }
 
     /// How many of the remaining clusters are expected to have a candidate within the squared
@@ -302,7 +303,7 @@ impl Frontier {
         let (mut first, mut clusters) = (self.clusters.places.len(), Vec::new());
         for of_one_target in places.chunk_by(|left, right| left.target == right.target) {
             clusters.clear();
-            of_one_target.iter().for_each(|&place| clusters.extend(members(place)));
+            clusters.extend(of_one_target.iter().copied().map(members));
             self.measure(targets, of_one_target[0].target, &clusters)?;
         }
         for (&entry, place) in entries.iter().zip(places) {
@@ -326,14 +327,18 @@ impl Frontier {
         &mut self,
         targets: &[Target<'_>],
         target: u32,
-        clusters: &[u32],
+        clusters: &[Range<u32>],
     ) -> Result<Range<usize>, ReadError> {
         let (segment, ranked) = (&targets[target as usize], &mut self.clusters);
-        segment.measure(clusters, &mut ranked.distances)?;
         let Directory { inner_radii, outer_radii, .. } = &segment.index.directory;
-        ranked.places.extend(clusters.iter().map(|&number| Place { target, number }));
-        ranked.inner_radii.extend(clusters.iter().map(|&number| inner_radii[number as usize]));
-        ranked.outer_radii.extend(clusters.iter().map(|&number| outer_radii[number as usize]));
+        let mut numbers = Vec::with_capacity(clusters.iter().map(Range::len).sum());
+        clusters.iter().for_each(|range| numbers.extend(range.clone()));
+        segment.measure(&numbers, &mut ranked.distances)?;
+        ranked.places.extend(numbers.iter().map(|&number| Place { target, number }));
+        for part in clusters.iter().map(|range| range.start as usize..range.end as usize) {
+            ranked.inner_radii.extend_from_slice(&inner_radii[part.clone()]);
+            ranked.outer_radii.extend_from_slice(&outer_radii[part]);
+        }
         let new = ranked.admit();
         if let Some(limit) = self.limit {
             ranked.order(new.clone(), limit);

@@ -48,6 +48,12 @@ const VARIED_SOURCES: f32 = 6.0;
 /// What a source counts for outside the segment that has the most: it may hold the same passage.
 const OTHER_SEGMENT_WEIGHT: f32 = 0.2;
 
+/// The chances of clusters were fitted to segments of about this many. Real tails are heavier, and
+/// the more clusters lie far out in them, the more that adds up to. So the risk of a walk through
+/// `n` times as many is multiplied by this power of `n` (journal/large-namespaces.md).
+const CALIBRATED_CLUSTERS: f32 = 2000.0;
+const CAUTION_EXPONENT: f32 = 0.75;
+
 /// A search that lacks codes from the bucket asks for those of this many times the square root of a
 /// segment's clusters, or of this many times the clusters that it has visited. Bytes cost less than
 /// a round there. From disk it asks for one band at a time.
@@ -116,15 +122,12 @@ fn start_walks<'a>(
     sparse: &mut Vec<(u32, usize)>,
 ) -> Result<Vec<Walk>, ReadError> {
     let is_large = |target: &Target<'_>| target.index.directory.groups.count() > 0;
-    let large_count = targets.iter().filter(|target| is_large(target)).count();
     let (mut members, mut large) = (Vec::new(), Vec::new());
     for (target, number) in targets.iter().zip(0..) {
         let most = FEW_CANDIDATES.max(target.index.directory.clusters() as usize);
-        // The large segments share this allowance, as they would share the cost of a walk.
-        let sharers = if is_large(target) { large_count } else { 1 };
-        match scorer.score_if_sparse(target, most / sharers)? {
+        match scorer.score_if_sparse(target, most)? {
             Sparse::Scored => {}
-            Sparse::Deferred => sparse.push((number, most / sharers)),
+            Sparse::Deferred => sparse.push((number, most)),
             Sparse::TooMany if is_large(target) => large.push(number),
             Sparse::TooMany => members.push(vec![number]),
         }
@@ -157,17 +160,19 @@ fn search<'a>(
     scorer: &mut Scorer<'a>,
     count: usize,
 ) -> Result<(), ReadError> {
+    let mut counts = vec![0.0; targets.len()];
     while scorer.round.is_complete() && !walks.is_empty() {
         let shortlist = &mut scorer.tally.shortlist;
         let (last, radius) = (shortlist.last_estimate(), shortlist.likely_radius());
-        let (mut risk, mut all_sources, mut most_sources) = (0.0, 0.0, 0.0f32);
+        let mut risk = 0.0;
+        counts.fill(0.0);
         for walk in walks.iter_mut() {
-            walk.risk = walk.frontier.risk(targets, radius * radius)?;
-            let sources = walk.frontier.sources(last);
+            walk.risk = walk.caution * walk.frontier.risk(targets, radius * radius)?;
+            walk.frontier.count_sources(last, &mut counts);
             risk += walk.risk;
-            (all_sources, most_sources) = (all_sources + sources, most_sources.max(sources));
         }
-        let sources = most_sources + OTHER_SEGMENT_WEIGHT * (all_sources - most_sources);
+        let most = counts.iter().copied().fold(0.0, f32::max);
+        let sources = most + OTHER_SEGMENT_WEIGHT * (counts.iter().sum::<f32>() - most);
         let unvisited = unvisited_share(walks).powi(2);
         let tolerance =
             if radius.is_finite() { unvisited * tolerance(sources, count) } else { 0.0 };
@@ -220,7 +225,9 @@ struct Walk {
     occupied: usize,
     /// How many candidates they had.
     matches: usize,
-    /// The frontier's risk when it was last worked out.
+    /// What the frontier's risk is multiplied by.
+    caution: f32,
+    /// The product, when it was last worked out.
     risk: f32,
     band: Vec<u32>,
     /// What is left of the bands that wait for blocks.
@@ -247,6 +254,7 @@ impl Walk {
         let clusters = walk.frontier.remaining();
         Ok(Self {
             members: members.to_vec(),
+            caution: (clusters as f32 / CALIBRATED_CLUSTERS).max(1.0).powf(CAUTION_EXPONENT),
             rows_per_cluster: rows / clusters,
             matches_per_cluster: matches / clusters as f32,
             ..walk

@@ -1,10 +1,12 @@
 //! Split merges and checkpoints. The random histories check that they change no answer.
 
+use std::sync::Arc;
+
 use freshet_model::{AttributeId, Document, Id, Scalar, ScalarType, Schema, Value, Vector};
 use freshet_search::Snapshot;
 
 use crate::generate::{attribute, vector_attribute};
-use crate::table::Table;
+use crate::table::{Memory, Table};
 
 fn table() -> Table {
     let attributes = vec![attribute(ScalarType::String, false, false)];
@@ -44,10 +46,8 @@ fn each_share_fits_its_job_and_reads_little_but_its_own_rows() {
         assert!(share.memory_bytes <= job_bytes);
         let object = freshet_format::ObjectId(99);
         let merge = |it: &_| freshet_search::merge(object, &table.schema, &share.inputs, false, it);
-        let (_, fetches) = table
-            .objects
-            .try_read_from(std::sync::Arc::new(crate::table::Memory::default()), merge)
-            .unwrap();
+        let (_, fetches) =
+            table.objects.try_read_from(Arc::new(crate::table::Memory::default()), merge).unwrap();
         assert!((fetches.bytes as u64) < row_bytes / 2, "{} of {row_bytes}", fetches.bytes);
     }
 }
@@ -88,7 +88,8 @@ fn opening_from_a_checkpoint_reads_no_ids_unless_a_segment_is_newer() {
         let segments = Vec::from_iter(table.snapshot.segments().map(|(it, _)| it.clone()));
         let open =
             |it: &_| Snapshot::open_from(&checkpoint, table.schema.clone(), segments.clone(), it);
-        let (opened, fetches) = table.objects.try_read_from(Default::default(), open).unwrap();
+        let (opened, fetches) =
+            table.objects.try_read_from(Arc::new(Memory::default()), open).unwrap();
         (opened.size().rows, fetches.bytes)
     };
     assert_eq!(open(&table), (39_999, 0));
