@@ -76,5 +76,9 @@ The runs at a million rows alternated; the others did not, since the disk held o
 moves 168 MB and takes 400-440 ms on a machine that also runs the bucket. A filter whose column did not fit in the front still costs a fourth round.
 Hedging was left as it is: at 100-200 ms spread evenly, the slowest of 30 reads is late by too little for a second request to overtake it.
 
+What is fetched was measured only at 32,500 rows with text, in one run of `freshet bench first-query --scale 0.25 --rounds 2 --only medium
+--memory-share 0.3`. A first query took 557 ms at p50 and fetched 7.3% of the namespace in 41 requests. A first write took 475 ms and fetched 6.0%,
+counting the index that the cache then loads in the background.
+
 ## Not measured
 Long string ids. They make the ids' dictionary too large for the front, which costs a namespace with several segments or a log one more round.
