@@ -84,6 +84,10 @@ pub struct Roster {
     pub version: RosterVersion,
     /// Fixed when the cluster is created.
     pub lease: Duration,
+    /// No node deletes an object sooner than this after the last head that needed it. Fixed when
+    /// the cluster is created.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub grace: Duration,
     /// The cluster's identity. Chosen when it is created or adopted.
     pub secret: Secret,
     /// The bucket and prefix that it was created or adopted at. Anywhere else, this is a copy.
@@ -123,12 +127,18 @@ pub(crate) enum Change {
 }
 
 impl Roster {
+    /// The grace period that a reader may rely on. A cluster without a lease trusts no clock.
+    pub fn trusted_grace(&self) -> Duration {
+        if self.lease.is_zero() { Duration::ZERO } else { self.grace }
+    }
+
     /// What precedes a new cluster's first version. It is never stored.
     pub(crate) fn empty(lease: Duration, secret: Secret, location: String) -> Self {
         let (version, members) = (RosterVersion(0), Vec::new());
         Self {
             version,
             lease,
+            grace: Duration::ZERO,
             secret,
             location,
             members,

@@ -47,6 +47,9 @@ impl Context {
         cluster: Cluster,
         settings: Settings,
     ) -> Self {
+        // Followers on other nodes rely on the roster's grace period.
+        let grace = settings.grace.max(cluster.view().roster.grace);
+        let settings = Settings { grace, ..settings };
         let backlog_bytes = Arc::default();
         let pins = Pins::new(cache.memory_bytes());
         let inherited_receipts = InheritedReceipts::default();

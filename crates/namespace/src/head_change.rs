@@ -9,6 +9,7 @@
 //! 3. Old objects are discarded last, so that their grace period starts once no new query can find
 //!    them.
 //!
+//! If the generation rises, the owner is [silent](crate::tenure) from the swap until the update.
 //! If the head is saved and the replica cannot follow, the two would disagree, so the tenure ends.
 
 use freshet_host::planted;
@@ -49,7 +50,7 @@ pub(crate) async fn change_head(
     outputs.into_iter().for_each(Output::keep); // Empty, unless one of those bugs is planted.
 
     // Commits may have gone on during the swap. From here they wait, but queries do not.
-    let applied = tenure.replica.apply(update).await;
+    let applied = tenure.replica.apply(update, Some(&saved.head)).await;
     let Superseded { documents, entries } = applied.inspect_err(|_| tenure.end(Ending::Untidy))?;
     if let Ok(current) = tenure.replica.documents() {
         let segments = current.segments();
@@ -57,6 +58,7 @@ pub(crate) async fn change_head(
         assert!(infos.eq(saved.head.segments()), "the replica follows the head");
     }
 
+    tenure.feed.publish(&saved.head);
     collector.discard_replaced(&old, &saved.head, &entries);
     if matches!(documents, Documents::Damaged(_)) {
         // We never learnt which log entries there are. The next sweep lists them.

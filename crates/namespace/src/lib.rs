@@ -1,19 +1,22 @@
-//! One open namespace, in either of two roles.
+//! One open namespace, as its owner or as a follower.
 //!
 //! A [`Replica`] holds a namespace's [state] in memory. It can answer queries, and has no means to
 //! write to the bucket. An [`Owner`] is a replica together with the right to change the namespace,
 //! its [`Tenure`], and three parts that each keep their own state: a *writer* that appends to the
 //! log, a *publisher* that has the log indexed, and a [`Collector`] that deletes what is replaced.
+//! A [`Follower`] is a replica on another node, which the owner's *feed* keeps up to date.
 //!
 //! Which node gets to be the owner is decided a layer above. Within this crate, imports run down
-//! this list: `owner`, `write` and `index`, `head_change`, `collect`, `tenure`, `replica`, `state`,
-//! and last `warming` and `loader`, which are the only ways to the cache.
+//! this list: `owner`, `write` and `index`, `head_change`, `collect`, `tenure`, `follow`, `feed`,
+//! `replica`, `state`, and last `warming` and `loader`, which are the only ways to the cache.
 
 mod backlog;
 mod call;
 mod collect;
 mod context;
 mod failure;
+mod feed;
+mod follow;
 mod head_change;
 mod index;
 mod inherited_receipts;
@@ -33,6 +36,8 @@ pub use call::Call;
 pub use collect::{Collector, Output};
 pub use context::Context;
 pub use failure::{Failure, no_longer_owner};
+pub use feed::{Applied, News, Pull};
+pub use follow::{Follower, Upstream};
 pub use index::Product;
 pub use leaving::Leaving;
 pub use owner::Owner;

@@ -5,7 +5,8 @@
 
 use std::sync::Arc;
 
-use freshet_host::Instant;
+use freshet_cluster::Incarnation;
+use freshet_host::{Instant, planted};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{Error, Metadata, Name, QueryOutcome, Recall, WriteOutcome};
 use freshet_storage::head::SavedHead;
@@ -15,9 +16,11 @@ use freshet_storage::job::Work;
 use crate::call::Call;
 use crate::collect::Collector;
 use crate::failure::Failure;
+use crate::feed::{Applied, News, Pull};
+use crate::head_change::{HeadChange, change_head};
 use crate::index::{self, Product, PublisherHandle};
 use crate::leaving::Leaving;
-use crate::replica::{Replica, measure_recall};
+use crate::replica::{Freshness, Replica, Update, measure_recall};
 use crate::state::{Documents, State};
 use crate::tenure::Tenure;
 use crate::write::{FirstBinding, Identity, Replacement, Writer};
@@ -67,6 +70,24 @@ impl Owner {
         was_cold: bool,
     ) -> impl Future<Output = Result<QueryOutcome, Failure>> {
         self.replica.query(&*self.tenure, call.deadline, request, was_cold)
+    }
+
+    /// Answers a follower's question exactly as it would a query: under the lease.
+    pub async fn confirm(&self, deadline: Instant) -> Result<Applied, Failure> {
+        if planted("confirm-unproved") {
+            return Ok(self.tenure.look(deadline, Applied::of).await?);
+        }
+        self.tenure.read(&self.replica, deadline, Applied::of).await
+    }
+
+    /// What has happened since a follower last asked. If nothing has, it waits a little.
+    pub async fn pull(&self, pull: Pull) -> Result<News, Error> {
+        self.tenure.feed.pull(pull).await
+    }
+
+    /// The followers that are ready to answer, and have been heard from lately.
+    pub fn followers(&self) -> Vec<Incarnation> {
+        self.tenure.feed.ready_followers()
     }
 
     /// Describes the namespace, schema included.
@@ -144,7 +165,8 @@ impl Owner {
         {
             let mut head = self.tenure.revise(&saved);
             head.replace_contents(Some(live.contents()));
-            self.tenure.swap_head(&mut saved, head).await?;
+            let creation = HeadChange { head, outputs: vec![], update: Update::Publish(vec![]) };
+            change_head(&self.tenure, &self.collector, &mut saved, creation).await?;
         }
         Ok(())
     }

@@ -9,10 +9,10 @@ use freshet_format::Damaged;
 use freshet_format::ObjectId;
 use freshet_host::{Instant, Lane};
 use freshet_model::{Document, Error, Id, Name, Schema};
-use freshet_search::{Checkpoint, Chunk, Purpose, Segment, Snapshot};
+use freshet_search::{Checkpoint, Chunk, Purpose, Segment, SegmentInfo, Snapshot};
 use freshet_storage::checkpoint::read_checkpoint;
 use freshet_storage::errors::{damaged, not_found};
-use freshet_storage::head::{Contents, Head};
+use freshet_storage::head::{Contents, Generation, Head};
 use freshet_storage::log::{Entry, Logged};
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
@@ -21,6 +21,7 @@ use futures::future::try_join_all;
 
 use crate::context::Context;
 use crate::loader::Loader;
+use crate::warming::load_built;
 
 /// Tiny rows still cost time and memory. Counting each as at least this bounds their number.
 const MIN_UPSERT_BYTES: u64 = 128;
@@ -76,6 +77,9 @@ pub struct State {
     pub tail: VecDeque<TailEntry>,
     /// The first slot of the current epoch that is not applied.
     pub(crate) end: Position,
+    /// The generation and the revision of the last head that it followed.
+    pub(crate) generation: Generation,
+    pub(crate) revision: u64,
 }
 
 impl Documents {
@@ -106,6 +110,26 @@ impl Documents {
     pub(crate) fn has_segments_of(&self, older: &Snapshot) -> bool {
         let current = self.segments();
         older.segments().all(|(old, _)| current.iter().any(|segment| segment.info() == old.info()))
+    }
+
+    /// The segments of `head`. Those that are not among these documents' are opened.
+    pub(crate) async fn open_segments(
+        &self,
+        context: &Context,
+        name: &Name,
+        head: &Head,
+    ) -> Result<Vec<Arc<Segment>>, Error> {
+        let held = self.segments();
+        let open = |info: &SegmentInfo| {
+            let (held, info) = (held.iter().find(|it| it.info() == info).cloned(), info.clone());
+            async move {
+                match held {
+                    Some(segment) => Ok(segment),
+                    None => load_built(context, name, info).await,
+                }
+            }
+        };
+        try_join_all(head.segments().iter().map(open)).await
     }
 
     /// Oldest first.
@@ -214,11 +238,18 @@ impl TailEntry {
 impl State {
     /// The state of a namespace of which something that `head` needs cannot be read.
     pub fn damaged(head: &Head, error: Error) -> Self {
-        Self {
-            documents: Documents::Damaged(error),
-            tail: VecDeque::new(),
-            end: head.epoch.start(),
-        }
+        Self::under(head, Documents::Damaged(error), VecDeque::new())
+    }
+
+    /// The state at the start of `head`'s epoch.
+    pub(crate) fn under(head: &Head, documents: Documents, tail: VecDeque<TailEntry>) -> Self {
+        let Head { generation, revision, epoch, .. } = *head;
+        Self { documents, tail, end: epoch.start(), generation, revision }
+    }
+
+    /// The first slot that is not applied.
+    pub fn end(&self) -> Position {
+        self.end
     }
 
     /// The indexed part of `head`, which [`Self::replay`] completes.
@@ -245,14 +276,10 @@ impl State {
         log: Vec<Logged>,
     ) -> Result<Self, Error> {
         let entries = log.into_iter().collect::<Result<Vec<Entry>, Error>>()?;
-        let (end, now) = (head.epoch.start(), context.host.now());
+        let now = context.host.now();
         let tail = entries.iter().map(|entry| TailEntry::of(entry, now)).collect();
         let Some(last) = entries.last() else {
-            return Ok(Self {
-                documents: indexed.map_or(Documents::Absent, Documents::Live),
-                tail,
-                end,
-            });
+            return Ok(Self::under(head, indexed.map_or(Documents::Absent, Documents::Live), tail));
         };
         // A schema only grows, so the last one describes every entry.
         let logged_schema = entries.iter().rev().find_map(|entry| entry.schema.clone());
@@ -269,7 +296,51 @@ impl State {
         });
         let chunks = try_join_all(chunks).await?;
         let live = Live::append(context, name, indexed, schema, chunks, written_at).await?;
-        Ok(Self { documents: Documents::Live(live), tail, end })
+        Ok(Self::under(head, Documents::Live(live), tail))
+    }
+
+    /// Whether a node that holds this state as a follower can [resume](Self::resume) it under
+    /// `head`, or under the claim that follows `head`.
+    pub fn can_resume(&self, head: &Head) -> bool {
+        self.revision <= head.revision
+            && self.generation == head.generation
+            && (head.position..=head.epoch.next().start()).contains(&self.end)
+    }
+
+    /// As [`Self::replay`], for a follower that becomes the owner. `log` starts at its end.
+    pub async fn resume(
+        self,
+        context: &Context,
+        name: &Name,
+        head: &Head,
+        log: Vec<Logged>,
+    ) -> Result<Self, Error> {
+        let segments = self.documents.open_segments(context, name, head).await?;
+        let before = self.documents.existing()?.cloned();
+        let rest = Self::replay(context, name, head, before, log).await?;
+        let tail = self.tail.into_iter().chain(rest.tail).collect();
+        metrics::counter!("freshet_followers_promoted_total").increment(1);
+        Self { tail, ..rest }.rebase(context, name, head, segments).await
+    }
+
+    /// The same documents, held by the `segments` of `head` and the log that follows them.
+    pub(crate) async fn rebase(
+        mut self,
+        context: &Context,
+        name: &Name,
+        head: &Head,
+        segments: Vec<Arc<Segment>>,
+    ) -> Result<Self, Error> {
+        assert!(self.generation == head.generation && self.end >= head.position);
+        let folded = self.tail.partition_point(|entry| entry.position < head.position);
+        self.tail.drain(..folded);
+        self.revision = head.revision;
+        if let Documents::Live(live) = &mut self.documents {
+            let snapshot = live.snapshot.clone();
+            let rebase = move |reader: &_| snapshot.rebase(folded, &segments, reader);
+            live.snapshot = Loader::new(context, name).run(Some(Lane::Write), rebase).await?;
+        }
+        Ok(self)
     }
 
     /// Where the log continues once the tail's oldest `entries` are indexed.

@@ -7,16 +7,21 @@
 //! A tenure begins only once the claim has succeeded, earlier epochs are sealed and the quarantine is
 //! over. Its end is final: to serve again, the node must claim a new epoch.
 //!
+//! A follower may read a head before the owner hears that it was saved. So from sending a swap that
+//! raises the generation until it has applied it, the owner is *silent*: it gives no reply that is
+//! drawn from its state. Otherwise a client could see a namespace deleted, and then find it again.
+//!
 //! Locks are taken in this order: the sequencer's, then the head's, then any other.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshet_bucket::Swapped;
 use freshet_cluster::Incarnation;
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_storage::age::{Age, AgeClock};
-use freshet_storage::errors::unreachable;
+use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths;
 use freshet_storage::position::Epoch;
@@ -26,6 +31,7 @@ use tokio::sync::{Mutex as AsyncMutex, watch};
 use crate::backlog::Backlog;
 use crate::context::Context;
 use crate::failure::{Failure, unsettled};
+use crate::feed::Feed;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State};
 
@@ -54,6 +60,9 @@ pub struct Tenure {
     /// Held across a swap and the update of the replica that follows it.
     pub(crate) head: AsyncMutex<SavedHead>,
     pub(crate) backlog: Mutex<Backlog>,
+    pub(crate) feed: Feed,
+    /// The generation of the last head that was sent to the bucket.
+    sent_generation: AtomicU64,
     ending: watch::Sender<Option<Ending>>,
 }
 
@@ -61,6 +70,7 @@ impl Tenure {
     /// `saved` names this node, and `state` is the replica's.
     pub(crate) fn new(replica: Arc<Replica>, state: &State, saved: SavedHead) -> Self {
         assert_eq!(state.end, saved.head.epoch.start(), "a tenure starts with an empty log");
+        assert_eq!(state.generation, saved.head.generation, "the replica follows the head");
         let context = replica.context().clone();
         let now = context.host.now();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
@@ -70,6 +80,8 @@ impl Tenure {
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
             epoch: saved.head.epoch,
             clock: AgeClock::resume(issued.fold(saved.head.age, Ord::max), now),
+            feed: Feed::new(replica.clone(), &saved.head),
+            sent_generation: AtomicU64::new(saved.head.generation.0),
             replica,
             head: AsyncMutex::new(saved),
             backlog: Mutex::new(Backlog::new(&context.settings, node_bytes, &state.tail, now)),
@@ -106,6 +118,31 @@ impl Tenure {
         Ok(self.context.cluster.prove(self.incarnation, deadline).await?)
     }
 
+    /// Fails while the owner must be silent. Call it *before* reading the state for a reply.
+    pub(crate) fn check_not_silent(&self) -> Result<(), Error> {
+        let sent = self.sent_generation.load(Ordering::SeqCst);
+        let applied = self.replica.read(|state| state.generation.0)?;
+        if applied < sent && !planted("answer-while-replacing") {
+            return Err(unavailable("the namespace is being created, replaced or deleted"));
+        }
+        Ok(())
+    }
+
+    /// Looks at the state once the owner need not be silent. A reply still needs a proof.
+    pub(crate) async fn look<T>(
+        &self,
+        deadline: Instant,
+        look: fn(&State) -> T,
+    ) -> Result<T, Error> {
+        if let Err(silent) = self.check_not_silent() {
+            let mut updates = self.replica.watch();
+            let may_speak = |_: &()| !self.replica.is_serving() || self.check_not_silent().is_ok();
+            let wait = Box::pin(async { updates.wait_for(may_speak).await.map(drop) });
+            let _ = self.context.host.until(deadline, wait).await.map_err(|_| silent)?;
+        }
+        self.replica.read(look)
+    }
+
     /// The documents, with every acknowledged write.
     pub async fn fresh_documents(&self, deadline: Instant) -> Result<Documents, Failure> {
         self.read(&self.replica, deadline, |state| state.documents.clone()).await
@@ -137,7 +174,8 @@ impl Tenure {
 
     /// A revision of the head to edit and pass to [`Self::swap_head`].
     pub(crate) fn revise(&self, saved: &SavedHead) -> Head {
-        Head { age: self.age(), ..saved.head.revised(self.context.host.random()) }
+        let applied = self.replica.read(State::end).ok().or(saved.head.applied);
+        Head { age: self.age(), applied, ..saved.head.revised(self.context.host.random()) }
     }
 
     /// Swaps the head. If that fails or cannot be settled, we no longer know the head, so
@@ -145,6 +183,7 @@ impl Tenure {
     pub(crate) async fn swap_head(&self, saved: &mut SavedHead, head: Head) -> Result<(), Error> {
         assert_eq!(head.revision, saved.head.revision.wrapping_add(1), "it revises the saved head");
         let (key, body) = (paths::head(&self.name), head.encode());
+        self.sent_generation.store(head.generation.0, Ordering::SeqCst);
         let swap = || async {
             match self.context.bucket.swap(&key, Some(&saved.tag), body.clone()).await {
                 Swapped::Saved(tag) => Ok(tag),
@@ -179,7 +218,7 @@ impl Freshness for Tenure {
             std::ptr::eq(replica, &*self.replica),
             "a lease vouches only for the owner's replica"
         );
-        let seen = replica.read(look)?;
+        let seen = self.look(deadline, look).await?;
         self.prove(deadline).await?;
         Ok(seen)
     }

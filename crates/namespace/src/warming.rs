@@ -15,7 +15,6 @@ use futures::{StreamExt, stream};
 use crate::context::Context;
 use crate::failure::fetch_failed;
 use crate::loader::{Loader, segment_ref};
-use crate::state::Documents;
 
 /// A cached namespace that is not open here has its head read this many times in the period within
 /// which deleted rows are purged, and at least once in the longest interval.
@@ -26,9 +25,8 @@ const MAX_AUDIT_INTERVAL: Duration = Duration::from_secs(900);
 const AUDIT_DELAY_FRACTION: u32 = 8;
 const MAX_CONCURRENT_AUDITS: usize = 16;
 
-/// Says that `documents` are now the namespace's.
-pub(crate) fn adopt(cache: &NamespaceCache, name: &Name, documents: &Documents) {
-    let segments = documents.segments();
+/// Says that `segments` are now the namespace's.
+pub(crate) fn adopt(cache: &NamespaceCache, name: &Name, segments: &[Arc<Segment>]) {
     cache.set_segments(&Vec::from_iter(segments.iter().map(|it| segment_ref(name, it.info()))));
 }
 

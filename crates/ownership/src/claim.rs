@@ -115,9 +115,11 @@ impl Decision {
 }
 
 /// Claims the head that was `found`, loads `replica`, and promotes it once it may be served. If there
-/// is a log to seal first, `preview` meanwhile gets a replica of the indexed part alone.
+/// is a log to seal first, `preview` meanwhile gets a replica of the indexed part alone. If this
+/// node `held` a state as a follower, it goes on from there.
 pub(crate) async fn take(
     replica: Replica,
+    held: Option<State>,
     found: Option<SavedHead>,
     Claim { me, quarantine_ends }: Claim,
     purpose: Purpose,
@@ -130,7 +132,7 @@ pub(crate) async fn take(
     // A namespace that was not released was in use, and its queries will follow.
     let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
     let (tag, state) =
-        swap_and_load(context, name, (&found, expected), &head, purpose, preview).await?;
+        swap_and_load(context, name, (&found, expected), (&head, held), purpose, preview).await?;
     tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
     if planted("early-release") {
         crate::planted::release_if_unwanted(context, name, &head, &tag, quarantine_ends).await?;
@@ -152,7 +154,7 @@ async fn swap_and_load(
     context: &Arc<Context>,
     name: &Name,
     (found, expected): (&Head, Option<Tag>),
-    head: &Head,
+    (head, held): (&Head, Option<State>),
     purpose: Purpose,
     preview: oneshot::Sender<Replica>,
 ) -> Result<(Tag, State), Error> {
@@ -167,11 +169,15 @@ async fn swap_and_load(
     // Reading runs beside the claim: if the claim succeeds the head had not changed, so nothing
     // that it needs had been collected. Sealing waits, since only a claim gives leave to write.
     let log = async {
-        let replay = Replay::read(host, bucket, name, head.position, head.epoch);
+        let from = held.as_ref().map_or(head.position, State::end);
+        let replay = Replay::read(host, bucket, name, from, head.epoch);
         let (tag, replay) = futures::try_join!(claim, replay)?;
         Ok::<_, Error>((tag, replay.seal_all(host, bucket, name).await?))
     };
     let segments = async {
+        if held.is_some() {
+            return Ok(Ok(None));
+        }
         let indexed = State::load_segments(context, name, head, purpose).await;
         if let (Ok(Some(live)), true) = (&indexed, found.has_open_log()) {
             let state = State::replay(context, name, head, Some(live.clone()), vec![]).await?;
@@ -187,7 +193,11 @@ async fn swap_and_load(
         Ok(())
     };
     let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
-    match async { State::replay(context, name, head, indexed?, log).await }.await {
+    let state = match held {
+        Some(held) => held.resume(context, name, head, log).await,
+        None => async { State::replay(context, name, head, indexed?, log).await }.await,
+    };
+    match state {
         // It is still owned, so that it can be deleted.
         Err(error @ Error::Damaged(_)) => {
             tracing::error!(namespace = %name, %error, "a namespace is damaged");

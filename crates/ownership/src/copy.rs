@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_host::planted;
 use freshet_model::{Affected, Error, Name, WriteOutcome};
 use freshet_namespace::state::{Documents, Live, State, TailEntry};
-use freshet_namespace::{Call, Failure, Identity, Owner, Replacement, no_longer_owner};
+use freshet_namespace::{Freshness, Call, Failure, Identity, Owner, Replacement, no_longer_owner};
 use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::Contents;
@@ -49,8 +49,8 @@ async fn describe_fresh(
     let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
     let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
     let owner = owned.for_request();
-    let State { documents, tail, .. } = owner.replica().read(State::clone)?;
-    owner.tenure().prove(deadline).await?;
+    let State { documents, tail, .. } =
+        owner.tenure().read(owner.replica(), deadline, State::clone).await?;
     let snapshot = documents.into_live(name)?.snapshot;
     let schema = snapshot.schema().clone();
     let merges = (0..snapshot.segments().count()).map(|index| {
@@ -156,7 +156,7 @@ async fn ask_owner(registry: &Arc<Registry>, source: &Name) -> Result<Descriptio
             Reply::Described(description) => return Ok(description),
             Reply::NotFound => return Err(not_found(source)),
             Reply::Elsewhere(other) => owner = other,
-            Reply::Done | Reply::Room(_) | Reply::Prepared(_) | Reply::Failed(_) => break,
+            _ => break,
         }
     }
     Err(no_longer_owner())

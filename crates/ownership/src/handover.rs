@@ -80,11 +80,21 @@ pub(crate) async fn prepare(
     if head.owner.is_none() || head.owner != context.cluster.view().me {
         return Err(unavailable("the head is for another incarnation"));
     }
-    let entries = read_entries(host, &context.bucket, name, tail);
-    let (indexed, entries) =
-        futures::try_join!(State::load_segments(context, name, &head, Purpose::Query), entries)?;
-    let log = entries.into_iter().map(Ok).collect();
-    let state = State::replay(context, name, &head, indexed, log).await?;
+    let held = registry.followers.state_to_resume(name, &head);
+    let from = held.as_ref().map_or(head.position, State::end);
+    let log = async {
+        let lacking = tail.into_iter().filter(|position| *position >= from).collect();
+        let entries = read_entries(host, &context.bucket, name, lacking).await?;
+        Ok(entries.into_iter().map(Ok).collect())
+    };
+    let state = match held {
+        Some(held) => held.resume(context, name, &head, log.await?).await?,
+        None => {
+            let indexed = State::load_segments(context, name, &head, Purpose::Query);
+            let (indexed, log) = futures::try_join!(indexed, log)?;
+            State::replay(context, name, &head, indexed, log).await?
+        }
+    };
     let replica = registry.standbys.take(context, name).with_state(state);
     let arrival = Arrival { replica, as_guest };
     let token = registry.prepared.insert(name, head, arrival, host.random(), host.now())?;

@@ -15,6 +15,8 @@
 
 mod claim;
 mod copy;
+mod followers;
+mod following;
 mod handover;
 mod housekeeping;
 mod intent;
@@ -30,5 +32,6 @@ mod standby;
 mod successors;
 mod sweep;
 
+pub use following::Following;
 pub use namespaces::{Namespaces, Status};
-pub use peer::is_preparation;
+pub use peer::{Subject, subject};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_cache::{Cache, Load, Residency};
-use freshet_cluster::Cluster;
+use freshet_cluster::{Cluster, Incarnation};
 use freshet_format::envelope;
 use freshet_host::Host;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
@@ -19,6 +19,7 @@ use freshet_storage::indexer::Indexer;
 use freshet_storage::list;
 use serde::{Deserialize, Serialize};
 
+use crate::following::{self, Following};
 use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
 use crate::peer::{Message, Reply};
@@ -94,6 +95,43 @@ impl Namespaces {
             Some(owned) => owned.for_request().query(call, request, false).await,
             None => Box::pin(self.open_and_query(call, request)).await,
         }
+    }
+
+    /// Starts following `name` in the background, unless this node owns or follows it already.
+    /// That lasts through changes of `owner`, until it is ended or this node becomes the owner.
+    pub fn follow(&self, name: &Name, owner: Incarnation) {
+        following::follow(&self.registry, name, owner);
+    }
+
+    /// Stops following `name`.
+    pub fn unfollow(&self, name: &Name) {
+        self.registry.followers.remove(name);
+    }
+
+    /// Whether this node follows `name`, and has warmed and caught up. It stays so while the owner
+    /// is away, since it then probes the bucket.
+    pub fn is_ready_follower(&self, name: &Name) -> bool {
+        self.registry.followers.get(name).is_some_and(|follower| follower.is_ready())
+    }
+
+    /// The namespaces that this node follows.
+    pub fn following(&self) -> Vec<Following> {
+        self.registry.followers.all().iter().map(|follower| Following::of(follower)).collect()
+    }
+
+    /// The ready followers of `name`, if this node owns it.
+    pub fn followers(&self, name: &Name) -> Vec<Incarnation> {
+        self.registry.serving(name).map_or_else(Vec::new, |owned| owned.owner.followers())
+    }
+
+    /// As [`Self::query`], on a follower. After [`Failure::Elsewhere`] the owner must be asked.
+    pub async fn query_follower(
+        &self,
+        call: &Call,
+        request: &QueryRequest,
+    ) -> Result<QueryOutcome, Failure> {
+        let follower = self.registry.followers.get(&call.name).ok_or(Failure::Elsewhere(None))?;
+        follower.query(call.deadline, request).await
     }
 
     async fn open_and_query(
@@ -241,6 +279,10 @@ impl Namespaces {
                 return handover::prepare(registry, &name, prepare).await.map(Reply::Prepared);
             }
             Message::Accept(name, saved) => handover::accept(registry, &name, saved).await?,
+            Message::Confirm { name, may_claim } => {
+                return Ok(following::confirm(registry, &name, may_claim).await);
+            }
+            Message::Pull(name, pull) => return following::feed(registry, &name, pull).await,
             Message::Room => return Ok(Reply::Room(self.shedder.offer_room())),
             Message::Describe { name, may_claim } => {
                 return Ok(copy::describe(registry, &name, may_claim).await);

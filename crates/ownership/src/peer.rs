@@ -1,5 +1,5 @@
-//! What nodes say to one another about namespaces: handover, standby warming, shedding, copying
-//! and sweeping.
+//! What nodes say to one another about namespaces: handover, standby warming, shedding, copying,
+//! sweeping and following.
 
 use std::sync::Arc;
 
@@ -7,7 +7,7 @@ use freshet_cluster::{Incarnation, Service};
 use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name, Schema, Size};
-use freshet_namespace::Context;
+use freshet_namespace::{Applied, Context, News, Pull};
 use freshet_search::SegmentInfo;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
@@ -29,6 +29,10 @@ pub(crate) enum Message {
     Room,
     /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
     Visit(Name, Vec<ObjectId>),
+    /// Say, under your lease, how far you have applied the log.
+    Confirm { name: Name, may_claim: bool },
+    /// Send what your feed has for me.
+    Pull(Name, Pull),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +45,8 @@ pub(crate) enum Reply {
     Failed(String),
     /// The state is loaded, and the handover's head must have this token.
     Prepared(u64),
+    Confirmed(Applied),
+    News(News),
 }
 
 /// Everything that a successor needs to load the final state.
@@ -82,9 +88,27 @@ impl Stored for Reply {
     const MAGIC: [u8; 4] = *b"FRNR";
 }
 
-/// Whether a call's `body` asks a successor to prepare for a handover. The simulation aims faults at it.
-pub fn is_preparation(body: &[u8]) -> bool {
-    matches!(envelope::decode(body), Ok(Message::Prepare(..)))
+/// What a call is about, as far as the simulation cares, which aims faults at each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// A successor is to prepare for a handover.
+    Preparation,
+    /// A follower asks how far the owner has applied the log.
+    Question,
+    /// A follower reads the owner's feed.
+    Feed,
+    /// Anything else.
+    Other,
+}
+
+/// What the call with this `body` is about.
+pub fn subject(body: &[u8]) -> Subject {
+    match envelope::decode(body) {
+        Ok(Message::Prepare(..)) => Subject::Preparation,
+        Ok(Message::Confirm { .. }) => Subject::Question,
+        Ok(Message::Pull(..)) => Subject::Feed,
+        _ => Subject::Other,
+    }
 }
 
 pub(crate) async fn ask(

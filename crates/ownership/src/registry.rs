@@ -19,6 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
 use crate::claim::{self, Facts};
+use crate::followers::Followers;
 use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
 use crate::prepared::Prepared;
@@ -53,6 +54,7 @@ pub(crate) struct Arrival {
 pub(crate) struct Registry {
     pub context: Arc<Context>,
     held: RwLock<BTreeMap<Name, Held>>,
+    pub followers: Followers,
     pub standbys: Standbys,
     pub prepared: Prepared<Arrival>,
     pub successors: Successors,
@@ -61,7 +63,8 @@ pub(crate) struct Registry {
 impl Registry {
     pub fn new(context: Context) -> Arc<Self> {
         let (held, standbys, prepared, successors) = Default::default();
-        Arc::new(Self { context: Arc::new(context), held, standbys, prepared, successors })
+        let (context, followers) = (Arc::new(context), Followers::default());
+        Arc::new(Self { context, held, followers, standbys, prepared, successors })
     }
 
     pub fn holds(&self, name: &Name) -> bool {
@@ -194,6 +197,7 @@ impl Registry {
         };
         let _ = sender.send(opened.clone());
         let Ok(owned) = opened else { return };
+        self.followers.remove(owned.name());
         let tenure = owned.owner.tenure();
         tokio::select! {
             biased;
@@ -232,7 +236,8 @@ impl Registry {
         // What was prepared for a handover is out of date once we claim.
         self.prepared.cancel(name);
         let replica = self.standbys.take(context, name);
-        let owner = claim::take(replica, found, claim, intent.purpose, preview).await?;
+        let held = self.followers.state_to_resume(name, head);
+        let owner = claim::take(replica, held, found, claim, intent.purpose, preview).await?;
         Ok(Arc::new(Owned::new(owner, false)))
     }
 

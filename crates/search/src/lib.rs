@@ -16,6 +16,7 @@
 mod bitmap;
 mod blocks;
 mod dictionary;
+mod doubt;
 mod filter;
 mod hidden;
 mod index;
@@ -32,6 +33,7 @@ mod validate;
 
 use std::ops::Range;
 
+pub use doubt::{Doubt, Widened};
 use freshet_format::Round;
 pub use hidden::{Checkpoint, Hidden};
 pub use query::Search;

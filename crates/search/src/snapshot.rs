@@ -152,6 +152,38 @@ impl Snapshot {
         Ok(Self::new(self.0.schema.clone(), segments, self.0.tail.clone()))
     }
 
+    /// The same documents, held by `segments` and the tail without its oldest `entries`. Unlike
+    /// a publish it need not know which jobs made them. Segments that it has already cost nothing.
+    pub fn rebase(
+        &self,
+        entries: usize,
+        segments: &[Arc<Segment>],
+        reader: &Reader,
+    ) -> Result<Self, ReadError> {
+        let (tail, _) = self.0.tail.without_oldest(entries);
+        let changed = tail.chunks().iter().flat_map(|live| live.chunk.ids());
+        let changed = sorted_keys(changed.map(|(id, _)| id));
+        let (mut round, mut rebased) = (Round::default(), Vec::new());
+        for (index, segment) in segments.iter().enumerate() {
+            let kept = self.0.segments.iter().find(|live| live.segment.info() == segment.info());
+            let mut live = kept.cloned().unwrap_or_else(|| LiveSegment::new(segment.clone()));
+            if kept.is_none() {
+                for newer in &segments[index + 1..] {
+                    round.attempt(live.hide_under(newer, reader))?;
+                }
+                round.attempt(live.hide(&changed, reader))?;
+            }
+            rebased.push(live);
+        }
+        round.finish()?;
+        Ok(Self::new(self.0.schema.clone(), rebased, tail))
+    }
+
+    /// The tail's chunks, oldest first.
+    pub fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.0.tail.chunks().iter().map(|live| &live.chunk)
+    }
+
     /// The schema.
     pub fn schema(&self) -> &Arc<Schema> {
         &self.0.schema

@@ -83,6 +83,7 @@ impl Fixture {
                 weight: 1,
                 memory_bytes: None,
                 lease,
+                grace: Duration::ZERO,
                 may_create: true,
                 features: freshet_storage::features::ALL,
             };

@@ -41,6 +41,10 @@ pub struct Head {
     pub generation: Generation,
     /// The log before this is in `contents`.
     pub position: Position,
+    /// How far the owner had applied the log when it last revised the head. The schema and the
+    /// checkpoint may be that recent, so a follower answers nothing until it has come this far.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub applied: Option<Position>,
     /// `None` before the namespace is created and after it is deleted.
     pub contents: Option<Contents>,
     /// The objects holding the receipts of the log before `position`, oldest first.
@@ -133,6 +137,7 @@ impl Head {
             epoch,
             generation: Generation::default(),
             position,
+            applied: None,
             contents: None,
             receipts: vec![],
             checkpoint: None,
@@ -165,6 +170,11 @@ impl Head {
             self.position == end || planted("release-skips-inherited-log") && wrote_nothing;
         let position = if is_indexed { self.epoch.next().start() } else { self.position };
         Self { owner: None, position, ..self }
+    }
+
+    /// The end of the log that this head shows to be applied.
+    pub fn confirmed_end(&self) -> Position {
+        self.applied.map_or(self.position, |applied| applied.max(self.position))
     }
 
     /// Whether some epoch's log may hold, or may yet get, entries beyond the position.
@@ -228,7 +238,7 @@ impl Head {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let head: Self = envelope::decode(bytes)?;
         let sound = head.epoch.0 < u32::MAX - 2
-            && head.position <= head.epoch.next().start()
+            && head.confirmed_end() <= head.epoch.next().start()
             && head.epoch.next().0 - head.position.epoch.0 <= MAX_OPEN_EPOCHS;
         if sound {
             Ok(head)

@@ -88,6 +88,7 @@ impl Fleet {
             weight: 1,
             memory_bytes: None,
             lease: plan.lease,
+            grace: plan.settings.grace,
             may_create: true,
             features: freshet_storage::features::ALL,
         };

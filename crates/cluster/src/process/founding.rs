@@ -26,6 +26,7 @@ pub(super) async fn find_or_found(
     config: ClusterConfig,
 ) -> Result<Arc<Shared>, JoinError> {
     let (lease, may_create, location) = (config.lease, config.may_create, bucket.location());
+    let grace = config.grace;
     let stay = Stay::new(config, host.random());
     // Known once listed. The roster is read again after that: another process may have founded the
     // cluster and written heads in between.
@@ -57,7 +58,7 @@ pub(super) async fn find_or_found(
                 )));
             }
             (Ok(None), Some(false)) => {
-                if let Some(first) = found(&host, &bucket, &stay, lease).await {
+                if let Some(first) = found(&host, &bucket, &stay, (lease, grace)).await {
                     break first;
                 }
             }
@@ -81,9 +82,9 @@ fn unreadable(location: &str, error: DecodeError) -> JoinError {
     })
 }
 
-async fn found(host: &Host, bucket: &Bucket, stay: &Stay, lease: Duration) -> Option<Reading> {
+async fn found(host: &Host, bucket: &Bucket, stay: &Stay, (lease, grace): (Duration, Duration)) -> Option<Reading> {
     let empty = Roster::empty(lease, Secret::random(host), bucket.location());
-    let empty = Roster { features: stay.feature_names(), ..empty };
+    let empty = Roster { grace, features: stay.feature_names(), ..empty };
     let roster = empty.after(stay.wish(&empty).as_slice(), stay.token(), host.random())?;
     let sent = host.now();
     match bucket.swap(ROSTER_KEY, None, envelope::encode(&roster)).await {

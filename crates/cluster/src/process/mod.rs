@@ -66,6 +66,8 @@ pub struct ClusterConfig {
     pub memory_bytes: Option<u64>,
     /// The lease to create the cluster with, and the longest that this process will trust.
     pub lease: Duration,
+    /// The [grace period](crate::Roster::grace) to create the cluster with.
+    pub grace: Duration,
     /// Whether to create a cluster if the bucket holds none. Otherwise that is an error.
     pub may_create: bool,
     /// What this build has. It joins only if that covers what is on, and creates a cluster with all on.

@@ -163,6 +163,7 @@ impl MemberArguments {
             role,
             weight,
             lease,
+            grace: Duration::ZERO,
             may_create: self.create_cluster,
             features: freshet_storage::features::ALL,
             memory_bytes: None,

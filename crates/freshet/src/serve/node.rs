@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use freshet_cache::{Cache, Disk, IoMode, LocalDisk};
-use freshet_cluster::Role;
+use freshet_cluster::{ClusterConfig, Role};
 use freshet_namespace::Settings;
 use freshet_server::net::{Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
@@ -44,7 +44,8 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_NODE_BACKLOG_LIMIT", value_name = "BYTES")]
     #[arg(value_parser = units::bytes)]
     node_backlog_limit: Option<u64>,
-    /// How long an object that is no longer needed stays in the bucket.
+    /// How long an object that is no longer needed stays in the bucket. The value that the
+    /// cluster was created with is a minimum.
     #[arg(long, env = "FRESHET_GRACE", value_name = "DURATION", value_parser = units::duration)]
     #[arg(default_value = units::duration_text(Settings::default().grace))]
     grace: Duration,
@@ -129,7 +130,8 @@ impl NodeArguments {
             body_memory_bytes: self.body_memory,
             inline_searches: self.network_threads() / 2,
         };
-        let settings = NodeSettings { cluster: config, namespaces: self.settings(), keys, limits };
+        let cluster = ClusterConfig { grace: self.grace, ..config };
+        let settings = NodeSettings { cluster, namespaces: self.settings(), keys, limits };
         let node = Node::start(Parts { host, bucket, cache: cache.clone(), transport }, settings);
         Ok((server, node.await?, cache))
     }

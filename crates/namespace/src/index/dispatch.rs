@@ -61,6 +61,7 @@ pub(crate) async fn build(
     output.take_over(markers);
     let segment = match segment {
         Some(info) if info.object == output.id() => {
+            tenure.feed.announce(&info);
             Some(load_built(context, &tenure.name, info).await?)
         }
         Some(_) => return Err(unavailable("the indexer built another segment")),

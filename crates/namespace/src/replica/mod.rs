@@ -8,9 +8,10 @@
 //! - a *preview* of a namespace that is opening, which lacks the log and can only
 //!   [rehearse](Replica::rehearse) a query;
 //! - the final state of a handover, which waits to hear that the handover took place;
-//! - the owner's own copy, for which its lease vouches.
+//! - the owner's own copy, for which its lease vouches;
+//! - a *follower's* copy, for which the owner or the bucket vouches, anew for each query.
 //!
-//! Only the last has a `Freshness` to give, so only it ever answers.
+//! Only the last two have a `Freshness` to give, so only they ever answer.
 
 mod query;
 mod recall;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 use freshet_cache::{NamespaceCache, Residency};
 use freshet_model::{Error, Name};
 use freshet_search::SegmentInfo;
+use freshet_storage::head::Head;
 use parking_lot::RwLock;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
@@ -66,10 +68,10 @@ impl Replica {
         }
     }
 
-    /// The replica, holding `state`. A replica that is shared cannot be given one, which is why
-    /// [stopping](Self::stop) is final.
+    /// The replica, holding `state`. An owner's replica gets one only in this way, before it is
+    /// shared, which is why [stopping](Self::stop) is final.
     pub fn with_state(self, state: State) -> Self {
-        warming::adopt(&self.cache, &self.name, &state.documents);
+        warming::adopt(&self.cache, &self.name, &state.documents.segments());
         Self { state: RwLock::new(Some(state)), ..self }
     }
 
@@ -116,24 +118,46 @@ impl Replica {
     /// Drops the state for good, so that no further request can read it. False if there was none.
     pub fn stop(&self) -> bool {
         let state = self.state.write().take();
+        self.updated.send_replace(());
         state.is_some()
     }
 
     /// Moves to the next state in one step, so that a query sees all of the update or none.
-    pub(crate) async fn apply(&self, update: Update) -> Result<Superseded, Error> {
+    /// `head` is the saved head that the update follows, unless it follows only an entry.
+    pub(crate) async fn apply(
+        &self,
+        update: Update,
+        head: Option<&Head>,
+    ) -> Result<Superseded, Error> {
         let Self { context, name, .. } = self;
         let _updating = self.updating.lock().await;
         let before = self.documents()?;
         let after = context.persist(|| update.documents_after(context, name, &before)).await?;
         if !matches!(update, Update::Append { .. }) {
-            warming::adopt(&self.cache, name, &after);
+            warming::adopt(&self.cache, name, &after.segments());
         }
-        let entries = {
-            let mut state = self.state.write();
-            update.install(state.as_mut().ok_or_else(no_longer_owner)?, after)
-        };
-        self.updated.send_replace(());
+        let entries = self.change(|state| {
+            if let Some(head) = head {
+                (state.generation, state.revision) = (head.generation, head.revision);
+            }
+            update.install(state, after)
+        })?;
         Ok(Superseded { documents: before, entries })
+    }
+
+    /// Edits the state in place. It must take no time, since queries wait for it.
+    pub(crate) fn change<T>(&self, edit: impl FnOnce(&mut State) -> T) -> Result<T, Error> {
+        let output = self.state.write().as_mut().map(edit).ok_or_else(no_longer_owner)?;
+        self.updated.send_replace(());
+        Ok(output)
+    }
+
+    /// Gives a follower's replica a state with other segments. An owner's is never given one, or
+    /// it could serve again after it has stopped.
+    pub(crate) fn reload(&self, state: State) {
+        warming::adopt(&self.cache, &self.name, &state.documents.segments());
+        let _old = self.state.write().replace(state);
+        self.updated.send_replace(());
     }
 
     /// Is told of every update from now on.

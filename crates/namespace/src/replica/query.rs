@@ -47,10 +47,23 @@ impl Replica {
         was_cold: bool,
     ) -> Result<QueryOutcome, Failure> {
         let snapshot = self.fresh(freshness, deadline).await?.snapshot;
+        let queries = request.bind(snapshot.schema())?;
+        self.answer(freshness, deadline, snapshot, queries, was_cold).await
+    }
+
+    /// Answers `queries` from `snapshot`, which the caller vouches for.
+    pub(crate) async fn answer(
+        self: &Arc<Self>,
+        freshness: &impl Freshness,
+        deadline: Instant,
+        snapshot: Snapshot,
+        queries: Vec<Query>,
+        was_cold: bool,
+    ) -> Result<QueryOutcome, Failure> {
         let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
         self.cache.note_query();
         let mut answers = Vec::new();
-        for query in request.bind(snapshot.schema())? {
+        for query in queries {
             answers.push(self.search(freshness, deadline, &mut loader, &snapshot, query).await?);
         }
         let missed = loader.from_bucket as f64 / (loader.fetched + TYPICAL_BLOCKS) as f64;

@@ -27,6 +27,7 @@ pub(crate) enum Update {
 }
 
 /// An entry that is in the bucket, prepared for scanning.
+#[derive(Clone)]
 pub(crate) struct Committed {
     pub entry: TailEntry,
     /// The schema after it.

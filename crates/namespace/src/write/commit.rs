@@ -141,6 +141,8 @@ async fn append(
     metrics::counter!("freshet_log_entries_total").increment(1);
     metrics::counter!("freshet_log_bytes_total").increment(body.len() as u64);
 
+    tenure.feed.send_entry(position, &schema, &body);
+
     let key = Part::Log(position).key(&tenure.name);
     let chunk_schema = schema.clone();
     let chunk = async {
@@ -167,7 +169,7 @@ async fn put(context: &Context, bucket: Bucket, key: &str, body: Bytes) -> Resul
 
 async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> Result<(), Error> {
     if !matches!(tenure.replica.documents()?, Documents::Absent) {
-        return tenure.replica.apply(Update::Append(committed)).await.map(drop);
+        return tenure.replica.apply(Update::Append(committed), None).await.map(drop);
     }
     // Listing goes by the head, so it must say that the namespace exists. That swap follows the
     // first entry, so that a first write which fails never leaves an empty namespace behind.
@@ -180,6 +182,7 @@ async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> 
         created_at: now,
         updated_at: now,
     }));
+    head.applied = Some(committed.entry.position.next());
     let creation = HeadChange { head, outputs: vec![], update: Update::Append(committed) };
     change_head(tenure, collector, &mut saved, creation).await
 }

@@ -76,6 +76,8 @@ impl Writer {
         let (tenure, host) = (&self.tenure, &self.tenure.context.host);
         let attempt = self.last_resend.identify(tenure, &identity, call.arrived).await;
         let is_keyed = matches!(attempt, Attempt::Keyed(_));
+        // A write that reaches the log need not wait for a silence to end, so this counts only below.
+        let may_reply = tenure.check_not_silent();
         let committed = self.committed_snapshot(call.deadline).await?;
         let bound_to = committed.as_ref().map(|snapshot| snapshot.schema().clone());
         let bound = match first.filter(|_| bound_to.is_none()) {
@@ -90,6 +92,7 @@ impl Writer {
                 return Ok(outcome);
             }
             // This reply is drawn from the state, like a query's.
+            may_reply?;
             if !planted("absent-write-unproved") {
                 tenure.prove(call.deadline).await?;
             }
@@ -117,10 +120,10 @@ impl Writer {
 
     /// `None` if the namespace does not exist.
     async fn committed_snapshot(&self, deadline: Instant) -> Result<Option<Snapshot>, Failure> {
-        let documents = self.tenure.replica.documents()?;
+        let mut documents = self.tenure.replica.documents()?;
         if documents.existing().is_err() {
             // If we have been superseded, what looks like damage may be a successor's collection.
-            self.tenure.prove(deadline).await?;
+            documents = self.tenure.fresh_documents(deadline).await?;
         }
         Ok(documents.existing()?.map(|live| live.snapshot.clone()))
     }

@@ -5,7 +5,9 @@
 #[cfg(not(feature = "without-compressed-log"))]
 mod compression;
 mod entry;
+mod onward;
 mod replay;
 
 pub use entry::{Entry, Record, SEAL_BYTES, read_entries, read_record};
+pub use onward::{Onward, read_onward};
 pub use replay::{Logged, Replay, seal};

@@ -86,6 +86,7 @@ impl Members {
             weight: 1,
             memory_bytes: None,
             lease,
+            grace: Duration::ZERO,
             may_create: true,
             features,
         };

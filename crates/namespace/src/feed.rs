@@ -1,0 +1,266 @@
+//! The feed: what an owner tells its followers, so that they need not read the bucket.
+//!
+//! An entry is fed when it is *sent* to the bucket, so that the PUT hides the transfer, and a segment
+//! when it is built. Neither counts until the owner says that it has applied it.
+//!
+//! Followers pull, each at its own pace, from one bounded queue. The owner only ever adds to that
+//! queue, so it never waits for a follower. One that misses an item reads it from the bucket.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_cluster::Incarnation;
+use freshet_host::Instant;
+use freshet_model::{Error, Schema};
+use freshet_search::SegmentInfo;
+use freshet_storage::head::{Generation, Head};
+use freshet_storage::position::{Epoch, Position};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::replica::Replica;
+use crate::state::State;
+
+/// A pull that finds no news is answered after this long, so that each side knows the other is there.
+pub(crate) const MAX_PULL_WAIT: Duration = Duration::from_millis(500);
+/// A follower that has not pulled for this long is forgotten, and nothing more is kept for it.
+const MAX_ABSENCE: Duration = Duration::from_secs(2);
+/// What is kept for the slowest follower. The newest item is kept whatever its size.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+const MAX_QUEUED_ITEMS: usize = 1024;
+
+/// How far an owner has applied the log. Later values are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Applied {
+    /// A deletion or a copy changes this, and leaves `end` where it was.
+    pub(crate) generation: Generation,
+    /// The first slot that is not applied.
+    pub(crate) end: Position,
+}
+
+impl Applied {
+    pub(crate) fn of(state: &State) -> Self {
+        Self { generation: state.generation, end: state.end }
+    }
+
+    pub(crate) fn shown_by(head: &Head) -> Self {
+        Self { generation: head.generation, end: head.confirmed_end() }
+    }
+}
+
+/// A follower's request for news.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pull {
+    pub(crate) follower: Incarnation,
+    pub(crate) is_ready: bool,
+    /// From the last news that it had.
+    pub(crate) cursor: Option<Cursor>,
+}
+
+/// What a follower has been told by one owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    /// Its epoch says which owner this is from.
+    pub applied: Applied,
+    revision: u64,
+    next_item: u64,
+}
+
+/// What has happened since a follower's last pull.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct News {
+    pub(crate) cursor: Cursor,
+    /// The last head that the owner has applied, if the follower has not had it.
+    pub(crate) head: Option<Arc<Head>>,
+    pub(crate) items: Vec<Item>,
+}
+
+/// Something that a follower will probably need soon.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    /// An entry as it is stored, and the schema after it.
+    Entry { position: Position, schema: Arc<Schema>, body: Bytes },
+    /// A segment that a head is about to name.
+    Segment(Box<SegmentInfo>),
+}
+
+impl Item {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Entry { body, .. } => body.len(),
+            Self::Segment(_) => 0,
+        }
+    }
+}
+
+/// One tenure's feed.
+pub(crate) struct Feed {
+    replica: Arc<Replica>,
+    queue: Mutex<Queue>,
+    changed: watch::Sender<()>,
+}
+
+struct Queue {
+    epoch: Epoch,
+    head: Arc<Head>,
+    items: VecDeque<Item>,
+    /// The number of the oldest of `items`.
+    first_item: u64,
+    bytes: usize,
+    /// No larger than the cluster.
+    followers: BTreeMap<Incarnation, Subscriber>,
+}
+
+struct Subscriber {
+    heard_at: Instant,
+    is_ready: bool,
+    next_item: u64,
+}
+
+impl Feed {
+    pub fn new(replica: Arc<Replica>, head: &Head) -> Self {
+        Self { replica, queue: Mutex::new(Queue::new(head)), changed: watch::Sender::new(()) }
+    }
+
+    /// Feeds an entry that is on its way to the bucket.
+    pub fn send_entry(&self, position: Position, schema: &Arc<Schema>, body: &Bytes) {
+        self.push(Item::Entry { position, schema: schema.clone(), body: body.clone() });
+    }
+
+    /// Tells of a new segment, so that followers can fetch it while the owner does.
+    pub fn announce(&self, segment: &SegmentInfo) {
+        self.push(Item::Segment(Box::new(segment.clone())));
+    }
+
+    /// Tells of a head that is saved and applied.
+    pub fn publish(&self, head: &Head) {
+        self.queue.lock().head = Arc::new(head.clone());
+        self.changed.send_replace(());
+    }
+
+    pub fn ready_followers(&self) -> Vec<Incarnation> {
+        let mut queue = self.queue.lock();
+        queue.trim(self.now());
+        queue.followers.iter().filter(|(_, it)| it.is_ready).map(|(node, _)| *node).collect()
+    }
+
+    pub async fn pull(&self, pull: Pull) -> Result<News, Error> {
+        let (mut updates, mut changed) = (self.replica.watch(), self.changed.subscribe());
+        let deadline = self.now() + MAX_PULL_WAIT;
+        self.queue.lock().subscribe(&pull, self.now());
+        loop {
+            // Read first, so that every entry that it counts has been queued.
+            let applied = self.replica.read(Applied::of)?;
+            let news = self.queue.lock().news(pull.cursor, applied);
+            if Some(news.cursor) != pull.cursor {
+                return Ok(news);
+            }
+            tokio::select! {
+                biased;
+                _ = updates.changed() => {}
+                _ = changed.changed() => {}
+                () = self.replica.context().host.sleep_until(deadline) => return Ok(news),
+            }
+        }
+    }
+
+    fn push(&self, item: Item) {
+        self.queue.lock().push(item, self.now());
+        self.changed.send_replace(());
+    }
+
+    fn now(&self) -> Instant {
+        self.replica.context().host.now()
+    }
+}
+
+impl Queue {
+    fn new(head: &Head) -> Self {
+        let (items, first_item, bytes, followers) = Default::default();
+        let (epoch, head) = (head.epoch, Arc::new(head.clone()));
+        Self { epoch, head, items, first_item, bytes, followers }
+    }
+
+    fn push(&mut self, item: Item, now: Instant) {
+        self.bytes += item.bytes();
+        self.items.push_back(item);
+        self.trim(now);
+    }
+
+    fn subscribe(&mut self, pull: &Pull, now: Instant) {
+        let next_item = self.own(pull.cursor).map_or(self.first_item, |cursor| cursor.next_item);
+        let subscriber = Subscriber { heard_at: now, is_ready: pull.is_ready, next_item };
+        self.followers.insert(pull.follower, subscriber);
+        self.trim(now);
+    }
+
+    /// Drops what every follower has had, and what is beyond the bounds.
+    fn trim(&mut self, now: Instant) {
+        self.followers.retain(|_, follower| now - follower.heard_at < MAX_ABSENCE);
+        let wanted = self.followers.values().map(|it| it.next_item).min().unwrap_or(u64::MAX);
+        while (self.first_item < wanted || self.is_overfull())
+            && let Some(item) = self.items.pop_front()
+        {
+            self.bytes -= item.bytes();
+            self.first_item += 1;
+        }
+    }
+
+    fn is_overfull(&self) -> bool {
+        self.items.len() > MAX_QUEUED_ITEMS || self.items.len() > 1 && self.bytes > MAX_QUEUED_BYTES
+    }
+
+    /// A cursor from an earlier owner says nothing about this queue.
+    fn own(&self, cursor: Option<Cursor>) -> Option<Cursor> {
+        cursor.filter(|cursor| cursor.applied.end.epoch == self.epoch)
+    }
+
+    fn news(&self, cursor: Option<Cursor>, applied: Applied) -> News {
+        let (cursor, revision) = (self.own(cursor), self.head.revision);
+        let seen = cursor.map_or(0, |cursor| cursor.next_item.saturating_sub(self.first_item));
+        let next_item = self.first_item + self.items.len() as u64;
+        News {
+            head: cursor.is_none_or(|it| it.revision != revision).then(|| self.head.clone()),
+            items: self.items.iter().skip(seen as usize).cloned().collect(),
+            cursor: Cursor { applied, revision, next_item },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_cluster::RosterVersion;
+    use freshet_model::ScalarType;
+
+    use super::*;
+
+    fn entry(bytes: usize) -> Item {
+        let schema = Arc::new(Schema::new(ScalarType::Uint, Default::default(), vec![]));
+        Item::Entry { position: Epoch(0).start(), schema, body: vec![0; bytes].into() }
+    }
+
+    fn pull(queue: &mut Queue, token: u64, cursor: Option<Cursor>) -> News {
+        let follower = Incarnation { admitted: RosterVersion(1), token };
+        queue.subscribe(&Pull { follower, is_ready: true, cursor }, Instant::default());
+        queue.news(cursor, Applied { generation: Generation(0), end: Epoch(0).start() })
+    }
+
+    #[test]
+    fn a_follower_that_stops_pulling_costs_bounded_memory_and_then_none() {
+        let (queue, now) = (&mut Queue::new(&Head::unwritten()), Instant::default());
+        pull(queue, 1, None);
+        let mut cursor = pull(queue, 2, None).cursor;
+        for _ in 0..40 {
+            queue.push(entry(1 << 20), now);
+            let news = pull(queue, 2, Some(cursor));
+            assert!(news.items.len() == 1 && news.head.is_none());
+            cursor = news.cursor;
+        }
+        assert_eq!(queue.bytes, MAX_QUEUED_BYTES);
+        queue.push(entry(1), now + MAX_ABSENCE);
+        assert!(queue.items.is_empty() && queue.followers.is_empty());
+    }
+}

@@ -1,0 +1,155 @@
+//! A follower's two conversations with the owner: reading its feed, and asking it questions.
+//!
+//! Only an answer to a question is given under the owner's lease, so only that shows freshness.
+//! The feed merely lets the follower be caught up by the time the answer comes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_cluster::Incarnation;
+use freshet_host::{Backoff, Lane};
+use freshet_model::{Error, Name, Schema};
+use freshet_search::Chunk;
+use freshet_storage::errors::unavailable;
+use freshet_storage::log::Record;
+use freshet_storage::position::Position;
+use futures::future::{BoxFuture, join_all};
+
+use super::knowledge::Knowledge;
+use super::rounds::Rounds;
+use crate::feed::{Applied, Cursor, Item, MAX_PULL_WAIT, News, Pull};
+use crate::replica::Committed;
+use crate::state::TailEntry;
+
+/// Long enough to send a full feed.
+const PULL_LIMIT: Duration = MAX_PULL_WAIT.saturating_mul(6);
+/// One question is out at a time, so a lost one must not hold up the next for long.
+const QUESTION_LIMIT: Duration = Duration::from_secs(1);
+/// While questions fail at once, they are not sent more often than this.
+const PAUSE_AFTER_FAILED_QUESTION: Duration = Duration::from_millis(20);
+/// While there is no owner to listen to, the head is read this often.
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
+
+/// How a follower reaches its owner.
+pub trait Upstream: Send + Sync + 'static {
+    /// Has the owner [confirm](crate::Owner::confirm), and says who that was. `guess` may be wrong,
+    /// and if the namespace has no owner this finds it one.
+    fn ask<'a>(
+        &'a self,
+        name: &'a Name,
+        guess: Option<Incarnation>,
+    ) -> BoxFuture<'a, Result<(Incarnation, Applied), Error>>;
+
+    /// Has `owner` answer a [pull](crate::Owner::pull).
+    fn pull<'a>(
+        &'a self,
+        name: &'a Name,
+        owner: Incarnation,
+        pull: Pull,
+    ) -> BoxFuture<'a, Result<News, Error>>;
+}
+
+/// Asks one question after another, for as long as queries wait for one.
+pub(super) async fn ask_questions(
+    knowledge: Arc<Knowledge>,
+    upstream: Arc<dyn Upstream>,
+    questions: Arc<Rounds<Applied>>,
+) {
+    let (host, name) = (&knowledge.replica.context().host, knowledge.replica.name());
+    loop {
+        let round = questions.begin().await;
+        let answer = host.timeout(QUESTION_LIMIT, upstream.ask(name, knowledge.owner())).await;
+        metrics::counter!("freshet_follower_questions_total").increment(1);
+        match answer.unwrap_or_else(|_| Err(unavailable("the owner did not answer"))) {
+            Ok((owner, applied)) => {
+                knowledge.hear_of_owner(applied.end.epoch, Some(owner));
+                knowledge.hear_applied(applied);
+                round.finish(Ok(applied));
+            }
+            Err(error) => {
+                round.finish(Err(error));
+                host.sleep(PAUSE_AFTER_FAILED_QUESTION).await;
+            }
+        }
+    }
+}
+
+/// Reads the feed of one owner after another. In between, it looks for the next in the head.
+pub(super) async fn read_feed(knowledge: Arc<Knowledge>, upstream: Arc<dyn Upstream>) {
+    let host = &knowledge.replica.context().host;
+    let (mut owners, mut cursor, mut backoff) = (knowledge.owner.subscribe(), None, BACKOFF);
+    loop {
+        knowledge.replica.drop_abandoned_searches();
+        let owner = owners.borrow_and_update().1;
+        let listen = async {
+            match pull(&knowledge, &*upstream, owner, cursor).await {
+                Ok(news) => return Some(news),
+                Err(_) => knowledge.suspect_head(),
+            }
+            host.sleep(host.jitter(backoff.next_pause())).await;
+            None
+        };
+        let news = tokio::select! {
+            biased;
+            news = listen => news,
+            _ = owners.wait_for(|(_, now)| *now != owner) => None,
+        };
+        if let Some(news) = news {
+            (cursor, backoff) = (Some(news.cursor), BACKOFF);
+            take_in(&knowledge, news).await;
+        }
+    }
+}
+
+async fn pull(
+    knowledge: &Knowledge,
+    upstream: &dyn Upstream,
+    owner: Option<Incarnation>,
+    cursor: Option<Cursor>,
+) -> Result<News, Error> {
+    let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
+    let ends = context.cluster.view().me.zip(owner);
+    let (follower, owner) = ends.ok_or_else(|| unavailable("there is nobody to listen to"))?;
+    let pull = Pull { follower, is_ready: knowledge.is_ready(), cursor };
+    let news = context.host.timeout(PULL_LIMIT, upstream.pull(name, owner, pull)).await;
+    news.unwrap_or_else(|_| Err(unavailable("the owner did not answer")))
+}
+
+async fn take_in(knowledge: &Knowledge, News { cursor, head, items }: News) {
+    let mut entries = Vec::new();
+    for item in items {
+        match item {
+            Item::Entry { position, schema, body } => {
+                metrics::counter!("freshet_follower_fed_bytes_total").increment(body.len() as u64);
+                entries.push(prepare(knowledge, position, schema, body));
+            }
+            Item::Segment(info) => knowledge.fetch_announced(*info),
+        }
+    }
+    // The entries go first, or the position would send the replica to the bucket for them.
+    join_all(entries).await.into_iter().flatten().for_each(|entry| knowledge.keep_entry(entry));
+    if let Some(head) = head {
+        knowledge.hear_head(head);
+    }
+    knowledge.hear_applied(cursor.applied);
+}
+
+/// Prepares an entry for scanning while its PUT is in flight. One that cannot be read is left out,
+/// and is read from the bucket if it turns out to count.
+async fn prepare(
+    knowledge: &Knowledge,
+    position: Position,
+    schema: Arc<Schema>,
+    body: Bytes,
+) -> Option<Committed> {
+    let host = &knowledge.replica.context().host;
+    let now = host.now();
+    let prepare = move || {
+        let Record::Entry(entry) = Record::decode(&body, position).ok()? else { return None };
+        let (written_at, tail_entry) = (entry.written_at, TailEntry::of(&entry, now));
+        let chunk = Chunk::new(&schema, entry.changes).ok()?;
+        Some(Committed { entry: tail_entry, schema, chunk, written_at })
+    };
+    host.compute(Lane::Write, prepare).await
+}

@@ -1,0 +1,188 @@
+//! A follower: a replica that answers strongly consistent queries on a node that is not the owner.
+//!
+//! Its state is *confirmed*: it holds only what a head shows, or what some owner says that it has
+//! applied. An entry that is merely in the bucket is *in doubt*. It may have been acknowledged, so
+//! it cannot be ignored; and the owner may still be answering without it, so it cannot be shown.
+//!
+//! A confirmed state may be stale. Each query therefore needs one of two proofs, begun after it came:
+//!
+//! - Usually the follower *asks* the owner how far it has applied, and catches up to there.
+//! - If the owner is slow or gone, it [probes](probe) the bucket for the entries in doubt, and
+//!   answers if [none of them matters](doubt).
+//!
+//! If neither works, the query goes to the owner. No write ever waits for a follower.
+//! `model/replicas.pml` checks these rules. Change them only together with it.
+
+mod catch_up;
+mod doubt;
+mod knowledge;
+mod listen;
+mod probe;
+mod rounds;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_cluster::Incarnation;
+use freshet_host::{Instant, Task, planted};
+use freshet_model::request::QueryRequest;
+use freshet_model::{Error, Name, QueryOutcome};
+use freshet_storage::errors::unavailable;
+
+use self::knowledge::Knowledge;
+pub use self::listen::Upstream;
+use self::probe::{Probe, Prober};
+use self::rounds::Rounds;
+use crate::context::Context;
+use crate::failure::Failure;
+use crate::feed::Applied;
+use crate::replica::{Freshness, Replica};
+use crate::state::State;
+
+/// A question that takes longer than this has the bucket probed as well. It is far more than a
+/// round trip between peers, and far less than one to the bucket.
+const PROBE_AFTER: Duration = Duration::from_millis(40);
+/// If the owner has answered and we cannot catch up in this time, it had better answer the query.
+const MAX_CATCH_UP_WAIT: Duration = Duration::from_millis(50);
+
+/// This node's following of one namespace. Dropping it stops its tasks.
+pub struct Follower {
+    knowledge: Arc<Knowledge>,
+    questions: Arc<Rounds<Applied>>,
+    probes: Arc<Rounds<Arc<Probe>>>,
+    _tasks: [Task<()>; 5],
+}
+
+/// Why a query may be answered.
+enum Proof {
+    Confirmed(Applied),
+    Probed(Arc<Probe>),
+}
+
+impl Follower {
+    /// Starts loading `name`, and listening to its `owner` and to those that come after.
+    pub fn start(
+        context: Arc<Context>,
+        name: Name,
+        owner: Incarnation,
+        upstream: Arc<dyn Upstream>,
+    ) -> Self {
+        let host = context.host.clone();
+        let knowledge = Arc::new(Knowledge::new(Replica::new(context, name), owner));
+        let (questions, probes) = (Rounds::new(host.clone()), Rounds::new(host.clone()));
+        let tasks = [
+            host.spawn(listen::read_feed(knowledge.clone(), upstream.clone())),
+            host.spawn(listen::ask_questions(knowledge.clone(), upstream, questions.clone())),
+            host.spawn(catch_up::follow_log(knowledge.clone())),
+            host.spawn(catch_up::follow_heads(knowledge.clone())),
+            host.spawn(Prober::new(knowledge.clone()).run(probes.clone())),
+        ];
+        Self { knowledge, questions, probes, _tasks: tasks }
+    }
+
+    /// Its copy of the namespace.
+    pub fn replica(&self) -> &Arc<Replica> {
+        &self.knowledge.replica
+    }
+
+    /// Who it last heard to be the owner.
+    pub fn owner(&self) -> Option<Incarnation> {
+        self.knowledge.owner()
+    }
+
+    /// Whether it has warmed its caches and caught up, at least once.
+    pub fn is_ready(&self) -> bool {
+        self.knowledge.is_ready()
+    }
+
+    /// Answers one query or several, or says with [`Failure::Elsewhere`] that the owner must.
+    pub async fn query(
+        &self,
+        deadline: Instant,
+        request: &QueryRequest,
+    ) -> Result<QueryOutcome, Failure> {
+        self.replica().usage().note_request();
+        let (proof, answer) = match self.prove(deadline).await {
+            Ok(Proof::Confirmed(applied)) => {
+                let freshness = CatchUp { follower: self, applied };
+                ("owner", self.replica().query(&freshness, deadline, request, false).await)
+            }
+            Ok(Proof::Probed(probe)) => {
+                ("probe", Box::pin(doubt::answer(self.replica(), &probe, deadline, request)).await)
+            }
+            Err(error) => ("none", Err(error.into())),
+        };
+        let (outcome, answer) = match answer {
+            Err(Failure::Error(error @ (Error::Unavailable(_) | Error::Damaged(_)))) => {
+                if matches!(error, Error::Damaged(_)) {
+                    // Most likely our segments were collected, and a newer head names others.
+                    self.knowledge.suspect_head();
+                }
+                tracing::debug!(namespace = %self.replica().name(), %error, "a follower forwards");
+                ("forwarded", Err(Failure::Elsewhere(self.owner())))
+            }
+            answer => ("answered", answer),
+        };
+        metrics::counter!("freshet_follower_queries_total", "proof" => proof, "outcome" => outcome)
+            .increment(1);
+        answer
+    }
+
+    /// Asks the owner, and if that takes long or fails, probes the bucket too.
+    async fn prove(&self, deadline: Instant) -> Result<Proof, Error> {
+        let host = &self.replica().context().host;
+        if !self.replica().is_serving() {
+            return Err(unavailable("the follower is still loading"));
+        }
+        // While the owner is known to be slow, there is no use in waiting for it first.
+        let probe_at = self.questions.unanswered_since().unwrap_or(host.now()) + PROBE_AFTER;
+        let mut question = match self.questions.under_way() {
+            Some(earlier) if planted("earlier-confirmation") => earlier,
+            _ => self.questions.join(),
+        };
+        if let Ok(Ok(applied)) = host.until(probe_at.min(deadline), &mut question).await {
+            return Ok(Proof::Confirmed(applied));
+        }
+        let either = Box::pin(async {
+            tokio::select! {
+                biased;
+                Ok(applied) = &mut question => Ok(Proof::Confirmed(applied)),
+                probe = self.probes.join() => probe.map(Proof::Probed),
+            }
+        });
+        let timed_out = |_| Err(unavailable("neither the owner nor the bucket answered"));
+        host.until(deadline, either).await.unwrap_or_else(timed_out)
+    }
+}
+
+/// An owner's answer to a question that was sent after the query came.
+struct CatchUp<'a> {
+    follower: &'a Follower,
+    applied: Applied,
+}
+
+impl Freshness for CatchUp<'_> {
+    async fn read<T: Send>(
+        &self,
+        replica: &Replica,
+        deadline: Instant,
+        look: fn(&State) -> T,
+    ) -> Result<T, Failure> {
+        assert!(std::ptr::eq(replica, &**self.follower.replica()), "the answer was for this one");
+        let Applied { generation, end } = self.applied;
+        let look_if_caught_up = |state: &State| {
+            let is_ours = state.generation == generation || planted("confirm-position-only");
+            (is_ours && state.end >= end).then(|| look(state))
+        };
+        let (host, mut updates) = (&replica.context().host, replica.watch());
+        let deadline = deadline.min(host.now() + MAX_CATCH_UP_WAIT);
+        loop {
+            if let Some(seen) = replica.read(look_if_caught_up)? {
+                return Ok(seen);
+            }
+            if host.until(deadline, updates.changed()).await.is_err() {
+                return Err(unavailable("the follower is behind").into());
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The messages between followers and owners, at both ends.
+//!
+//! A question is routed like a query, since it stands for some: if the owner was evicted or has
+//! released the namespace, the node that placement prefers claims it. Otherwise followers that answer
+//! by probing would leave a namespace without an owner for as long as nobody wrote to it.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use freshet_cluster::{Incarnation, Standing};
+use freshet_model::{Error, Name};
+use freshet_namespace::{
+    Applied, Failure, Follower, News, Pull, Replica, Upstream, no_longer_owner,
+};
+use futures::future::BoxFuture;
+
+use crate::intent::Intent;
+use crate::peer::{self, Message, Reply};
+use crate::registry::Registry;
+
+/// The guessed owner, then the preferred node, then the true owner.
+const MAX_NODES_ASKED: usize = 3;
+/// The follower gives up sooner, and hangs up.
+const CONFIRM_LIMIT: Duration = Duration::from_secs(5);
+
+/// A namespace that this node follows.
+#[derive(Clone)]
+pub struct Following {
+    /// Its name.
+    pub name: Name,
+    /// Who was last heard to own it.
+    pub owner: Option<Incarnation>,
+    /// Whether the follower has warmed its caches and caught up.
+    pub is_ready: bool,
+    /// The follower's copy.
+    pub replica: Arc<Replica>,
+}
+
+impl Following {
+    pub(crate) fn of(follower: &Follower) -> Self {
+        let replica = follower.replica().clone();
+        let (name, owner) = (replica.name().clone(), follower.owner());
+        Self { name, owner, is_ready: follower.is_ready(), replica }
+    }
+}
+
+pub(crate) fn follow(registry: &Arc<Registry>, name: &Name, owner: Incarnation) {
+    registry.followers.insert(name, || {
+        let upstream = Arc::new(Peers(Arc::downgrade(registry)));
+        Follower::start(registry.context.clone(), name.clone(), owner, upstream)
+    });
+    // Checked last, because a node that becomes the owner removes its follower only once.
+    if registry.serving(name).is_some() {
+        registry.followers.remove(name);
+    }
+}
+
+/// The owner's answer to a question, which counts as use of the namespace. A claimant serves only
+/// after its quarantine, and so confirms nothing until then.
+pub(crate) async fn confirm(registry: &Arc<Registry>, name: &Name, may_claim: bool) -> Reply {
+    let deadline = registry.context.host.now() + CONFIRM_LIMIT;
+    let confirmed = async {
+        let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
+        owned.for_request().confirm(deadline).await
+    };
+    match confirmed.await {
+        Ok(applied) => Reply::Confirmed(applied),
+        Err(Failure::Elsewhere(owner)) => Reply::Elsewhere(owner),
+        Err(Failure::Error(error)) => Reply::Failed(error.to_string()),
+    }
+}
+
+/// The owner's answer to a pull. Listening alone keeps no namespace open.
+pub(crate) async fn feed(registry: &Registry, name: &Name, pull: Pull) -> Result<Reply, Error> {
+    let owned = registry.serving(name).ok_or_else(no_longer_owner)?;
+    owned.owner.pull(pull).await.map(Reply::News)
+}
+
+/// The follower's end. The registry holds the follower, so this must not hold the registry.
+struct Peers(Weak<Registry>);
+
+impl Upstream for Peers {
+    fn ask<'a>(
+        &'a self,
+        name: &'a Name,
+        guess: Option<Incarnation>,
+    ) -> BoxFuture<'a, Result<(Incarnation, Applied), Error>> {
+        Box::pin(async move {
+            let registry = self.0.upgrade().ok_or_else(no_longer_owner)?;
+            ask_owner(&registry, name, guess).await
+        })
+    }
+
+    fn pull<'a>(
+        &'a self,
+        name: &'a Name,
+        owner: Incarnation,
+        pull: Pull,
+    ) -> BoxFuture<'a, Result<News, Error>> {
+        Box::pin(async move {
+            let context = self.0.upgrade().ok_or_else(no_longer_owner)?.context.clone();
+            match peer::ask(&context, owner, Message::Pull(name.clone(), pull)).await? {
+                Reply::News(news) => Ok(news),
+                _ => Err(no_longer_owner()),
+            }
+        })
+    }
+}
+
+async fn ask_owner(
+    registry: &Arc<Registry>,
+    name: &Name,
+    mut guess: Option<Incarnation>,
+) -> Result<(Incarnation, Applied), Error> {
+    for _ in 0..MAX_NODES_ASKED {
+        let view = registry.context.cluster.view();
+        let preferred = || view.preferred(name).map(|member| member.incarnation);
+        let guessed = guess.filter(|node| !matches!(view.standing(*node), Standing::Evicted { .. }));
+        let node = guessed.or_else(preferred).ok_or_else(no_longer_owner)?;
+        let may_claim = Some(node) == preferred();
+        let reply = if Some(node) == view.me {
+            confirm(registry, name, may_claim).await
+        } else {
+            let question = Message::Confirm { name: name.clone(), may_claim };
+            peer::ask(&registry.context, node, question).await?
+        };
+        match reply {
+            Reply::Confirmed(applied) => return Ok((node, applied)),
+            Reply::Elsewhere(other) => guess = other,
+            _ => break,
+        }
+    }
+    Err(no_longer_owner())
+}

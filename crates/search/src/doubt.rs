@@ -1,0 +1,117 @@
+//! Whether a log entry that may or may not count could change an answer.
+//!
+//! An entry cannot change the first rows of a ranking if it touches none of them, and holds no
+//! matching row that would rank among them. Each entry is judged alone, and not after the others,
+//! because a later one may undo it and only the earlier one may count.
+//!
+//! Every judgement errs towards "it could": a row that ties with the last is taken to rank before it.
+
+use std::sync::Arc;
+
+use freshet_format::{Block, BlockKey, Reader};
+use freshet_model::{Answer, AttributeId, Field, Output, Query, Ranking, Row, Schema};
+
+use crate::key::Key;
+use crate::{Chunk, Search, Snapshot};
+
+/// One entry that keeps the schema, searchable by itself. Cheap to clone.
+#[derive(Clone)]
+pub struct Doubt(Snapshot);
+
+/// A query for rows, changed to return all that a judgement needs: the rows that its offset skips,
+/// and the attribute that it is ordered by.
+pub struct Widened {
+    query: Query,
+    offset: usize,
+    /// It must be taken out of the answer again.
+    added: Option<AttributeId>,
+}
+
+/// Enough for a snapshot without segments.
+fn no_blocks() -> Reader {
+    Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()))
+}
+
+impl Doubt {
+    /// The entry that was prepared as `chunk`.
+    pub fn new(schema: Arc<Schema>, chunk: &Chunk) -> Self {
+        let (chunks, reader) = (std::slice::from_ref(chunk), &no_blocks());
+        let empty = Snapshot::open(schema.clone(), vec![], reader);
+        let alone = empty.and_then(|empty| empty.append(schema, chunks, reader));
+        Self(alone.expect("only segments have blocks to read"))
+    }
+
+    fn touches(&self, row: &Row) -> bool {
+        self.0.tail().get(&row.document.id).is_some()
+    }
+}
+
+impl Widened {
+    /// `None` if the answer depends on every row, as a count does.
+    pub fn new(mut query: Query) -> Option<Self> {
+        let Output::Rows { ranking, offset, limit, projection } = &mut query.output else {
+            return None;
+        };
+        let added = match ranking {
+            Ranking::Field { field: Field::Attribute(attribute), .. } => {
+                let place = projection.attributes.binary_search(attribute).err();
+                place.inspect(|place| projection.attributes.insert(*place, *attribute));
+                place.map(|_| *attribute)
+            }
+            Ranking::Field { field: Field::Id, .. } | Ranking::Nearest { .. } => None,
+        };
+        let offset = std::mem::take(offset);
+        *limit = limit.saturating_add(offset);
+        Some(Self { query, offset, added })
+    }
+
+    /// What to search for.
+    pub fn query(&self) -> &Query {
+        &self.query
+    }
+
+    /// Given the `answer` to [`Self::query`], that to the original query, unless one of `doubts`
+    /// could change it.
+    pub fn judge(self, answer: Answer, doubts: &[Doubt]) -> Option<Answer> {
+        let Answer::Rows(mut rows) = answer else { return None };
+        let reader = no_blocks();
+        if !doubts.iter().all(|doubt| self.is_harmless(doubt, &rows, &reader)) {
+            return None;
+        }
+        rows.drain(..self.offset.min(rows.len()));
+        for row in &mut rows {
+            row.document.attributes.retain(|(attribute, _)| Some(*attribute) != self.added);
+        }
+        Some(Answer::Rows(rows))
+    }
+
+    fn is_harmless(&self, doubt: &Doubt, rows: &[Row], reader: &Reader) -> bool {
+        let Output::Rows { ranking, limit, .. } = &self.query.output else { return false };
+        if rows.iter().any(|row| doubt.touches(row)) {
+            return false;
+        }
+        // An entry is part of the tail, which is always searched exactly.
+        let mut for_best = self.query.clone();
+        if let Output::Rows { limit, .. } = &mut for_best.output {
+            *limit = 1.min(*limit);
+        }
+        let Ok(Answer::Rows(best)) = Search::new(doubt.0.clone(), for_best).run(reader) else {
+            return false;
+        };
+        // If the answer is short, any matching row would join it.
+        let last = rows.last().filter(|_| rows.len() == *limit);
+        best.first().is_none_or(|best| last.is_some_and(|last| ranks_after(ranking, best, last)))
+    }
+}
+
+/// Whether `row` comes strictly after `other`.
+fn ranks_after(ranking: &Ranking, row: &Row, other: &Row) -> bool {
+    match *ranking {
+        Ranking::Nearest { .. } => row.distance > other.distance,
+        Ranking::Field { field, descending } => {
+            let [row, other] = [row, other]
+                .map(|row| row.document.field(field).and_then(<[_]>::first).map(Key::of));
+            if descending { row < other } else { row > other }
+        }
+    }
+}
