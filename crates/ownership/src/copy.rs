@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_host::planted;
 use freshet_model::{Affected, Error, Name, WriteOutcome};
 use freshet_namespace::state::{Documents, Live, State, TailEntry};
-use freshet_namespace::{Freshness, Call, Failure, Identity, Owner, Replacement, no_longer_owner};
+use freshet_namespace::{Call, Failure, Freshness, Identity, Owner, Replacement, no_longer_owner};
 use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::Contents;

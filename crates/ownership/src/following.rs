@@ -115,7 +115,8 @@ async fn ask_owner(
     for _ in 0..MAX_NODES_ASKED {
         let view = registry.context.cluster.view();
         let preferred = || view.preferred(name).map(|member| member.incarnation);
-        let guessed = guess.filter(|node| !matches!(view.standing(*node), Standing::Evicted { .. }));
+        let guessed =
+            guess.filter(|node| !matches!(view.standing(*node), Standing::Evicted { .. }));
         let node = guessed.or_else(preferred).ok_or_else(no_longer_owner)?;
         let may_claim = Some(node) == preferred();
         let reply = if Some(node) == view.me {

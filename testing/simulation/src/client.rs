@@ -1,5 +1,6 @@
 //! Sends operations to nodes, and records what came of them.
 
+mod follower;
 mod sdk;
 
 use std::sync::Arc;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use freshet_cache::{Cache, Disk};
 use freshet_cluster::{Callee, Cluster, ClusterConfig, JoinError, Role};
 use freshet_host::Host;
+use freshet_model::Name;
 use freshet_server::{IndexerNode, Keys, Limits, Node, NodeSettings, Parts};
 use parking_lot::Mutex;
 
@@ -174,6 +175,33 @@ impl Fleet {
         let Ok(name) = namespace.to_owned().try_into() else { return Vec::new() };
         let holds = |node: Node| node.namespaces().holds(&name);
         self.addresses().filter(|&address| self.node(address).is_some_and(holds)).collect()
+    }
+
+    /// The nodes that follow `namespace`, ready or not.
+    pub fn followers(&self, namespace: &str) -> Vec<usize> {
+        let follows = |node: Node| {
+            node.namespaces().following().iter().any(|it| it.name.as_str() == namespace)
+        };
+        self.addresses().filter(|&address| self.node(address).is_some_and(follows)).collect()
+    }
+
+    /// Has the node at `address` follow `namespace`, which it is told that `owner` owns.
+    pub fn follow(&self, address: usize, namespace: &str, owner: usize) {
+        let Some(owner) = self.cluster(owner).and_then(|cluster| cluster.view().me) else { return };
+        self.tell(address, namespace, move |node, name| node.namespaces().follow(name, owner));
+    }
+
+    /// Has the node at `address` stop following `namespace`.
+    pub fn unfollow(&self, address: usize, namespace: &str) {
+        self.tell(address, namespace, |node, name| node.namespaces().unfollow(name));
+    }
+
+    /// Runs `order` on the node's own machine, so that it waits out a pause.
+    fn tell(&self, address: usize, name: &str, order: impl FnOnce(&Node, &Name) + Send + 'static) {
+        let name = Name::new(name).expect("the name is valid");
+        if let (Some(computer), Some(node)) = (self.computer(address), self.node(address)) {
+            computer.host().detach(async move { order(&node, &name) });
+        }
     }
 
     /// Kills every process, wipes every disk, and starts afresh from the bucket alone.

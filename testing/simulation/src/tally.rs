@@ -10,11 +10,12 @@ use parking_lot::Mutex;
 use crate::world::{Phase, Step};
 
 /// Rare things that a few hundred seeds must reach, besides an ambush on each side of every step.
-const MARKS: [&str; 18] = [
+const MARKS: [&str; 28] = [
     "backups",
     "duplicates answered",
     "follow-ups true",
     "late duplicates answered",
+    "late seals under a follower",
     "calls delivered late",
     "receipts found at the end of their window",
     "replies lost on a detour",
@@ -24,6 +25,15 @@ const MARKS: [&str; 18] = [
     "freshet_cache_disk_lost_files_total",
     "freshet_claims_total handover",
     "freshet_claims_total takeover",
+    "freshet_follower_doubts_total harmless",
+    "freshet_follower_doubts_total query",
+    "freshet_follower_doubts_total rows",
+    "freshet_follower_doubts_total schema",
+    "freshet_follower_epochs_crossed_total",
+    "freshet_follower_queries_total owner answered",
+    "freshet_follower_queries_total probe answered",
+    "freshet_follower_slow_probes_total",
+    "freshet_followers_promoted_total",
     "freshet_jobs_total fold failed",
     "freshet_jobs_total merge failed",
     "freshet_releases_total free",

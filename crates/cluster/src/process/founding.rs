@@ -82,7 +82,12 @@ fn unreadable(location: &str, error: DecodeError) -> JoinError {
     })
 }
 
-async fn found(host: &Host, bucket: &Bucket, stay: &Stay, (lease, grace): (Duration, Duration)) -> Option<Reading> {
+async fn found(
+    host: &Host,
+    bucket: &Bucket,
+    stay: &Stay,
+    (lease, grace): (Duration, Duration),
+) -> Option<Reading> {
     let empty = Roster::empty(lease, Secret::random(host), bucket.location());
     let empty = Roster { grace, features: stay.feature_names(), ..empty };
     let roster = empty.after(stay.wish(&empty).as_slice(), stay.token(), host.random())?;

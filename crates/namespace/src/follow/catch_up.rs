@@ -133,7 +133,8 @@ async fn fetch_entries(
     // that an earlier owner fed, any number may have come after its seal, or never have landed.
     let trusted = if planted("feed-across-epochs") { from.end } else { first };
     let mut entries: Vec<_> = waiting.borrow().range(trusted..end).map(|it| it.1.clone()).collect();
-    let is_fed = |slot: &Position| entries.binary_search_by_key(slot, |it| it.entry.position).is_ok();
+    let is_fed =
+        |slot: &Position| entries.binary_search_by_key(slot, |it| it.entry.position).is_ok();
     let lacking = slots.filter(|slot| !is_fed(slot)).collect();
     let (mut read, current) = futures::try_join!(
         read_sealed_epochs(knowledge, from, trusted),

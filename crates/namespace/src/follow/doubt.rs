@@ -28,9 +28,12 @@ pub(super) async fn answer(
     let look = |state: &State| (state.documents.clone(), state.end);
     // The state may have moved on since the probe began, but only by what is confirmed.
     let (documents, end) = probe.read(replica, deadline, look).await?;
-    let mut in_doubt = Vec::from_iter(probe.in_doubt.iter().filter(|entry| {
-        entry.committed.entry.position >= end && !planted("ignore-in-doubt")
-    }));
+    let mut in_doubt = Vec::from_iter(
+        probe
+            .in_doubt
+            .iter()
+            .filter(|entry| entry.committed.entry.position >= end && !planted("ignore-in-doubt")),
+    );
     let mut live = documents.existing()?.cloned();
     if planted("show-in-doubt") {
         for entry in in_doubt.drain(..).map(|entry| entry.committed.clone()) {
@@ -54,7 +57,8 @@ pub(super) async fn answer(
         let answers = widened.into_iter().zip(answers);
         answers.map(|(widened, answer)| widened.judge(answer, &doubts)).collect::<Option<_>>()
     };
-    outcome.answers = context.host.compute(Lane::Query, judge).await.ok_or_else(|| refusal("rows"))?;
+    outcome.answers =
+        context.host.compute(Lane::Query, judge).await.ok_or_else(|| refusal("rows"))?;
     metrics::counter!("freshet_follower_doubts_total", "verdict" => "harmless").increment(1);
     Ok(outcome)
 }

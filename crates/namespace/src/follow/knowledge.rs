@@ -86,7 +86,8 @@ impl Knowledge {
     /// Notes that `node` owns the namespace in `epoch`, or with `None` has released it.
     pub fn hear_of_owner(&self, epoch: Epoch, node: Option<Incarnation>) {
         self.owner.send_if_modified(|known| {
-            let is_news = epoch > known.0 || epoch == known.0 && node.is_none() && known.1.is_some();
+            let is_news =
+                epoch > known.0 || epoch == known.0 && node.is_none() && known.1.is_some();
             if is_news {
                 *known = (epoch, node);
             }
@@ -128,7 +129,8 @@ impl Knowledge {
         self.waiting.send_modify(|waiting| {
             waiting.insert(committed.entry.position, committed);
             let mut bytes: u64 = waiting.values().map(|it| it.entry.backlog_bytes).sum();
-            while waiting.len() > MAX_WAITING_ENTRIES || waiting.len() > 1 && bytes > MAX_WAITING_BYTES
+            while waiting.len() > MAX_WAITING_ENTRIES
+                || waiting.len() > 1 && bytes > MAX_WAITING_BYTES
             {
                 bytes -= waiting.pop_first().map_or(0, |(_, oldest)| oldest.entry.backlog_bytes);
             }

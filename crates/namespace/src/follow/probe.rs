@@ -123,7 +123,8 @@ impl Prober {
     /// more there will be.
     fn known_after(&self, from: Applied) -> (Vec<InDoubt>, Position, usize) {
         let last = self.last.lock().clone().filter(|(last, _)| {
-            last.from.generation == from.generation && (last.from.end..=last.end).contains(&from.end)
+            last.from.generation == from.generation
+                && (last.from.end..=last.end).contains(&from.end)
         });
         let (mut known, next, found) = match last {
             Some((last, found)) => (last.in_doubt.clone(), last.end, found),

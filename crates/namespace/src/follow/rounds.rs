@@ -15,6 +15,8 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+type Sender<T> = oneshot::Sender<Result<T, Error>>;
+
 /// The queries that wait for the next round.
 pub(super) struct Rounds<T> {
     host: Host,
@@ -23,7 +25,7 @@ pub(super) struct Rounds<T> {
 }
 
 struct Progress<T> {
-    next: Option<(oneshot::Sender<Result<T, Error>>, Outcome<T>)>,
+    next: Option<(Sender<T>, Outcome<T>)>,
     under_way: Option<Outcome<T>>,
     unanswered_since: Option<Instant>,
 }
@@ -46,7 +48,7 @@ impl<T: Clone> Future for Outcome<T> {
 /// A round that nobody else can join.
 pub(super) struct Round<'a, T> {
     rounds: &'a Rounds<T>,
-    sender: oneshot::Sender<Result<T, Error>>,
+    sender: Sender<T>,
 }
 
 impl<T: Clone> Rounds<T> {

@@ -197,6 +197,8 @@ mod tests {
 
     use super::super::duplicates::Verdict;
     use super::*;
+    use freshet_storage::head::Head;
+
     use crate::settings::Settings;
     use crate::state::Documents;
 
@@ -215,7 +217,10 @@ mod tests {
 
     impl Fixture {
         fn new() -> Self {
-            let state = State { documents: Documents::Absent, tail: VecDeque::new(), end: START };
+            let state = State {
+                end: START,
+                ..State::under(&Head::unwritten(), Documents::Absent, VecDeque::new())
+            };
             let backlog_limit_bytes = 3 * backlog_bytes(&id(0), None);
             let settings = Settings { backlog_limit_bytes, ..Settings::default() };
             Self {

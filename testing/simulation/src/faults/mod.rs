@@ -3,6 +3,7 @@
 //! Most strike at a random time. An ambush waits for one step of the protocol, and strikes there.
 
 mod ambush;
+mod followers;
 mod links;
 mod moves;
 mod pauses;
@@ -60,6 +61,10 @@ pub(crate) enum Fault {
     Detour,
     /// An owner is paused with a write in hand, which it must drop.
     PauseWithWrite,
+    /// A follower hears nothing from the owner. This and the next need a plan with followers.
+    Deafen,
+    /// A follower learns nothing from anywhere, and is queried the moment that it can again.
+    Strand,
 }
 
 impl Fault {
@@ -141,6 +146,14 @@ impl Strike {
             Fault::Outcast => self.outcast().await,
             Fault::Detour => self.at_owner().force_detour().await,
             Fault::PauseWithWrite => self.at_owner().pause_with_write().await,
+            Fault::Deafen => {
+                let Some(follower) = self.at_follower() else { return };
+                follower.probed(follower.deafen()).await;
+            }
+            Fault::Strand => {
+                let Some(follower) = self.at_follower() else { return };
+                follower.probed(follower.strand()).await;
+            }
             Fault::DeposeIntoAmbush => {
                 let step = dice.pick(&[Step::Claim, Step::Seal, Step::LogRead]);
                 let (owner, blow) =
@@ -196,6 +209,8 @@ impl Strike {
             Fault::Ambush
             | Fault::DeposeIntoAmbush
             | Fault::Outcast
+            | Fault::Deafen
+            | Fault::Strand
             | Fault::Detour
             | Fault::PauseWithWrite => {
                 unreachable!("these are aimed")

@@ -50,6 +50,8 @@ pub struct Plan {
     pub(crate) targets: Vec<Step>,
     /// About how often an owner is made to give its namespaces up, if ever.
     pub(crate) move_gap: Option<Duration>,
+    /// About how often a node starts or stops following a namespace, if ever.
+    pub(crate) follow_gap: Option<Duration>,
     /// The chance that clients write around a fault's victim, and that they ask again straight after an acknowledgment.
     pub(crate) probe_chance: f64,
     /// Namespaces in use at any one time.
@@ -96,6 +98,7 @@ impl Default for Plan {
             max_faults_at_once: usize::MAX,
             targets: Step::ALL.to_vec(),
             move_gap: None,
+            follow_gap: None,
             probe_chance: 0.0,
             namespaces: 1,
             later_namespaces: 0,
@@ -158,6 +161,7 @@ impl Plan {
             network_trouble: dice.pick(&[0.0, 0.0, 0.002, 0.02]),
             length: dice.millis(10_000..=40_000),
             faults,
+            follow_gap: dice.chance(0.3).then_some(ms(1_500)),
             fault_gap: ms(dice.pick(&[500, 2_000, 5_000])),
             namespaces: dice.pick(&[1, 1, 2, 4]),
             ids: dice.pick(&[3, 12, 40]),

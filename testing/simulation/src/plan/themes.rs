@@ -11,7 +11,7 @@ use crate::world::{Dice, Step, Weather, ms};
 type Theme = fn(Plan, &Dice) -> Plan;
 
 /// Runs with no theme count twice, since only they mix many kinds of fault.
-const THEMES: [(&str, Theme); 8] = [
+const THEMES: [(&str, Theme); 10] = [
     ("none", |plan, _| plan),
     ("none", |plan, _| plan),
     ("moves", moves),
@@ -20,6 +20,8 @@ const THEMES: [(&str, Theme); 8] = [
     ("indexing", indexing),
     ("merging", merging),
     ("routing", routing),
+    ("followers", followers),
+    ("stragglers", stragglers),
 ];
 
 pub(super) fn apply_any(plan: Plan, dice: &Dice) -> Plan {
@@ -178,6 +180,56 @@ fn routing(plan: Plan, dice: &Dice) -> Plan {
         has_ballast: false,
         later_namespaces: 8,
         write_gap: ms(20),
+        ..plan
+    }
+}
+
+/// Followers of owners that are replaced, move, and delete their namespaces.
+fn followers(plan: Plan, dice: &Dice) -> Plan {
+    let steps = [
+        Step::Question,
+        Step::Feed,
+        Step::Append,
+        Step::Deletion,
+        Step::Creation,
+        Step::Publish,
+        Step::Seal,
+        Step::HeadRead,
+    ];
+    let mut plan = aimed_at(&steps, plan, dice);
+    plan.targets.push(dice.pick(&[Step::Question, Step::Append, Step::Deletion]));
+    let faults = [Fault::Zombie, Fault::Depose, Fault::Crash, Fault::Pause, Fault::Deafen];
+    plan.faults.extend(some_of(&faults, dice));
+    plan.faults.push(dice.pick(&[Fault::Zombie, Fault::Deafen]));
+    if dice.chance(0.5) {
+        plan.actions.extend([Action::DeleteNamespace, Action::Restore]);
+    }
+    Plan {
+        nodes: dice.pick(&[3, 4]),
+        follow_gap: Some(ms(500)),
+        move_gap: dice.chance(0.3).then_some(ms(3_000)),
+        has_ballast: false,
+        later_namespaces: dice.pick(&[0, 2]),
+        read_gap: ms(50),
+        ..plan
+    }
+}
+
+/// Followers that fall behind while the log is folded and collected under them.
+fn stragglers(plan: Plan, dice: &Dice) -> Plan {
+    let mut plan = aimed_at(&[Step::LogRead, Step::HeadRead, Step::Download], plan, dice);
+    plan.faults.extend([Fault::Strand, Fault::Strand, Fault::Strand, Fault::Deafen, Fault::Deafen]);
+    plan.settings.backlog_limit_bytes = 4 << 10;
+    plan.settings.grace = ms(dice.pick(&[0, 200, 1_000]));
+    plan.actions.extend(dice.chance(0.3).then_some(Action::DeleteNamespace));
+    Plan {
+        nodes: dice.pick(&[3, 4]),
+        follow_gap: Some(ms(1_000)),
+        max_faults_at_once: dice.pick(&[1, 2]),
+        has_ballast: false,
+        namespaces: 1,
+        later_namespaces: 0,
+        write_gap: ms(dice.pick(&[20, 200])),
         ..plan
     }
 }

@@ -1,12 +1,14 @@
 //! What the clients do while the faults strike.
 
 mod epilogue;
+mod followers;
 mod probes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_namespace::Settings;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -107,9 +109,9 @@ impl Workload {
         write.apply(&mut template);
         let template = template.unwrap_or_default();
         if has_ballast {
-            // The plan's backlog limit may be too small for it.
-            let founder =
-                Plan { nodes: 1, indexers: 0, settings: Default::default(), ..plan.clone() };
+            // The plan's backlog limit may be too small for it. The founder fixes the grace period.
+            let settings = Settings { grace: plan.settings.grace, ..Settings::default() };
+            let founder = Plan { nodes: 1, indexers: 0, settings, ..plan.clone() };
             let founder = Client::new(Fleet::launch(world, founder));
             founder.perform(TEMPLATE, write.clone()).await;
             founder.fleet.kill(0);
@@ -157,7 +159,7 @@ impl Workload {
             }
             while reads.join_next().await.is_some() {}
         };
-        tokio::join!(biased; join_all((0..plan.writers).map(writer)), readers);
+        tokio::join!(biased; join_all((0..plan.writers).map(writer)), readers, self.shuffle_followers(end));
     }
 
     /// One of the namespaces now in use. They give way to the later ones at an even pace.
@@ -173,7 +175,15 @@ impl Workload {
         let is_stray = dice.chance(self.plan().stray_read_chance);
         let namespace =
             if is_stray { dice.pick(&self.namespaces) } else { self.choose_namespace() };
-        self.read(self.choose_node(&namespace), &namespace).await;
+        let mut nodes = self.client.fleet.followers(&namespace);
+        nodes.push(self.choose_node(&namespace));
+        let node = if nodes.len() > 1 { dice.pick(&nodes) } else { nodes[0] };
+        self.read(node, &namespace).await;
+    }
+
+    /// Asks the follower on `node` for every row.
+    pub(crate) async fn query(&self, node: usize, namespace: &str) {
+        self.read_follower(node, namespace, Operation::Read(Query::All), CALM_PATIENCE).await;
     }
 
     async fn read(&self, node: usize, namespace: &str) {
@@ -197,6 +207,10 @@ impl Workload {
             16 => return self.check_backlog(node, namespace, patience).await,
             _ => Operation::Read(Query::All),
         };
+        let is_query = matches!(&operation, Operation::Read(query) if *query != Query::Size);
+        if is_query && client.fleet.followers(namespace).contains(&node) && dice.chance(0.9) {
+            return self.read_follower(node, namespace, operation, patience).await;
+        }
         client.try_once(node, namespace, operation, patience).await;
     }
 

@@ -64,6 +64,12 @@ impl Workload {
 
     /// A change to `namespace` has just been acknowledged: asks those who should know of it.
     pub(super) fn follow_up(self: &Arc<Self>, namespace: &str) {
+        for node in self.client.fleet.followers(namespace) {
+            if self.dice().chance(self.plan().probe_chance / 2.0) {
+                let (this, namespace) = (self.clone(), namespace.to_owned());
+                self.follow_ups.lock().spawn(async move { this.read(node, &namespace).await });
+            }
+        }
         let holders = self.client.fleet.holders(namespace);
         let is_contested = holders.len() > 1;
         if !is_contested && !self.dice().chance(self.plan().probe_chance / 4.0) {

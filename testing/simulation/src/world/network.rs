@@ -10,6 +10,7 @@ use bytes::Bytes;
 use freshet_cluster::{CallError, Callee, Member, Secret, Service, Transport};
 use freshet_format::envelope;
 use freshet_host::Host;
+use freshet_ownership::{Subject, subject};
 use freshet_storage::job::Job;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -233,8 +234,12 @@ impl Dialer {
         let step = match service {
             Service::Cluster => return Ok(()),
             Service::Forward => Step::Forward,
-            Service::Namespace if freshet_ownership::is_preparation(body) => Step::Prepare,
-            Service::Namespace => Step::PeerCall,
+            Service::Namespace => match subject(body) {
+                Subject::Preparation => Step::Prepare,
+                Subject::Question => Step::Question,
+                Subject::Feed => Step::Feed,
+                Subject::Other => Step::PeerCall,
+            },
             Service::Job => Step::Job,
         };
         let passage = Passage { sender: self.address, step, key: String::new() };
@@ -270,7 +275,7 @@ impl Transport for Dialer {
         let address =
             to.address.parse().map_err(|_| CallError::NotDelivered("no such address".into()))?;
         let (world, incarnation, sent) = (self.world.clone(), to.incarnation, body.clone());
-        if service == Service::Namespace && freshet_ownership::is_preparation(&body) {
+        if service == Service::Namespace && subject(&body) == Subject::Preparation {
             *world.network.last_preparation.lock() =
                 Some((to.clone(), secret.clone(), body.clone()));
         }

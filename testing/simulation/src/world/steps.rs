@@ -45,6 +45,10 @@ pub(crate) enum Step {
     Delete,
     /// The call that has a successor load the final state of a handover.
     Prepare,
+    /// A follower asking how far the owner has applied the log.
+    Question,
+    /// A follower reading the owner's feed.
+    Feed,
     /// Any other call between nodes about a namespace.
     PeerCall,
     Forward,
@@ -53,11 +57,12 @@ pub(crate) enum Step {
 
 impl Step {
     #[rustfmt::skip]
-    pub(crate) const ALL: [Self; 23] = [
+    pub(crate) const ALL: [Self; 25] = [
         Self::RosterRead, Self::RosterSwap, Self::HeadRead, Self::HeadMiss, Self::Claim,
         Self::Handover, Self::Release, Self::Creation, Self::Deletion, Self::Publish, Self::Append,
         Self::Seal, Self::LogRead, Self::Upload, Self::Download, Self::Marker, Self::List,
         Self::Delete, Self::PeerCall, Self::Forward, Self::Job, Self::ReceiptsRead, Self::Prepare,
+        Self::Question, Self::Feed,
     ];
 }
 

@@ -1,0 +1,68 @@
+//! A client that has a follower answer its query, with no router to choose otherwise.
+
+use std::time::Duration;
+
+use freshet_api as api;
+use freshet_host::Host;
+use freshet_model::Name;
+use freshet_namespace::{Call, Failure};
+use freshet_server::Node;
+use futures::FutureExt;
+use serde_json::Value;
+use tokio::time::timeout;
+
+use super::{Attempt, Client, interpret};
+use crate::reference::{Answer, Operation};
+use crate::wire;
+use crate::world::{Place, ms};
+
+/// As long as a router would give it.
+const QUERY_LIMIT: Duration = ms(10_000);
+
+impl Client {
+    /// One attempt at a query, recorded. It is refused if the follower would forward it.
+    pub async fn try_follower(
+        &self,
+        node: usize,
+        namespace: &str,
+        read: Operation,
+        patience: Duration,
+    ) -> Attempt<Answer> {
+        let (began, fleet) = (self.moment(), self.fleet.clone());
+        let name = Name::new(namespace).expect("the name is valid");
+        let body = wire::Call::of(namespace, &read).body.expect("only queries go to followers");
+        let accept = move || {
+            let (host, node) = (fleet.computer(node)?.host(), fleet.node(node)?);
+            Some((host.clone(), answer(host, node, name, body).boxed()))
+        };
+        let exchange = self.fleet.world.exchange(Place::Client, Place::Process(node), accept);
+        let reply = match timeout(patience, exchange).await {
+            Ok(Ok(reply)) => reply,
+            Ok(Err(_)) | Err(_) => Attempt::Unknown,
+        };
+        let attempt = interpret(namespace, &read, reply);
+        tracing::debug!(node, namespace, ?read, ?attempt, "client of a follower");
+        if let Attempt::Answered(answer) = &attempt {
+            self.record(namespace, read, began, Some(answer.clone()));
+        }
+        attempt
+    }
+}
+
+async fn answer(host: Host, node: Node, name: Name, body: Value) -> Attempt<(u16, Value)> {
+    let (request, options) = api::parse_query(body.to_string().as_bytes()).expect("it is valid");
+    let arrived = host.now();
+    let call = Call { name, arrived, deadline: arrived + QUERY_LIMIT, may_claim: false };
+    let (status, reply) = match node.namespaces().query_follower(&call, &request).await {
+        Ok(outcome) => {
+            let timing = api::Timing { execution: Duration::ZERO, total: Duration::ZERO };
+            (200, api::render_query(&outcome, options, timing))
+        }
+        Err(Failure::Error(error)) => (api::status(&error), api::render_error(&error)),
+        Err(Failure::Elsewhere(_)) => return Attempt::Refused(503),
+    };
+    match status {
+        429 => Attempt::Refused(status),
+        _ => Attempt::Answered((status, serde_json::from_slice(&reply).expect("it is JSON"))),
+    }
+}

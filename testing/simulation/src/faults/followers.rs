@@ -1,0 +1,98 @@
+//! Faults that leave a follower behind while its namespace moves on, and then query it.
+
+use freshet_model::Name;
+use freshet_storage::head::Head;
+use freshet_storage::log::Record;
+use freshet_storage::paths::{self, Part};
+use freshet_storage::position::Position;
+use tokio::time::sleep;
+
+use super::Strike;
+use crate::world::{Obstructed, Obstruction, Phase, Step, ms};
+
+/// Queries that a follower gets when it is let out again.
+const QUERIES_ON_RETURN: usize = 6;
+
+impl Strike {
+    /// The same strike, at a follower of a namespace that is in use now, if it has any.
+    pub(super) fn at_follower(&self) -> Option<Self> {
+        let namespace = self.workload.choose_namespace();
+        let followers = self.fleet.followers(&namespace);
+        let victim = (!followers.is_empty()).then(|| self.world().dice.pick(&followers))?;
+        Some(Self { namespace, victim, ..self.clone() })
+    }
+
+    /// The follower hears nothing from the owner, and perhaps reads the log only very slowly.
+    pub(super) async fn deafen(&self) {
+        let dice = &self.world().dice;
+        let steps = dice.pick(&[&[Step::Question, Step::Feed][..], &[Step::Feed]]).to_vec();
+        let _deaf = self.block(steps, dice.chance(0.5));
+        for _ in 0..dice.within(0..=2) {
+            let _slow = self.block(vec![Step::LogRead], false);
+            self.linger().await;
+        }
+        self.linger().await;
+    }
+
+    /// The follower learns nothing at all for a while, in which the namespace may change owner.
+    /// Then it gets back one way of proving its freshness, and is queried at once.
+    pub(super) async fn strand(&self) {
+        let dice = &self.world().dice;
+        let _feed = dice.chance(0.7).then(|| self.block(vec![Step::Feed], true));
+        let mut questions = Some(self.block(vec![Step::Question], true));
+        let mut heads = Some(self.block(vec![Step::HeadRead, Step::HeadMiss], true));
+        let log = self.block(vec![Step::LogRead], true);
+        self.linger().await;
+        if dice.chance(0.7) {
+            self.change_owner().await;
+            self.seal_late();
+        }
+        drop(log);
+        let _ = if dice.chance(0.5) { questions.take() } else { heads.take() };
+        let query = async |_| {
+            sleep(dice.millis(0..=300)).await;
+            self.workload.query(self.victim, &self.namespace).await;
+        };
+        futures::future::join_all((0..QUERIES_ON_RETURN).map(query)).await;
+        sleep(ms(1_000)).await;
+    }
+
+    async fn change_owner(&self) {
+        let Some(&owner) = self.fleet.holders(&self.namespace).first() else { return };
+        let epoch = || self.head().map(|head| head.epoch);
+        let before = epoch();
+        Self { victim: owner, ..self.clone() }.evict_victim();
+        self.world().wait_for(ms(3_000), || epoch() != before).await;
+        sleep(self.fleet.plan.lease * 5 / 4).await;
+    }
+
+    /// A claimant that is slow enough seals a slot that a later owner has collected. That takes so
+    /// many coincidences to happen in the very slot where a follower stands that it is done by hand.
+    fn seal_late(&self) {
+        let (Some(head), Some(end)) = (self.head(), self.follower_end()) else { return };
+        let (storage, key) = (&self.world().storage, Part::Log(end).key(&self.name()));
+        if end.epoch < head.epoch && end < head.position && storage.read(&key).is_none() {
+            storage.overwrite(&key, Some(Record::Seal(end).encode()));
+            metrics::counter!("late seals under a follower").increment(1);
+        }
+    }
+
+    fn follower_end(&self) -> Option<Position> {
+        let following = self.fleet.node(self.victim)?.namespaces().following();
+        let follower = following.iter().find(|follower| follower.name == self.name())?;
+        follower.replica.read(|state| state.end()).ok()
+    }
+
+    fn head(&self) -> Option<Head> {
+        Head::decode(&self.world().storage.read(&paths::head(&self.name()))?).ok()
+    }
+
+    fn name(&self) -> Name {
+        Name::new(&self.namespace).expect("the name is valid")
+    }
+
+    fn block(&self, steps: Vec<Step>, fails: bool) -> Obstructed {
+        let (sender, phase) = (self.victim, Phase::Before);
+        self.world().obstruct(Obstruction { sender, steps, key: None, phase, fails })
+    }
+}
