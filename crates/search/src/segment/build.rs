@@ -94,7 +94,13 @@ pub(super) fn build(
         tombstones: directory.tombstones.end().ordinal,
         index_offset,
         directory: directory_block,
-        front: front::choose(&directory, always, wishes, directory_block),
+        front: front::choose(
+            &directory.ids,
+            &directory.tombstones,
+            always,
+            wishes,
+            directory_block,
+        ),
         family: None,
         unknown: Unknown::NONE,
     };

@@ -7,7 +7,8 @@ use std::ops::Range;
 use freshet_format::{BlockRef, Unknown};
 use serde::{Deserialize, Serialize};
 
-use super::Directory;
+use crate::dictionary::Dictionary;
+use crate::index::column::Column;
 use crate::index::{Benefit, Wish, cover};
 
 /// Apart from its codes, a front has this much for each row, or the least if that is more.
@@ -35,17 +36,17 @@ pub struct Front {
 
 /// Queries need `always`, whatever its size. The indexes' `wishes` are granted while there is room.
 pub(super) fn choose(
-    directory: &Directory,
+    ids: &Column,
+    tombstones: &Dictionary,
     always: Range<u64>,
     mut wishes: Vec<Wish>,
     directory_block: BlockRef,
 ) -> Front {
-    let entries = u64::from(directory.rows) + u64::from(directory.tombstones.end().ordinal);
+    let entries = u64::from(ids.present) + u64::from(tombstones.end().ordinal);
     let budget = MIN_BUDGET_BYTES.max(entries * BYTES_PER_ROW);
 
-    let ids =
-        [cover(directory.tombstones.pages.iter().copied()), cover(directory.ids.lookup_blocks())];
-    let for_writes = widen(vec![directory_block.range()], ids, budget);
+    let lookups = [cover(tombstones.pages.iter().copied()), cover(ids.lookup_blocks())];
+    let for_writes = widen(vec![directory_block.range()], lookups, budget);
 
     // The sort is stable, so among equals the wish that was made first wins.
     wishes.sort_by_key(|wish| wish.benefit);
