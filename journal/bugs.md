@@ -46,3 +46,6 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | The shortlist was cut at about a thousand rows, even when codes could not tell them apart. | Dense points in few dimensions lost neighbours, and paging through identical vectors repeated some rows and skipped others. | Searching points on a map, and paging | `recall_holds_for_points_that_are_closer_together_than_codes_can_tell`, `thousands_of_identical_rows_all_tie` and `paging_through_identical_vectors_neither_repeats_nor_skips`, in `crates/vector` and `crates/search` |
 | A row with a very doubtful estimate could push nearer rows, whose estimates were good, off the shortlist. | Far from tight groups of very different sizes, recall at top 1 fell to 0.71-0.80. | `freshet bench recall`, on unequal clusters | `recall_holds_far_from_tight_groups_of_very_different_sizes`, in `crates/vector` |
 | A second copy of a handover's `Prepare` could be promoted under the head that confirmed the first. | None yet, since the transport never repeats a call. With one that did, a successor that gave up and reopened would lose acknowledged writes from its answers. | Model checking | `a_repeated_prepare_does_not_bring_back_the_state_of_the_handover`, in `moves.rs` |
+| A merge was split into as many shares as its memory called for, even when one row took most of that. | With a huge row and tiny indexers, a purge became 200 jobs and missed its deadline. | The simulation, before the change was landed | `one_huge_row_does_not_multiply_the_shares`, in `crates/search` |
+| With groups of centroids, only the nearest few groups of a segment were sure to be opened. | A stray row in a distant, wide cluster was not found by its own vector. | A test written for the change, before it was landed | `a_stray_row_is_found_by_its_own_vector_though_another_segment_is_full_of_its_neighbours`, in `crates/vector` |
+| The walk that large segments share counted an answer's sources as if they lay in one segment, and trusted chances fitted to far fewer clusters. | Recall of 0.84-0.88 on 16 million rows in 16 segments. | The search benchmark, at that size | None: it takes millions of rows to show. [large-namespaces.md](large-namespaces.md) has the command |

@@ -27,7 +27,7 @@ A whole fold of a million rows, attributes included, is 5 to 8 s of CPU.
   unfiltered queries about the same.
 - Adding a share of a cluster's squared radius to its distance, to be fair to the wide clusters of small segments, did nothing:
   recall 0.946, 0.949 and 0.951 for shares of -0.2, 0 and 0.2 on four segments. That was on distinct rows; among copies [radii matter](search-effort.md).
-- Ranking is flat. At 10 million 768-d rows it reads 8 MB a query; a second level would pay there, and is not built.
+- Ranking was flat. At 10 million 768-d rows it read 8 MB a query; a second level pays there, and [was built later](large-namespaces.md).
 
 ## Independent segments, or shared centroids (SPFresh)
 424e2ce keeps one set of centroids as rows arrive 20,000 at a time: each joins its nearest cluster, large clusters are split, and the rows

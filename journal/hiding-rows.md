@@ -8,8 +8,8 @@ must not copy anything that grows with the namespace or the tail, and a merge is
 
 ## The design
 
-Each segment and chunk has a bitmap of hidden rows, in 1 KiB pages that are copied on write. It is derived from ids, and never
-stored: at a commit from the entry's ids, at a publish from whatever is newer than the new segment, and at opening from newer
+Each segment and chunk has a bitmap of hidden rows, in 1 KiB pages that are copied on write. It is derived from ids (and only
+[checkpointed](large-namespaces.md#opening), since then): at a commit from the entry's ids, at a publish from whatever is newer than the new segment, and at opening from newer
 segments' ids and tombstones. So one rule covers a fold or a merge of any age, and a query only masks words.
 
 Not built:
