@@ -52,7 +52,7 @@ const OTHER_SEGMENT_WEIGHT: f32 = 0.2;
 /// the more clusters lie far out in them, the more that adds up to. So the risk of a walk through
 /// `n` times as many is multiplied by this power of `n` (journal/large-namespaces.md).
 const CALIBRATED_CLUSTERS: f32 = 2000.0;
-const CAUTION_EXPONENT: f32 = 0.75;
+const CAUTION_EXPONENT: f32 = 0.5;
 
 /// A search that lacks codes from the bucket asks for those of this many times the square root of a
 /// segment's clusters, or of this many times the clusters that it has visited. Bytes cost less than
