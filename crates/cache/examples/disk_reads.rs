@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use freshet_cache::{Disk, FileName, IoMode, LocalDisk, Part, Read};
+use freshet_cache::{Accepted, Disk, FileName, IoMode, LocalDisk, Part, Read};
 use freshet_format::ObjectId;
 use freshet_host::Host;
 use freshet_model::Name;
@@ -51,13 +51,17 @@ async fn offer(disk: &Arc<LocalDisk>, rate: u32) -> Vec<Duration> {
         tokio::time::sleep_until((began + Duration::from_secs(1) * index / rate).into()).await;
         let read = |_| {
             let start = host.random() % (FILE_BYTES - RECORD_BYTES);
-            Read { file: name.clone(), range: start..start + RECORD_BYTES }
+            Read::of_bytes(name.clone(), start..start + RECORD_BYTES)
         };
         let (disk, reads) = (disk.clone(), (0..READS_PER_BATCH).map(read).collect());
         batches.push(host.spawn(async move {
             let sent = Instant::now();
             let found = disk.read(reads).await.expect("the disk answers");
-            assert!(found.iter().all(|bytes| bytes.as_ref().is_some_and(|bytes| bytes[0] == 7)));
+            assert!(
+                found
+                    .into_iter()
+                    .all(|it| it.and_then(Accepted::into_bytes).is_some_and(|it| it[0] == 7))
+            );
             sent.elapsed()
         }));
     }

@@ -4,7 +4,6 @@
 //! or fails is left alone for a while, and the bucket serves in its place.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +15,7 @@ use parking_lot::Mutex;
 
 use crate::budget::{Reservation, Space};
 use crate::part::{FileName, whole_pages};
+use crate::read::{Accepted, Read};
 
 /// The bucket would have answered several times over.
 const MAX_READ_TIME: Duration = Duration::from_secs(1);
@@ -25,15 +25,6 @@ const READ_BACK_OFF: Duration = Duration::from_secs(1);
 /// After a failed write the back-off doubles, since each attempt costs a download.
 const WRITE_BACK_OFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(300));
 
-/// Some bytes of a file.
-#[derive(Clone, Debug)]
-pub struct Read {
-    /// The file.
-    pub file: Arc<FileName>,
-    /// Counted from the start of the file.
-    pub range: Range<u64>,
-}
-
 /// A place for files that are written once. It may lose, mix up or damage any of them, or hang.
 #[async_trait]
 pub trait Disk: Send + Sync + 'static {
@@ -41,9 +32,9 @@ pub trait Disk: Send + Sync + 'static {
     fn capacity_bytes(&self) -> u64;
     /// The files that an earlier process finished.
     async fn list(&self) -> Vec<FileName>;
-    /// Makes the reads side by side. `None` is for a file that is missing, short or unreadable.
-    /// An error says nothing about the files.
-    async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Bytes>>>;
+    /// Makes the reads side by side, and has each [accept](Read::accept) its bytes. `None` is for a file
+    /// that is missing, short, unreadable or damaged. An error says nothing about the files.
+    async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Accepted>>>;
     /// Starts a file.
     async fn create(&self, file: &FileName) -> io::Result<Box<dyn NewFile>>;
     /// Removes a file, ahead of any later `create`. Does not wait.
@@ -104,7 +95,7 @@ impl DiskTier {
     }
 
     /// As [`Disk::read`], but `None` if the disk as a whole gave no answer.
-    pub(crate) async fn read(&self, reads: Vec<Read>) -> Option<Vec<Option<Bytes>>> {
+    pub(crate) async fn read(&self, reads: Vec<Read>) -> Option<Vec<Option<Accepted>>> {
         let disk = self.disk.as_ref().filter(|_| self.is_readable())?;
         let count = reads.len();
         match self.host.timeout(MAX_READ_TIME, disk.read(reads)).await {

@@ -10,16 +10,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId, RecordRef, Tier};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use tokio::sync::oneshot;
 
-use crate::disk::Read;
 use crate::entry::Entry;
 use crate::fetched::{Blocks, FetchError, Fetched};
 use crate::part::{FileName, Part, length};
+use crate::read::{Accepted, Read, verify};
 use crate::runs::{BUCKET_GAP_BYTES, DISK_GAP_BYTES, runs, span};
 use crate::sharing::{Load, Offer, Wanted};
 use crate::tiers::{ReadFor, count_loaded};
@@ -139,13 +138,11 @@ fn locate(
 }
 
 /// What the disk holds intact, and the groups that it failed to supply.
-async fn read_disk(entry: &Arc<Entry>, groups: Vec<Group>) -> (Blocks, Vec<Group>) {
+async fn read_disk(entry: &Entry, groups: Vec<Group>) -> (Blocks, Vec<Group>) {
     let mut reads = Vec::new();
     for Group { file, pieces, .. } in &groups {
         let file = file.as_ref().expect("these groups are on disk");
-        for Range { start, end } in runs(pieces, DISK_GAP_BYTES).map(span) {
-            reads.push(Read { file: file.clone(), range: start - file.start..end - file.start });
-        }
+        reads.extend(runs(pieces, DISK_GAP_BYTES).map(|run| Read::of_run(file.clone(), run)));
     }
     if reads.is_empty() {
         return Default::default();
@@ -154,23 +151,21 @@ async fn read_disk(entry: &Arc<Entry>, groups: Vec<Group>) -> (Blocks, Vec<Group
     let _loan = tiers.disk_reads.take(bytes).await;
     let Some(found) = tiers.disk.read(reads).await else { return (Vec::new(), groups) };
     count_loaded("disk", bytes);
-    let entry = entry.clone();
-    tiers.process(bytes, move || verify_disk(&entry, groups, found)).await
+    sort_out(entry, groups, found)
 }
 
-fn verify_disk(
+/// Tells the groups that were `found` whole from those whose file must be given up.
+fn sort_out(
     entry: &Entry,
     groups: Vec<Group>,
-    found: Vec<Option<Bytes>>,
+    found: Vec<Option<Accepted>>,
 ) -> (Blocks, Vec<Group>) {
     let (mut found, mut intact, mut lost) = (found.into_iter(), Vec::new(), Vec::new());
     for group in groups {
-        let (mut blocks, mut is_sound) = (Vec::with_capacity(group.pieces.len()), true);
-        for (run, body) in runs(&group.pieces, DISK_GAP_BYTES).zip(&mut found) {
-            is_sound &=
-                body.is_some_and(|body| verify(group.segment, run, &body, &mut blocks).is_ok());
-        }
-        if !is_sound {
+        let of_group = found.by_ref().take(runs(&group.pieces, DISK_GAP_BYTES).count());
+        let mut blocks: Blocks = of_group.filter_map(|it| it?.into_blocks()).flatten().collect();
+        let wanted = group.pieces.iter().map(|piece| piece.key(group.segment));
+        if !blocks.iter().map(|(key, _)| *key).eq(wanted) {
             group.file.iter().for_each(|file| entry.lose(file));
             lost.push(group);
             continue;
@@ -267,24 +262,5 @@ fn verifier(
     segment: ObjectId,
     run: Vec<BlockRef>,
 ) -> impl FnOnce(&[u8]) -> Result<Blocks, Damaged> {
-    move |body| {
-        let mut blocks = Vec::with_capacity(run.len());
-        verify(segment, &run, body, &mut blocks).map(|()| blocks)
-    }
-}
-
-/// Checks the blocks of a run in `body`, which holds the run's span, and appends them to `blocks`.
-fn verify(
-    segment: ObjectId,
-    run: &[BlockRef],
-    body: &[u8],
-    blocks: &mut Blocks,
-) -> Result<(), Damaged> {
-    for block in run {
-        let (key, Range { start, end }) = (block.key(segment), block.range());
-        let stored = body.get((start - run[0].offset) as usize..(end - run[0].offset) as usize);
-        let stored = stored.ok_or_else(|| Damaged::new("truncated block"))?;
-        blocks.push((key, Block::copy_of(Block::verify(key, stored)?)));
-    }
-    Ok(())
+    move |body| verify(segment, &run, body)
 }

@@ -15,12 +15,13 @@ use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::budget::Reservation;
-use crate::disk::{NewFile, Read};
+use crate::disk::NewFile;
 use crate::entry::Entry;
 use crate::fetch::take_at_hand;
 use crate::fetched::{Blocks, FetchError};
 use crate::holdings::{CachedPart, Filling, InMemory, OnDisk};
 use crate::part::{FileName, Part, length};
+use crate::read::{Accepted, Read};
 use crate::splitter::Splitter;
 use crate::tiers::{ReadFor, count_loaded, latest};
 
@@ -175,7 +176,8 @@ impl Copy<'_> {
         or_lose(file.range() == self.name.range())?;
         for piece in pieces(range, DISK_PIECE_BYTES) {
             let (bytes, range) = (length(&piece), piece.start - file.start..piece.end - file.start);
-            let found = tiers.disk.read(vec![Read { file: file.clone(), range }]).await?.pop()?;
+            let found = tiers.disk.read(vec![Read::of_bytes(file.clone(), range)]).await?.pop()?;
+            let found = found.and_then(Accepted::into_bytes);
             count_loaded("disk", bytes);
             let push = move || (found.is_some_and(|body| splitter.push(&body).is_ok()), splitter);
             let is_sound;

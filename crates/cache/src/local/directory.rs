@@ -97,14 +97,12 @@ impl Aligned {
         Self { bytes, start }
     }
 
+    pub(super) fn as_ref(&self) -> &[u8] {
+        &self.bytes[self.start..]
+    }
+
     pub(super) fn as_mut(&mut self) -> &mut [u8] {
         &mut self.bytes[self.start..]
-    }
-}
-
-impl AsRef<[u8]> for Aligned {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes[self.start..]
     }
 }
 

@@ -17,13 +17,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use bytes::Bytes;
 
 use self::directory::Directory;
 use self::readers::Readers;
 use self::writer::Writer;
-use crate::disk::{Disk, NewFile, Read};
+use crate::disk::{Disk, NewFile};
 use crate::part::FileName;
+use crate::read::{Accepted, Read};
 
 /// The most that a [`LocalDisk`] may ask of the system. It does without whatever is refused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -76,7 +76,7 @@ impl Disk for LocalDisk {
         self.writer.list().await
     }
 
-    async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Bytes>>> {
+    async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Accepted>>> {
         self.readers.read(reads).await
     }
 

@@ -1,4 +1,4 @@
-//! The threads that read. A batch of reads costs one allocation and one reply, whatever its size.
+//! The threads that read. A batch of reads is verified where it was read, and has one reply.
 //!
 //! With io_uring, one thread submits a whole batch. Without, a thread can only wait for one read
 //! at a time, so a batch is cut up among many.
@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use metrics::counter;
 use rustix::io::Errno;
@@ -16,7 +15,7 @@ use tokio::sync::oneshot;
 
 use super::directory::{Aligned, Directory};
 use super::ring::{self, Ring, Transfer};
-use crate::disk::Read;
+use crate::read::{Accepted, Read};
 
 /// With a few dozen reads each, these fill a drive's queue.
 const RING_THREADS: usize = 16;
@@ -27,7 +26,10 @@ const READS_PER_PLAIN_JOB: usize = 4;
 /// Callers bound what they have in flight, so only a drive that hangs can fill the queue.
 const MAX_QUEUED_JOBS: usize = 16 << 10;
 
-type Found = Vec<Option<Bytes>>;
+/// Each thread keeps a buffer of this size, which holds a wave of rows. A larger batch gets its own.
+const KEPT_BUFFER_BYTES: usize = 256 << 10;
+
+type Found = Vec<Option<Accepted>>;
 
 struct Job {
     reads: Vec<Read>,
@@ -75,11 +77,14 @@ impl Readers {
 fn serve(directory: &Directory, queue: &Receiver<Job>, mut ring: Option<Ring>) {
     let read_count = counter!("freshet_cache_disk_reads_total");
     let read_bytes = counter!("freshet_cache_disk_read_bytes_total");
+    let mut kept = Aligned::new(KEPT_BUFFER_BYTES);
     for Job { reads, reply } in queue.iter().filter(|job| !job.reply.is_closed()) {
         let found = Batch::plan(directory, &reads).map(|batch| {
             read_count.increment(batch.transfers.len() as u64);
             read_bytes.increment(batch.buffer_bytes as u64);
-            batch.read(&mut ring)
+            let mut own =
+                (batch.buffer_bytes > KEPT_BUFFER_BYTES).then(|| Aligned::new(batch.buffer_bytes));
+            batch.read(&reads, &mut ring, own.as_mut().unwrap_or(&mut kept))
         });
         let _ = reply.send(found);
     }
@@ -117,19 +122,18 @@ impl Batch {
         Ok(batch)
     }
 
-    fn read(mut self, ring: &mut Option<Ring>) -> Found {
-        let mut buffer = Aligned::new(self.buffer_bytes);
-        *ring = ring.take().and_then(|ring| ring.read(&mut self.transfers, &mut buffer));
+    fn read(mut self, reads: &[Read], ring: &mut Option<Ring>, buffer: &mut Aligned) -> Found {
+        *ring = ring.take().and_then(|ring| ring.read(&mut self.transfers, buffer));
         // A read that failed in the ring is tried again too, so that no file is blamed for the ring.
         for transfer in self.transfers.iter_mut().filter(|transfer| !transfer.is_done) {
             let target = &mut buffer.as_mut()[transfer.target.clone()];
             transfer.is_done = transfer.file.read_exact_at(target, transfer.offset).is_ok();
         }
-        let buffer = Bytes::from_owner(buffer);
-        let slice = |(transfer, bytes): (usize, Range<usize>)| {
-            self.transfers[transfer].is_done.then(|| buffer.slice(bytes))
+        let accept = |(read, wanted): (&Read, Option<(usize, Range<usize>)>)| {
+            let (_, bytes) = wanted.filter(|(transfer, _)| self.transfers[*transfer].is_done)?;
+            read.accept(&buffer.as_ref()[bytes])
         };
-        self.wanted.into_iter().map(|wanted| wanted.and_then(slice)).collect()
+        reads.iter().zip(self.wanted).map(accept).collect()
     }
 }
 

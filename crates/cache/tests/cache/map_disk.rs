@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_bucket::Bucket;
-use freshet_cache::{Cache, Disk, FileName, NewFile, Read};
+use freshet_cache::{Accepted, Cache, Disk, FileName, NewFile, Read};
 use freshet_host::Host;
 use freshet_scripted::{Scripted, ms};
 use parking_lot::Mutex;
@@ -76,14 +76,14 @@ impl Disk for MapDisk {
         self.0.lock().files.keys().cloned().collect()
     }
 
-    async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Bytes>>> {
+    async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Accepted>>> {
         self.call().await;
         let mut platter = self.0.lock();
         platter.batches += 1;
-        let read = |Read { file, range }| {
-            platter.read_bytes += range.end - range.start;
-            let file = platter.files.get(&file).filter(|file| range.end <= file.len() as u64)?;
-            Some(file.slice(range.start as usize..range.end as usize))
+        let read = |read: Read| {
+            let (start, end) = (read.range.start as usize, read.range.end as usize);
+            platter.read_bytes += (end - start) as u64;
+            read.accept(platter.files.get(&read.file)?.get(start..end)?)
         };
         Ok(reads.into_iter().map(read).collect())
     }

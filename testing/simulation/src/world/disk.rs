@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_cache::{Disk, FileName, NewFile, Read};
+use freshet_cache::{Accepted, Disk, FileName, NewFile, Read};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -98,16 +98,12 @@ impl Disk for CacheDisk {
         self.files()
     }
 
-    async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Bytes>>> {
+    async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Accepted>>> {
         self.call().await?;
         let state = self.state.lock();
-        let read = |Read { file, range }| {
-            let (start, end) = (range.start as usize, range.end as usize);
-            state
-                .files
-                .get(&file)
-                .filter(|file| end <= file.len())
-                .map(|file| file.slice(start..end))
+        let read = |read: Read| {
+            let range = read.range.start as usize..read.range.end as usize;
+            read.accept(state.files.get(&read.file)?.get(range)?)
         };
         Ok(reads.into_iter().map(read).collect())
     }
