@@ -11,10 +11,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId, RecordRef, Tier};
-use futures::FutureExt;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use tokio::sync::oneshot;
 
+use crate::budget::Loan;
 use crate::entry::Entry;
 use crate::fetched::{Blocks, FetchError, Fetched};
 use crate::part::{FileName, Part, length};
@@ -44,14 +44,20 @@ pub(crate) async fn fetch(
     records: &[(ObjectId, RecordRef)],
 ) -> Result<Fetched, FetchError> {
     let mut fetched = Fetched::default();
-    let groups = locate(entry, blocks, records, &mut fetched.blocks);
+    let mut groups = locate(entry, blocks, records, &mut fetched.blocks);
+    let loan = borrow_for_records(entry, groups.iter().filter(|it| it.file.is_none())).await;
+    if loan.is_some() {
+        // On a node that has just taken over, the wait can be longer than the namespace's download.
+        fetched.blocks.clear();
+        groups = locate(entry, blocks, records, &mut fetched.blocks);
+    }
     let (on_disk, in_bucket): (Vec<_>, _) = groups.into_iter().partition(|it| it.file.is_some());
     let from_disk = async {
         let (found, lost) = read_disk(entry, on_disk).await;
-        Ok((found, read_bucket(entry, lost).await?))
+        Ok((found, read_bucket(entry, lost, None).await?))
     };
     let ((found, replaced), from_bucket) =
-        try_join(from_disk, read_bucket(entry, in_bucket)).await?;
+        try_join(from_disk, read_bucket(entry, in_bucket, loan)).await?;
     fetched.blocks.extend(found);
     fetched.add_from_bucket(replaced);
     fetched.add_from_bucket(from_bucket);
@@ -179,29 +185,46 @@ fn sort_out(
     (intact, lost)
 }
 
-async fn read_bucket(entry: &Arc<Entry>, groups: Vec<Group>) -> Result<Blocks, FetchError> {
-    let mut loads = Vec::new();
-    for Group { segment, pieces, are_records, .. } in groups {
-        if are_records {
-            let read = |run: &[BlockRef]| read_records(entry, segment, run.to_vec()).boxed();
-            loads.extend(runs(&pieces, BUCKET_GAP_BYTES).map(read));
-        } else {
-            loads.extend(join_or_start(entry, segment, pieces).into_iter().map(FutureExt::boxed));
-        }
-    }
-    Ok(try_join_all(loads).await?.into_iter().flatten().collect())
+/// `loan` is for the records, if it has been taken already.
+async fn read_bucket(
+    entry: &Arc<Entry>,
+    groups: Vec<Group>,
+    loan: Option<Loan>,
+) -> Result<Blocks, FetchError> {
+    let (of_records, of_blocks): (Vec<_>, Vec<_>) =
+        groups.into_iter().partition(|it| it.are_records);
+    let loads = of_blocks.into_iter().flat_map(|it| join_or_start(entry, it.segment, it.pieces));
+    let (blocks, records) =
+        try_join(try_join_all(loads), read_records(entry, &of_records, loan)).await?;
+    Ok(blocks.into_iter().chain(records).flatten().collect())
 }
 
 async fn read_records(
     entry: &Entry,
-    segment: ObjectId,
-    run: Vec<BlockRef>,
-) -> Result<Blocks, FetchError> {
-    let range = span(&run);
-    let kept_bytes = run.iter().map(|record| length(&record.range())).sum();
-    let _loan =
-        entry.tiers.bucket_reads.take((length(&range) / GAP_DISCOUNT).max(kept_bytes)).await;
-    read_verified(entry, segment, range, verifier(segment, run)).await
+    groups: &[Group],
+    loan: Option<Loan>,
+) -> Result<Vec<Blocks>, FetchError> {
+    let _loan = match loan {
+        None => borrow_for_records(entry, groups.iter()).await,
+        taken => taken,
+    };
+    let mut reads = Vec::new();
+    for &Group { segment, ref pieces, .. } in groups {
+        let read = |run| read_verified(entry, segment, span(run), verifier(segment, run.to_vec()));
+        reads.extend(runs(pieces, BUCKET_GAP_BYTES).map(read));
+    }
+    try_join_all(reads).await
+}
+
+/// Waits for memory to read the groups' records from the bucket, if they have any.
+async fn borrow_for_records(entry: &Entry, groups: impl Iterator<Item = &Group>) -> Option<Loan> {
+    let mut bytes = 0;
+    for Group { pieces, .. } in groups.filter(|group| group.are_records) {
+        let kept_bytes: u64 = pieces.iter().map(|record| length(&record.range())).sum();
+        let read_bytes: u64 = runs(pieces, BUCKET_GAP_BYTES).map(|run| length(&span(run))).sum();
+        bytes += kept_bytes.max(read_bytes / GAP_DISCOUNT);
+    }
+    if bytes == 0 { None } else { Some(entry.tiers.bucket_reads.take(bytes).await) }
 }
 
 /// The loads that will bring the blocks: those under way, and new ones for the rest.

@@ -160,6 +160,17 @@ async fn rows_on_disk_are_read_in_one_batch_across_segments_and_stay_out_of_memo
 }
 
 #[tokio::test(start_paused = true)]
+async fn queries_that_queue_for_the_bucket_use_the_disk_once_it_has_their_rows() {
+    let machine = Machine::new(128 * MIB);
+    let cache = machine.start(16 * MIB).await;
+    let segment = Segment::typical(&machine.store, "a", 1, 20).await;
+    segment.hold(&cache);
+    segment.open(&cache);
+    let from_bucket = join_all((0..2000).map(|_| segment.query(&cache))).await;
+    assert!(from_bucket[0] >= 20 && from_bucket[1999] < 20);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_disk_that_lies_costs_only_a_read_and_is_put_right() {
     let lies: [fn(&Bytes) -> Option<Bytes>; 5] = [
         |sound| Some(sound.slice(4008..)),
