@@ -3,8 +3,8 @@
 //! All that is on disk is read in one batch, across segments. Everything read is verified, from
 //! disk as from the bucket, and what the disk fails to supply comes from the bucket instead.
 //!
-//! Records are never admitted to memory: the next query will want others, and they would only push
-//! out the index blocks that every query reads.
+//! Records are not admitted to memory: the next query will want others, and they would only push
+//! out the index blocks that every query reads. The exception is a [rehearsal](rehearse).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -51,6 +51,16 @@ pub(crate) async fn fetch(
         fetched.blocks.clear();
         groups = locate(entry, blocks, records, &mut fetched.blocks);
     }
+    read(entry, groups, loan, fetched).await
+}
+
+/// Adds the groups to `fetched`.
+async fn read(
+    entry: &Arc<Entry>,
+    groups: Vec<Group>,
+    loan: Option<Loan>,
+    mut fetched: Fetched,
+) -> Result<Fetched, FetchError> {
     let (on_disk, in_bucket): (Vec<_>, _) = groups.into_iter().partition(|it| it.file.is_some());
     let from_disk = async {
         let (found, lost) = read_disk(entry, on_disk).await;
@@ -62,6 +72,20 @@ pub(crate) async fn fetch(
     fetched.add_from_bucket(replaced);
     fetched.add_from_bucket(from_bucket);
     Ok(fetched)
+}
+
+/// As [`fetch`], for a query that is about to be run again. What it reads from the bucket is shared
+/// and kept, records included, or the second run would pay the same round trip.
+pub(crate) async fn rehearse(
+    entry: &Arc<Entry>,
+    blocks: &[(ObjectId, BlockRef)],
+    records: &[(ObjectId, RecordRef)],
+) -> Result<Fetched, FetchError> {
+    let mut fetched = Fetched::default();
+    let groups = locate(entry, blocks, records, &mut fetched.blocks);
+    let as_blocks =
+        |group: Group| Group { are_records: group.are_records && group.file.is_some(), ..group };
+    read(entry, groups.into_iter().map(as_blocks).collect(), None, fetched).await
 }
 
 /// Every block in some whole-block ranges, whose boundaries are not yet known, in one round trip.
@@ -129,6 +153,13 @@ fn locate(
         // From the bucket, a block of the index costs no more requests than its records would,
         // and can be kept for the next query.
         let record = record.filter(|_| part == Part::Rows || file.is_some());
+        let rehearsed = record.filter(|_| file.is_none()).map(|record| record.key(object));
+        if let Some(found) =
+            rehearsed.and_then(|key| Some((key, entry.tiers.memory.blocks.peek(&key)?)))
+        {
+            at_hand.push(found);
+            continue;
+        }
         let are_records = record.is_some();
         let new =
             || Group { segment: object, part, file: file.cloned(), are_records, pieces: vec![] };
@@ -191,9 +222,11 @@ async fn read_bucket(
     groups: Vec<Group>,
     loan: Option<Loan>,
 ) -> Result<Blocks, FetchError> {
-    let (of_records, of_blocks): (Vec<_>, Vec<_>) =
-        groups.into_iter().partition(|it| it.are_records);
-    let loads = of_blocks.into_iter().flat_map(|it| join_or_start(entry, it.segment, it.pieces));
+    let (mut loads, mut of_records) = (Vec::new(), Vec::new());
+    for mut group in groups {
+        loads.extend(share_loads(entry, &mut group));
+        of_records.extend(group.are_records.then_some(group));
+    }
     let (blocks, records) =
         try_join(try_join_all(loads), read_records(entry, &of_records, loan)).await?;
     Ok(blocks.into_iter().chain(records).flatten().collect())
@@ -227,16 +260,17 @@ async fn borrow_for_records(entry: &Entry, groups: impl Iterator<Item = &Group>)
     if bytes == 0 { None } else { Some(entry.tiers.bucket_reads.take(bytes).await) }
 }
 
-/// The loads that will bring the blocks: those under way, and new ones for the rest.
-fn join_or_start(entry: &Arc<Entry>, segment: ObjectId, mut blocks: Vec<BlockRef>) -> Vec<Load> {
+/// Joins the loads under way that will bring any of the group's pieces, and takes those pieces out of
+/// it. If the rest are blocks, it starts loads for them too.
+fn share_loads(entry: &Arc<Entry>, group: &mut Group) -> Vec<Load> {
+    let (segment, mut awaited) = (group.segment, BTreeMap::new());
     let wanted = |block: &BlockRef| Wanted::Block(segment, block.offset);
-    let mut awaited = BTreeMap::new();
     let mut table = entry.loads.lock();
     // An insertion replaces only another handle on the same load, so it never drops the last.
-    blocks.retain(|block| {
-        table.join(&wanted(block)).map(|(id, it)| awaited.insert(id, it)).is_none()
-    });
-    for run in runs(&blocks, BUCKET_GAP_BYTES) {
+    let mut join =
+        |piece: &BlockRef| table.join(&wanted(piece)).map(|(id, it)| awaited.insert(id, it));
+    group.pieces.retain(|piece| join(piece).is_none());
+    for run in runs(&group.pieces, BUCKET_GAP_BYTES).filter(|_| !group.are_records) {
         let load = |offer| load(entry, segment, span(run), offer, verifier(segment, run.to_vec()));
         awaited.extend([table.start(run.iter().map(wanted).collect(), load)]);
     }

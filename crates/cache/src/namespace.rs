@@ -102,6 +102,15 @@ impl NamespaceCache {
         fetch::fetch(&self.0, blocks, records).await
     }
 
+    /// As `fetch`, for a query that is about to be run again and will then want the same.
+    pub async fn rehearse(
+        &self,
+        blocks: &[(ObjectId, BlockRef)],
+        records: &[(ObjectId, RecordRef)],
+    ) -> Result<Fetched, FetchError> {
+        fetch::rehearse(&self.0, blocks, records).await
+    }
+
     /// For a request that is about to open segments: every block in some whole-block ranges, in one
     /// round trip. Ranges of a segment whose index is cached are left out.
     pub async fn read_ahead(

@@ -17,12 +17,19 @@ use crate::pins::Charge;
 /// Every round fetches something new, so only a scan of terabytes could come near this.
 const MAX_ROUNDS: usize = 1 << 20;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Task {
+    Query,
+    Rehearsal,
+    Other,
+}
+
 /// Reads one namespace's blocks for one task.
 pub(crate) struct Loader<'a> {
     context: &'a Context,
     name: &'a Name,
     cache: NamespaceCache,
-    is_query: bool,
+    task: Task,
     /// Blocks and records that were not in memory.
     pub fetched: usize,
     /// Those that were not on disk either.
@@ -32,12 +39,17 @@ pub(crate) struct Loader<'a> {
 impl<'a> Loader<'a> {
     pub fn new(context: &'a Context, name: &'a Name) -> Self {
         let cache = context.cache.namespace(name);
-        Self { context, name, cache, is_query: false, fetched: 0, from_bucket: 0 }
+        Self { context, name, cache, task: Task::Other, fetched: 0, from_bucket: 0 }
     }
 
     /// A loader that waits its turn for much memory, since nothing else bounds what queries take.
     pub fn for_query(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
-        Self { context, name, cache, is_query: true, fetched: 0, from_bucket: 0 }
+        Self { context, name, cache, task: Task::Query, fetched: 0, from_bucket: 0 }
+    }
+
+    /// The same for a query that is about to be run again, for which it keeps the rows that it reads.
+    pub fn for_rehearsal(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
+        Self { task: Task::Rehearsal, ..Self::for_query(context, name, cache) }
     }
 
     /// A reader over what is in memory, for [`Self::run_rounds`].
@@ -129,13 +141,18 @@ impl<'a> Loader<'a> {
     ) -> Result<Reader, Error> {
         let (records, blocks) = (reader.take_missing_records(), reader.take_missing());
         reader.return_shelves();
-        if self.is_query {
+        if self.task != Task::Other {
             let wanted = blocks.iter().map(|it| it.1).chain(records.iter().map(|it| it.1.record));
             let wanted_bytes: u64 = wanted.map(|block| u64::from(block.payload_bytes)).sum();
             charge.raise_to(reader.pinned_bytes() + wanted_bytes).await;
         }
         let cache = self.cache.clone();
-        self.fetch_round(&mut reader, cache.fetch(&blocks, &records)).await?;
+        match self.task {
+            Task::Rehearsal => {
+                self.fetch_round(&mut reader, cache.rehearse(&blocks, &records)).await?
+            }
+            _ => self.fetch_round(&mut reader, cache.fetch(&blocks, &records)).await?,
+        }
         Ok(reader)
     }
 
@@ -149,7 +166,7 @@ impl<'a> Loader<'a> {
         let Fetched { blocks, from_bucket } = fetch.await.map_err(fetch_failed)?;
         tracing::debug!(
             namespace = %self.name,
-            for_query = self.is_query,
+            task = ?self.task,
             blocks = blocks.len(),
             from_bucket,
             bytes = blocks.iter().map(|(_, block)| block.len()).sum::<usize>(),

@@ -171,6 +171,22 @@ async fn queries_that_queue_for_the_bucket_use_the_disk_once_it_has_their_rows()
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_rehearsal_keeps_and_shares_rows_from_the_bucket() {
+    let machine = Machine::new(0);
+    let (store, cache) = (&machine.store, machine.start(16 * MIB).await);
+    let segment = Segment::typical(store, "a", 1, 20).await;
+    segment.hold(&cache);
+    let rows = [segment.records[0], segment.records[1000]];
+    let query = || segment.fetch(&cache, &[], &rows);
+    assert_eq!((query().await, query().await, take(&store.gets)), (2, 2, 4));
+
+    let (namespace, wanted) =
+        (cache.namespace(&segment.namespace), rows.map(|it| (segment.place.id, it)));
+    let (rehearsed, _) = tokio::join!(biased; namespace.rehearse(&[], &wanted), query());
+    assert_eq!((rehearsed.unwrap().from_bucket, query().await, take(&store.gets)), (2, 0, 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_disk_that_lies_costs_only_a_read_and_is_put_right() {
     let lies: [fn(&Bytes) -> Option<Bytes>; 5] = [
         |sound| Some(sound.slice(4008..)),

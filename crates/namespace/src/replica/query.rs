@@ -93,7 +93,7 @@ impl Replica {
     /// away, so the state need not be fresh.
     pub async fn rehearse(&self, request: &QueryRequest) -> Result<(), Error> {
         let snapshot = self.documents()?.into_live(&self.name)?.snapshot;
-        let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
+        let mut loader = Loader::for_rehearsal(&self.context, &self.name, self.cache.clone());
         for query in request.bind(snapshot.schema())? {
             let mut search = plan(&self.context, snapshot.clone(), query).await;
             loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
