@@ -17,6 +17,8 @@ const ADMIT_SHARE: f64 = 0.86;
 /// Places are taken away only beyond this. The rest is for merges, whose output is cached while
 /// their inputs are still in use.
 const KEEP_SHARE: f64 = 0.92;
+/// A tier that has room only for indexes needs less for merges, and this is added to both shares.
+const INDEXES_ONLY_SHARE: f64 = 0.07;
 /// To take a namespace's place, another must be this many times as busy for its bytes.
 const INCUMBENT_WEIGHT: f64 = 2.0;
 /// A query saves about this many times as much by finding its index in a tier as by finding its
@@ -150,13 +152,17 @@ pub(crate) fn allot(capacity_bytes: u64, candidates: &[Candidate]) -> Vec<Level>
     claims.sort_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)));
 
     let (mut levels, mut used_bytes) = (vec![Level::Nothing; candidates.len()], 0_u64);
+    let mut has_rows = false;
     for (_, part, index) in claims {
         let candidate = &candidates[index];
         let share = if candidate.place.level.includes(part) { KEEP_SHARE } else { ADMIT_SHARE };
+        let share =
+            if part == Part::Index && !has_rows { share + INDEXES_ONLY_SHARE } else { share };
         let with_it = used_bytes.saturating_add(candidate.bytes(part));
         let has_index = part == Part::Index || levels[index] == Level::Index;
         if has_index && with_it as f64 <= capacity_bytes as f64 * share {
             (levels[index], used_bytes) = (Level::of(part), with_it);
+            has_rows |= part == Part::Rows;
         }
     }
     levels
@@ -186,6 +192,14 @@ mod tests {
         assert_eq!(allot(GIB / 2, &candidates), [Index; 3]);
         assert_eq!(allot(2 * GIB, &candidates), [Index, Everything, Index]);
         assert_eq!(allot(GIB / 8, &candidates), [Nothing, Index, Index]);
+    }
+
+    #[test]
+    fn indexes_leave_room_for_merges_only_where_there_are_rows() {
+        let indexes = [busy(0.001, Index); 19];
+        assert_eq!(allot(GIB, &indexes), [Index; 19]);
+        let with_rows = [&[busy(9.0, Everything)][..], &indexes].concat();
+        assert_eq!(allot(2 * GIB + 1, &with_rows)[16..], [Nothing; 4]);
     }
 
     #[test]

@@ -78,15 +78,23 @@ pub struct Block {
 
 impl Block {
     /// A copy of `payload`, which the caller vouches for.
+    #[allow(unsafe_code, reason = "one memcpy into new memory is faster than a loop over lines")]
     pub fn copy_of(payload: &[u8]) -> Self {
-        let line = |bytes: &[u8]| {
-            CacheLine::read_from_bytes(bytes).unwrap_or_else(|_| {
-                let mut last = CacheLine::new_zeroed();
-                last.0[..bytes.len()].copy_from_slice(bytes);
-                last
-            })
+        let count = payload.len().div_ceil(size_of::<CacheLine>());
+        let mut lines = Arc::<[CacheLine]>::new_uninit_slice(count);
+        let target = Arc::get_mut(&mut lines).expect("it has not been shared");
+        if let Some(last) = target.last_mut() {
+            last.write(CacheLine::new_zeroed());
+        }
+        // SAFETY: the lines are new, and at least as long as the payload. Any bytes are a valid line.
+        // The payload fills every line but perhaps the last, which has just been zeroed.
+        let lines = unsafe {
+            target
+                .as_mut_ptr()
+                .cast::<u8>()
+                .copy_from_nonoverlapping(payload.as_ptr(), payload.len());
+            lines.assume_init()
         };
-        let lines = payload.chunks(size_of::<CacheLine>()).map(line).collect();
         Self { lines, payload_bytes: payload.len() }
     }
 
