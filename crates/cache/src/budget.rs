@@ -23,7 +23,7 @@ impl Shares {
         let bucket_reads = (limit / 8).clamp(32 * MIB, 512 * MIB);
         let disk_reads = (limit / 64).clamp(8 * MIB, 64 * MIB);
         // At 150 ms a round trip the ceiling is about 500 MB/s, and leaves the rest to queries.
-        let filling = (limit / 8).clamp(16 * MIB, 96 * MIB);
+        let filling = (limit / 4).clamp(16 * MIB, 96 * MIB);
         // Under a small limit the floors would leave nothing for blocks. The budgets are seldom
         // all in use at once, so no more than three sixteenths are set aside for them.
         let in_transit = (bucket_reads + disk_reads + filling).min(limit / 16 * 3);
