@@ -1,5 +1,7 @@
 # The block caches
 
+This is the first design, as of `db8f05e`, where its code and its harness are. [cache-disk.md](cache-disk.md) and [residency.md](residency.md) say why it was replaced.
+
 ## The problem
 A warm query looks up 20-100 blocks and may not wait for the bucket. A cold one wants hundreds of scattered blocks, or a range of tens
 of megabytes, in one round trip. A node holds several times its memory, within hard limits, on a disk that may be full, old or damaged.

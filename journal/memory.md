@@ -7,6 +7,8 @@ blocks it fetches, about 10 MB here, so that it makes progress however small the
 so at once, and a commit's own lookups queued behind all their reads.
 
 ## What was built
+The refusal has since gone, and small queries no longer wait: see [residency.md](residency.md).
+
 A query that misses memory waits its turn until the pinned total is under an eighth of the cache, or 64 MiB
 (`crates/namespace/src/pins.rs`); after 5 s it gets a 429. It waits only before its first fetch, because queries that waited
 while holding blocks could deadlock. Warm queries and writes never wait there. A plain count of queries was not built: one
