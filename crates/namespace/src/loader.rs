@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_cache::{FetchError, Fetched, NamespaceCache, SegmentRef};
-use freshet_format::{ReadError, Reader};
+use freshet_format::{ReadError, Reader, Tier};
 use freshet_host::Lane;
 use freshet_model::{Error, Name};
 use freshet_search::{Purpose, Segment, SegmentInfo, ranges_to_open};
@@ -142,9 +142,15 @@ impl<'a> Loader<'a> {
         let (records, blocks) = (reader.take_missing_records(), reader.take_missing());
         reader.return_shelves();
         if self.task != Task::Other {
-            let wanted = blocks.iter().map(|it| it.1).chain(records.iter().map(|it| it.1.record));
-            let wanted_bytes: u64 = wanted.map(|block| u64::from(block.payload_bytes)).sum();
-            charge.raise_to(reader.pinned_bytes() + wanted_bytes).await;
+            let wanted =
+                || blocks.iter().copied().chain(records.iter().map(|it| (it.0, it.1.record)));
+            let wanted_bytes = wanted().map(|(_, block)| u64::from(block.payload_bytes)).sum();
+            let needs_bucket =
+                || wanted().any(|(id, it)| reader.tier(id, it.offset) == Tier::Bucket);
+            if !charge.try_raise(reader.pinned_bytes(), wanted_bytes, needs_bucket) {
+                reader.unpin_all();
+                charge.wait_for_turn(wanted_bytes).await;
+            }
         }
         let cache = self.cache.clone();
         match self.task {
