@@ -7,6 +7,7 @@ use freshet_format::{Block, BlockKey, BlockSource, ObjectId, Shelf, Tier};
 use freshet_model::Name;
 use metrics::counter;
 use parking_lot::RwLock;
+use tokio::sync::watch;
 
 use crate::fetched::Blocks;
 use crate::holdings::Holdings;
@@ -20,14 +21,16 @@ pub(crate) struct Entry {
     pub holdings: RwLock<Holdings>,
     /// Not shared with other namespaces, whose copies of a segment may be gone or damaged.
     pub loads: Loads,
+    /// Told whenever a part has reached a tier.
+    pub filled: watch::Sender<()>,
     /// Since the last plan. Queries count themselves here, so that they need no write lock.
     pub new_queries: AtomicU64,
 }
 
 impl Entry {
     pub(crate) fn new(name: Name, tiers: Arc<Tiers>) -> Self {
-        let (holdings, loads, new_queries) = Default::default();
-        Self { name, tiers, holdings, loads, new_queries }
+        let (holdings, loads, filled, new_queries) = Default::default();
+        Self { name, tiers, holdings, loads, filled, new_queries }
     }
 
     pub(crate) fn keys(&self, segment: ObjectId) -> Keys {

@@ -44,13 +44,21 @@ pub(crate) async fn fetch(
     records: &[(ObjectId, RecordRef)],
 ) -> Result<Fetched, FetchError> {
     let mut fetched = Fetched::default();
+    let mut filled = entry.filled.subscribe();
     let mut groups = locate(entry, blocks, records, &mut fetched.blocks);
-    let loan = borrow_for_records(entry, groups.iter().filter(|it| it.file.is_none())).await;
-    if loan.is_some() {
-        // On a node that has just taken over, the wait can be longer than the namespace's download.
+    let in_bucket = |groups: &[Group]| Cost::of(groups.iter().filter(|it| it.file.is_none()));
+    let (mut turn, mut loan) = (Box::pin(in_bucket(&groups).borrow(entry)), None);
+    // On a node that has just taken over, the wait can be longer than the namespace's download.
+    while loan.is_none() && in_bucket(&groups).requests > 0 {
+        tokio::select! {
+            biased;
+            taken = &mut turn => loan = Some(taken),
+            _ = filled.changed() => {}
+        }
         fetched.blocks.clear();
         groups = locate(entry, blocks, records, &mut fetched.blocks);
     }
+    drop(turn);
     read(entry, groups, loan, fetched).await
 }
 
@@ -58,7 +66,7 @@ pub(crate) async fn fetch(
 async fn read(
     entry: &Arc<Entry>,
     groups: Vec<Group>,
-    loan: Option<Loan>,
+    loan: Option<[Loan; 2]>,
     mut fetched: Fetched,
 ) -> Result<Fetched, FetchError> {
     let (on_disk, in_bucket): (Vec<_>, _) = groups.into_iter().partition(|it| it.file.is_some());
@@ -220,7 +228,7 @@ fn sort_out(
 async fn read_bucket(
     entry: &Arc<Entry>,
     groups: Vec<Group>,
-    loan: Option<Loan>,
+    loan: Option<[Loan; 2]>,
 ) -> Result<Blocks, FetchError> {
     let (mut loads, mut of_records) = (Vec::new(), Vec::new());
     for mut group in groups {
@@ -235,11 +243,14 @@ async fn read_bucket(
 async fn read_records(
     entry: &Entry,
     groups: &[Group],
-    loan: Option<Loan>,
+    loan: Option<[Loan; 2]>,
 ) -> Result<Vec<Blocks>, FetchError> {
+    if groups.is_empty() {
+        return Ok(Vec::new());
+    }
     let _loan = match loan {
-        None => borrow_for_records(entry, groups.iter()).await,
-        taken => taken,
+        Some(taken) => taken,
+        None => Cost::of(groups.iter()).borrow(entry).await,
     };
     let mut reads = Vec::new();
     for &Group { segment, ref pieces, .. } in groups {
@@ -249,15 +260,29 @@ async fn read_records(
     try_join_all(reads).await
 }
 
-/// Waits for memory to read the groups' records from the bucket, if they have any.
-async fn borrow_for_records(entry: &Entry, groups: impl Iterator<Item = &Group>) -> Option<Loan> {
-    let mut bytes = 0;
-    for Group { pieces, .. } in groups.filter(|group| group.are_records) {
-        let kept_bytes: u64 = pieces.iter().map(|record| length(&record.range())).sum();
-        let read_bytes: u64 = runs(pieces, BUCKET_GAP_BYTES).map(|run| length(&span(run))).sum();
-        bytes += kept_bytes.max(read_bytes / GAP_DISCOUNT);
+/// What it takes to read some records from the bucket.
+#[derive(Default)]
+struct Cost {
+    requests: u64,
+    bytes: u64,
+}
+
+impl Cost {
+    fn of<'a>(groups: impl Iterator<Item = &'a Group>) -> Self {
+        let mut cost = Self::default();
+        let of_records = groups.filter(|group| group.are_records);
+        for run in of_records.flat_map(|group| runs(&group.pieces, BUCKET_GAP_BYTES)) {
+            let kept_bytes: u64 = run.iter().map(|record| length(&record.range())).sum();
+            cost.requests += 1;
+            cost.bytes += kept_bytes.max(length(&span(run)) / GAP_DISCOUNT);
+        }
+        cost
     }
-    if bytes == 0 { None } else { Some(entry.tiers.bucket_reads.take(bytes).await) }
+
+    async fn borrow(self, entry: &Entry) -> [Loan; 2] {
+        let tiers = &entry.tiers;
+        [tiers.record_requests.take(self.requests).await, tiers.bucket_reads.take(self.bytes).await]
+    }
 }
 
 /// Joins the loads under way that will bring any of the group's pieces, and takes those pieces out of

@@ -54,6 +54,7 @@ pub(crate) fn start(entry: &Arc<Entry>, cached: &mut CachedPart, fill: Fill) -> 
         let file = cached.file.as_ref().map(|file| file.name.clone());
         entry.tiers.host.clone().detach(async move {
             let _ = sender.send(run(&entry, fill, range, file).await);
+            entry.filled.send_replace(());
         });
     }
     cached.filling.clone()

@@ -18,6 +18,10 @@ use crate::part::length;
 /// Checking and copying this much takes about as long as handing it to another thread and back.
 const INLINE_BYTES: u64 = 512 << 10;
 
+/// Fewer than the bucket allows in flight. An excess of queries then waits here, where it can change
+/// to a faster tier, and does not hold up the opening of namespaces.
+const MAX_RECORD_REQUESTS: u64 = 1792;
+
 /// The keys under which the bucket has had a segment, the latest first. There is more than one
 /// only if a namespace was given a copy of the same segment twice.
 pub(crate) type Keys = Arc<[Arc<str>]>;
@@ -36,6 +40,8 @@ pub(crate) struct Tiers {
     // Apart, so that a read from disk never waits for the bucket, nor a query for a download.
     pub bucket_reads: Budget,
     pub disk_reads: Budget,
+    /// Counts requests, not bytes.
+    pub record_requests: Budget,
     pub filling: Budget,
 }
 
@@ -54,6 +60,7 @@ impl Tiers {
             memory: Memory::new(shares.blocks),
             bucket_reads: Budget::new(shares.bucket_reads),
             disk_reads: Budget::new(shares.disk_reads),
+            record_requests: Budget::new(MAX_RECORD_REQUESTS),
             filling: Budget::new(shares.filling),
         }
     }

@@ -160,14 +160,22 @@ async fn rows_on_disk_are_read_in_one_batch_across_segments_and_stay_out_of_memo
 }
 
 #[tokio::test(start_paused = true)]
-async fn queries_that_queue_for_the_bucket_use_the_disk_once_it_has_their_rows() {
-    let machine = Machine::new(128 * MIB);
-    let cache = machine.start(16 * MIB).await;
-    let segment = Segment::typical(&machine.store, "a", 1, 20).await;
-    segment.hold(&cache);
-    segment.open(&cache);
-    let from_bucket = join_all((0..2000).map(|_| segment.query(&cache))).await;
-    assert!(from_bucket[0] >= 20 && from_bucket[1999] < 20);
+async fn queries_that_queue_for_the_bucket_leave_the_queue_once_their_rows_are_cached() {
+    for memory_bytes in [16 * MIB, 8192 * MIB] {
+        let machine = Machine::new(128 * MIB);
+        let cache = machine.start(memory_bytes).await;
+        let cached = Segment::typical(&machine.store, "cached", 1, 20).await;
+        let never = Segment::typical(&machine.store, "never", 2, 20).await;
+        [&cached, &never].iter().for_each(|segment| segment.hold(&cache));
+        cached.open(&cache);
+        let ahead = join_all((0..2000).map(|_| never.query(&cache)));
+        let behind = async {
+            machine.wait(10).await;
+            machine.store.timed(join_all((0..10).map(|_| cached.query(&cache)))).await.1
+        };
+        let ((_, crowd), took) = tokio::join!(machine.store.timed(ahead), behind);
+        assert!(crowd > ms(3000) && took < ms(1000), "{crowd:?} {took:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
