@@ -49,3 +49,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A merge was split into as many shares as its memory called for, even when one row took most of that. | With a huge row and tiny indexers, a purge became 200 jobs and missed its deadline. | The simulation, before the change was landed | `one_huge_row_does_not_multiply_the_shares`, in `crates/search` |
 | With groups of centroids, only the nearest few groups of a segment were sure to be opened. | A stray row in a distant, wide cluster was not found by its own vector. | A test written for the change, before it was landed | `a_stray_row_is_found_by_its_own_vector_though_another_segment_is_full_of_its_neighbours`, in `crates/vector` |
 | The walk that large segments share counted an answer's sources as if they lay in one segment, and trusted chances fitted to far fewer clusters. | Recall of 0.84-0.88 on 16 million rows in 16 segments. | The search benchmark, at that size | None: it takes millions of rows to show. [large-namespaces.md](large-namespaces.md) has the command |
+| The cache disk reused its oldest space, whether or not that held live data. | Writes to one namespace sent the others' queries to the bucket, for good. | Measuring beyond memory | `writes_that_turn_the_disk_over_five_times_evict_nothing_that_is_live`, in `crates/cache` |
+| A query that had queued for the bucket stayed in the queue after its rows were cached. | An empty node under heavy load answered late, or not at all, for seconds after it was warm. | Starting a node under the headline load | `queries_that_queue_for_the_bucket_leave_the_queue_once_their_rows_are_cached`, in `crates/cache` |
+| Rows that a rehearsal had read were thrown away. | The first query after a takeover took one more round trip. | Reading the code | `only_a_rehearsal_keeps_and_shares_rows_from_the_bucket`, in `crates/cache` |
+| A follower that was promoted while it still held collected segments took their loss for damage. | A sound namespace answered 500 until it was next released. | Simulation, with a tiny cache, no disk and no grace period | None staged yet |

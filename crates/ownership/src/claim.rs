@@ -149,6 +149,20 @@ pub(crate) async fn take(
     Ok(owner)
 }
 
+/// The state of a namespace that we have claimed with `head`, from the bucket alone.
+async fn load_sealed(
+    context: &Context,
+    name: &Name,
+    head: &Head,
+    purpose: Purpose,
+) -> Result<State, Error> {
+    let Context { host, bucket, .. } = context;
+    let replay = Replay::read(host, bucket, name, head.position, head.epoch).await?;
+    let log = replay.seal_all(host, bucket, name).await?;
+    let indexed = State::load_segments(context, name, head, purpose).await?;
+    State::replay(context, name, head, indexed, log).await
+}
+
 /// Swaps `head` in for `found`, seals the earlier epochs, and gives all that they committed.
 async fn swap_and_load(
     context: &Arc<Context>,
@@ -194,7 +208,12 @@ async fn swap_and_load(
     };
     let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
     let state = match held {
-        Some(held) => held.resume(context, name, head, log).await,
+        Some(held) => match held.resume(context, name, head, log).await {
+            // A follower that had fallen behind may hold segments that have been collected. Only
+            // what the head needs can show that the namespace is damaged.
+            Err(Error::Damaged(_)) => Box::pin(load_sealed(context, name, head, purpose)).await,
+            resumed => resumed,
+        },
         None => async { State::replay(context, name, head, indexed?, log).await }.await,
     };
     match state {
