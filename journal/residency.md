@@ -14,11 +14,11 @@ the disk, four times a second, from each namespace's size and recent queries. Me
 |---|---|---|
 | Rank | Queries for each byte, with a half-life of two minutes | Least recently used. Under Zipf traffic every namespace was used a moment ago, so the order is noise and everything moves |
 | Indexes before rows | A weight of 16, on top of their being 20 times smaller | Strict priority, under which thousands of namespaces that were queried once would push the busiest one's rows out of memory |
-| When to download | After one query for each 64 MiB, and never the first. A query makes about 26 requests, and so does that much download | At once; or after a fixed count, which is too soon for 100 GB and too late for 50 MB |
+| When to download | After one query for each 64 MiB, and never the first. That much download is 32 requests, and a query makes 25 to 50 | At once; or after a fixed count, which is too soon for 100 GB and too late for 50 MB |
 | Not thrashing | A newcomer must be twice as busy; admit up to 86% and evict beyond 92%; an evicted namespace pays its rent again | Any one of these. The first does nothing about sizes that swing with merges, nor the second about rates that do |
 | A merge's output | Goes in the spare 8-14%. If it does not fit it is published first, and downloaded once its inputs are gone | Evicting to make room, by which one tenant's writes slow the others |
 | Codes that are on disk | Read in pieces and not kept. The block cache keeps centroids and filters, which every query reads | Whole blocks of 320 KiB: 34 of them a query |
-| A query that needs much memory | Waits its turn. One that pins under 2 MiB does not | A turn for every query that misses, and a 429 after 5 s. That allowed 32 at a time, so reads from disk waited behind reads from the bucket |
+| A query that needs much memory | Lets go of its blocks and waits its turn. One that pins under 2 MiB does not, unless many such are waiting for the bucket | A turn for every query that misses, and a 429 after 5 s. That allowed 32 at a time, so reads from disk waited behind reads from the bucket |
 
 These are arguments, and only the chosen column was built. The constants were not tuned.
 
@@ -51,6 +51,11 @@ count a quarter. I changed the three together, so I do not know each one's share
 **A node can still serve only about 300 queries a second from the bucket**, at 45 requests each. An empty node that is offered 1,000 a second times out or refuses
 a third of them for the half minute that it takes to download 4.4 GB. A query that has queued now looks again where its rows are, and a small node downloads twice as fast.
 With those, at 300 a second, an empty node missed none with memory for 10%, and 59 with 5%, where it had missed 1,390.
+
+**On a large node that was not enough.** An empty node with 8 GiB, offered 4,000 queries a second over 600,000 rows of 128 dimensions, used to be warm within the
+benchmark's 4 s of warm-up. With the new cache its p99 was 2 s or more, and two runs of three missed queries. Its budget of bytes was so large that queries passed it and queued
+for requests, where they could no longer change their minds. They now wait for requests in the cache, and leave the queue the moment their rows are cached.
+A test on virtual time shows that. The benchmark has not been run again on a quiet machine, so whether it is now as quick as before is open.
 
 **Rows that are never kept broke rehearsals.** While a namespace opens, its first query is rehearsed so that its reads overlap the claim. The real query then read the
 same rows again. A rehearsal's rows are now shared and kept.
