@@ -53,3 +53,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A query that had queued for the bucket stayed in the queue after its rows were cached. | An empty node under heavy load answered late, or not at all, for seconds after it was warm. | Starting a node under the headline load | `queries_that_queue_for_the_bucket_leave_the_queue_once_their_rows_are_cached`, in `crates/cache` |
 | Rows that a rehearsal had read were thrown away. | The first query after a takeover took one more round trip. | Reading the code | `only_a_rehearsal_keeps_and_shares_rows_from_the_bucket`, in `crates/cache` |
 | A follower that was promoted while it still held collected segments took their loss for damage. | A sound namespace answered 500 until it was next released. | Simulation, with a tiny cache, no disk and no grace period | None staged yet |
+| A checkpoint could be published while entries whose effects it held were still in the log. | None seen. A follower that answered from such a head before it had those entries would have had neither version of an overwritten row. | Reading the followers' code | `a_checkpoint_waits_until_the_tail_that_it_saw_is_indexed`, in `crates/namespace`; publishing also asserts it |

@@ -52,8 +52,8 @@ impl Snapshot {
         Self::open_from(&Checkpoint::default(), schema, segments, reader)
     }
 
-    /// The same, comparing only the pairs of segments that `checkpoint` does not cover. It may
-    /// already hide rows that the log after these segments replaces.
+    /// The same, comparing only the pairs of segments that `checkpoint` does not cover. Whatever
+    /// was in the checkpoint's tail must be in these segments, or be appended before any search.
     pub fn open_from(
         checkpoint: &Checkpoint,
         schema: Arc<Schema>,

@@ -35,8 +35,21 @@ pub(super) enum Replaces {
         inputs: Vec<ObjectId>,
         known: Vec<ObjectId>,
     },
-    /// The head's checkpoint, with this one.
-    Checkpoint(CheckpointInfo),
+    /// The head's checkpoint, with one that was taken when the log ended at `taken_at`.
+    Checkpoint {
+        info: CheckpointInfo,
+        taken_at: Position,
+    },
+}
+
+impl Replaces {
+    /// Whether it may go into a head that has this `position`.
+    ///
+    /// A checkpoint hides the rows that the tail had replaced. A follower may answer from a head
+    /// without that tail, and would then have neither the old version of a row nor the new one.
+    pub fn may_be_published_at(&self, position: Position) -> bool {
+        !matches!(self, Self::Checkpoint { taken_at, .. } if *taken_at > position)
+    }
 }
 
 pub(super) struct Finished {
@@ -80,7 +93,8 @@ impl Publication {
                     segments.splice(run.clone(), infos);
                     steps.push(Step::Merge { run, outputs: built, known });
                 }
-                Replaces::Checkpoint(info) => {
+                Replaces::Checkpoint { info, taken_at } => {
+                    assert!(taken_at <= state.position_after(0), "its tail is indexed");
                     if !is_useful(&info, &segments) {
                         continue;
                     }
@@ -139,4 +153,19 @@ pub(super) async fn publish(
     change_head(tenure, collector, &mut saved, change).await?;
     metrics::counter!("freshet_publishes_total").increment(1);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_storage::position::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_waits_until_the_tail_that_it_saw_is_indexed() {
+        let at = |slot| Epoch(3).start().advance(slot);
+        let info = CheckpointInfo { object: ObjectId(1), segments: Vec::new() };
+        let checkpoint = Replaces::Checkpoint { info, taken_at: at(5) };
+        assert_eq!([4, 5, 6].map(|it| checkpoint.may_be_published_at(at(it))), [false, true, true]);
+    }
 }

@@ -19,6 +19,7 @@ use freshet_storage::errors::unreachable;
 use freshet_storage::head::Head;
 use freshet_storage::job::{Work, time_limit};
 use freshet_storage::paths::Part;
+use freshet_storage::position::Position;
 use freshet_storage::receipts::Receipt;
 use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use tokio::sync::watch;
@@ -75,7 +76,7 @@ struct Publisher {
     schedule: Schedule,
     /// In log order.
     folds: Vec<Running>,
-    /// And the storing of a checkpoint, which like them can be published at any time.
+    /// And the storing of a checkpoint, which like them need not be published in order.
     merges: Vec<Running>,
     updates: watch::Receiver<()>,
     is_retiring: watch::Receiver<bool>,
@@ -123,7 +124,7 @@ impl Publisher {
         self.cancel_overtaken(&state);
         let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
         let is_checkpointing =
-            self.merges.iter().any(|job| matches!(job.replaces, Replaces::Checkpoint(_)));
+            self.merges.iter().any(|job| matches!(job.replaces, Replaces::Checkpoint { .. }));
         let merge_limit_bytes = merge_limit_bytes(&self.tenure);
         let is_retiring = *self.is_retiring.borrow_and_update();
         let Plan { jobs, expired_receipts, alarm } = self.schedule.plan(&Facts {
@@ -142,8 +143,9 @@ impl Publisher {
             jobs.into_iter().for_each(|job| self.start(job, &state, snapshot, merge_limit_bytes));
         }
         let is_behind_seals = state.tail.is_empty() && position != state.end;
+        let indexed_to = state.position_after(0);
         drop(state);
-        let (finished, any_failed) = self.take_finished(now);
+        let (finished, any_failed) = self.take_finished(now, indexed_to);
         if finished.is_empty() && expired_receipts.is_empty() && !is_behind_seals {
             return Ok(if any_failed { Next::Step } else { Next::Wait(alarm) });
         }
@@ -177,7 +179,7 @@ impl Publisher {
             Replaces::Segments { inputs, .. } => {
                 segments.iter().any(|segment| segment.info().object == inputs[0])
             }
-            Replaces::Checkpoint(_) => true,
+            Replaces::Checkpoint { .. } => true,
         };
         self.folds.retain(is_current);
         self.merges.retain(is_current);
@@ -221,15 +223,16 @@ impl Publisher {
                 let merge = async move { merge.run(&tenure, &collector).await };
                 self.merges.push(self.spawn(replaces, time_limit, merge, Vec::new()));
             }
-            NewJob::Checkpoint => self.start_checkpoint(snapshot),
+            NewJob::Checkpoint => self.start_checkpoint(snapshot, state.end),
         }
     }
 
-    fn start_checkpoint(&mut self, snapshot: &Snapshot) {
+    fn start_checkpoint(&mut self, snapshot: &Snapshot, taken_at: Position) {
         let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
         let (output, checkpoint) = (collector.new_output(Part::Checkpoint), snapshot.checkpoint());
         let segments = snapshot.segments().map(|(segment, _)| segment.info().object).collect();
-        let replaces = Replaces::Checkpoint(CheckpointInfo { object: output.id(), segments });
+        let info = CheckpointInfo { object: output.id(), segments };
+        let replaces = Replaces::Checkpoint { info, taken_at };
         let store = async move {
             let key = Part::Checkpoint(output.id()).key(&tenure.name);
             let encode = move || encode_checkpoint(checkpoint);
@@ -267,10 +270,14 @@ impl Publisher {
     }
 
     /// The results that can be published now, and whether any job has failed.
-    fn take_finished(&mut self, now: Instant) -> (Vec<Finished>, bool) {
+    fn take_finished(&mut self, now: Instant, indexed_to: Position) -> (Vec<Finished>, bool) {
         let ready_folds = self.folds.iter().take_while(|job| job.is_done()).count();
         let mut done: Vec<Running> = self.folds.drain(..ready_folds).collect();
-        done.extend(self.merges.extract_if(.., |job| job.is_done()));
+        done.extend(
+            self.merges.extract_if(.., |job| {
+                job.is_done() && job.replaces.may_be_published_at(indexed_to)
+            }),
+        );
         let (mut finished, mut any_failed) = (Vec::new(), false);
         for mut job in done {
             match Pin::new(&mut job.result).take_output().expect("the job is done") {
@@ -307,7 +314,7 @@ impl Running {
     fn entries(&self) -> usize {
         match self.replaces {
             Replaces::Entries { count, .. } => count,
-            Replaces::Segments { .. } | Replaces::Checkpoint(_) => 0,
+            Replaces::Segments { .. } | Replaces::Checkpoint { .. } => 0,
         }
     }
 
