@@ -55,7 +55,12 @@ With those, at 300 a second, an empty node missed none with memory for 10%, and 
 **On a large node that was not enough.** An empty node with 8 GiB, offered 4,000 queries a second over 600,000 rows of 128 dimensions, used to be warm within the
 benchmark's 4 s of warm-up. With the new cache its p99 was 2 s or more, and two runs of three missed queries. Its budget of bytes was so large that queries passed it and queued
 for requests, where they could no longer change their minds. They now wait for requests in the cache, and leave the queue the moment their rows are cached.
-A test on virtual time shows that. The benchmark has not been run again on a quiet machine, so whether it is now as quick as before is open.
+Only a test on virtual time covers that last change. The build before it, which had the fixes above, was already warm within the warm-up in two cold starts
+without a disk, at a p99 of 1.4-1.5 ms and with no miss. In memory it took 0.28-0.30 ms of CPU a query. The old cache took 0.24 on one VM and 0.36-0.38 on another,
+so the machines differ by more than the builds, and **the cost in memory has not been compared properly**.
+
+    freshet bench headline --nodes 1 --indexers 1 --namespaces 24 --rows 600000 --largest 200000 --query-rate 4000 --write-rate 400 \
+      --seconds 10 --warm-up 4 --keep DIR --node-flags "--cache-memory 8GiB --cache-disk 0"      # cold from the second run on
 
 **Rows that are never kept broke rehearsals.** While a namespace opens, its first query is rehearsed so that its reads overlap the claim. The real query then read the
 same rows again. A rehearsal's rows are now shared and kept.

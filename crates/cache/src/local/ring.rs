@@ -5,8 +5,6 @@ use std::fs::File;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::directory::Aligned;
-
 /// The reads that a ring takes at once.
 pub(super) const MAX_READS: usize = 128;
 
@@ -30,7 +28,8 @@ mod linux {
     use io_uring::{IoUring, opcode, types};
     use rustix::io::Errno;
 
-    use super::*;
+    use crate::local::directory::Aligned;
+    use crate::local::ring::{MAX_READS, Transfer};
 
     pub(crate) struct Ring(IoUring);
 
@@ -103,7 +102,11 @@ impl Ring {
         None
     }
 
-    pub(super) fn read(self, _: &mut [Transfer], _: &mut Aligned) -> Option<Self> {
+    pub(super) fn read(
+        self,
+        _: &mut [Transfer],
+        _: &mut super::directory::Aligned,
+    ) -> Option<Self> {
         match self {}
     }
 }
