@@ -159,7 +159,7 @@ async fn a_slow_listing_is_not_resent() {
 async fn commits_and_roster_reads_do_not_queue_behind_bulk_reads() {
     let (store, bucket) = Scripted::new();
     store.plant("key", "0123456789").await;
-    let bulk = store.timed(join_all((0..10_000).map(|_| bucket.get_range("key", 0..5))));
+    let bulk = store.timed(join_all((0..20_000).map(|_| bucket.get_range("key", 0..5))));
     let urgent = async {
         store.host.sleep(ms(1)).await;
         store
