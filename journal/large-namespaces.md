@@ -75,3 +75,17 @@ before). Such matches are all scored, as they were, and that cost does grow in s
 [Stored bitmaps were rejected](hiding-rows.md) because a merge renumbers rows, and an indexer would need older segments. Neither applies if
 the *owner* stores them, under the names of the segments, and an open compares ids only for pairs that the checkpoint lacks. We also
 considered putting them in the newest segment, which needs no new kind of object; but a split merge's outputs would then not cover each other.
+
+A checkpoint holds what the tail had hidden, too. We first published it at once, reasoning that an open always replays that tail. A follower need
+not, so it now waits until the tail is indexed. Without a checkpoint, opening 100 million rows in 37 segments took over 20 s.
+
+## What still grows with the rows
+
+- **Filters that exclude the query's surroundings.** Centroids guide such a search badly, and it scores a large share of the matches.
+- **Filters of 0.1% or less**, whose matches are all scored.
+- **A write's ids** are looked up in every segment, and each commit copies a pointer for every 8,192 rows of a segment that it changes.
+- **Purging.** A segment with one hidden row is rewritten within half of `--purge-within`. Scattered overwrites therefore rewrite the whole
+  namespace twice an hour. Raise that flag for very large namespaces.
+- **Directories.** An open reads every segment's, and the head lists every segment.
+- **Loading** slowed from 200,000 rows a second to about 100,000 as merges fell behind and held folds back, with the indexers mostly idle.
+- An indexer's bound rests on an estimate of a merge's memory. Only merges are split: a fold of one huge entry, or a copy, is not.
