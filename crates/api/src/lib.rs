@@ -6,6 +6,7 @@
 mod filter;
 mod json;
 mod list;
+mod metadata;
 mod openapi;
 mod query;
 mod reply;
@@ -16,6 +17,7 @@ mod write;
 
 pub use freshet_model::request::unsupported;
 pub use list::{ListRequest, parse_list};
+pub use metadata::parse_metadata_update;
 pub use openapi::openapi;
 pub use query::{ReplyOptions, parse_query, parse_recall};
 pub use reply::{

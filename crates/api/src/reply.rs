@@ -94,7 +94,7 @@ pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timin
 
 /// The reply to a request for metadata.
 pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
-    let Metadata { schema, size, up_to_date, created_at, updated_at } = metadata;
+    let Metadata { schema, size, up_to_date, created_at, updated_at, pinning } = metadata;
     let index = if *up_to_date {
         json!({"status": "up-to-date"})
     } else {
@@ -105,7 +105,7 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
         })
     };
     let updated_at = format_datetime(*updated_at).to_string();
-    render(&json!({
+    let mut reply = json!({
         "schema": summarise(schema),
         "approx_row_count": size.rows,
         "approx_logical_bytes": size.logical_bytes,
@@ -114,7 +114,17 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
         "last_write_at": updated_at,
         "encryption": {"mode": "default"},
         "index": index,
-    }))
+    });
+    if let Some(pinning) = pinning {
+        let status = json!({
+            "replicas": pinning.status.replicas,
+            "ready_replicas": pinning.status.ready_replicas,
+            "utilization": pinning.status.utilization,
+            "updated_at": format_datetime(pinning.status.updated_at).to_string(),
+        });
+        reply["pinning"] = json!({"replicas": pinning.replicas, "status": status});
+    }
+    render(&reply)
 }
 
 /// The reply to reading or updating a schema.

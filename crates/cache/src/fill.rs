@@ -157,7 +157,7 @@ impl Copy<'_> {
                 Bytes::from(stored)
             };
             let _loan = self.entry.tiers.filling.take(bytes).await;
-            self.write(self.entry.tiers.process(bytes, store).await).await;
+            self.write(self.entry.tiers.process_in_background(bytes, store).await).await;
         }
     }
 
@@ -182,7 +182,7 @@ impl Copy<'_> {
             count_loaded("disk", bytes);
             let push = move || (found.is_some_and(|body| splitter.push(&body).is_ok()), splitter);
             let is_sound;
-            (is_sound, splitter) = tiers.process(bytes, push).await;
+            (is_sound, splitter) = tiers.process_in_background(bytes, push).await;
             or_lose(is_sound)?;
             self.is_wanted().then_some(())?;
         }
@@ -213,7 +213,7 @@ impl Copy<'_> {
             let piece = body.clone();
             let pushed;
             let push = move || (splitter.push(&piece), splitter);
-            (pushed, splitter) = tiers.process(body.len() as u64, push).await;
+            (pushed, splitter) = tiers.process_in_background(body.len() as u64, push).await;
             pushed.map_err(damaged)?;
             self.write(body).await;
             if !self.is_wanted() {

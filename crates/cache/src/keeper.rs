@@ -105,8 +105,8 @@ fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
     let mut holdings = entry.holdings.write();
     // A busy namespace that has moved to another node must soon make way for those that stayed.
     let [index_bytes, row_bytes] = Part::BOTH.map(|part| holdings.bytes(part, |_| true));
-    let standby_heat = Rent::price(index_bytes.saturating_add(row_bytes)) as f64;
-    let has_left = holdings.heat.0 > standby_heat && !holdings.is_held();
+    let expected_heat = Rent::price(index_bytes.saturating_add(row_bytes)) as f64;
+    let has_left = holdings.heat.0 > expected_heat && !holdings.is_held();
     holdings.heat.0 *= if has_left { decay.powi(DEPARTED_COOLING) } else { decay };
     holdings.note_uses(entry.new_queries.swap(0, Ordering::Relaxed), 0);
     // Of a closed namespace with no part cached, only blocks are left, which nothing would confirm.

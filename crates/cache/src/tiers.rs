@@ -87,6 +87,15 @@ impl Tiers {
         Err(FetchError::Gone(latest(keys)))
     }
 
+    /// As [`Self::process`] for a fill, which no query waits for and so gives way to queries.
+    pub(crate) async fn process_in_background<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes <= INLINE_BYTES { work() } else { self.host.compute(Lane::Background, work).await }
+    }
+
     /// Does `work` on `bytes` bytes, off the async threads unless they are few.
     pub(crate) async fn process<T: Send + 'static>(
         &self,

@@ -56,6 +56,9 @@ pub struct Member {
     pub role: Role,
     /// Its share of namespaces. Zero for a pure router, and for a node that is draining.
     pub weight: u32,
+    /// The group of machines that may fail together with it, if the operator named one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// The names of the features that it has. Those that are on are left out: every member has them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub features: BTreeSet<String>,
@@ -248,6 +251,7 @@ pub(crate) mod tests {
             address: String::new(),
             role: Role::Node,
             weight: 1,
+            zone: None,
             features: BTreeSet::new(),
             memory_bytes: None,
             unknown: Unknown::NONE,

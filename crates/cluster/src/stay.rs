@@ -110,6 +110,7 @@ impl Stay {
                 address: address.clone(),
                 role,
                 weight,
+                zone: self.config.zone.clone(),
                 features: self.feature_names(),
                 memory_bytes,
                 unknown: Default::default(),

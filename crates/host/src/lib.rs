@@ -66,6 +66,11 @@ impl Host {
         self.0.wall_time()
     }
 
+    /// How long searches have lately waited for a thread, if the machine keeps track.
+    pub fn search_delay(&self) -> Duration {
+        self.0.search_delay()
+    }
+
     /// Unpredictable bits.
     pub fn random(&self) -> u64 {
         self.0.random()

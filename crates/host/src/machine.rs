@@ -24,6 +24,10 @@ pub trait Machine: Send + Sync + 'static {
     fn is_congested(&self) -> bool {
         false
     }
+    /// How long searches have lately waited for a thread, if the machine keeps track.
+    fn search_delay(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Which threads run a piece of CPU-bound work. Lanes never queue behind one another.

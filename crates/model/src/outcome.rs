@@ -96,6 +96,37 @@ pub struct Metadata {
     pub created_at: i64,
     /// When its documents or schema last changed.
     pub updated_at: i64,
+    /// `None` unless it is pinned.
+    pub pinning: Option<Pinning>,
+}
+
+/// A change to a namespace's settings. What is `None` stays as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MetadataUpdate {
+    /// The least number of replicas to keep warm. Zero removes the pinning.
+    pub pinned_replicas: Option<u16>,
+}
+
+/// What was asked for a pinned namespace, and what it has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Pinning {
+    /// The least number of replicas to keep warm.
+    pub replicas: usize,
+    /// What it has now.
+    pub status: PinningStatus,
+}
+
+/// A namespace's replicas, its owner included.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PinningStatus {
+    /// Those that are ready or warming.
+    pub replicas: usize,
+    /// Those that answer queries.
+    pub ready_replicas: usize,
+    /// The share of their nodes' search threads that it keeps busy, from 0 to 1.
+    pub utilization: f64,
+    /// When this was so, in milliseconds since 1970.
+    pub updated_at: i64,
 }
 
 /// ANN compared with exact search, as means over the queries tried.

@@ -12,10 +12,11 @@ use freshet_model::{Error, Metadata, Name, QueryOutcome, Recall, WriteOutcome};
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::job::Work;
+use tokio::sync::oneshot;
 
 use crate::call::Call;
 use crate::collect::Collector;
-use crate::failure::Failure;
+use crate::failure::{Failure, unsettled};
 use crate::feed::{Applied, News, Pull};
 use crate::head_change::{HeadChange, change_head};
 use crate::index::{self, Product, PublisherHandle};
@@ -93,6 +94,20 @@ impl Owner {
     /// Describes the namespace, schema included.
     pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
         self.replica.metadata(&*self.tenure, call.deadline).await
+    }
+
+    /// Sets the least number of replicas to keep warm. Zero removes the pinning.
+    pub async fn pin(&self, call: &Call, replicas: u16) -> Result<(), Failure> {
+        self.replica.fresh(&*self.tenure, call.deadline).await?;
+        let (tenure, host, arrived) =
+            (self.tenure.clone(), &self.tenure.context.host, call.arrived);
+        // In its own task, so that a client hanging up cannot abandon the swap.
+        let (done, finished) = oneshot::channel();
+        host.detach(async move { drop(done.send(tenure.pin(replicas, arrived).await)) });
+        match host.until(call.deadline, finished).await {
+            Ok(Ok(pinned)) => Ok(pinned?),
+            _ => Err(unsettled().into()),
+        }
     }
 
     /// Compares approximate with exact search, on one snapshot.

@@ -17,8 +17,10 @@ pub struct Settings {
     pub idle_release: Duration,
     /// Past this many, the least recently used namespaces are released early.
     pub max_open_namespaces: usize,
-    /// A node whose namespaces keep more cores than this busy hands some to peers with room.
-    pub shed_above_cores: f64,
+    /// A namespace that gets this many requests a second has a follower.
+    pub steady_requests_per_second: f64,
+    /// How many searches the node can run at once.
+    pub search_threads: usize,
     /// The least time between one namespace's log PUTs.
     pub commit_interval: Duration,
     /// A quiet namespace gets a checkpoint of its hidden rows if opening it would otherwise look up
@@ -37,7 +39,8 @@ impl Default for Settings {
             purge_within: Duration::from_secs(3600),
             idle_release: Duration::from_secs(900),
             max_open_namespaces: 8192,
-            shed_above_cores: f64::MAX,
+            steady_requests_per_second: 10.0,
+            search_threads: 1,
             commit_interval: Duration::from_millis(45),
             checkpoint_lookups: 100_000,
             idempotency_window: Duration::from_secs(300),

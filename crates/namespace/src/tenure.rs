@@ -14,7 +14,7 @@
 //! Locks are taken in this order: the sequencer's, then the head's, then any other.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 
 use freshet_bucket::Swapped;
 use freshet_cluster::Incarnation;
@@ -30,7 +30,7 @@ use tokio::sync::{Mutex as AsyncMutex, watch};
 
 use crate::backlog::Backlog;
 use crate::context::Context;
-use crate::failure::{Failure, unsettled};
+use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::feed::Feed;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State};
@@ -64,6 +64,8 @@ pub struct Tenure {
     /// The generation of the last head that was sent to the bucket.
     sent_generation: AtomicU64,
     ending: watch::Sender<Option<Ending>>,
+    /// As in the saved head, whose lock may be held for a long time.
+    pinned_replicas: AtomicU16,
 }
 
 impl Tenure {
@@ -83,6 +85,7 @@ impl Tenure {
             feed: Feed::new(replica.clone(), &saved.head),
             sent_generation: AtomicU64::new(saved.head.generation.0),
             replica,
+            pinned_replicas: saved.head.pinned_replicas.into(),
             head: AsyncMutex::new(saved),
             backlog: Mutex::new(Backlog::new(&context.settings, node_bytes, &state.tail, now)),
             ending: watch::Sender::new(None),
@@ -168,6 +171,26 @@ impl Tenure {
         ending.expect("the sender is ours, and has sent an ending")
     }
 
+    /// The least number of replicas to keep warm, or zero if the namespace is not pinned.
+    pub fn pinned_replicas(&self) -> usize {
+        self.pinned_replicas.load(Ordering::SeqCst).into()
+    }
+
+    /// Saves that number in the head.
+    pub(crate) async fn pin(&self, replicas: u16, arrived: Instant) -> Result<(), Error> {
+        let mut saved = self.head.lock().await;
+        // It was given up or deleted while we waited, so the router must try again.
+        if !self.replica.is_serving() || saved.head.contents.is_none() {
+            return Err(no_longer_owner());
+        }
+        if saved.head.pinned_replicas == replicas {
+            return Ok(());
+        }
+        self.context.cluster.last_pause().check_change_held_since(arrived)?;
+        let head = Head { pinned_replicas: replicas, ..self.revise(&saved) };
+        self.swap_head(&mut saved, head).await
+    }
+
     pub(crate) fn age(&self) -> Age {
         self.clock.age_at(self.context.host.now())
     }
@@ -195,6 +218,7 @@ impl Tenure {
             self.end(Ending::Untidy);
             return Err(unsettled());
         };
+        self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
         *saved = SavedHead { head, tag };
         Ok(())
     }

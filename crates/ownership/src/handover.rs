@@ -18,13 +18,14 @@ use freshet_cluster::Incarnation;
 use freshet_host::planted;
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
-use freshet_namespace::{Ending, Owner, no_longer_owner};
-use freshet_search::Purpose;
+use freshet_namespace::{Ending, Replica, no_longer_owner};
+use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::log::{read_entries, seal};
 
 use crate::intent::Intent;
+use crate::owned::Owned;
 use crate::peer::{self, Message, Prepare, Reply};
 use crate::registry::{Arrival, Registry};
 use crate::release::{PAUSE_LIMIT, finish_release};
@@ -35,11 +36,11 @@ const WARMING_LIMIT: Duration = Duration::from_secs(20);
 /// The owner's part. If the successor fails once writes are paused, this becomes a plain release,
 /// since the log may be sealed by then.
 pub(crate) async fn hand_over(
-    owner: &Owner,
+    owned: &Owned,
     successor: Incarnation,
     as_guest: bool,
 ) -> Result<(), Error> {
-    let replica = owner.replica();
+    let (owner, replica) = (&owned.owner, owned.owner.replica());
     let (context, name, host) = (replica.context(), replica.name(), &replica.context().host);
     let segments = replica.documents()?.segments().iter().map(|it| it.info().clone()).collect();
     let warm = peer::tell(context, successor, Message::Warm(name.clone(), segments));
@@ -52,7 +53,9 @@ pub(crate) async fn hand_over(
     let needs_seal = released.has_open_log();
     let head = released.claimed_by(successor);
     let tail = listed_too_early.unwrap_or_else(list_tail)?;
-    let prepare = Message::Prepare(name.clone(), Prepare { head: head.clone(), tail, as_guest });
+    let prepare =
+        Prepare { head: head.clone(), tail, as_guest, followers: Some(owned.assignment()) };
+    let prepare = Message::Prepare(name.clone(), prepare);
     let prepare = peer::ask(context, successor, prepare);
     let end = leaving.end_of_log();
     let sealed = async { Ok(!needs_seal || seal(&context.bucket, name, end).await?) };
@@ -70,11 +73,25 @@ pub(crate) async fn hand_over(
     Ok(())
 }
 
+/// The successor's first part. A node that has a replica already is as warm as it will get, and
+/// must not let go of the segments that the replica is searching.
+pub(crate) async fn warm(
+    registry: &Registry,
+    name: Name,
+    segments: Vec<SegmentInfo>,
+) -> Result<(), Error> {
+    let is_following = registry.followers.get(&name).is_some_and(|follower| follower.is_ready());
+    if is_following || registry.serving(&name).is_some() {
+        return Ok(());
+    }
+    Replica::new(registry.context.clone(), name).prefetch(segments).await
+}
+
 /// The successor's part before the swap. Gives the token that the owner must put in the head.
 pub(crate) async fn prepare(
     registry: &Registry,
     name: &Name,
-    Prepare { head, tail, as_guest }: Prepare,
+    Prepare { head, tail, as_guest, followers }: Prepare,
 ) -> Result<u64, Error> {
     let (context, host) = (&registry.context, &registry.context.host);
     if head.owner.is_none() || head.owner != context.cluster.view().me {
@@ -95,8 +112,8 @@ pub(crate) async fn prepare(
             State::replay(context, name, &head, indexed, log).await?
         }
     };
-    let replica = registry.standbys.take(context, name).with_state(state);
-    let arrival = Arrival { replica, as_guest };
+    let replica = Replica::new(context.clone(), name.clone()).with_state(state);
+    let arrival = Arrival { replica, as_guest, followers };
     let token = registry.prepared.insert(name, head, arrival, host.random(), host.now())?;
     registry.successors.forget(name);
     Ok(token)

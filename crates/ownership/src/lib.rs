@@ -27,11 +27,13 @@ mod planted;
 mod prepared;
 mod registry;
 mod release;
+mod replicas;
+mod replication;
 mod shedding;
-mod standby;
 mod successors;
 mod sweep;
 
 pub use following::Following;
 pub use namespaces::{Namespaces, Status};
 pub use peer::{Subject, subject};
+pub use replicas::{BUSY_SEARCH_DELAY, ReplicaSet};

@@ -9,7 +9,10 @@ use freshet_cluster::{Cluster, Incarnation};
 use freshet_format::envelope;
 use freshet_host::Host;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
-use freshet_model::{Error, Metadata, Name, NamePage, QueryOutcome, Recall, Size, WriteOutcome};
+use freshet_model::{
+    Error, Metadata, MetadataUpdate, Name, NamePage, Pinning, QueryOutcome, Recall, Size,
+    WriteOutcome,
+};
 use freshet_namespace::{
     Call, Context, Failure, FirstBinding, Identity, Settings, no_longer_owner,
 };
@@ -24,9 +27,10 @@ use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
 use crate::peer::{Message, Reply};
 use crate::registry::Registry;
+use crate::replicas::ReplicaSet;
 use crate::shedding::Shedder;
 use crate::sweep::Sweeper;
-use crate::{copy, handover, housekeeping};
+use crate::{copy, handover, housekeeping, replication};
 
 /// The memory for copies that a node does itself because the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
@@ -45,6 +49,12 @@ pub struct Status {
     /// What the node's caches hold of it.
     #[serde(default)]
     pub cache: Residency,
+    /// The other nodes that answer its queries.
+    #[serde(default)]
+    pub followers: Vec<Incarnation>,
+    /// The least number of replicas that it was pinned to, or zero.
+    #[serde(default)]
+    pub pinned_replicas: usize,
 }
 
 /// The namespaces that this node owns. Cheap to clone.
@@ -69,6 +79,7 @@ impl Namespaces {
         let registry = Registry::new(Context::new(host.clone(), bucket, cache, cluster, settings));
         let (shedder, sweeper) = (Shedder::new(registry.clone()), Sweeper::new(registry.clone()));
         host.detach(housekeeping::run(registry.clone()));
+        host.detach(replication::run(registry.clone()));
         host.detach(shedder.clone().run());
         host.detach(freshet_namespace::audit_cache(registry.context.clone()));
         host.detach(sweeper.clone().run());
@@ -122,6 +133,15 @@ impl Namespaces {
     /// The ready followers of `name`, if this node owns it.
     pub fn followers(&self, name: &Name) -> Vec<Incarnation> {
         self.registry.serving(name).map_or_else(Vec::new, |owned| owned.owner.followers())
+    }
+
+    /// The nodes that answer for `name`, if there are several and this node is one of them.
+    pub fn replica_set(&self, name: &Name) -> Option<Arc<ReplicaSet>> {
+        if let Some(owned) = self.registry.serving(name) {
+            return owned.replica_set();
+        }
+        let set = self.registry.assignments.read().get(name)?.assignment.set.clone();
+        set.followers.contains(&self.registry.context.cluster.view().me?).then_some(set)
     }
 
     /// As [`Self::query`], on a follower. After [`Failure::Elsewhere`] the owner must be asked.
@@ -209,7 +229,25 @@ impl Namespaces {
 
     /// Describes the namespace, schema included.
     pub async fn metadata(&self, call: &Call) -> Result<Metadata, Failure> {
-        self.open(call).await?.for_request().metadata(call).await
+        let owned = self.open(call).await?;
+        // Read first, so that the proof which follows covers it too.
+        let replicas = owned.owner.tenure().pinned_replicas();
+        let metadata = owned.for_request().metadata(call).await?;
+        let status = owned.plan.lock().status(self.registry.context.host.wall_time());
+        Ok(Metadata { pinning: (replicas > 0).then_some(Pinning { replicas, status }), ..metadata })
+    }
+
+    /// Changes the namespace's settings, and then describes it.
+    pub async fn update_metadata(
+        &self,
+        call: &Call,
+        update: MetadataUpdate,
+    ) -> Result<Metadata, Failure> {
+        let Some(replicas) = update.pinned_replicas else { return self.metadata(call).await };
+        self.open(call).await?.for_request().pin(call, replicas).await?;
+        // The update is done, so no failure from here on may say that nothing was.
+        let unread = |_| Error::Unsettled("the new metadata could not be read back".into()).into();
+        self.metadata(call).await.map_err(unread)
     }
 
     /// Opens the namespace, and starts bringing the rest of it into the caches.
@@ -244,6 +282,8 @@ impl Namespaces {
                 segments: snapshot.segments().count(),
                 size: snapshot.size(),
                 cache: owned.owner.replica().residency(),
+                followers: owned.replica_set().map_or_else(Vec::new, |set| set.followers.clone()),
+                pinned_replicas: owned.owner.tenure().pinned_replicas(),
             })
         };
         self.registry.all_serving().into_iter().filter_map(status).collect()
@@ -270,11 +310,8 @@ impl Namespaces {
     async fn reply_to(&self, message: Message) -> Result<Reply, Error> {
         let registry = &self.registry;
         match message {
-            // It has come late. Our standby would let go of segments that we are now searching.
-            Message::Warm(name, _) if registry.serving(&name).is_some() => {}
-            Message::Warm(name, segments) => {
-                registry.standbys.warm(&registry.context, &name, segments).await?;
-            }
+            Message::Warm(name, segments) => handover::warm(registry, name, segments).await?,
+            Message::Assign(all) => return Ok(Reply::Reports(replication::accept(registry, all))),
             Message::Prepare(name, prepare) => {
                 return handover::prepare(registry, &name, prepare).await.map(Reply::Prepared);
             }

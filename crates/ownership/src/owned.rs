@@ -1,23 +1,22 @@
 //! A namespace that this node owns, with the record from which its future here is decided.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
-use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::Name;
 use freshet_namespace::{Activity, Owner};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
-/// About what parsing a request and rendering its reply cost the owner.
-const REQUEST_WORK: Duration = Duration::from_micros(20);
-
-/// Rates are averaged over about this long, so that a burst moves no namespace.
-const SMOOTHING: Duration = Duration::from_secs(3);
+use crate::replicas::{Assignment, Plan, ReplicaSet, Report};
 
 pub(crate) struct Owned {
     pub owner: Owner,
     pub record: Mutex<Record>,
+    pub plan: Mutex<Plan>,
+    /// Taken from the plan, for every query's reply to read.
+    replica_set: RwLock<Option<Arc<ReplicaSet>>>,
 }
 
 /// What housekeeping knows of a namespace.
@@ -27,21 +26,17 @@ pub(crate) struct Record {
     pub last_seen: Option<Instant>,
     /// `None` if only a sweep has wanted it.
     pub last_used: Option<Instant>,
-    pub requests_per_second: f64,
-    /// The cores that it keeps busy.
-    pub load: f64,
-    /// An overloaded node shed it here, so it stays, whatever placement says, while it is in use.
+    pub report: Report,
+    /// A node that lacked room shed it here, so it stays, whatever placement says, while it is in use.
     pub is_guest: bool,
     /// Where this node has decided to shed it.
     pub shed_to: Option<Incarnation>,
-    /// A release, a handover or the warming of a standby is under way.
+    /// A release or a handover is under way.
     pub is_acting: bool,
     /// The visits by sweeps that are under way. A release would make them start again.
     pub visits: u32,
     /// No action starts before this, because the last one failed.
     pub next_action: Instant,
-    /// Who was last asked to warm what.
-    pub standby: Option<(Incarnation, Vec<ObjectId>)>,
 }
 
 /// Keeps housekeeping from giving a namespace up while a sweep visits it.
@@ -54,8 +49,42 @@ impl Drop for Visiting<'_> {
 }
 
 impl Owned {
-    pub fn new(owner: Owner, is_guest: bool) -> Self {
-        Self { owner, record: Mutex::new(Record { is_guest, ..Record::default() }) }
+    /// `inherited` is what the last owner said of the namespace's followers.
+    pub fn new(owner: Owner, is_guest: bool, inherited: Option<Assignment>) -> Self {
+        let (me, now) = (owner.tenure().incarnation, owner.replica().context().host.now());
+        let record = Mutex::new(Record { is_guest, ..Record::default() });
+        let owned = Self { owner, record, plan: Mutex::default(), replica_set: RwLock::default() };
+        if let Some(last) = inherited {
+            owned.change_plan(|plan| *plan = Plan::inherit(&last, me, now));
+        }
+        owned
+    }
+
+    /// For a change that may affect which followers are ready.
+    pub fn change_plan<T>(&self, change: impl FnOnce(&mut Plan) -> T) -> T {
+        let mut plan = self.plan.lock();
+        let output = change(&mut plan);
+        let set = plan.set(self.owner.tenure().incarnation);
+        *self.replica_set.write() = (!set.followers.is_empty()).then(|| Arc::new(set));
+        output
+    }
+
+    /// `None` if no follower is ready.
+    pub fn replica_set(&self) -> Option<Arc<ReplicaSet>> {
+        self.replica_set.read().clone()
+    }
+
+    /// What its followers, and its next owner, are told.
+    pub fn assignment(&self) -> Assignment {
+        let (tenure, plan) = (self.owner.tenure(), self.plan.lock());
+        Assignment {
+            name: self.name().clone(),
+            epoch: tenure.epoch.0,
+            set: Arc::new(plan.set(tenure.incarnation)),
+            demanded: plan.demanded(),
+            residency: self.owner.replica().residency(),
+            is_for_load: false,
+        }
     }
 
     pub fn name(&self) -> &Name {
@@ -82,22 +111,21 @@ impl Owned {
         let activity = self.owner.replica().usage().take_activity();
         let mut record = self.record.lock();
         record.add(activity, now);
+        if self.owner.tenure().pinned_replicas() > 0 {
+            record.last_used = Some(now);
+        }
         record.clone()
     }
 }
 
 impl Record {
-    fn add(&mut self, Activity { requests, searching, has_long_request }: Activity, now: Instant) {
+    fn add(&mut self, activity: Activity, now: Instant) {
         self.first_seen.get_or_insert(now);
-        if requests > 0 || has_long_request {
+        if activity.requests > 0 || activity.has_long_request {
             self.last_used = Some(now);
         }
-        let work = searching.as_secs_f64() + REQUEST_WORK.as_secs_f64() * requests as f64;
         let elapsed = now - self.last_seen.replace(now).unwrap_or(now);
-        let span = (SMOOTHING + elapsed).as_secs_f64();
-        let smooth = |rate: f64, amount: f64| (rate * SMOOTHING.as_secs_f64() + amount) / span;
-        self.requests_per_second = smooth(self.requests_per_second, requests as f64);
-        self.load = smooth(self.load, work);
+        self.report.add(activity, elapsed);
     }
 
     pub fn owned_for(&self, now: Instant) -> Duration {

@@ -1,4 +1,4 @@
-//! What nodes say to one another about namespaces: handover, standby warming, shedding, copying,
+//! What nodes say to one another about namespaces: handover, replicas, shedding, copying,
 //! sweeping and following.
 
 use std::sync::Arc;
@@ -15,6 +15,8 @@ use freshet_storage::job::Work;
 use freshet_storage::position::Position;
 use serde::{Deserialize, Serialize};
 
+use crate::replicas::{Assignment, Reports};
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
     /// Bring these segments into your caches.
@@ -25,7 +27,7 @@ pub(crate) enum Message {
     Accept(Name, SavedHead),
     /// Say how to copy the namespace as it is now.
     Describe { name: Name, may_claim: bool },
-    /// Say how busy you are, if you will take namespaces from an overloaded node.
+    /// Say how full your caches are, if you will take namespaces from a node that lacks room.
     Room,
     /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
     Visit(Name, Vec<ObjectId>),
@@ -33,6 +35,8 @@ pub(crate) enum Message {
     Confirm { name: Name, may_claim: bool },
     /// Send what your feed has for me.
     Pull(Name, Pull),
+    /// Follow these for the next few seconds, if you have room.
+    Assign(Vec<Assignment>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,12 +45,13 @@ pub(crate) enum Reply {
     Described(Description),
     Elsewhere(Option<Incarnation>),
     NotFound,
-    Room(Option<Load>),
+    Room(Option<freshet_cache::Load>),
     Failed(String),
     /// The state is loaded, and the handover's head must have this token.
     Prepared(u64),
     Confirmed(Applied),
     News(News),
+    Reports(Reports),
 }
 
 /// Everything that a successor needs to load the final state.
@@ -56,20 +61,11 @@ pub(crate) struct Prepare {
     #[serde(deserialize_with = "freshet_format::lossless")]
     pub head: Head,
     pub tail: Vec<Position>,
-    /// Placement prefers another node, which is overloaded.
+    /// Placement prefers another node, which lacks room.
     pub as_guest: bool,
-}
-
-/// How busy a node is.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Load {
-    /// Cores that its namespaces keep busy.
-    pub cores: f64,
-    /// Above this many it sheds.
-    pub limit: f64,
-    /// What its namespaces ask of its caches.
+    /// The followers that the successor inherits.
     #[serde(default)]
-    pub cache: freshet_cache::Load,
+    pub followers: Option<Assignment>,
 }
 
 /// A namespace at one instant, as jobs whose segments hold each live document once.

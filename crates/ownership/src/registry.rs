@@ -23,7 +23,7 @@ use crate::followers::Followers;
 use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
 use crate::prepared::Prepared;
-use crate::standby::Standbys;
+use crate::replicas::{Assignment, Assignments};
 use crate::successors::Successors;
 
 /// Openings and endings that one call waits through before it goes back to its router.
@@ -49,22 +49,25 @@ struct Opening {
 pub(crate) struct Arrival {
     pub replica: Replica,
     pub as_guest: bool,
+    pub followers: Option<Assignment>,
 }
 
 pub(crate) struct Registry {
     pub context: Arc<Context>,
     held: RwLock<BTreeMap<Name, Held>>,
     pub followers: Followers,
-    pub standbys: Standbys,
+    pub assignments: RwLock<Assignments>,
+    /// The cores that all the replicas here keep busy.
+    pub busy_cores: Mutex<f64>,
     pub prepared: Prepared<Arrival>,
     pub successors: Successors,
 }
 
 impl Registry {
     pub fn new(context: Context) -> Arc<Self> {
-        let (held, standbys, prepared, successors) = Default::default();
+        let (held, assignments, busy_cores, prepared, successors) = Default::default();
         let (context, followers) = (Arc::new(context), Followers::default());
-        Arc::new(Self { context, held, followers, standbys, prepared, successors })
+        Arc::new(Self { context, held, followers, assignments, busy_cores, prepared, successors })
     }
 
     pub fn holds(&self, name: &Name) -> bool {
@@ -235,19 +238,21 @@ impl Registry {
         let claim = claim::decide(facts).into_claim(name)?;
         // What was prepared for a handover is out of date once we claim.
         self.prepared.cancel(name);
-        let replica = self.standbys.take(context, name);
+        let replica = Replica::new(context.clone(), name.clone());
         let held = self.followers.state_to_resume(name, head);
         let owner = claim::take(replica, held, found, claim, intent.purpose, preview).await?;
-        Ok(Arc::new(Owned::new(owner, false)))
+        Ok(Arc::new(Owned::new(owner, false, self.assignments.write().remove(name))))
     }
 
     /// Completes a handover, if the last owner or the head that was `found` confirms its swap.
     fn promote_prepared(&self, name: &Name, found: Option<&SavedHead>) -> Option<Arc<Owned>> {
-        let (Arrival { replica, as_guest }, saved) = self.prepared.take_confirmed(name, found)?;
+        let (Arrival { replica, as_guest, followers }, saved) =
+            self.prepared.take_confirmed(name, found)?;
         metrics::counter!("freshet_claims_total", "kind" => "handover").increment(1);
+        self.assignments.write().remove(name);
         // Only a namespace that is in use is handed over.
         replica.usage().note_request();
-        Some(Arc::new(Owned::new(Owner::start(replica, saved), as_guest)))
+        Some(Arc::new(Owned::new(Owner::start(replica, saved), as_guest, followers)))
     }
 
     fn remove(&self, ended: &Arc<Owned>) {

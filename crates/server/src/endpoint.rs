@@ -20,12 +20,13 @@ pub(crate) enum Operation {
     Metadata,
     Warm,
     Recall,
+    UpdateMetadata,
 }
 
 impl Operation {
     /// Whether doing it twice, or late, could do harm.
     pub(crate) fn changes_state(self) -> bool {
-        matches!(self, Self::Write | Self::Delete | Self::UpdateSchema)
+        matches!(self, Self::Write | Self::Delete | Self::UpdateSchema | Self::UpdateMetadata)
     }
 
     pub(crate) fn label(self) -> &'static str {
@@ -34,6 +35,7 @@ impl Operation {
             Self::Write => "write",
             Self::Delete => "delete",
             Self::UpdateSchema => "update_schema",
+            Self::UpdateMetadata => "update_metadata",
             Self::Schema => "schema",
             Self::Metadata => "metadata",
             Self::Warm => "warm",
@@ -89,7 +91,7 @@ fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, 
         ("/v2", "/query", _) => (Method::POST, Operation::Query),
         ("/v2", "", "DELETE") => (Method::DELETE, Operation::Delete),
         ("/v2", "", _) => (Method::POST, Operation::Write),
-        ("/v1" | "/v2", "/metadata", "PATCH") => return unsupported("updating metadata"),
+        ("/v1" | "/v2", "/metadata", "PATCH") => (Method::PATCH, Operation::UpdateMetadata),
         ("/v1" | "/v2", "/metadata", _) => (Method::GET, Operation::Metadata),
         ("/v1", "/schema", "POST") => (Method::POST, Operation::UpdateSchema),
         ("/v1", "/schema", _) => (Method::GET, Operation::Schema),

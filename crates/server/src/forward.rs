@@ -46,6 +46,9 @@ pub(crate) struct Attempt {
     pub(crate) may_claim: bool,
     /// The router only remembers this node as the owner, so if it is not, it need not read the head.
     pub(crate) from_memory: bool,
+    /// Set if a follower may answer, to the digest of the replica set that the router knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) known_replicas: Option<u64>,
     pub(crate) waited: Duration,
     pub(crate) time_left: Duration,
 }
@@ -72,6 +75,8 @@ pub(crate) enum Outcome {
     Unavailable(String),
     /// It may have been done.
     Unsettled(String),
+    /// Nothing was done. The router took this node for a replica, and it is none.
+    NotAReplica,
 }
 
 impl From<Error> for Outcome {

@@ -4,7 +4,8 @@
 //! simulation. A request passes through these modules in order:
 //!
 //! 1. `endpoint` and `keys`: what is asked, and whether the caller may ask it;
-//! 2. `router`: finds the namespace's owner, to which the `courier` `forward`s the unparsed body;
+//! 2. `router`: finds the namespace's owner, to which the `courier` `forward`s the unparsed body.
+//!    A query may be `spread` to a follower instead;
 //! 3. `owner`: asks `admission`, parses the body, calls the namespace and renders the `reply`.
 //!
 //! [`net`] puts a node or an indexer on a real port.
@@ -27,6 +28,7 @@ mod owner;
 mod remembered;
 mod reply;
 mod router;
+mod spread;
 mod status;
 
 pub use indexer::IndexerNode;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_cache::Cache;
 use freshet_cluster::{Callee, Cluster, ClusterConfig, Incarnation, JoinError, Service, Transport};
-use freshet_host::{Host, Instant};
+use freshet_host::{Host, Instant, Machine};
 use freshet_model::{Error, Name};
 use freshet_namespace::Settings;
 use freshet_ownership::Namespaces;
@@ -285,6 +285,8 @@ impl Node {
             queries: self.0.queries.recent(now),
             writes: self.0.writes.recent(now),
             cache: self.namespaces().cache_load(),
+            search_delay_ms: self.owner().admission.search_delay().as_secs_f64() * 1e3,
+            followed_namespaces: self.namespaces().following().len(),
         };
         Report::new(traffic, self.namespaces().status())
     }

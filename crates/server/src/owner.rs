@@ -1,20 +1,20 @@
-//! One attempt at a request on the node thought to own its namespace: parse, call, render.
+//! One attempt at a request on the node thought to own or follow its namespace: parse, call, render.
 
 use std::sync::Arc;
 
 use freshet_api as api;
 use freshet_cluster::Cluster;
-use freshet_host::{Host, Instant};
+use freshet_host::{Host, Instant, Machine};
 use freshet_model::{Answer, Error, QueryOutcome};
 use freshet_namespace::{Call, Failure, Identity};
-use freshet_ownership::Namespaces;
+use freshet_ownership::{Namespaces, ReplicaSet};
 use futures::FutureExt;
 
 use crate::admission::{Admission, Admitted};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::limits::{BodyMemory, Reservation, SMALL_BODY_BYTES, sized};
-use crate::reply::Reply;
+use crate::reply::{News, Reply};
 use crate::{gzip, identity};
 
 pub(crate) struct Owner {
@@ -31,6 +31,7 @@ struct Work<'a> {
     call: Call,
     attempt: Attempt,
     began: Instant,
+    as_follower: bool,
 }
 
 impl Owner {
@@ -41,8 +42,11 @@ impl Owner {
         attempt: Attempt,
         arrived: Instant,
     ) -> Outcome {
-        if attempt.from_memory && !attempt.may_claim && !self.namespaces.holds(&request.name) {
-            return Outcome::Elsewhere(None);
+        let may_follow = attempt.known_replicas.is_some();
+        let as_follower = may_follow && self.namespaces.is_ready_follower(&request.name);
+        let is_guess = attempt.from_memory && !attempt.may_claim;
+        if is_guess && !as_follower && !self.namespaces.holds(&request.name) {
+            return if may_follow { Outcome::NotAReplica } else { Outcome::Elsewhere(None) };
         }
         let began = self.host.now();
         let call = Call {
@@ -51,17 +55,34 @@ impl Owner {
             deadline: began + attempt.time_left,
             may_claim: attempt.may_claim,
         };
-        let work = Work { request, call, attempt, began };
+        let work = Work { request, call, attempt, began, as_follower };
         // Boxed, the rarer operations do not swell the future that every query moves about.
         let reply = match request.operation {
             Operation::Query => self.query(&work).await,
             Operation::Write => self.write(&work).boxed().await,
             _ => self.manage(&work).boxed().await,
         };
-        match reply {
+        let mut outcome = match reply {
             Ok(reply) => Outcome::Replied(compress(&self.host, reply, request.accepts_gzip).await),
             Err(failure) => failure.into(),
+        };
+        // Refusals carry it too, since an overloaded owner may send little else.
+        if let (Operation::Query, Outcome::Replied(reply)) = (request.operation, &mut outcome) {
+            reply.news = self.news(&work);
         }
+        outcome
+    }
+
+    /// `None` if the namespace has no followers, and the router does not think so either.
+    fn news(&self, work: &Work<'_>) -> Option<News> {
+        let known = work.attempt.known_replicas;
+        let replicas = match self.namespaces.replica_set(&work.call.name) {
+            Some(set) => (Some(set.digest()) != known).then_some(set),
+            None if known.is_none() => return None,
+            None if work.as_follower => None,
+            None => Some(Arc::new(ReplicaSet::alone(self.cluster.view().me?))),
+        };
+        Some(News { search_delay: self.admission.search_delay(), replicas })
     }
 
     fn identity(&self, work: &Work<'_>) -> Identity {
@@ -76,7 +97,11 @@ impl Owner {
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         let admitted = self.admit(work)?;
         let ((query, options), _memory) = self.parse(work, api::parse_query).await?;
-        let outcome = admitted.run(self.namespaces.query(&work.call, &query)).await?;
+        let outcome = if work.as_follower {
+            admitted.run(self.namespaces.query_follower(&work.call, &query).boxed()).await?
+        } else {
+            admitted.run(self.namespaces.query(&work.call, &query)).await?
+        };
         let execution = self.host.now() - work.began;
         let timing = api::Timing { execution, total: work.attempt.waited + execution };
         let size = rendered_bytes(&outcome);
@@ -122,6 +147,11 @@ impl Owner {
                 let unread = |_| Error::Unsettled("the new schema could not be read back".into());
                 let metadata = namespaces.metadata(call).await.map_err(unread);
                 api::render_schema(&metadata.map_err(Failure::Error)?.schema)
+            }
+            Operation::UpdateMetadata => {
+                let (update, _memory) = self.parse(work, api::parse_metadata_update).await?;
+                self.check_writable(work)?;
+                api::render_metadata(&namespaces.update_metadata(call, update).await?)
             }
             Operation::Schema => api::render_schema(&namespaces.metadata(call).await?.schema),
             Operation::Metadata => api::render_metadata(&namespaces.metadata(call).await?),

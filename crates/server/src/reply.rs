@@ -1,9 +1,11 @@
 //! A finished answer to a client, in a form that an owner can send to a router.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_model::Error;
+use freshet_ownership::ReplicaSet;
 use http::header::{CONTENT_ENCODING, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderName, HeaderValue, Response, StatusCode};
 use serde::{Deserialize, Serialize};
@@ -16,14 +18,26 @@ pub(crate) struct Reply {
     pub(crate) status: u16,
     pub(crate) retry_after: Option<Duration>,
     pub(crate) gzipped: bool,
+    /// For the router, if this answers a query to a namespace that has followers or just had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) news: Option<News>,
     /// JSON. Between nodes it follows the encoded fields, so that reading it takes no copy.
     #[serde(skip)]
     pub(crate) body: Bytes,
 }
 
+/// What a replica tells a router.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct News {
+    /// How long the node's searches have lately waited for a thread.
+    pub(crate) search_delay: Duration,
+    /// The namespace's replicas, unless the router knows them already.
+    pub(crate) replicas: Option<Arc<ReplicaSet>>,
+}
+
 impl Reply {
     pub(crate) fn ok(body: impl Into<Bytes>) -> Self {
-        Self { status: 200, retry_after: None, gzipped: false, body: body.into() }
+        Self { status: 200, retry_after: None, gzipped: false, news: None, body: body.into() }
     }
 
     pub(crate) fn refusal(status: StatusCode, message: &str) -> Self {

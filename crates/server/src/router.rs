@@ -1,5 +1,7 @@
 //! Gets a request to its namespace's owner, and holds it while there is none.
 //!
+//! A query to a namespace that has followers is first [spread](crate::spread) over its replicas.
+//!
 //! The router only guesses where the owner is: the head decides, so a wrong guess costs time and
 //! nothing else. Its one guarantee is that it never sends a change again unless the last attempt
 //! certainly did nothing or the client gave an idempotency key.
@@ -8,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing, View};
-use freshet_host::{Backoff, Instant, planted};
+use freshet_host::{Backoff, Host, Instant, planted};
 use freshet_model::{Error, Name};
 use futures::FutureExt;
 
@@ -19,6 +21,7 @@ use crate::forward::{Attempt, Outcome, Request};
 use crate::owner::Owner;
 use crate::remembered::RememberedOwners;
 use crate::reply::Reply;
+use crate::spread::{Spread, Spreader};
 
 /// How long a read is held: several takeovers' worth.
 const READ_DEADLINE: Duration = Duration::from_secs(10);
@@ -38,6 +41,7 @@ pub(crate) struct Router {
     pub(crate) courier: Courier,
     remembered: RememberedOwners,
     refusals: Refusals,
+    spreader: Spreader,
 }
 
 /// Where to send an attempt.
@@ -45,6 +49,8 @@ pub(crate) struct Router {
 struct Target {
     node: Incarnation,
     may_claim: bool,
+    /// See [`Attempt::known_replicas`].
+    known_replicas: Option<u64>,
 }
 
 /// When a request came, by this node's clock.
@@ -59,7 +65,9 @@ pub(crate) struct Arrival {
 impl Router {
     pub(crate) fn new(owner: Owner) -> Self {
         let courier = Courier::new(owner.host.clone(), owner.cluster.clone());
+        let spreader = Spreader::new(Host::new(owner.admission.clone()), owner.cluster.clone());
         Self {
+            spreader,
             owner,
             courier,
             remembered: RememberedOwners::default(),
@@ -69,12 +77,41 @@ impl Router {
 
     /// Dropping the future hangs up on the owner too.
     pub(crate) async fn route(&self, request: &Request, arrival: Arrival) -> Reply {
-        let Owner { host, cluster, namespaces, .. } = &self.owner;
-        let is_query = request.operation == Operation::Query;
-        if is_query && self.refusals.refuses(request.tenant, &request.name, arrival.received) {
-            return too_many_queries().into();
+        let progress = Progress::new(request, arrival.received);
+        if request.operation == Operation::Query {
+            if self.refusals.refuses(request.tenant, &request.name, arrival.received) {
+                return too_many_queries().into();
+            }
+            if let Some(spread) = self.spreader.begin(&request.name)
+                && let Some(reply) = self.ask_replicas(request, &progress, spread).boxed().await
+            {
+                return reply;
+            }
         }
-        let mut progress = Progress::new(request, arrival.received);
+        self.ask_owner(request, progress, arrival).await
+    }
+
+    async fn ask_replicas(
+        &self,
+        request: &Request,
+        progress: &Progress,
+        spread: Spread<'_>,
+    ) -> Option<Reply> {
+        let (view, known_replicas) = (self.owner.cluster.view(), Some(spread.digest()));
+        let target = |node| Target { node, may_claim: false, known_replicas };
+        let reply =
+            spread.query(|node| self.attempt(request, progress, target(node), &view)).await?;
+        self.note_query_reply(request, &reply);
+        Some(reply)
+    }
+
+    async fn ask_owner(
+        &self,
+        request: &Request,
+        mut progress: Progress,
+        arrival: Arrival,
+    ) -> Reply {
+        let Owner { host, cluster, namespaces, .. } = &self.owner;
         loop {
             if request.operation.changes_state()
                 && !planted("route-after-pause")
@@ -115,6 +152,7 @@ impl Router {
         let now = host.now();
         let attempt = Attempt {
             may_claim: target.may_claim,
+            known_replicas: target.known_replicas,
             from_memory: progress.told.is_none(),
             waited: now - progress.received,
             time_left: progress.deadline - now,
@@ -144,14 +182,18 @@ impl Router {
         let _ = host.timeout(host.jitter(pause), changed).await;
     }
 
+    fn note_query_reply(&self, request: &Request, reply: &Reply) {
+        let note = if reply.status == 429 { Refusals::note_refusal } else { Refusals::note_answer };
+        note(&self.refusals, request.tenant, &request.name, self.owner.host.now());
+    }
+
     /// Going back to whoever answered last means that a change of placement moves no traffic until
     /// the owner has warmed its successor and points there.
     fn learn(&self, request: &Request, asked: Target, outcome: &Outcome) {
         let name = &request.name;
         if let (Operation::Query, Outcome::Replied(reply)) = (request.operation, outcome) {
-            let note =
-                if reply.status == 429 { Refusals::note_refusal } else { Refusals::note_answer };
-            note(&self.refusals, request.tenant, name, self.owner.host.now());
+            self.note_query_reply(request, reply);
+            self.spreader.learn(name, asked.node, reply);
         }
         match outcome {
             Outcome::Replied(reply) if reply.status == 200 => self.remembered.set(name, asked.node),
@@ -171,7 +213,7 @@ impl Router {
 fn choose(view: &View, name: &Name, guess: Option<Incarnation>) -> Option<Target> {
     let preferred = view.preferred(name).map(|member| member.incarnation);
     let node = guess.filter(|node| view.standing(*node) == Standing::Member).or(preferred)?;
-    Some(Target { node, may_claim: Some(node) == preferred })
+    Some(Target { node, may_claim: Some(node) == preferred, known_replicas: None })
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -228,6 +270,7 @@ impl Progress {
                 "the namespace is changing owners".into()
             }
             Outcome::Unavailable(reason) => reason,
+            Outcome::NotAReplica => "the node does not have the namespace".into(),
             Outcome::Unsettled(reason) => {
                 self.unsettled = self.changes_state && !(self.has_key && planted("forget-doubt"));
                 if self.unsettled && !self.has_key && !planted("resend-without-key") {

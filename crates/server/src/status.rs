@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use freshet_cluster::{Cluster, Member, Role, Service};
+use freshet_cluster::{Cluster, Member, Role, Service, View};
 use freshet_host::Host;
 use freshet_ownership::Status;
 use futures::future::join_all;
@@ -46,6 +46,11 @@ pub(crate) struct Traffic {
     pub(crate) writes: Recent,
     #[serde(default)]
     pub(crate) cache: freshet_cache::Load,
+    /// How long searches have lately waited for a thread.
+    #[serde(default)]
+    pub(crate) search_delay_ms: f64,
+    #[serde(default)]
+    pub(crate) followed_namespaces: usize,
 }
 
 impl Wire for Report {}
@@ -85,7 +90,7 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
             indexers.push(line)
         }
         let owned = report.iter().flat_map(|report| &report.namespaces);
-        namespaces.extend(owned.map(|status| describe_namespace(member, status)));
+        namespaces.extend(owned.map(|status| describe_namespace(member, status, &view)));
     }
     let status = json!({
         "roster_version": view.roster.version.0,
@@ -99,6 +104,9 @@ pub(crate) async fn gather(host: &Host, cluster: &Cluster) -> Vec<u8> {
 
 fn describe_member(member: &Member, load: Option<&Load>) -> Value {
     let mut line = json!({"name": member.name, "address": member.address, "weight": member.weight});
+    if let Some(zone) = &member.zone {
+        line["zone"] = zone.as_str().into();
+    }
     if let Some(load) = load {
         line["load"] = json!(load.traffic);
         line["load"]["open_namespaces"] = load.open_namespaces.into();
@@ -108,10 +116,13 @@ fn describe_member(member: &Member, load: Option<&Load>) -> Value {
     line
 }
 
-fn describe_namespace(owner: &Member, status: &Status) -> Value {
+fn describe_namespace(owner: &Member, status: &Status, view: &View) -> Value {
+    let followers = status.followers.iter().filter_map(|node| Some(&view.member(*node)?.name));
     json!({
         "name": status.name,
         "owner": owner.name,
+        "followers": followers.collect::<Vec<_>>(),
+        "pinned_replicas": status.pinned_replicas,
         "epoch": status.epoch,
         "segments": status.segments,
         "rows": status.size.rows,

@@ -81,6 +81,7 @@ impl Fixture {
                 name,
                 role: Role::Node,
                 weight: 1,
+                zone: None,
                 memory_bytes: None,
                 lease,
                 grace: Duration::ZERO,

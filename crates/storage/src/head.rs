@@ -54,6 +54,9 @@ pub struct Head {
     pub checkpoint: Option<CheckpointInfo>,
     /// The namespace's age when an owner last revised the head.
     pub age: Age,
+    /// The least number of replicas to keep warm, or zero if the namespace is not pinned.
+    #[serde(default)]
+    pub pinned_replicas: u16,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -142,6 +145,7 @@ impl Head {
             receipts: vec![],
             checkpoint: None,
             age: Age::default(),
+            pinned_replicas: 0,
             unknown: Unknown::NONE,
         }
     }
@@ -155,6 +159,7 @@ impl Head {
     pub fn replace_contents(&mut self, contents: Option<Contents>) {
         self.contents = contents;
         self.checkpoint = None;
+        self.pinned_replicas = 0;
         self.generation = Generation(self.generation.0.wrapping_add(1));
     }
 

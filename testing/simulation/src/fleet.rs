@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::Plan;
 use crate::world::{CacheDisk, Computer, Temper, World};
 
+const ZONES: usize = 2;
 /// Well beyond the longest back-off before rejoining.
 const SETTLING_LIMIT: Duration = Duration::from_secs(40);
 
@@ -87,6 +88,7 @@ impl Fleet {
             address: address.to_string(),
             role,
             weight: 1,
+            zone: Some(format!("zone-{}", address % ZONES)),
             memory_bytes: None,
             lease: plan.lease,
             grace: plan.settings.grace,

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::world::{Phase, Step};
 
 /// Rare things that a few hundred seeds must reach, besides an ambush on each side of every step.
-const MARKS: [&str; 28] = [
+const MARKS: [&str; 32] = [
     "backups",
     "duplicates answered",
     "follow-ups true",
@@ -34,6 +34,10 @@ const MARKS: [&str; 28] = [
     "freshet_follower_queries_total probe answered",
     "freshet_follower_slow_probes_total",
     "freshet_followers_promoted_total",
+    "freshet_follower_changes_total added",
+    "freshet_follower_changes_total declined",
+    "freshet_hedged_queries_total first",
+    "freshet_hedged_queries_total second",
     "freshet_jobs_total fold failed",
     "freshet_jobs_total merge failed",
     "freshet_releases_total free",

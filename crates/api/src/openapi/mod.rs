@@ -57,6 +57,7 @@ fn paths() -> Value {
     let change = |id, summary, body, reply| {
         operation(id, summary, body, reply, &["namespace", "Idempotency-Key"])
     };
+    let pin = |id| read(id, "Pin a namespace, or unpin it.", Some("MetadataUpdate"), "Metadata");
     let page = ["prefix", "page_size", "cursor"];
     json!({
         "/v1/namespaces": {
@@ -69,8 +70,8 @@ fn paths() -> Value {
         "/v2/namespaces/{namespace}/query": {
             "post": read("query", "Search, order or aggregate.", Some("Search"), "Found"),
         },
-        "/v1/namespaces/{namespace}/metadata": {"get": metadata("metadataV1")},
-        "/v2/namespaces/{namespace}/metadata": {"get": metadata("metadata")},
+        "/v1/namespaces/{namespace}/metadata": {"get": metadata("metadataV1"), "patch": pin("updateMetadataV1")},
+        "/v2/namespaces/{namespace}/metadata": {"get": metadata("metadata"), "patch": pin("updateMetadata")},
         "/v1/namespaces/{namespace}/schema": {
             "get": read("schema", "Read the schema.", None, "Schema"),
             "post": change("updateSchema", "Update the schema.", Some("Declarations"), "Schema"),

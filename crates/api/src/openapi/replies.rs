@@ -90,7 +90,21 @@ fn metadata() -> Value {
         ("unindexed_bytes", unsigned(), "The backlog, while updating."),
         ("unindexed_rows", unsigned(), "The backlog, while updating."),
     ]);
-    record([
+    let status = record([
+        ("replicas", unsigned(), "Those that are ready or warming."),
+        ("ready_replicas", unsigned(), "Those that answer queries."),
+        ("utilization", number(), "The share of their search threads that it uses, from 0 to 1."),
+        ("updated_at", time(), "When this was so."),
+    ]);
+    let pinning = record([
+        ("replicas", unsigned(), "The least number that was asked for."),
+        ("status", status, "What it has now."),
+    ]);
+    let required = [
+        "schema", "approx_row_count", "approx_logical_bytes", "created_at", "updated_at",
+        "last_write_at", "encryption", "index",
+    ];
+    object(&required, [
         ("schema", map(named("Declaration")), "Every attribute."),
         ("approx_row_count", unsigned(), "Live documents."),
         ("approx_logical_bytes", unsigned(), "Their size."),
@@ -99,6 +113,7 @@ fn metadata() -> Value {
         ("last_write_at", time(), "The same as `updated_at`."),
         ("encryption", record([("mode", one_of(&["default"]), "The bucket's own.")]), "At rest."),
         ("index", index, "Queries see every write either way."),
+        ("pinning", pinning, "Only if it is pinned."),
     ])
 }
 

@@ -8,6 +8,7 @@ use freshet_model::{Metric, Operator, ScalarType};
 use serde_json::{Value, json};
 
 use super::shapes::*;
+use crate::metadata::MAX_PINNED_REPLICAS;
 
 pub fn schemas() -> Vec<(String, Value)> {
     let metrics = [Metric::Cosine, Metric::EuclideanSquared].map(Metric::name);
@@ -33,8 +34,16 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("MultiQuery", multi_query()),
         ("Search", either(&[named("Query"), named("MultiQuery")])),
         ("RecallTest", recall()),
+        ("MetadataUpdate", metadata_update()),
     ];
     schemas.map(|(name, schema)| (name.into(), schema)).into()
+}
+
+fn metadata_update() -> Value {
+    let replicas = integer_up_to(MAX_PINNED_REPLICAS.into());
+    let pinning = object(&[], [("replicas", replicas, "The least number to keep warm.")]);
+    let pinning = either(&[boolean(), null(), pinning]);
+    object(&[], [("pinning", pinning, "`true` means one replica, and `false` or null unpins.")])
 }
 
 fn type_name() -> Value {

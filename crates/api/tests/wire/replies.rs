@@ -62,7 +62,14 @@ fn metadata_shows_the_schema_without_its_nulls() {
     assert_eq!(namespace.described()["vector"], vector);
     let outcome = namespace.outcome(Vec::new());
     let (schema, size) = (outcome.schema, outcome.size);
-    let metadata = Metadata { schema, size, up_to_date: false, created_at: 0, updated_at: 1500 };
+    let metadata = Metadata {
+        schema,
+        size,
+        up_to_date: false,
+        created_at: 0,
+        updated_at: 1500,
+        pinning: None,
+    };
     let expected = json!({
         "schema": {
             "id": {"type": "uint"},

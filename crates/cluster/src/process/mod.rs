@@ -62,6 +62,8 @@ pub struct ClusterConfig {
     pub role: Role,
     /// See [`Member::weight`](crate::Member::weight).
     pub weight: u32,
+    /// See [`Member::zone`](crate::Member::zone).
+    pub zone: Option<String>,
     /// See [`Member::memory_bytes`](crate::Member::memory_bytes).
     pub memory_bytes: Option<u64>,
     /// The lease to create the cluster with, and the longest that this process will trust.

@@ -162,6 +162,7 @@ impl MemberArguments {
             address,
             role,
             weight,
+            zone: None,
             lease,
             grace: Duration::ZERO,
             may_create: self.create_cluster,

@@ -64,10 +64,10 @@ pub struct NodeArguments {
     /// This node's share of the namespaces, relative to the others'. With 0 it only routes.
     #[arg(long, env = "FRESHET_WEIGHT", default_value_t = 100)]
     weight: u32,
-    /// A node whose searches keep more cores than this busy hands namespaces to peers with room
-    /// [default: 0.35 of --threads].
-    #[arg(long, env = "FRESHET_SHED_ABOVE", value_name = "CORES")]
-    shed_above: Option<f64>,
+    /// The group of machines that may fail together with this one, such as an availability zone.
+    /// A busy namespace has replicas in at least two.
+    #[arg(long, env = "FRESHET_ZONE")]
+    zone: Option<String>,
     /// The largest request body, after decompression.
     #[arg(long, env = "FRESHET_MAX_BODY", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Limits::default().max_body_bytes)]
@@ -101,9 +101,6 @@ impl From<CacheIo> for IoMode {
     }
 }
 
-/// Searching is about half of a node's work; the rest is routing, which shedding cannot move.
-const SHED_ABOVE_SHARE: f64 = 0.35;
-
 /// Serves until SIGTERM or Ctrl-C, then hands every namespace over and leaves.
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let arguments = Arc::new(arguments);
@@ -130,7 +127,7 @@ impl NodeArguments {
             body_memory_bytes: self.body_memory,
             inline_searches: self.network_threads() / 2,
         };
-        let cluster = ClusterConfig { grace: self.grace, ..config };
+        let cluster = ClusterConfig { grace: self.grace, zone: self.zone.clone(), ..config };
         let settings = NodeSettings { cluster, namespaces: self.settings(), keys, limits };
         let node = Node::start(Parts { host, bucket, cache: cache.clone(), transport }, settings);
         Ok((server, node.await?, cache))
@@ -165,7 +162,6 @@ impl NodeArguments {
     fn settings(&self) -> Settings {
         let usual = Settings::default();
         let node_limit = usual.node_backlog_limit_bytes.max(self.backlog_limit.saturating_mul(4));
-        let usual_shed_above = SHED_ABOVE_SHARE * self.member.threads() as f64;
         Settings {
             backlog_limit_bytes: self.backlog_limit,
             node_backlog_limit_bytes: self.node_backlog_limit.unwrap_or(node_limit),
@@ -173,7 +169,7 @@ impl NodeArguments {
             purge_within: self.purge_within,
             idle_release: self.idle_release,
             max_open_namespaces: self.max_open_namespaces,
-            shed_above_cores: self.shed_above.unwrap_or(usual_shed_above),
+            search_threads: self.member.threads(),
             ..usual
         }
     }

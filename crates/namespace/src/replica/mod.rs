@@ -4,7 +4,7 @@
 //! answers a client takes a [`Freshness`], which vouches for the state that it answers from. That is
 //! what lets one type stand for all of these:
 //!
-//! - a *standby*, which has only [prefetched](Replica::prefetch) segments and no state yet;
+//! - a successor that is warming up, which has only [prefetched](Replica::prefetch) segments;
 //! - a *preview* of a namespace that is opening, which lacks the log and can only
 //!   [rehearse](Replica::rehearse) a query;
 //! - the final state of a handover, which waits to hear that the handover took place;

@@ -86,7 +86,7 @@ impl Replica {
         let (documents, up_to_date) = freshness.read(self, deadline, look).await?;
         let Live { snapshot, created_at, updated_at } = documents.into_live(&self.name)?;
         let (schema, size) = (snapshot.schema().clone(), snapshot.size());
-        Ok(Metadata { schema, size, up_to_date, created_at, updated_at })
+        Ok(Metadata { schema, size, up_to_date, created_at, updated_at, pinning: None })
     }
 
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown

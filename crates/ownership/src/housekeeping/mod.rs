@@ -1,5 +1,5 @@
-//! What a node does about its namespaces unasked: releasing the unused, handing over the misplaced,
-//! and keeping a standby warm for the busy. Looking costs no request; only acting does.
+//! What a node does about its namespaces unasked: releasing the unused, and handing over the
+//! misplaced. Looking costs no request; only acting does.
 
 mod policy;
 
@@ -7,8 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, Role, View};
-use freshet_format::ObjectId;
+use freshet_cluster::View;
 use freshet_host::Instant;
 use freshet_model::Error;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -16,7 +15,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use self::policy::{Action, Facts};
 use crate::handover::hand_over;
 use crate::owned::{Owned, Record};
-use crate::peer::{self, Message};
 use crate::registry::Registry;
 use crate::release::release;
 
@@ -26,7 +24,7 @@ const DRAIN_TICK: Duration = Duration::from_millis(50);
 /// A draining node leaves after this even if it still owns something, which is then taken over.
 const DRAIN_LIMIT: Duration = Duration::from_secs(60);
 
-/// Releases, handovers and standby warmings under way at once.
+/// Releases and handovers under way at once.
 const CONCURRENT_ACTIONS: usize = 128;
 
 /// The pause before another action on a namespace whose last one failed.
@@ -35,14 +33,6 @@ const RETRY_PAUSE: Duration = Duration::from_secs(3);
 /// A namespace that only a sweep wants stays for this long, in case the next sweep wants it too,
 /// unless other namespaces may be waiting for its place.
 const SWEEP_STAY: Duration = Duration::from_secs(10);
-
-/// A namespace cannot be handed over while its standby warms, so a long warming is done in turns.
-const STANDBY_TURN: Duration = Duration::from_secs(10);
-
-/// Smaller segments load within a takeover's quarantine anyway.
-const STANDBY_SEGMENT_BYTES: u64 = 32 << 20;
-
-const _: () = assert!(STANDBY_TURN.as_secs() < DRAIN_LIMIT.as_secs(), "a drain outlasts a warming");
 
 pub(crate) async fn run(registry: Arc<Registry>) {
     let actions = Arc::new(Semaphore::new(CONCURRENT_ACTIONS));
@@ -129,27 +119,15 @@ fn gather<'a>(
         idle_from,
         is_retiring: owner.is_retiring(),
         is_compacted: now >= idle_from && owner.is_compacted(),
-        standby: policy::wants_standby(record).then(|| standby(owned, view)).flatten(),
     })
 }
 
-/// The node that would take the namespace over, and the segments that it should keep warm.
-fn standby(owned: &Owned, view: &View) -> Option<(Incarnation, Vec<ObjectId>)> {
-    let segments = owned.owner.replica().documents().ok()?.segments();
-    let infos = segments.iter().map(|segment| segment.info());
-    let large =
-        infos.filter(|info| info.bytes >= STANDBY_SEGMENT_BYTES).map(|info| info.object).collect();
-    let mut ranked = view.ranked(owned.name(), Role::Node).into_iter().map(|node| node.incarnation);
-    Some((ranked.find(|node| *node != owned.owner.tenure().incarnation)?, large))
-}
-
 async fn act(owned: Arc<Owned>, action: Action, _turn: OwnedSemaphorePermit) {
-    let Owned { owner, record } = &*owned;
+    let Owned { owner, record, .. } = &*owned;
     let result = match action {
         Action::Release => release(owner).await,
-        Action::HandOver { successor, as_guest } => hand_over(owner, successor, as_guest).await,
+        Action::HandOver { successor, as_guest } => hand_over(&owned, successor, as_guest).await,
         Action::SetRetiring(_) => unreachable!("it is done where it is chosen"),
-        Action::WarmStandby(standby, segments) => warm_standby(&owned, standby, segments).await,
     };
     let mut record = record.lock();
     record.is_acting = false;
@@ -158,23 +136,4 @@ async fn act(owned: Arc<Owned>, action: Action, _turn: OwnedSemaphorePermit) {
         tracing::debug!(namespace = %owned.name(), %error, "housekeeping failed");
         record.next_action = owner.replica().context().host.now() + RETRY_PAUSE;
     }
-}
-
-async fn warm_standby(
-    owned: &Owned,
-    standby: Incarnation,
-    wanted: Vec<ObjectId>,
-) -> Result<(), Error> {
-    let replica = owned.owner.replica();
-    let (context, segments) = (replica.context(), replica.documents()?.segments());
-    let infos = segments.iter().map(|it| it.info()).filter(|info| wanted.contains(&info.object));
-    let message = Message::Warm(owned.name().clone(), infos.cloned().collect());
-    // If the turn runs out, the standby is asked again, and finds the first part cached.
-    if let Ok(warmed) =
-        context.host.timeout(STANDBY_TURN, peer::tell(context, standby, message)).await
-    {
-        warmed?;
-        owned.record.lock().standby = Some((standby, wanted));
-    }
-    Ok(())
 }

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
-use freshet_format::ObjectId;
 use freshet_host::Instant;
 
 use crate::owned::Record;
@@ -18,9 +17,6 @@ const COMPACTION_LIMIT: Duration = Duration::from_secs(600);
 
 /// A damaged namespace is opened afresh this often, in case its objects have been restored.
 const DAMAGED_RELEASE: Duration = Duration::from_secs(10);
-
-/// A namespace this busy has a standby.
-const BUSY_REQUESTS_PER_SECOND: f64 = 10.0;
 
 /// One namespace at one moment.
 #[derive(Clone)]
@@ -39,8 +35,6 @@ pub(super) struct Facts<'a> {
     pub is_retiring: bool,
     /// It is idle, and nothing is left to index, purge or merge.
     pub is_compacted: bool,
-    /// If it [wants a standby](wants_standby): the node that would take it over, and its large segments.
-    pub standby: Option<(Incarnation, Vec<ObjectId>)>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -52,11 +46,6 @@ pub(super) enum Action {
     },
     /// An idle namespace is first compacted, so that it leaves nothing to sweep and opens quickly.
     SetRetiring(bool),
-    WarmStandby(Incarnation, Vec<ObjectId>),
-}
-
-pub(super) fn wants_standby(record: &Record) -> bool {
-    record.requests_per_second >= BUSY_REQUESTS_PER_SECOND
 }
 
 pub(super) fn choose(facts: Facts) -> Option<Action> {
@@ -75,12 +64,7 @@ pub(super) fn choose(facts: Facts) -> Option<Action> {
     if must_go || is_idle && (facts.is_compacted || now >= idle_from + COMPACTION_LIMIT) {
         return Some(Action::Release);
     }
-    if is_idle != facts.is_retiring {
-        return Some(Action::SetRetiring(is_idle));
-    }
-    let (standby, segments) = facts.standby?;
-    let is_news = !segments.is_empty() && record.standby != Some((standby, segments.clone()));
-    is_news.then_some(Action::WarmStandby(standby, segments))
+    (is_idle != facts.is_retiring).then_some(Action::SetRetiring(is_idle))
 }
 
 #[cfg(test)]
@@ -113,7 +97,6 @@ mod tests {
             idle_from: at(900),
             is_retiring: false,
             is_compacted: false,
-            standby: None,
         }
     }
 
@@ -159,15 +142,5 @@ mod tests {
             |second| Facts { is_damaged: true, preferred: Some(PEER), ..facts(second, &record) };
         assert_eq!(choose(damaged(9)), None);
         assert_eq!(choose(damaged(10)), Some(Action::Release));
-    }
-
-    #[test]
-    fn a_standby_is_told_of_each_set_of_segments_once() {
-        let segments = vec![ObjectId(1)];
-        let standby = Some((PEER, segments.clone()));
-        let news = choose(Facts { standby: standby.clone(), ..facts(1, &record()) });
-        assert_eq!(news, Some(Action::WarmStandby(PEER, segments)));
-        let told = Record { standby: standby.clone(), ..record() };
-        assert_eq!(choose(Facts { standby, ..facts(1, &told) }), None);
     }
 }

@@ -7,6 +7,7 @@
 //! A [`Lane::Brief`] search skips the queue while that is empty and async threads are to spare.
 //! While those are behind, the machine holds the lane back, so that too shows here as a queue.
 
+mod delay;
 mod line;
 mod queue;
 mod refusals;
@@ -25,6 +26,7 @@ use futures::future::{AbortHandle, BoxFuture, abortable};
 use parking_lot::Mutex;
 
 use crate::keys::Tenant;
+use delay::SearchDelay;
 use line::Line;
 use queue::{Queue, Round};
 pub(crate) use refusals::Refusals;
@@ -52,9 +54,16 @@ pub(crate) struct Admission {
     spare_threads: AtomicUsize,
 }
 
+struct Queued {
+    work: Work,
+    query: Option<AbortHandle>,
+    since: Instant,
+}
+
 struct FairLane {
     host: Host,
-    searches: Mutex<Searches<(Work, Option<AbortHandle>)>>,
+    searches: Mutex<Searches<Queued>>,
+    delay: SearchDelay,
     queued: AtomicUsize,
     busy_microseconds: AtomicU64,
     busy: metrics::Counter,
@@ -65,6 +74,7 @@ impl Admission {
         let lane = FairLane {
             host: host.clone(),
             searches: Mutex::default(),
+            delay: SearchDelay::default(),
             queued: AtomicUsize::new(0),
             busy_microseconds: AtomicU64::new(0),
             busy: metrics::counter!("freshet_search_microseconds_total"),
@@ -91,7 +101,7 @@ impl Admission {
         let shed = searches.shed(&share, now);
         drop(searches);
         self.lane.queued.fetch_sub(shed.len(), Relaxed);
-        shed.into_iter().filter_map(|(_, query)| query).for_each(|query| query.abort());
+        shed.into_iter().filter_map(|queued| queued.query).for_each(|query| query.abort());
         Err(too_many_queries())
     }
 
@@ -129,9 +139,10 @@ impl FairLane {
     fn run_next(&self) {
         let began = self.host.now();
         // There is a call for each search queued, even if it has been shed since.
-        let Some((share, (work, _))) = self.searches.lock().pop(began) else { return };
+        let Some((share, queued)) = self.searches.lock().pop(began) else { return };
         self.queued.fetch_sub(1, Relaxed);
-        let cost = self.timed(began, work);
+        self.delay.note(began - queued.since, began);
+        let cost = self.timed(began, queued.work);
         self.searches.lock().charge(&share, cost, began + cost);
     }
 
@@ -156,16 +167,22 @@ impl Machine for Admission {
             && !self.machine.is_congested()
             && self.spare_threads.fetch_update(Relaxed, Relaxed, take).is_ok()
         {
-            self.lane.timed(self.now(), || self.machine.compute(lane, work));
+            let now = self.now();
+            self.lane.delay.note(Duration::ZERO, now);
+            self.lane.timed(now, || self.machine.compute(lane, work));
             self.spare_threads.fetch_add(1, Relaxed);
             return;
         }
         let (share, query) = QUERY.try_with(Clone::clone).ok().unzip();
         let (share, now) = (share.unwrap_or(NOBODY), self.now());
         self.lane.queued.fetch_add(1, Relaxed);
-        self.lane.searches.lock().push(&share, (work, query), now);
+        self.lane.searches.lock().push(&share, Queued { work, query, since: now }, now);
         let fair = self.lane.clone();
         self.machine.compute(Lane::Query, Box::new(move || fair.run_next()));
+    }
+
+    fn search_delay(&self) -> Duration {
+        self.lane.delay.get(self.queued() == 0, self.now())
     }
 
     fn now(&self) -> Instant {

@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::LastPause;
@@ -33,6 +34,10 @@ pub struct ServerSettings {
     pub render_metrics: Box<dyn Fn() -> String + Send + Sync>,
 }
 
+/// Joining takes about a second if the bucket is well.
+const MAX_WAIT_FOR_JOINING: Duration = Duration::from_secs(3);
+const JOINING_POLL: Duration = Duration::from_millis(10);
+
 /// What all of a port's connections share.
 pub(super) struct Site {
     pub(super) host: Host,
@@ -63,7 +68,7 @@ impl Site {
         let (head, mut body) = request.into_parts();
         let mut response = match self.answer_at_once(&head) {
             Some(response) => response,
-            None if head.uri.path() == peer::PATH => return self.upgrade(head, connection),
+            None if head.uri.path() == peer::PATH => return self.upgrade(head, connection).await,
             None => self.answer_api(&head, &mut body, connection).await.unwrap_or_else(refuse),
         };
         body::discard(body);
@@ -111,8 +116,19 @@ impl Site {
         Ok(response)
     }
 
-    fn upgrade(&self, head: Head, connection: &Connection) -> Response<Bytes> {
-        let Some(process) = self.process.get() else { return not_ready().into_response() };
+    /// The process, once it has joined. Requests that come a moment early are held, not refused.
+    async fn joined(&self) -> Option<&Process> {
+        let joining = async {
+            while self.process.get().is_none() {
+                self.host.sleep(JOINING_POLL).await;
+            }
+        };
+        let _ = self.host.timeout(MAX_WAIT_FOR_JOINING, joining).await;
+        self.process.get()
+    }
+
+    async fn upgrade(&self, head: Head, connection: &Connection) -> Response<Bytes> {
+        let Some(process) = self.joined().await else { return not_ready().into_response() };
         peer::switch_protocols(head, |upgrade| {
             connection.become_peer(upgrade, process.called.clone())
         })
@@ -124,7 +140,7 @@ impl Site {
         body: &mut Incoming,
         connection: &Connection,
     ) -> Result<Response<Bytes>, Reply> {
-        let process = self.process.get().ok_or_else(not_ready)?;
+        let process = self.joined().await.ok_or_else(not_ready)?;
         let node = process.node.as_ref().ok_or_else(no_such_path)?;
         let authorized = node.authorize(head)?;
         connection.trust();

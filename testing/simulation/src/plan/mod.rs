@@ -198,8 +198,8 @@ fn draw_settings(dice: &Dice) -> Settings {
         idle_release: ms(dice.pick(&[100, 2_000, 900_000])),
         max_open_namespaces: dice.pick(&[2, usual.max_open_namespaces, usual.max_open_namespaces]),
         commit_interval: dice.pick(&[ms(1), usual.commit_interval]),
-        shed_above_cores: dice.pick(&[1e-5, usual.shed_above_cores]),
         checkpoint_lookups: dice.pick(&[0, 2, usual.checkpoint_lookups]),
+        steady_requests_per_second: dice.pick(&[0.1, usual.steady_requests_per_second]),
         idempotency_window: crate::client::RESEND_LIMIT * 2,
         ..usual
     }

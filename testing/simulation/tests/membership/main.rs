@@ -84,6 +84,7 @@ impl Members {
             address: address.to_string(),
             role: Role::Node,
             weight: 1,
+            zone: None,
             memory_bytes: None,
             lease,
             grace: Duration::ZERO,

@@ -7,6 +7,7 @@ mod purging;
 mod receipts;
 mod regressions;
 mod resends;
+mod spreading;
 mod traps;
 
 use std::time::Duration;
@@ -98,7 +99,7 @@ fn a_cluster_of_256_starts_together_and_survives_losing_a_quarter() {
 }
 
 #[test]
-fn the_standby_of_a_busy_namespace_takes_it_over_without_reading_its_large_segment() {
+fn the_follower_of_a_busy_namespace_takes_it_over_without_reading_its_large_segment() {
     let told = world::run(0, async |world| {
         let client = Client::new(Fleet::launch(&world, Plan::default()));
         for id in BALLAST_ID..BALLAST_ID + 28 {

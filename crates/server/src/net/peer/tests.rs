@@ -76,6 +76,7 @@ impl Fixture {
             address,
             role: Role::Node,
             weight: 1,
+            zone: None,
             features: Default::default(),
             memory_bytes: None,
             unknown: Default::default(),

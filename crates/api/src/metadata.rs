@@ -1,0 +1,69 @@
+//! The body of an update to a namespace's metadata.
+
+use freshet_model::{Error, MetadataUpdate, refuse};
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
+
+use crate::json::{Later, Object, parse_body, parse_part, refuse_later};
+
+/// The most replicas that pinning can ask for.
+pub(crate) const MAX_PINNED_REPLICAS: u16 = 256;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, bound(deserialize = "'de: 'a"))]
+struct MetadataBody<'a> {
+    #[serde(default, deserialize_with = "even_if_null")]
+    pinning: Option<&'a RawValue>,
+    read_only: Later,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PinningBody {
+    replicas: Option<u64>,
+}
+
+/// A null removes the pinning, while an absent field leaves it as it is.
+fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<&'de RawValue>, D::Error> {
+    Deserialize::deserialize(input).map(Some)
+}
+
+/// Parses the body of an update to a namespace's metadata.
+pub fn parse_metadata_update(body: &[u8]) -> Result<MetadataUpdate, Error> {
+    let MetadataBody { pinning, read_only } = parse_body(body)?;
+    refuse_later([("read_only", read_only)])?;
+    Ok(MetadataUpdate { pinned_replicas: pinning.map(parse_pinning).transpose()? })
+}
+
+fn parse_pinning(pinning: &RawValue) -> Result<u16, Error> {
+    let replicas = match pinning.get() {
+        "null" | "false" => return Ok(0),
+        "true" => None,
+        _ => parse_part::<Object<PinningBody>>("pinning", pinning)?.0.replicas,
+    };
+    match u16::try_from(replicas.unwrap_or(1)) {
+        Ok(replicas @ 1..=MAX_PINNED_REPLICAS) => Ok(replicas),
+        _ => refuse!("`pinning.replicas` must be from 1 to {MAX_PINNED_REPLICAS}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pinning_is_set_removed_or_left_alone() {
+        let parse =
+            |body: &str| parse_metadata_update(body.as_bytes()).map(|it| it.pinned_replicas);
+        let pinning = |value: &str| parse(&format!(r#"{{"pinning": {value} }}"#));
+        assert_eq!(parse("{}"), Ok(None));
+        for (value, replicas) in [("null", 0), ("false", 0), ("true", 1), (r#"{"replicas":3}"#, 3)]
+        {
+            assert_eq!(pinning(value), Ok(Some(replicas)));
+        }
+        for value in ["3", "[3]", r#"{"replicas":0}"#, r#"{"replicas":65537}"#, r#"{"copies":1}"#] {
+            assert!(pinning(value).is_err(), "{value}");
+        }
+        assert!(parse(r#"{"read_only":true}"#).is_err());
+    }
+}

@@ -1,0 +1,200 @@
+//! How many replicas a namespace's load calls for, its owner included.
+//!
+//! A namespace in steady use gets two. The number doubles whenever most of its replicas are busy and
+//! it is a good part of the reason, so nobody has to say what a node can serve. It falls once the
+//! load has halved. Between those two conditions nothing changes, which is what prevents flapping.
+
+use std::time::Duration;
+
+use freshet_host::Instant;
+
+/// The reason for more replicas must last for this long, so that a burst adds none.
+const GROW_AFTER: Duration = Duration::from_millis(1500);
+/// Load must stay low for this long before replicas are dropped.
+const SHRINK_AFTER: Duration = Duration::from_secs(20);
+/// If no replica has been busy for this long, one is dropped even though the load has not fallen.
+/// What made them busy may have been another namespace, or a slow machine.
+const TRY_FEWER_AFTER: Duration = Duration::from_secs(600);
+/// A namespace is not spread further if it is less than this share of its replicas' work.
+const MIN_SHARE_OF_LOAD: f64 = 0.1;
+/// A namespace stops counting as in steady use below this share of the rate that made it so.
+const CALM_SHARE_OF_RATE: f64 = 0.25;
+/// The replicas that remain after a drop have room for this many times the load.
+const HEADROOM: f64 = 1.5;
+
+/// A namespace's load at one moment, over all its replicas.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Load {
+    /// Its requests a second, over the rate at which a namespace counts as in steady use.
+    pub relative_rate: f64,
+    /// The cores that it keeps busy.
+    pub cores: f64,
+    /// The cores that all namespaces keep busy on the same nodes.
+    pub node_cores: f64,
+    pub ready_replicas: usize,
+    pub busy_replicas: usize,
+    /// Help is already on its way.
+    pub has_warming_replicas: bool,
+    /// How many replicas there could be.
+    pub nodes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Demand {
+    replicas: usize,
+    /// The most cores that this number of replicas has had to give.
+    peak_cores: f64,
+    steady_since: Option<Instant>,
+    overloaded_since: Option<Instant>,
+    low_since: Option<Instant>,
+    calm_since: Option<Instant>,
+}
+
+impl Default for Demand {
+    fn default() -> Self {
+        Self::new(1)
+    }
+}
+
+/// Whether `holds` has been true at every call for `period`.
+fn has_lasted(since: &mut Option<Instant>, holds: bool, period: Duration, now: Instant) -> bool {
+    *since = holds.then(|| since.unwrap_or(now));
+    since.is_some_and(|since| now - since >= period)
+}
+
+impl Demand {
+    pub fn new(replicas: usize) -> Self {
+        let (steady_since, overloaded_since, low_since, calm_since) = Default::default();
+        Self {
+            replicas: replicas.max(1),
+            peak_cores: 0.0,
+            steady_since,
+            overloaded_since,
+            low_since,
+            calm_since,
+        }
+    }
+
+    pub fn replicas(&self) -> usize {
+        self.replicas
+    }
+
+    pub fn update(&mut self, load: &Load, now: Instant) {
+        self.peak_cores = self.peak_cores.max(load.cores);
+        let is_overloaded = 2 * load.busy_replicas > load.ready_replicas
+            && load.cores > MIN_SHARE_OF_LOAD * load.node_cores
+            && !load.has_warming_replicas;
+        let is_unused = load.relative_rate < CALM_SHARE_OF_RATE && !is_overloaded;
+        let has_halved = self.replicas > 2 && load.cores < self.peak_cores / 2.0;
+        let is_low = is_unused || has_halved && !is_overloaded;
+
+        let is_steady =
+            has_lasted(&mut self.steady_since, load.relative_rate >= 1.0, GROW_AFTER, now);
+        let should_grow = has_lasted(&mut self.overloaded_since, is_overloaded, GROW_AFTER, now);
+        let should_shrink = has_lasted(&mut self.low_since, is_low, SHRINK_AFTER, now);
+        let is_calm = load.busy_replicas == 0;
+        let may_try_fewer = has_lasted(&mut self.calm_since, is_calm, TRY_FEWER_AFTER, now);
+        if should_grow {
+            // From those that are ready, or it would go on doubling while every node declines.
+            self.resize((2 * load.ready_replicas).min(load.nodes).max(self.replicas), load);
+        } else if should_shrink && is_unused {
+            self.resize(1, load);
+        } else if should_shrink {
+            let needed = self.replicas as f64 * HEADROOM * load.cores / self.peak_cores;
+            self.resize((needed.ceil() as usize).clamp(2, self.replicas - 1), load);
+        } else if may_try_fewer && self.replicas > 2 {
+            self.resize(self.replicas - 1, load);
+        } else if is_steady && self.replicas < 2 {
+            self.resize(2, load);
+        }
+    }
+
+    fn resize(&mut self, replicas: usize, load: &Load) {
+        *self = Self { peak_cores: load.cores, ..Self::new(replicas) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nodes of one core, which other namespaces leave alone, and replicas that are ready at once.
+    #[derive(Default)]
+    struct Story {
+        demand: Demand,
+        second: u64,
+    }
+
+    impl Story {
+        fn step(&mut self, load: Load) -> usize {
+            self.second += 1;
+            self.demand.update(&load, Instant::after_boot(Duration::from_secs(self.second)));
+            self.demand.replicas()
+        }
+
+        fn load(&self, offered_cores: f64) -> Load {
+            let replicas = self.demand.replicas();
+            let cores = offered_cores.min(replicas as f64);
+            Load {
+                relative_rate: offered_cores * 100.0,
+                cores,
+                node_cores: cores,
+                ready_replicas: replicas,
+                busy_replicas: if cores > 0.8 * replicas as f64 { replicas } else { 0 },
+                has_warming_replicas: false,
+                nodes: 32,
+            }
+        }
+
+        /// The numbers of replicas that it passes through.
+        fn offer(&mut self, seconds: u64, cores: impl Fn(u64) -> f64) -> Vec<usize> {
+            let mut counts: Vec<_> =
+                (0..seconds).map(|second| self.step(self.load(cores(second)))).collect();
+            counts.dedup();
+            counts
+        }
+    }
+
+    #[test]
+    fn replicas_follow_the_load_up_and_down() {
+        let mut story = Story::default();
+        assert_eq!(story.offer(60, |_| 0.005), [1]);
+        assert_eq!(story.offer(60, |_| 0.5), [1, 2]);
+        assert_eq!(story.offer(12, |_| 10.0), [2, 4, 8, 16]);
+        assert_eq!(story.offer(60, |_| 2.0), [16, 5]);
+        assert_eq!(story.offer(25, |_| 0.0), [5, 1]);
+    }
+
+    #[test]
+    fn a_load_that_swings_or_comes_in_bursts_changes_nothing() {
+        let mut story = Story::default();
+        story.offer(30, |_| 5.0);
+        assert_eq!(story.offer(500, |second| if second % 30 < 15 { 5.0 } else { 0.0 }), [8]);
+        assert_eq!(story.offer(500, |second| if second % 100 < 50 { 5.0 } else { 3.0 }).len(), 2);
+        let mut story = Story::default();
+        assert_eq!(story.offer(500, |second| if second % 10 == 9 { 9.0 } else { 0.5 }), [1, 2]);
+    }
+
+    #[test]
+    fn nothing_is_added_while_it_would_not_help() {
+        let mut story = Story { demand: Demand::new(2), second: 0 };
+        let overloaded = story.load(9.0);
+        let useless = [
+            Load { has_warming_replicas: true, ..overloaded },
+            Load { node_cores: 50.0, ..overloaded },
+            Load { busy_replicas: 1, ..overloaded },
+            Load { nodes: 2, ..overloaded },
+            Load { ready_replicas: 1, busy_replicas: 1, ..overloaded },
+        ];
+        for load in useless {
+            assert!((0..10).all(|_| story.step(load) == 2), "{load:?}");
+        }
+    }
+
+    #[test]
+    fn replicas_that_were_never_needed_are_given_back_slowly() {
+        let mut story = Story { demand: Demand::new(4), second: 0 };
+        assert_eq!(story.offer(590, |_| 0.5), [4]);
+        assert_eq!(story.offer(3000, |_| 0.5), [4, 3, 2]);
+    }
+}

@@ -1,0 +1,102 @@
+//! Followers that come and go by themselves, and the routers that use them.
+
+use bytes::Bytes;
+use serde_json::{Value, json};
+
+use super::*;
+
+/// Several times the rate at which a namespace gets a follower.
+const BUSY_PAUSE: Duration = ms(20);
+
+fn followers(client: &Client) -> Vec<usize> {
+    let (fleet, name) = (&client.fleet, NAME.to_owned().try_into().unwrap());
+    let follows = |address: &usize| {
+        fleet.node(*address).is_some_and(|node| node.namespaces().is_ready_follower(&name))
+    };
+    fleet.addresses().filter(follows).collect()
+}
+
+async fn keep_busy(client: &Client, seconds: u64) {
+    let (world, began) = (&client.fleet.world, client.fleet.world.now());
+    while world.now() - began < ms(seconds * 1_000) {
+        client.perform(NAME, READ).await;
+        sleep(BUSY_PAUSE).await;
+    }
+}
+
+/// Sends an update of the metadata to some node, and gives the reply.
+async fn update_metadata(client: &Client, node: usize, body: Value) -> (u16, Value) {
+    let request = http::Request::patch(format!("/v1/namespaces/{NAME}/metadata"));
+    let request = request.body(Bytes::from(body.to_string())).unwrap();
+    let (host, node) = (client.fleet.computer(node).unwrap().host(), client.fleet.node(node));
+    let reply = host.spawn(async move { node.unwrap().handle(request).await }).await;
+    (reply.status().as_u16(), serde_json::from_slice(reply.body()).unwrap())
+}
+
+#[test]
+fn a_busy_namespace_gains_followers_in_another_zone_and_loses_them_when_it_is_idle() {
+    tell(
+        |_| {},
+        async |client| {
+            let (owner, _) = create(client).await;
+            sleep(ms(10_000)).await;
+            assert!(followers(client).is_empty());
+            keep_busy(client, 10).await;
+            let chosen = followers(client);
+            assert!(chosen.iter().any(|node| node % 2 != owner % 2), "{owner}, {chosen:?}");
+            keep_busy(client, 20).await;
+            assert_eq!(followers(client), chosen);
+            sleep(ms(60_000)).await;
+            assert!(followers(client).is_empty());
+        },
+    );
+}
+
+#[test]
+fn queries_are_answered_before_anyone_replaces_a_silent_owner() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+            keep_busy(client, 10).await;
+            let chosen = followers(client);
+            let _paused = fleet.computer(owner).unwrap().pause();
+            let others = (0..3).filter(|node| *node != owner);
+            join_all(others.map(|node| succeed(client, node, READ))).await;
+            let roster = &fleet.cluster(chosen[0]).unwrap().view().roster;
+            assert!(!roster.has_lost_nodes && fleet.holders(NAME) == [owner]);
+
+            sleep(ms(5_000)).await;
+            succeed(client, chosen[0], upsert(client, [1], 1)).await;
+            assert!(fleet.holders(NAME).iter().any(|heir| chosen.contains(heir)));
+        },
+    );
+}
+
+#[test]
+fn pinning_keeps_replicas_without_any_load_and_outlasts_the_owner_but_not_a_deletion() {
+    tell(
+        |plan| (plan.nodes, plan.settings.idle_release) = (4, ms(2_000)),
+        async |client| {
+            let pin = json!({"pinning": {"replicas": 3}});
+            assert_eq!(update_metadata(client, 0, pin.clone()).await.0, 404);
+            let (owner, other) = create(client).await;
+            assert_eq!(update_metadata(client, other, pin).await.1["pinning"]["replicas"], 3);
+            sleep(ms(60_000)).await;
+            assert_eq!(followers(client).len(), 2);
+
+            client.fleet.kill(owner);
+            sleep(ms(60_000)).await;
+            assert_eq!(followers(client).len(), 2);
+            let (_, metadata) = update_metadata(client, other, json!({})).await;
+            assert_eq!(metadata["pinning"]["status"]["ready_replicas"], 3);
+
+            client.perform(NAME, Operation::Delete).await;
+            create(client).await;
+            let (status, metadata) = update_metadata(client, other, json!({})).await;
+            assert_eq!((status, metadata.get("pinning")), (200, None));
+            sleep(ms(60_000)).await;
+            assert!(followers(client).is_empty());
+        },
+    );
+}
