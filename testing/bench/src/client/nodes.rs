@@ -21,6 +21,10 @@ impl Nodes {
         self.0.read().len()
     }
 
+    pub fn first(&self) -> SocketAddr {
+        self.0.read()[0]
+    }
+
     /// Any node, and one other than `avoided` if there is one.
     pub fn choose(&self, avoided: Option<SocketAddr>, rng: &mut SmallRng) -> SocketAddr {
         let addresses = self.0.read();

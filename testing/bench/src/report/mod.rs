@@ -101,6 +101,21 @@ impl Mean {
     }
 }
 
+/// The p99 of the requests that were due in each whole second of a run. A miss counts as endless.
+pub fn p99_ms_by_second(seen: &Observations, includes: impl Fn(&Record) -> bool) -> Vec<f64> {
+    let second =
+        |time: clock::Micros| (time.saturating_sub(seen.span.start) / clock::SECOND) as usize;
+    let mut tallies = vec![Tally::default(); second(seen.span.end)];
+    for record in seen.records.iter().filter(|it| it.due >= seen.span.start && includes(it)) {
+        tallies.get_mut(second(record.due)).into_iter().for_each(|tally| tally.add(record));
+    }
+    let p99 = |tally: &Tally| match tally.answered() + tally.missed() {
+        0 => 0.0,
+        _ => tally.quantile_ms(0.99).unwrap_or(f64::INFINITY),
+    };
+    tallies.iter().map(p99).collect()
+}
+
 impl Series {
     pub fn new(name: &str, seen: &Observations, includes: impl Fn(&Record) -> bool) -> Self {
         // A sliver at the end joins the last whole second.

@@ -18,14 +18,16 @@ const POLITE_SHARE: f64 = 0.4;
 
 pub async fn sweep(session: &mut Session) -> Result<()> {
     let target = session.populate().await?;
-    find_capacity(session, &target).await.map(drop)
+    find_headline_capacity(session, &target).await.map(drop)
 }
 
 pub async fn overload(session: &mut Session) -> Result<()> {
     let (target, plan) = (session.populate().await?, session.plan);
     let capacity = match session.arguments.load.capacity {
         Some(capacity) => capacity,
-        None => find_capacity(session, &target).await?.context("no rate met the latency limit")?,
+        None => find_headline_capacity(session, &target)
+            .await?
+            .context("no rate met the latency limit")?,
     };
     let polite = POLITE_SHARE * capacity;
     for (name, streams) in [
@@ -44,16 +46,28 @@ pub async fn overload(session: &mut Session) -> Result<()> {
     Ok(())
 }
 
+async fn find_headline_capacity(
+    session: &mut Session,
+    target: &Arc<Target>,
+) -> Result<Option<f64>> {
+    find_capacity(session, target, session.plan.query_rate / 2.0, P99_LIMIT_MS).await
+}
+
 /// The highest rate tried whose p99 was within the limit. Writes stay at the plan's rate.
-async fn find_capacity(session: &mut Session, target: &Arc<Target>) -> Result<Option<f64>> {
+pub async fn find_capacity(
+    session: &mut Session,
+    target: &Arc<Target>,
+    first_rate: f64,
+    p99_limit_ms: f64,
+) -> Result<Option<f64>> {
     let plan = session.plan;
     let (mut met, mut missed) = (None, None);
-    let mut query_rate = plan.query_rate / 2.0;
+    let mut query_rate = first_rate;
     for _ in 0..MAX_STEPS {
         let name = format!("{query_rate:.0} queries a second");
         let run = session.measure(&name, target, Plan { query_rate, ..plan }.traffic()).await?;
         let p99 = run.queries().quantile_ms(0.99);
-        *if p99.is_some_and(|ms| ms < P99_LIMIT_MS) { &mut met } else { &mut missed } =
+        *if p99.is_some_and(|ms| ms < p99_limit_ms) { &mut met } else { &mut missed } =
             Some(query_rate);
         session.report.note(format!("p99 ms at {name}"), p99);
         query_rate = match (met, missed) {
@@ -63,6 +77,6 @@ async fn find_capacity(session: &mut Session, target: &Arc<Target>) -> Result<Op
             (None, _) => query_rate / GROWTH,
         };
     }
-    session.report.note("highest queries/s with p99 under 150 ms", met);
+    session.report.note(format!("highest queries/s with p99 under {p99_limit_ms} ms"), met);
     Ok(met)
 }

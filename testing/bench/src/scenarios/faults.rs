@@ -13,9 +13,9 @@ use crate::client::nodes::resolve;
 use crate::clock::{self, Micros, SECOND};
 use crate::load::Stream;
 use crate::load::bulk::Bulk;
-use crate::load::observations::{Outcome, Record};
+use crate::load::observations::{Observations, Outcome, Record};
 use crate::plan::Plan;
-use crate::report::Series;
+use crate::report::{Run, Series, p99_ms_by_second};
 use crate::session::{Measured, Session};
 use crate::target::Target;
 
@@ -25,12 +25,19 @@ const LEAD_IN: Duration = Duration::from_secs(3);
 const DRAIN: Duration = Duration::from_secs(1);
 /// The pause after each node of a rolling restart is back.
 const ROLLING_PAUSE: Duration = Duration::from_secs(3);
+/// A second of a rolling restart counts as smooth below this.
+const SMOOTH_P99_MS: f64 = 30.0;
 const OUTAGE: Duration = Duration::from_secs(30);
 /// After an outage, service is full once no request misses or takes longer than this.
 const SLOW: Micros = SECOND;
 
 /// With fewer requests after a fault, a namespace's gaps in service are mostly gaps in demand.
 const BUSY_REQUESTS: usize = 100;
+
+/// A little above the rate at which a node gives a namespace a follower.
+const STEADY_QUERIES_PER_SECOND: f64 = 12.0;
+/// Longer than a probe of the bucket takes, so a query this slow has waited for an owner.
+const WAITED_FOR_TAKEOVER: Micros = SECOND / 2;
 
 #[derive(Clone, Copy)]
 enum Fault {
@@ -125,7 +132,13 @@ pub async fn handover(session: &mut Session) -> Result<()> {
             sleep(ROLLING_PAUSE).await;
             Ok(())
         };
-        session.measure_during("rolling restart", &target, plan.traffic(), roll).await?;
+        let Measured { run, seen, .. } =
+            session.measure_during("rolling restart", &target, plan.traffic(), roll).await?;
+        let p99s = p99_ms_by_second(&seen, |record| record.is_query() && record.namespace == 0);
+        let slow_seconds = p99s.iter().filter(|p99| **p99 >= SMOOTH_P99_MS).count();
+        run.note("seconds with the hot namespace's p99 over 30 ms", slow_seconds as f64);
+        let worst = p99s.into_iter().fold(0.0, f64::max);
+        run.note("its p99 ms in the worst second", worst.is_finite().then_some(worst));
     }
     Ok(())
 }
@@ -212,6 +225,38 @@ fn describe(Measured { run, seen, event: failure }: Measured<Failure>) {
         let gap = longest_gap(seen.records.iter().filter(after), seen.span.end);
         run.note(format!("longest seconds a busy namespace served no {kind}"), clock::seconds(gap));
     }
+    describe_until_takeover(run, &seen, &failure);
+}
+
+/// Adds the latency of queries to the victim's busy namespaces while they had no owner, which is
+/// taken to be until a write to one of them is acknowledged again.
+fn describe_until_takeover(run: &mut Run, seen: &Observations, failure: &Failure) {
+    let is_affected = |it: &&Record| {
+        it.due > failure.time
+            && failure.namespaces.contains(&it.namespace)
+            && !failure.ports.contains(&it.port)
+    };
+    let affected = || seen.records.iter().filter(is_affected);
+    let written = affected().filter(|it| it.is_write() && it.is_answered());
+    let Some(takeover) = written.map(Record::ended).min() else { return };
+    let mut queries_of = BTreeMap::<u32, f64>::new();
+    for record in seen.records.iter().filter(|it| it.is_query()) {
+        *queries_of.entry(record.namespace).or_default() += 1.0;
+    }
+    let least_queries = STEADY_QUERIES_PER_SECOND * clock::seconds(seen.span.end - seen.span.start);
+    let queries = affected().filter(|it| it.is_query() && it.due < takeover);
+    let queries = queries.filter(|it| queries_of[&it.namespace] >= least_queries);
+    let latency =
+        |it: &Record| if it.is_answered() { Micros::from(it.latency) } else { Micros::MAX };
+    let mut latencies: Vec<_> = queries.map(latency).collect();
+    latencies.sort_unstable();
+    for (name, share) in [("p50", 0.5), ("p90", 0.9)] {
+        let latency = latencies.get((latencies.len() as f64 * share) as usize);
+        let ms = latency.filter(|it| **it < Micros::MAX).map(|it| clock::seconds(*it) * 1e3);
+        run.note(format!("{name} ms of the victim's busy namespaces until the takeover"), ms);
+    }
+    let waited = latencies.iter().filter(|latency| **latency > WAITED_FOR_TAKEOVER).count();
+    run.note("share of those that took over 500 ms", waited as f64 / latencies.len().max(1) as f64);
 }
 
 /// The longest that any busy namespace went from being asked to its next success.

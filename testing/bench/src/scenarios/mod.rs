@@ -9,6 +9,7 @@ mod ingestion;
 mod large;
 mod limits;
 mod recall;
+mod replicas;
 mod skew;
 
 use anyhow::{Result, bail};
@@ -60,6 +61,8 @@ pub enum Scenario {
     Failover,
     /// A join, a graceful stop and a rolling restart under the headline load.
     Handover,
+    /// One namespace gets more queries than a node can serve: how soon it spreads, and how far.
+    Replicas,
     /// Every query goes to the namespaces of one node, which has too few threads for them.
     Skew,
     /// The bucket is unreachable for 30 seconds under the headline load.
@@ -96,6 +99,7 @@ impl Scenario {
             Self::ColdLarge => cold::released_plan(4, 1_000_000, 4_000_000, 1.0),
             Self::ColdMix => Plan { query_rate: 40.0, ..headline },
             Self::Failover => Plan { seconds: 20.0, ..headline },
+            Self::Replicas => replicas::plan(),
             Self::Skew => skew::plan(),
             Self::Outage => Plan { seconds: 50.0, ..headline },
             Self::ManyNamespaces => cold::many_namespaces_plan(),
@@ -126,6 +130,7 @@ impl Scenario {
             Self::ColdMix => cold::after_a_crash(session).await,
             Self::Failover => faults::failover(session).await,
             Self::Handover => faults::handover(session).await,
+            Self::Replicas => replicas::hot_namespace(session).await,
             Self::Skew => skew::one_busy_node(session).await,
             Self::Outage => faults::outage(session).await,
             Self::ManyNamespaces => cold::many_namespaces(session).await,
