@@ -56,6 +56,26 @@ pub enum Event {
     Crash(String),
     /// No fault is in force, and an audit begins.
     Audit,
+    /// A node has counted this many more queries.
+    Spread {
+        kind: Spreading,
+        queries: usize,
+    },
+}
+
+/// A way in which a query involves a node other than the owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Spreading {
+    /// A follower answered, after asking the owner.
+    Confirmed,
+    /// A follower answered, after probing the bucket.
+    Probed,
+    /// A router sent it to a second replica.
+    Hedged,
+}
+
+impl Spreading {
+    pub const ALL: [Self; 3] = [Self::Confirmed, Self::Probed, Self::Hedged];
 }
 
 /// One attempt at a request.

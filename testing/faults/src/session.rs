@@ -26,7 +26,8 @@ pub const BACKOFF: Duration = Duration::from_millis(250);
 
 pub struct Session {
     pub setup: Setup,
-    clients: Vec<Client>,
+    /// One for each node. What is sent through these directly is not recorded.
+    pub clients: Vec<Client>,
     file: Mutex<File>,
     started: Instant,
     /// Where the record's clock stood at `started`.

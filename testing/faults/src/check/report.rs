@@ -16,8 +16,11 @@ pub const INDEXED_SEARCHES: &str = "ANN searches of a mostly indexed corpus";
 pub const TAIL_ROWS: &str = "unindexed neighbours that ANN had to find";
 pub const BACKLOG_REFUSALS: &str = "writes refused with 429";
 pub const AUDITS: &str = "audits";
+pub const CONFIRMED: &str = "queries answered by a follower that asked the owner";
+pub const PROBED: &str = "queries answered by a follower that probed the bucket";
+pub const HEDGED: &str = "hedged queries";
 /// A run in which one of these is zero has not tested what it claims to.
-const REQUIRED: [&str; 7] = [
+const REQUIRED: [&str; 9] = [
     ACKNOWLEDGED,
     LEDGER_READS,
     EXACT_SEARCHES,
@@ -25,6 +28,8 @@ const REQUIRED: [&str; 7] = [
     TAIL_ROWS,
     BACKLOG_REFUSALS,
     AUDITS,
+    CONFIRMED,
+    HEDGED,
 ];
 
 #[derive(Default)]

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 
-use super::report::{AUDITS, BACKLOG_REFUSALS};
+use super::report::{AUDITS, BACKLOG_REFUSALS, CONFIRMED, HEDGED, PROBED};
 use super::{Promise, Report};
-use crate::record::{Event, Exchange, Micros, Record, SECOND};
+use crate::record::{Event, Exchange, Micros, Record, SECOND, Spreading};
 use crate::request::{BACKLOG_LIMIT, Request};
 
 /// The batch that crosses the limit is accepted, and none is larger than the limit.
@@ -88,6 +88,11 @@ pub fn check_progress(record: &Record, report: &mut Report) {
             }
             Event::Crash(what) => report.violate(Promise::Progress, what),
             Event::Audit => report.count(AUDITS, 1),
+            Event::Spread { kind: Spreading::Confirmed, queries } => {
+                report.count(CONFIRMED, *queries)
+            }
+            Event::Spread { kind: Spreading::Probed, queries } => report.count(PROBED, *queries),
+            Event::Spread { kind: Spreading::Hedged, queries } => report.count(HEDGED, *queries),
         }
     }
     let audits = record.audits();

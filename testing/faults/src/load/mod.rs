@@ -4,6 +4,7 @@
 mod audit;
 mod corpus;
 mod ledger;
+mod replicas;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -42,6 +43,7 @@ pub async fn offer(session: &Session, faults: impl Future<Output = ()>) {
         join_all(LEDGERS.iter().enumerate().map(|(index, kind)| kind.run(clients, index))),
         join_all(CORPORA.iter().map(|corpus| corpus.run(clients))),
         copy(clients),
+        replicas::run(clients),
         async {
             faults.await;
             clients.stopping.store(true, Ordering::Relaxed);
