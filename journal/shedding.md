@@ -1,5 +1,7 @@
 # Shedding: placement that copes with skew
 
+**Shedding for cores, which this page describes, has been replaced by [followers](spreading.md).** Nodes now shed only for cache space.
+
 ## The problem
 Rendezvous hashing evens out the number of namespaces, and knows nothing of their traffic. A few busy ones can land on one node and
 overload it while its peers idle.
