@@ -48,6 +48,8 @@ pub(super) struct Demand {
     overloaded_since: Option<Instant>,
     low_since: Option<Instant>,
     calm_since: Option<Instant>,
+    /// When it last called for more replicas than were ready.
+    last_growth: Option<Instant>,
 }
 
 impl Default for Demand {
@@ -72,11 +74,17 @@ impl Demand {
             overloaded_since,
             low_since,
             calm_since,
+            last_growth: None,
         }
     }
 
     pub fn replicas(&self) -> usize {
         self.replicas
+    }
+
+    /// Whether its replicas have lately been too busy.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        self.last_growth.is_some_and(|grown| now - grown < SHRINK_AFTER)
     }
 
     pub fn update(&mut self, load: &Load, now: Instant) {
@@ -97,6 +105,7 @@ impl Demand {
         if should_grow {
             // From those that are ready, or it would go on doubling while every node declines.
             self.resize((2 * load.ready_replicas).min(load.nodes).max(self.replicas), load);
+            self.last_growth = Some(now);
         } else if should_shrink && is_unused {
             self.resize(1, load);
         } else if should_shrink {

@@ -14,6 +14,9 @@ use super::placement::{Candidate, choose_followers};
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(15);
 /// A follower that takes longer than this to warm up is no longer waited for.
 const MAX_WARMING: Duration = Duration::from_secs(60);
+/// A replica whose node has gone is replaced only after this long, unless its cores are needed. The
+/// others have just taken on that node's work, and if it is only restarting it will be back by then.
+const REPLACE_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Default)]
 pub(crate) struct Plan {
@@ -22,6 +25,8 @@ pub(crate) struct Plan {
     /// Who has declined, and until when that stands. At most one for each member.
     declined: Vec<(Incarnation, Instant)>,
     shares_load: bool,
+    /// When a node that had a replica last left, or began to.
+    last_loss: Option<Instant>,
     /// The owner's own replica at the last round.
     own: (Report, NodeLoad),
 }
@@ -62,8 +67,8 @@ impl Follower {
 impl Plan {
     /// Carries on from the last owner, so that a change of owner drops no replica.
     pub fn inherit(last: &Assignment, me: Incarnation, now: Instant) -> Self {
-        let others = last.set.followers.iter().filter(|node| **node != me);
-        let followers = others.map(|node| Follower::new(*node, true, now)).collect();
+        let follower = |node| Follower::new(node, node != last.set.owner, now);
+        let followers = last.set.nodes().filter(|node| *node != me).map(follower).collect();
         let (demand, shares_load) = (Demand::new(last.demanded), last.set.shares_load);
         Self { demand, followers, shares_load, ..Self::default() }
     }
@@ -94,11 +99,18 @@ impl Plan {
         is_member: impl Fn(Incarnation) -> bool,
     ) {
         let now = facts.now;
+        if self.followers.iter().any(|it| ranked.iter().all(|other| other.node != it.node)) {
+            self.last_loss = Some(now);
+        }
         self.followers.retain(|follower| is_member(follower.node));
         self.declined.retain(|(_, until)| now < *until);
         ranked.retain(|candidate| self.declined.iter().all(|(node, _)| *node != candidate.node));
         let replicas = self.demand.replicas().max(facts.pinned);
         let is_following = |node| self.followers.iter().any(|it| it.node == node);
+        let can_wait = !self.shares_load && !self.demand.is_overloaded(now);
+        if can_wait && self.last_loss.is_some_and(|loss| now - loss < REPLACE_AFTER) {
+            ranked.retain(|candidate| is_following(candidate.node));
+        }
         let choice = choose_followers(replicas, owner_zone, &ranked, is_following);
 
         let mut chosen = Vec::new();
@@ -221,18 +233,30 @@ mod tests {
         assert_eq!(round(plan, 16, 2, &[1, 2]), [1]);
     }
 
-    #[test]
-    fn a_new_owner_keeps_the_followers_of_the_last() {
-        let followers = vec![node(1), node(2), node(4)];
+    fn inherited(followers: &[u64], demanded: usize) -> Plan {
+        let followers = followers.iter().copied().map(node).collect();
         let last = Assignment {
             name: freshet_model::Name::new("a").unwrap(),
             epoch: 1,
-            set: ReplicaSet { owner: node(0), followers, shares_load: true }.into(),
-            demanded: 3,
+            set: ReplicaSet { owner: node(0), followers, shares_load: demanded > 2 }.into(),
+            demanded,
             residency: Default::default(),
             is_for_load: false,
         };
-        let plan = &mut Plan::inherit(&last, node(1), at(0));
+        Plan::inherit(&last, node(1), at(0))
+    }
+
+    #[test]
+    fn a_lost_replica_is_replaced_only_after_a_while_and_an_owner_that_stays_follows_at_once() {
+        let plan = &mut inherited(&[1], 2);
+        assert!(round(plan, 1, 0, &[2, 3]).is_empty());
+        assert_eq!(round(plan, 16, 0, &[2, 3]), [2]);
+        assert_eq!(round(&mut inherited(&[1], 2), 1, 0, &[0, 2]), [0]);
+    }
+
+    #[test]
+    fn a_new_owner_keeps_the_followers_of_the_last() {
+        let plan = &mut inherited(&[1, 2, 4], 3);
         assert_eq!(round(plan, 1, 0, &[2, 3, 4]), [2, 4]);
     }
 }
