@@ -15,14 +15,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::StoreError;
-use crate::pace::{Pace, Patience};
+use crate::pace::{Pace, Timeouts};
 
 /// With the bounds on calls, this bounds connections: under 14,000 even if every request hangs.
-const MOST_OUTSTANDING: usize = 3;
+const MAX_OUTSTANDING: usize = 3;
 /// The maximum is short enough that service resumes within a second of the bucket's return.
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(600));
 /// A call that cannot even start within this time fails.
-const LONGEST_QUEUEING: Duration = Duration::from_secs(10);
+const MAX_QUEUEING: Duration = Duration::from_secs(10);
 
 pub(crate) const NO_REPLY: &str = "no reply in time";
 
@@ -41,15 +41,15 @@ pub(crate) struct Kind {
 
 impl Kind {
     /// Calls that somebody waits for, whose slow attempts are hedged.
-    pub(crate) fn urgent(name: &'static str, most_calls: usize) -> Self {
-        Self { hedged: true, ..Self::patient(name, most_calls, Duration::from_secs(1)) }
+    pub(crate) fn urgent(name: &'static str, max_calls: usize) -> Self {
+        Self { hedged: true, ..Self::unhedged(name, max_calls, Duration::from_secs(1)) }
     }
 
     /// Calls that are sent again only if they fail, or take longer than `hanging`.
-    pub(crate) fn patient(name: &'static str, most_calls: usize, hanging: Duration) -> Self {
+    pub(crate) fn unhedged(name: &'static str, max_calls: usize, hanging: Duration) -> Self {
         Self {
             name,
-            calls: Semaphore::new(most_calls),
+            calls: Semaphore::new(max_calls),
             hedged: false,
             pace: Mutex::new(Pace::new(hanging)),
         }
@@ -96,7 +96,7 @@ where
         bytes: &'a AtomicU64,
         make: Make,
     ) -> Result<Self, Unreachable> {
-        let Ok(Ok(permit)) = host.timeout(LONGEST_QUEUEING, kind.calls.acquire()).await else {
+        let Ok(Ok(permit)) = host.timeout(MAX_QUEUEING, kind.calls.acquire()).await else {
             return Err(give_up(kind, "too many requests are waiting"));
         };
         let started = host.now();
@@ -122,11 +122,11 @@ where
     /// The bucket's next definite answer, `None` for a refusal. Sends attempts as they fall due.
     pub(crate) async fn answer(&mut self) -> Result<Option<T>, Unreachable> {
         loop {
-            let patience = self.patience();
+            let timeouts = self.timeouts();
             if self.outstanding.is_empty() {
                 self.back_off();
             }
-            let wake = self.next_due(patience).min(self.started + patience.limit);
+            let wake = self.next_due(timeouts).min(self.started + timeouts.limit);
             match self.host.until(wake, self.next_ended()).await {
                 Ok(Ok(output)) => return Ok(Some(output)),
                 Ok(Err(StoreError::Refused)) => return Ok(None),
@@ -139,7 +139,7 @@ where
     /// Sends nothing more. Gives the first success among the outstanding attempts, or `None` once
     /// all have ended or the time is up.
     pub(crate) async fn outstanding_success(&mut self) -> Option<T> {
-        let deadline = self.started + self.patience().limit;
+        let deadline = self.started + self.timeouts().limit;
         while !self.outstanding.is_empty() {
             if let Ok(output) = self.host.until(deadline, self.next_ended()).await.ok()? {
                 return Some(output);
@@ -153,29 +153,29 @@ where
         self.outstanding.is_empty() && self.doubt.is_none()
     }
 
-    fn patience(&self) -> Patience {
-        self.kind.pace.lock().patience(self.bytes.load(Ordering::Relaxed))
+    fn timeouts(&self) -> Timeouts {
+        self.kind.pace.lock().timeouts(self.bytes.load(Ordering::Relaxed))
     }
 
-    fn next_due(&self, patience: Patience) -> Instant {
-        let hedge = patience.slow + patience.slow * self.hedges_denied / 4;
-        let may_hedge = self.kind.hedged && self.outstanding.len() < MOST_OUTSTANDING;
-        let wait = if may_hedge { hedge.min(patience.hanging) } else { patience.hanging };
+    fn next_due(&self, timeouts: Timeouts) -> Instant {
+        let hedge = timeouts.slow + timeouts.slow * self.hedges_denied / 4;
+        let may_hedge = self.kind.hedged && self.outstanding.len() < MAX_OUTSTANDING;
+        let wait = if may_hedge { hedge.min(timeouts.hanging) } else { timeouts.hanging };
         self.retry_at.unwrap_or(self.last_sent + wait)
     }
 
     fn send_if_due(&mut self) -> Result<(), Unreachable> {
         // Asked afresh: the body may have turned out to be large while we slept.
-        let (patience, now) = (self.patience(), self.host.now());
-        if now - self.started >= patience.limit {
+        let (timeouts, now) = (self.timeouts(), self.host.now());
+        if now - self.started >= timeouts.limit {
             return Err(give_up(self.kind, self.doubt.as_deref().unwrap_or(NO_REPLY)));
         }
-        if now < self.next_due(patience) {
+        if now < self.next_due(timeouts) {
             return Ok(());
         }
         if self.retry_at.is_some() {
             self.send_another("retry", now);
-        } else if now - self.last_sent >= patience.hanging {
+        } else if now - self.last_sent >= timeouts.hanging {
             self.send_another("hang", now);
         } else if self.kind.pace.lock().take_hedge(self.hedges_denied > 0) {
             self.send_another("hedge", self.outstanding.last().map_or(now, |slow| slow.since));
@@ -186,7 +186,7 @@ where
     }
 
     fn send_another(&mut self, cause: &'static str, since: Instant) {
-        if self.outstanding.len() == MOST_OUTSTANDING {
+        if self.outstanding.len() == MAX_OUTSTANDING {
             // The oldest stays: if the bucket is merely slow, it is the nearest to its end.
             drop(self.outstanding.remove(1));
             self.doubt.get_or_insert_with(|| NO_REPLY.into());

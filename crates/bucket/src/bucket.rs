@@ -55,9 +55,9 @@ impl Bucket {
             download: Kind::urgent("download", 384),
             conditional: Kind::urgent("conditional_put", 768),
             put: Kind::urgent("put", 128),
-            large_put: Kind::patient("large_put", 8, Duration::from_secs(10)),
-            delete: Kind::patient("delete", 64, Duration::from_secs(2)),
-            list: Kind::patient("list", 64, Duration::from_secs(4)),
+            large_put: Kind::unhedged("large_put", 8, Duration::from_secs(10)),
+            delete: Kind::unhedged("delete", 64, Duration::from_secs(2)),
+            list: Kind::unhedged("list", 64, Duration::from_secs(4)),
         };
         Self { host, store, kinds: Arc::new(kinds), doubt: Doubt::default() }
     }

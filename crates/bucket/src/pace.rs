@@ -16,18 +16,18 @@ const SLOW_TIMES_MEDIAN: u32 = 2;
 /// Assumed until latencies are known.
 const FIRST_THRESHOLD: Duration = Duration::from_millis(300);
 /// Below this, lateness is more likely our own scheduler's than the bucket's.
-const LEAST_THRESHOLD: Duration = Duration::from_millis(25);
+const MIN_THRESHOLD: Duration = Duration::from_millis(25);
 /// Upper ends of the size classes but the last. Bodies of unlike size are not compared.
 const SIZE_CLASSES: [u64; 4] = [128 << 10, 1 << 20, 4 << 20, 16 << 20];
 /// What one connection to S3 carries.
 const USUAL_BYTES_PER_SECOND: f64 = (95 << 20) as f64;
 /// A transfer slower than this is taken to hang.
-const LEAST_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+const MIN_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 
 /// One hedge is earned by this many calls.
 const CALLS_PER_HEDGE: u32 = 20;
 /// The most hedges that can be saved up.
-const MOST_SAVED_HEDGES: u32 = 32;
+const MAX_SAVED_HEDGES: u32 = 32;
 /// Kept for attempts well past the threshold, so that the merely unlucky cannot starve them.
 const RESERVED_HEDGES: u32 = 8;
 
@@ -36,7 +36,7 @@ const HANGS_PER_CALL: u32 = 5;
 
 /// How long to wait for the attempts of one call.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Patience {
+pub(crate) struct Timeouts {
     /// After this an attempt may be hedged, budget allowing.
     pub slow: Duration,
     /// After this an attempt is taken to hang, and another is sent whatever the budget.
@@ -65,7 +65,7 @@ impl Latencies {
             sorted.sort_unstable();
             let percentile = |rank: usize| sorted[sorted.len() * rank / 100];
             let threshold = percentile(SLOW_PERCENTILE).min(percentile(50) * SLOW_TIMES_MEDIAN);
-            self.threshold = Some(threshold.max(LEAST_THRESHOLD));
+            self.threshold = Some(threshold.max(MIN_THRESHOLD));
         }
     }
 }
@@ -84,7 +84,7 @@ impl Pace {
         Self {
             least_hanging,
             classes: Default::default(),
-            credit: MOST_SAVED_HEDGES * CALLS_PER_HEDGE,
+            credit: MAX_SAVED_HEDGES * CALLS_PER_HEDGE,
         }
     }
 
@@ -92,18 +92,18 @@ impl Pace {
     pub(crate) fn record(&mut self, bytes: u64, latency: Duration) {
         let latency = latency.saturating_sub(transfer(bytes, USUAL_BYTES_PER_SECOND));
         self.classes[size_class(bytes)].record(latency);
-        self.credit = (self.credit + 1).min(MOST_SAVED_HEDGES * CALLS_PER_HEDGE);
+        self.credit = (self.credit + 1).min(MAX_SAVED_HEDGES * CALLS_PER_HEDGE);
     }
 
     /// The waits for a call that moves `bytes`.
-    pub(crate) fn patience(&self, bytes: u64) -> Patience {
+    pub(crate) fn timeouts(&self, bytes: u64) -> Timeouts {
         let this_and_smaller = self.classes[..=size_class(bytes)].iter().rev();
         let threshold =
             this_and_smaller.filter_map(|class| class.threshold).next().unwrap_or(FIRST_THRESHOLD);
-        let slowest_transfer = transfer(bytes, LEAST_BYTES_PER_SECOND);
+        let slowest_transfer = transfer(bytes, MIN_BYTES_PER_SECOND);
         // Latencies learnt as an outage ends are long. They must not make the next one slow to notice.
         let hanging = (threshold * 2).clamp(self.least_hanging, self.least_hanging * 2);
-        Patience {
+        Timeouts {
             slow: threshold + transfer(bytes, USUAL_BYTES_PER_SECOND),
             hanging: hanging + slowest_transfer,
             limit: self.least_hanging * HANGS_PER_CALL + slowest_transfer * 3,

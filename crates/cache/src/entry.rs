@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use freshet_format::{Block, BlockKey, BlockSource, ObjectId, Shelf, Tier};
+use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Tier};
 use freshet_model::Name;
 use metrics::counter;
 use parking_lot::RwLock;
@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use crate::fetched::Blocks;
 use crate::holdings::Holdings;
 use crate::part::FileName;
-use crate::sharing::Loads;
+use crate::single_flight::Loads;
 use crate::tiers::{Keys, Tiers};
 
 pub(crate) struct Entry {
@@ -39,7 +39,7 @@ impl Entry {
 
     /// The block if it is in memory, without counting this as a use of it.
     pub(crate) fn peek(&self, key: BlockKey) -> Option<Block> {
-        self.shelved(key).or_else(|| self.tiers.memory.blocks.peek(&key))
+        self.mapped_block(key).or_else(|| self.tiers.memory.blocks.peek(&key))
     }
 
     /// Puts blocks in the block cache, evicting others if need be.
@@ -69,18 +69,18 @@ impl Entry {
         }
     }
 
-    fn shelved(&self, key: BlockKey) -> Option<Block> {
-        self.holdings.read().segments.get(&key.object)?.shelved(key.offset)
+    fn mapped_block(&self, key: BlockKey) -> Option<Block> {
+        self.holdings.read().segments.get(&key.object)?.mapped_block(key.offset)
     }
 }
 
 impl BlockSource for Entry {
     fn get(&self, key: BlockKey) -> Option<Block> {
-        self.shelved(key).or_else(|| self.tiers.memory.blocks.get(&key))
+        self.mapped_block(key).or_else(|| self.tiers.memory.blocks.get(&key))
     }
 
-    fn shelf(&self, object: ObjectId) -> Option<Arc<Shelf>> {
-        self.holdings.read().segments.get(&object)?.shelf.clone()
+    fn block_map(&self, object: ObjectId) -> Option<Arc<BlockMap>> {
+        self.holdings.read().segments.get(&object)?.block_map.clone()
     }
 
     fn tier(&self, object: ObjectId, offset: u64) -> Tier {

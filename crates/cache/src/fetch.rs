@@ -20,7 +20,7 @@ use crate::fetched::{Blocks, FetchError, Fetched};
 use crate::part::{FileName, Part, length};
 use crate::read::{Accepted, Read, verify};
 use crate::runs::{BUCKET_GAP_BYTES, DISK_GAP_BYTES, runs, span};
-use crate::sharing::{Load, Offer, Wanted};
+use crate::single_flight::{Load, Offer, Wanted};
 use crate::tiers::{ReadFor, count_loaded};
 
 /// The gaps between records take memory only while their reply arrives, which is a small part of a
@@ -148,8 +148,8 @@ fn locate(
     let mut groups = BTreeMap::new();
     for (object, block, record) in blocks.chain(records) {
         let (key, segment) = (block.key(object), holdings.segments.get(&object));
-        let shelved = segment.and_then(|segment| segment.shelved(block.offset));
-        if let Some(found) = shelved.or_else(|| entry.tiers.memory.blocks.peek(&key)) {
+        let mapped = segment.and_then(|segment| segment.mapped_block(block.offset));
+        if let Some(found) = mapped.or_else(|| entry.tiers.memory.blocks.peek(&key)) {
             at_hand.push((key, found));
             continue;
         }

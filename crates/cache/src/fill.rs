@@ -91,7 +91,7 @@ async fn run(
         cached.part_mut(part).file = Some(OnDisk { name, _reservation });
     }
     if let Some((memory, blocks)) = memory.zip(blocks) {
-        cached.shelve(part, blocks, memory);
+        cached.add_to_memory(part, blocks, memory);
         cached
             .take_loose(segment, range)
             .iter()

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use freshet_format::{Block, BlockKey, ObjectId, Shelf, Tier};
+use freshet_format::{Block, BlockKey, BlockMap, ObjectId, Tier};
 use freshet_host::Instant;
 use futures::future::{BoxFuture, Shared};
 
@@ -49,7 +49,7 @@ pub(crate) struct CachedSegment {
     pub young_until: Instant,
     parts: [CachedPart; 2],
     /// The blocks of its parts that are in memory.
-    pub shelf: Option<Arc<Shelf>>,
+    pub block_map: Option<Arc<BlockMap>>,
     /// The offsets of the blocks that it has had in the block cache.
     pub loose_blocks: BTreeSet<u64>,
 }
@@ -179,25 +179,25 @@ impl CachedSegment {
         self.parts.iter().any(|part| part.filling.is_some())
     }
 
-    pub(crate) fn shelved(&self, offset: u64) -> Option<Block> {
-        self.shelf.as_ref()?.get(&offset).cloned()
+    pub(crate) fn mapped_block(&self, offset: u64) -> Option<Block> {
+        self.block_map.as_ref()?.get(&offset).cloned()
     }
 
-    /// Adds a part's blocks. A shelf never changes, so this makes a new one.
-    pub(crate) fn shelve(&mut self, part: Part, blocks: Blocks, memory: InMemory) {
-        let mut shelf = self.shelf.as_deref().cloned().unwrap_or_default();
-        shelf.extend(blocks.into_iter().map(|(key, block)| (key.offset, block)));
-        self.shelf = Some(Arc::new(shelf));
+    /// Adds a part's blocks. A block map never changes, so this makes a new one.
+    pub(crate) fn add_to_memory(&mut self, part: Part, blocks: Blocks, memory: InMemory) {
+        let mut block_map = self.block_map.as_deref().cloned().unwrap_or_default();
+        block_map.extend(blocks.into_iter().map(|(key, block)| (key.offset, block)));
+        self.block_map = Some(Arc::new(block_map));
         self.part_mut(part).memory = Some(memory);
     }
 
-    /// Takes a part out of memory. Gives the old shelf, which is slow to free.
-    pub(crate) fn unshelve(&mut self, part: Part) -> Option<Arc<Shelf>> {
+    /// Takes a part out of memory. Gives the old block map, which is slow to free.
+    pub(crate) fn remove_from_memory(&mut self, part: Part) -> Option<Arc<BlockMap>> {
         self.part_mut(part).memory.take()?;
-        let old = self.shelf.take()?;
+        let old = self.block_map.take()?;
         let kept = old.iter().filter(|(offset, _)| self.part_at(**offset) != part);
-        let kept: Shelf = kept.map(|(offset, block)| (*offset, block.clone())).collect();
-        self.shelf = (!kept.is_empty()).then(|| Arc::new(kept));
+        let kept: BlockMap = kept.map(|(offset, block)| (*offset, block.clone())).collect();
+        self.block_map = (!kept.is_empty()).then(|| Arc::new(kept));
         Some(old)
     }
 

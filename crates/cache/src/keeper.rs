@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use freshet_format::{ObjectId, Shelf};
+use freshet_format::{BlockMap, ObjectId};
 use freshet_host::Instant;
 use metrics::{counter, gauge};
 
@@ -144,10 +144,10 @@ fn assign(place: &mut Place, surveyed: Level, allotted: Level) {
     }
 }
 
-/// Takes out of each tier what has no place there. Gives old shelves, to be freed without the lock.
-fn evict(tiers: &Tiers, holdings: &mut Holdings) -> Vec<Arc<Shelf>> {
+/// Takes out of each tier what has no place there. Gives old block maps, to be freed without the lock.
+fn evict(tiers: &Tiers, holdings: &mut Holdings) -> Vec<Arc<BlockMap>> {
     let (memory, disk) = (holdings.memory.level, holdings.disk.level);
-    let mut shelves = Vec::new();
+    let mut block_maps = Vec::new();
     for segment in holdings.segments.values_mut() {
         for part in Part::BOTH {
             let cached = segment.part_mut(part);
@@ -163,11 +163,11 @@ fn evict(tiers: &Tiers, holdings: &mut Holdings) -> Vec<Arc<Shelf>> {
                 && cached.file.is_none()
                 && (cached.filling.is_some() || tiers.disk.reserve(cached.bytes()).is_some());
             if !memory.includes(part) && !awaits_disk {
-                shelves.extend(segment.unshelve(part));
+                block_maps.extend(segment.remove_from_memory(part));
             }
         }
     }
-    shelves
+    block_maps
 }
 
 /// Starts bringing the listed segments, or `only` one, into the tiers where their namespace has a place, as far as

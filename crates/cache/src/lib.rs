@@ -27,7 +27,7 @@ mod plan;
 mod read;
 mod report;
 mod runs;
-mod sharing;
+mod single_flight;
 mod splitter;
 mod tiers;
 

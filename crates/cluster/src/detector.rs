@@ -1,8 +1,8 @@
 //! Decides whom to ping, whom to suspect and whom to evict. It may always be wrong.
 //!
 //! Members form a ring, and each pings the next two. A peer that is silent, or refuses connections,
-//! is condemned once a witness cannot reach it either, or after a longer wait if no witness
-//! answers. A peer that says it is cut off from the bucket is condemned by those that are not.
+//! is declared failed once a witness cannot reach it either, or after a longer wait if no witness
+//! answers. A peer that says it is cut off from the bucket is declared failed by those that are not.
 //! Time during which we were stalled or cut off ourselves counts against nobody.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use freshet_host::Instant;
 
 use crate::lease::Reach;
-use crate::pulse::Allowance;
+use crate::stall::AdaptiveTimeout;
 use crate::{Incarnation, View};
 
 const WATCHED: usize = 2;
@@ -22,8 +22,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(150);
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
 /// How long a witness waits for the suspect.
 pub(crate) const WITNESS_WAIT: Duration = Duration::from_millis(250);
-/// Between inquiries about one suspect.
-const INQUIRY_INTERVAL: Duration = Duration::from_millis(400);
+/// Between indirect pings about one suspect.
+const INDIRECT_PING_INTERVAL: Duration = Duration::from_millis(400);
 /// Long enough for a side that has witnesses to evict a lone member first.
 const ALONE_AFTER: Duration = Duration::from_secs(2);
 /// The later to join waits longer, so that a member returning to a split cannot unseat the rest.
@@ -37,9 +37,9 @@ const OUTAGE_SKEW: Duration = Duration::from_millis(200);
 
 /// A request for the shell to send.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Probe {
-    Ping(Incarnation),
-    Inquire { suspect: Incarnation, witnesses: Vec<Incarnation> },
+pub(crate) enum Ping {
+    Direct(Incarnation),
+    Indirect { suspect: Incarnation, witnesses: Vec<Incarnation> },
 }
 
 /// What we know of ourselves at one moment.
@@ -47,16 +47,16 @@ pub(crate) enum Probe {
 pub(crate) struct Health {
     pub(crate) now: Instant,
     pub(crate) reach: Reach,
-    /// Extra patience, for our own recent stalls.
-    pub(crate) allowance: Duration,
+    /// Added to timeouts, for our own recent stalls.
+    pub(crate) extra_timeout: Duration,
 }
 
 #[derive(Default)]
 struct Peer {
     /// Unless it has answered, it is not suspected before this.
     grace_ends: Instant,
-    /// Extra patience, for its own slow replies.
-    allowance: Allowance,
+    /// Added to timeouts, for its own slow replies.
+    extra_timeout: AdaptiveTimeout,
     watch: Option<Watch>,
 }
 
@@ -65,7 +65,7 @@ struct Peer {
 struct Watch {
     silent_since: Instant,
     next_ping: Instant,
-    next_inquiry: Instant,
+    next_indirect_ping: Instant,
     /// A call to it failed, so it is watched wherever it is in the ring.
     is_doubted: bool,
     has_refused: bool,
@@ -104,13 +104,13 @@ impl Detector {
         }
     }
 
-    /// The probes that are due. `random` picks the witnesses.
-    pub(crate) fn tick(&mut self, health: Health, random: u64) -> Vec<Probe> {
+    /// The pings that are due. `random` picks the witnesses.
+    pub(crate) fn tick(&mut self, health: Health, random: u64) -> Vec<Ping> {
         let now = health.now;
         let is_suspect = |peer: &Peer| peer.is_suspect(health);
         let suspects = self.peers.values().filter(|peer| is_suspect(peer)).count();
         let watched = &self.ring[..self.ring.len().min(WATCHED + WATCHED_PER_SUSPECT * suspects)];
-        let (mut probes, mut accused) = (Vec::new(), Vec::new());
+        let (mut pings, mut accused) = (Vec::new(), Vec::new());
         for (&incarnation, peer) in &mut self.peers {
             let is_doubted = peer.watch.as_ref().is_some_and(|watch| watch.is_doubted);
             let is_suspect = is_suspect(peer);
@@ -121,19 +121,19 @@ impl Detector {
             let watch = peer.watch.get_or_insert(Watch::new(now));
             if health.reach.cut_off_for.is_some() {
                 *watch = Watch { next_ping: watch.next_ping, ..Watch::new(now) };
-            } else if is_suspect && !watch.is_confirmed && now >= watch.next_inquiry {
-                watch.next_inquiry = now + INQUIRY_INTERVAL;
+            } else if is_suspect && !watch.is_confirmed && now >= watch.next_indirect_ping {
+                watch.next_indirect_ping = now + INDIRECT_PING_INTERVAL;
                 accused.push(incarnation);
             }
             if now >= watch.next_ping {
                 watch.next_ping = now + PING_INTERVAL;
-                probes.push(Probe::Ping(incarnation));
+                pings.push(Ping::Direct(incarnation));
             }
         }
-        let inquire =
-            |suspect| Probe::Inquire { suspect, witnesses: self.witnesses(health, random) };
-        probes.extend(accused.into_iter().map(inquire));
-        probes
+        let ping_indirectly =
+            |suspect| Ping::Indirect { suspect, witnesses: self.witnesses(health, random) };
+        pings.extend(accused.into_iter().map(ping_indirectly));
+        pings
     }
 
     fn witnesses(&self, health: Health, random: u64) -> Vec<Incarnation> {
@@ -152,7 +152,7 @@ impl Detector {
     ) {
         let Some(peer) = self.peers.get_mut(&peer) else { return };
         peer.grace_ends = now;
-        peer.allowance.note_delay(now - sent, now);
+        peer.extra_timeout.note_delay(now - sent, now);
         if let Some(watch) = &mut peer.watch {
             let began =
                 |silence| Instant::after_boot((now - Instant::default()).saturating_sub(silence));
@@ -170,7 +170,7 @@ impl Detector {
     }
 
     /// A witness, asked at `asked`, says whether it reached `suspect`.
-    pub(crate) fn on_testimony(
+    pub(crate) fn on_indirect_pong(
         &mut self,
         suspect: Incarnation,
         was_reached: bool,
@@ -182,7 +182,7 @@ impl Detector {
         };
         if was_reached {
             // The fault is on the link between us, which evicting either end would not mend.
-            *watch = Watch { next_inquiry: watch.next_inquiry, ..Watch::new(now) };
+            *watch = Watch { next_indirect_ping: watch.next_indirect_ping, ..Watch::new(now) };
         } else if asked >= watch.silent_since {
             watch.is_confirmed = true;
         }
@@ -196,23 +196,23 @@ impl Detector {
     }
 
     /// The members that should be evicted, as things stand.
-    pub(crate) fn condemned(&self, health: Health) -> Vec<Incarnation> {
+    pub(crate) fn failed_peers(&self, health: Health) -> Vec<Incarnation> {
         let (Some(me), None) = (self.me, health.reach.cut_off_for) else { return Vec::new() };
-        let is_condemned = |&(&incarnation, peer): &(&Incarnation, &Peer)| {
+        let has_failed = |&(&incarnation, peer): &(&Incarnation, &Peer)| {
             // With nobody who could be a witness, there is no side to give way to.
             let alone_after = if self.ring.len() == 1 { ALONE_AFTER / 2 } else { ALONE_AFTER };
             let seniority = if me > incarnation { JUNIOR_DELAY } else { Duration::ZERO };
             peer.is_unreachable(alone_after + seniority, health) || peer.is_cut_off_alone(health)
         };
-        self.peers.iter().filter(is_condemned).map(|(&incarnation, _)| incarnation).collect()
+        self.peers.iter().filter(has_failed).map(|(&incarnation, _)| incarnation).collect()
     }
 }
 
 impl Peer {
     fn is_silent_for(&self, limit: Duration, health: Health) -> bool {
         let Some(watch) = &self.watch else { return false };
-        let allowance = health.allowance.max(self.allowance.left(health.now));
-        health.now - watch.silent_since >= limit + allowance
+        let extra_timeout = health.extra_timeout.max(self.extra_timeout.left(health.now));
+        health.now - watch.silent_since >= limit + extra_timeout
     }
 
     fn is_suspect(&self, health: Health) -> bool {

@@ -121,9 +121,9 @@ impl Lease {
         now < proof.expires || !is_renewed_ahead && now - self.silent_since <= self.cut_off_after()
     }
 
-    pub(crate) fn reach(&self, allowance: Duration, now: Instant) -> Reach {
+    pub(crate) fn reach(&self, extra_timeout: Duration, now: Instant) -> Reach {
         let silence = now - self.silent_since;
-        let cut_off_for = (silence > self.cut_off_after() + allowance).then_some(silence);
+        let cut_off_for = (silence > self.cut_off_after() + extra_timeout).then_some(silence);
         Reach { cut_off_for, answered: self.answered, recovered: self.recovered }
     }
 

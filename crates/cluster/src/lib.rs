@@ -9,12 +9,12 @@
 mod detector;
 mod features;
 mod lease;
+mod membership;
 mod pause;
 mod placement;
 mod process;
-mod pulse;
 mod roster;
-mod stay;
+mod stall;
 mod transport;
 mod view;
 

@@ -25,7 +25,7 @@ const VERSIONS_SKIPPED_BY_ADOPTION: u64 = 1 << 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RosterVersion(pub u64);
 
-/// One stay of one process in the roster. Once evicted, it never returns.
+/// One membership of one process in the roster. Once evicted, it never returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
     /// The version that admitted it.
@@ -46,7 +46,7 @@ pub enum Role {
 /// A line of the roster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
-    /// This stay.
+    /// This membership.
     pub incarnation: Incarnation,
     /// Stable across restarts; placement hashes it, so a restarted node finds its cache useful.
     pub name: String,
@@ -101,7 +101,7 @@ pub struct Roster {
     pub has_lost_nodes: bool,
     /// The token of the process that wrote this version. It was alive and could reach the bucket,
     /// so others hand it their changes, to be combined in one swap.
-    pub scribe: u64,
+    pub last_writer: u64,
     /// Makes every attempt's body unique.
     pub nonce: u64,
     /// The names of the features that are on. None is ever turned off.
@@ -146,7 +146,7 @@ impl Roster {
             location,
             members,
             has_lost_nodes: false,
-            scribe: 0,
+            last_writer: 0,
             nonce: 0,
             features: BTreeSet::new(),
             unknown: Unknown::NONE,
@@ -164,7 +164,7 @@ impl Roster {
             location,
             members,
             has_lost_nodes,
-            scribe: 0,
+            last_writer: 0,
             nonce,
             ..self.clone()
         }
@@ -188,9 +188,9 @@ impl Roster {
     }
 
     /// The next version, or `None` if none of the changes has any effect.
-    pub(crate) fn after(&self, changes: &[Change], scribe: u64, nonce: u64) -> Option<Self> {
+    pub(crate) fn after(&self, changes: &[Change], last_writer: u64, nonce: u64) -> Option<Self> {
         let version = RosterVersion(self.version.0.checked_add(1)?);
-        let mut next = Self { version, scribe, nonce, ..self.clone() };
+        let mut next = Self { version, last_writer, nonce, ..self.clone() };
         changes.iter().for_each(|change| next.apply(change));
         (next.members != self.members).then_some(next)
     }

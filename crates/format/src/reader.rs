@@ -14,9 +14,9 @@ use crate::{
     Block, BlockKey, BlockRef, Damaged, DecodeError, ObjectId, Record, RecordRef, Unsupported,
 };
 
-/// A computation borrows from the shelves of this many objects, which is more than a namespace
+/// A computation borrows from the block maps of this many objects, which is more than a namespace
 /// usually has segments. It finds the blocks of any others one by one.
-const SHELVES: usize = 64;
+const MAX_BLOCK_MAPS: usize = 64;
 
 /// What a record costs beyond its bytes: to keep track of, and to read if no neighbour is read too.
 const RECORD_COST_BYTES: u64 = 256;
@@ -24,7 +24,7 @@ const READ_COST_BYTES: u64 = 16 << 10;
 
 /// Blocks of one object, by offset. Unlike a cache it never changes, so reading from it takes no
 /// lock and touches no reference count, and the processor can overlap one look-up with the next.
-pub type Shelf = HashMap<u64, Block>;
+pub type BlockMap = HashMap<u64, Block>;
 
 /// Where an object's bytes are to be had. It steers how they are asked for, and never an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +43,7 @@ pub trait BlockSource: Send + Sync {
     fn get(&self, key: BlockKey) -> Option<Block>;
 
     /// Some or all of the object's blocks, for a computation that will want many.
-    fn shelf(&self, _object: ObjectId) -> Option<Arc<Shelf>> {
+    fn block_map(&self, _object: ObjectId) -> Option<Arc<BlockMap>> {
         None
     }
 
@@ -85,7 +85,7 @@ impl From<DecodeError> for ReadError {
 /// One computation's access to blocks.
 pub struct Reader {
     source: Arc<dyn BlockSource>,
-    shelves: [OnceCell<(ObjectId, Option<Arc<Shelf>>)>; SHELVES],
+    block_maps: [OnceCell<(ObjectId, Option<Arc<BlockMap>>)>; MAX_BLOCK_MAPS],
     pinned: RefCell<HashMap<BlockKey, Block>>,
     missing: RefCell<Vec<(ObjectId, BlockRef)>>,
     missing_records: RefCell<Vec<(ObjectId, RecordRef)>>,
@@ -96,8 +96,8 @@ impl Reader {
     /// A reader with nothing pinned.
     pub fn new(source: Arc<dyn BlockSource>) -> Self {
         let (pinned, missing, missing_records, missing_cost) = Default::default();
-        let shelves = [const { OnceCell::new() }; SHELVES];
-        Self { source, shelves, pinned, missing, missing_records, missing_cost }
+        let block_maps = [const { OnceCell::new() }; MAX_BLOCK_MAPS];
+        Self { source, block_maps, pinned, missing, missing_records, missing_cost }
     }
 
     /// The block, or else a note that it is missing.
@@ -124,10 +124,10 @@ impl Reader {
         object: ObjectId,
         block: BlockRef,
     ) -> Result<Option<Cow<'_, Block>>, Damaged> {
-        let shelved = self.shelf(object).and_then(|shelf| shelf.get(&block.offset));
+        let mapped = self.block_map(object).and_then(|block_map| block_map.get(&block.offset));
         let key = block.key(object);
         let elsewhere = || self.find_pinned(key).or_else(|| self.source.get(key)).map(Cow::Owned);
-        shelved.map(Cow::Borrowed).or_else(elsewhere).map(|it| of_size(it, block)).transpose()
+        mapped.map(Cow::Borrowed).or_else(elsewhere).map(|it| of_size(it, block)).transpose()
     }
 
     /// The record, from its block if that is at hand. Otherwise only the record is noted as missing.
@@ -167,10 +167,10 @@ impl Reader {
         HashMap::get(&self.pinned.borrow(), &key).cloned()
     }
 
-    fn shelf(&self, object: ObjectId) -> Option<&Shelf> {
-        let ask = || (object, self.source.shelf(object));
-        let mut known = self.shelves.iter().map(|cell| cell.get_or_init(ask));
-        known.find(|(shelved, _)| *shelved == object)?.1.as_deref()
+    fn block_map(&self, object: ObjectId) -> Option<&BlockMap> {
+        let ask = || (object, self.source.block_map(object));
+        let mut known = self.block_maps.iter().map(|cell| cell.get_or_init(ask));
+        known.find(|(mapped, _)| *mapped == object)?.1.as_deref()
     }
 
     /// Notes a block that will be needed soon, so that it is fetched in the same round.
@@ -206,9 +206,9 @@ impl Reader {
         missing
     }
 
-    /// Lets go of the shelves, which would otherwise hold whole segments while blocks are fetched.
-    pub fn return_shelves(&mut self) {
-        self.shelves = [const { OnceCell::new() }; SHELVES];
+    /// Lets go of the block maps, which would otherwise hold whole segments while blocks are fetched.
+    pub fn release_block_maps(&mut self) {
+        self.block_maps = [const { OnceCell::new() }; MAX_BLOCK_MAPS];
     }
 
     /// Keeps fetched blocks and records at hand.

@@ -26,7 +26,7 @@ const BACKGROUND_NICENESS: i32 = 10;
 const CONGESTED_TASKS: usize = 32;
 /// A search is held back in steps of this length, and never for more than so many.
 const GIVING_WAY: Duration = Duration::from_micros(500);
-const MOST_GIVING_WAY: usize = 40;
+const MAX_GIVING_WAY: usize = 40;
 
 pub(crate) struct System {
     runtime: tokio::runtime::Handle,
@@ -93,7 +93,7 @@ fn is_congested(runtime: &RuntimeMetrics) -> bool {
 /// front of the query lane, where it is seen and refused, rather than in sockets and run queues,
 /// where it would delay everything, writes and the lease included.
 fn give_way(runtime: &RuntimeMetrics) {
-    for _ in 0..MOST_GIVING_WAY {
+    for _ in 0..MAX_GIVING_WAY {
         if !is_congested(runtime) {
             return;
         }

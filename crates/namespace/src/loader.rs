@@ -140,7 +140,7 @@ impl<'a> Loader<'a> {
         charge: &mut Charge<'a>,
     ) -> Result<Reader, Error> {
         let (records, blocks) = (reader.take_missing_records(), reader.take_missing());
-        reader.return_shelves();
+        reader.release_block_maps();
         if self.task != Task::Other {
             let wanted =
                 || blocks.iter().copied().chain(records.iter().map(|it| (it.0, it.1.record)));

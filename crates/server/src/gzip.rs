@@ -12,7 +12,7 @@ use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 use crate::limits::Reservation;
 
 /// Smaller replies are not worth compressing.
-pub(crate) const LEAST_BYTES: usize = 1024;
+pub(crate) const MIN_BYTES: usize = 1024;
 /// How much is inflated between checks of the limits.
 const STEP_BYTES: u64 = 1 << 20;
 

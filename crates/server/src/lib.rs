@@ -4,7 +4,7 @@
 //! simulation. A request passes through these modules in order:
 //!
 //! 1. `endpoint` and `keys`: what is asked, and whether the caller may ask it;
-//! 2. `router`: finds the namespace's owner, to which the `courier` `forward`s the unparsed body.
+//! 2. `router`: finds the namespace's owner, to which the `relay` `forward`s the unparsed body.
 //!    A query may be `spread` to a follower instead;
 //! 3. `owner`: asks `admission`, parses the body, calls the namespace and renders the `reply`.
 //!
@@ -12,7 +12,6 @@
 
 mod admission;
 mod console;
-mod courier;
 mod endpoint;
 mod forward;
 mod gzip;
@@ -25,6 +24,7 @@ mod meters;
 pub mod net;
 mod node;
 mod owner;
+mod relay;
 mod remembered;
 mod reply;
 mod router;

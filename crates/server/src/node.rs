@@ -270,7 +270,7 @@ impl Node {
         };
         let _in_flight = InFlight::new(&self.0.in_flight);
         let outcome = match onward {
-            Some(to) => Box::pin(self.0.router.courier.send(&request, attempt, to, None)).await,
+            Some(to) => Box::pin(self.0.router.relay.send(&request, attempt, to, None)).await,
             None => self.owner().attempt(&request, attempt, now).await,
         };
         Some(outcome.encode())

@@ -199,7 +199,7 @@ impl Owner {
 }
 
 pub(crate) async fn compress(host: &Host, reply: Reply, accepts_gzip: bool) -> Reply {
-    if !accepts_gzip || reply.body.len() <= gzip::LEAST_BYTES {
+    if !accepts_gzip || reply.body.len() <= gzip::MIN_BYTES {
         return reply;
     }
     let size = reply.body.len();

@@ -15,10 +15,10 @@ use freshet_model::{Error, Name};
 use futures::FutureExt;
 
 use crate::admission::{Refusals, too_many_queries};
-use crate::courier::Courier;
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::owner::Owner;
+use crate::relay::Relay;
 use crate::remembered::RememberedOwners;
 use crate::reply::Reply;
 use crate::spread::{Spread, Spreader};
@@ -38,7 +38,7 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_m
 
 pub(crate) struct Router {
     pub(crate) owner: Owner,
-    pub(crate) courier: Courier,
+    pub(crate) relay: Relay,
     remembered: RememberedOwners,
     refusals: Refusals,
     spreader: Spreader,
@@ -64,12 +64,12 @@ pub(crate) struct Arrival {
 
 impl Router {
     pub(crate) fn new(owner: Owner) -> Self {
-        let courier = Courier::new(owner.host.clone(), owner.cluster.clone());
+        let relay = Relay::new(owner.host.clone(), owner.cluster.clone());
         let spreader = Spreader::new(Host::new(owner.admission.clone()), owner.cluster.clone());
         Self {
             spreader,
             owner,
-            courier,
+            relay,
             remembered: RememberedOwners::default(),
             refusals: Refusals::default(),
         }
@@ -164,7 +164,7 @@ impl Router {
         let outcome = if is_local {
             host.until(limit, self.owner.attempt(request, attempt, progress.received).boxed()).await
         } else {
-            host.until(limit, self.courier.deliver(request, attempt, target.node)).await
+            host.until(limit, self.relay.deliver(request, attempt, target.node)).await
         };
         outcome.unwrap_or_else(|_| Outcome::Unsettled("the owner did not answer in time".into()))
     }

@@ -16,7 +16,7 @@ use crate::meters::Recent;
 /// A member that takes longer is shown as not reporting.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each node reports this many namespaces: those with the largest backlogs, then the largest.
-const MOST_NAMESPACES_REPORTED: usize = 1_000;
+const MAX_NAMESPACES_REPORTED: usize = 1_000;
 
 /// What a node says of itself.
 #[derive(Serialize, Deserialize)]
@@ -65,7 +65,7 @@ impl Report {
         };
         let weight = |status: &Status| (status.size.unindexed_bytes, status.size.logical_bytes);
         namespaces.sort_by_key(|status| (Reverse(weight(status)), status.name.clone()));
-        namespaces.truncate(MOST_NAMESPACES_REPORTED);
+        namespaces.truncate(MAX_NAMESPACES_REPORTED);
         Self { load, namespaces }
     }
 }

@@ -13,7 +13,7 @@ use crate::position::Position;
 
 /// A job is given up after this, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its memory.
 /// Dead and paused indexers are evicted much sooner: this is for one that answers pings but hangs.
-const LEAST_TIME_LIMIT: Duration = Duration::from_secs(30);
+const MIN_TIME_LIMIT: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_SECOND: u64 = 6 << 20;
 
 /// A fold holds its entries, their rows, its output and some working copies.
@@ -139,5 +139,5 @@ impl Work {
 /// How long an owner waits for a job that takes `memory_bytes`.
 pub fn time_limit(memory_bytes: u64, timeout_factor: u32) -> Duration {
     let for_bytes = Duration::from_secs(memory_bytes / SLOWEST_BYTES_PER_SECOND);
-    (LEAST_TIME_LIMIT + for_bytes).saturating_mul(timeout_factor)
+    (MIN_TIME_LIMIT + for_bytes).saturating_mul(timeout_factor)
 }

@@ -23,7 +23,7 @@ use crate::source::SCHEMA_KEY;
 const PAGE_BYTES: usize = 16 << 20;
 const FIRST_PAGE_ROWS: usize = 100;
 /// The API's limit.
-const MOST_PAGE_ROWS: usize = 10_000;
+const MAX_PAGE_ROWS: usize = 10_000;
 
 /// The flags of `freshet export`.
 #[derive(clap::Args)]
@@ -88,6 +88,6 @@ async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write)
         bar.set_message(format!("{} rows", HumanCount(bar.position())));
         let Some(last) = rows.get(page_rows - 1) else { return Ok(bar.position()) };
         query["filters"] = json!(["id", "Gt", last.get("id").context("a row has no id")?]);
-        page_rows = (page_rows * PAGE_BYTES / body.len()).clamp(1, MOST_PAGE_ROWS);
+        page_rows = (page_rows * PAGE_BYTES / body.len()).clamp(1, MAX_PAGE_ROWS);
     }
 }

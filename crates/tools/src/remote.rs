@@ -1,4 +1,4 @@
-//! A cluster as the tools reach it. A request is sent until it is settled or patience runs out.
+//! A cluster as the tools reach it. A request is sent until it is settled or its time runs out.
 
 use std::path::PathBuf;
 use std::sync::Arc;

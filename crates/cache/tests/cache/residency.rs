@@ -44,19 +44,20 @@ async fn one_query_brings_the_index_and_only_sustained_use_the_rows() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_namespace_that_fits_in_memory_is_read_from_a_shelf_until_a_busier_one_needs_the_room() {
+async fn a_namespace_that_fits_in_memory_is_read_from_a_block_map_until_a_busier_one_needs_the_room()
+ {
     let machine = Machine::new(1024 * MIB);
     let cache = machine.start(64 * MIB).await;
     let first = Segment::typical(&machine.store, "first", 1, 30).await;
     let second = Segment::typical(&machine.store, "second", 2, 30).await;
-    let is_shelved = |it: &Segment| {
+    let is_mapped = |it: &Segment| {
         let reader = cache.namespace(&it.namespace).reader();
         let mut blocks = it.records.iter().map(|row| row.block).chain(it.index_blocks.clone());
         blocks.all(|block| matches!(reader.borrow(it.place.id, block), Ok(Cow::Borrowed(_))))
     };
     first.warm(&cache).await;
     second.warm(&cache).await;
-    assert_eq!([&first, &second].map(is_shelved), [true, false]);
+    assert_eq!([&first, &second].map(is_mapped), [true, false]);
 
     take(&machine.store.gets);
     for _ in 0..100 {
@@ -64,7 +65,7 @@ async fn a_namespace_that_fits_in_memory_is_read_from_a_shelf_until_a_busier_one
         machine.wait(20).await;
         assert!(cache.resident_bytes() <= 64 * MIB);
     }
-    assert_eq!([&first, &second].map(is_shelved), [false, true]);
+    assert_eq!([&first, &second].map(is_mapped), [false, true]);
     assert_eq!([&first, &second].map(|it| it.state(&cache)), [State::Disk, State::Memory]);
     assert_eq!(first.in_memory(&cache), first.index_blocks.len(), "an index outranks rows");
     assert_eq!(take(&machine.store.gets), 0, "they moved between the disk and memory");

@@ -53,7 +53,7 @@ pub(super) async fn check(shared: &Shared, own_address: &str) -> Result<(), Join
     let mut members: Vec<_> =
         view.roster.members.iter().filter(|member| member.address != own_address).collect();
     // Whoever wrote the roster last is the likeliest to be alive.
-    members.sort_by_key(|member| member.incarnation.token != view.roster.scribe);
+    members.sort_by_key(|member| member.incarnation.token != view.roster.last_writer);
     let mut waiting = members.into_iter();
     let ask_one = async |member| (member, shared.is_on_our_store(member).await);
     let mut asked: FuturesUnordered<_> = waiting.by_ref().take(MAX_ASKED).map(ask_one).collect();

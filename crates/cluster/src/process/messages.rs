@@ -13,9 +13,9 @@ pub(super) enum Request {
     /// Are you there? I have seen this version.
     Ping(RosterVersion),
     /// Can you reach this member?
-    Inquire(Incarnation),
+    IndirectPing(Incarnation),
     /// Put these in your next swap.
-    Entrust(Vec<Change>),
+    Delegate(Vec<Change>),
     /// Does your store hold the challenge that I wrote to mine?
     ReadChallenge(u64),
 }
@@ -23,7 +23,7 @@ pub(super) enum Request {
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) enum Reply {
     Pong { version: RosterVersion, cut_off_for: Option<Duration> },
-    Testimony { was_reached: bool },
+    IndirectPong { was_reached: bool },
     Accepted,
     Declined,
     ChallengeFound { confirmed: Vec<Incarnation> },

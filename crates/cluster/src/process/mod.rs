@@ -1,15 +1,15 @@
 //! A process's membership: the public handle, and the tasks behind it.
 //!
-//! `reader` renews the lease, `scribe` changes the roster, and `watcher` probes peers. They share
+//! `reader` renews the lease, `roster_writer` changes the roster, and `watcher` pings peers. They share
 //! one lock, which is never held across an await and which a query with a fresh proof never takes.
 
 mod adoption;
+mod bootstrap;
 mod challenge;
-mod founding;
 mod locality;
 mod messages;
 mod reader;
-mod scribe;
+mod roster_writer;
 mod state;
 mod watcher;
 
@@ -114,7 +114,7 @@ impl Cluster {
     ) -> Result<Self, JoinError> {
         let joining = async {
             let (address, features) = (config.address.clone(), config.features);
-            let shared = founding::find_or_found(host.clone(), bucket, transport, config).await?;
+            let shared = bootstrap::find_or_create(host.clone(), bucket, transport, config).await?;
             // These two start first, or the time that the check takes would pass for a stall.
             let mut tasks = vec![
                 host.spawn(reader::run(shared.clone())),
@@ -124,7 +124,7 @@ impl Cluster {
                 locality::check(&shared, &address).await?;
                 tasks.push(host.spawn(locality::clean_up(shared.clone())));
             }
-            tasks.push(host.spawn(scribe::run(shared.clone())));
+            tasks.push(host.spawn(roster_writer::run(shared.clone())));
             tasks.push(host.spawn(watcher::rejoin(shared.clone())));
             let is_barred = |view: &View| view.roster.feature_beyond(features).is_some();
             shared.view_where(|view| view.me.is_some() || is_barred(view)).await;
@@ -186,7 +186,7 @@ impl Cluster {
     /// This process's last long pause. Changes that it accepted earlier are dropped.
     /// Right even if it is the first thing called on waking.
     pub fn last_pause(&self) -> LastPause {
-        self.shared.lock().0.pulse.last_pause
+        self.shared.lock().0.stalls.last_pause
     }
 
     /// Calls a member, until it answers, the call fails, the member is evicted, or the future is
@@ -221,20 +221,20 @@ impl Cluster {
 
     /// Changes our weight in the roster. Returns once it shows, or after a few seconds of trying.
     pub async fn set_weight(&self, weight: u32) {
-        self.shared.lock().0.stay.set_weight(weight);
+        self.shared.lock().0.membership.set_weight(weight);
         let shown = |view: &View| view.member(view.me?).map(|member| member.weight);
         self.await_change(|view| shown(view).is_none_or(|shown| shown == weight)).await;
     }
 
     /// Takes our incarnation out of the roster, and stops.
     pub async fn leave(&self) {
-        self.shared.lock().0.stay.leave();
+        self.shared.lock().0.membership.leave();
         self.await_change(|view| view.me.is_none()).await;
         self.tasks.lock().clear();
     }
 
     async fn await_change(&self, is_done: impl Fn(&View) -> bool) {
-        self.shared.scribe_wanted.notify_one();
+        self.shared.write_wanted.notify_one();
         if self.shared.host.timeout(CHANGE_LIMIT, self.shared.view_where(is_done)).await.is_err() {
             tracing::warn!("the roster could not be changed in time");
         }

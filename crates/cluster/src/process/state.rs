@@ -13,9 +13,9 @@ use tokio::sync::{Notify, watch};
 use super::challenge::{self, Verdict};
 use crate::detector::{Detector, Health};
 use crate::lease::{Lease, Proof};
-use crate::pulse::Pulse;
+use crate::membership::Membership;
 use crate::roster::Change;
-use crate::stay::Stay;
+use crate::stall::StallDetector;
 use crate::{
     CallError, Incarnation, Member, Role, Roster, RosterVersion, Service, Transport, View,
 };
@@ -37,7 +37,7 @@ pub(super) struct Shared {
     /// Wakes all who wait for a roster read to be answered.
     pub(super) answered: Notify,
     pub(super) reader_wanted: Notify,
-    pub(super) scribe_wanted: Notify,
+    pub(super) write_wanted: Notify,
     pub(super) watcher_wanted: Notify,
 }
 
@@ -47,19 +47,19 @@ pub(super) struct State {
     /// The newest version that a peer has mentioned.
     heard_of: RosterVersion,
     /// Changes that peers have handed us for our next swap.
-    pub(super) entrusted: Vec<Change>,
+    pub(super) delegated: Vec<Change>,
     /// Members of the first roster that we read, until they are known to share our store.
     pub(super) unconfirmed: Vec<Incarnation>,
     pub(super) lease: Lease,
-    pub(super) stay: Stay,
-    pub(super) pulse: Pulse,
+    pub(super) membership: Membership,
+    pub(super) stalls: StallDetector,
     pub(super) detector: Detector,
 }
 
 impl State {
     pub(super) fn health(&self, now: Instant) -> Health {
-        let allowance = self.pulse.allowance.left(now);
-        Health { now, reach: self.lease.reach(allowance, now), allowance }
+        let extra_timeout = self.stalls.extra_timeout.left(now);
+        Health { now, reach: self.lease.reach(extra_timeout, now), extra_timeout }
     }
 }
 
@@ -75,12 +75,12 @@ impl Shared {
         host: Host,
         bucket: Bucket,
         transport: Arc<dyn Transport>,
-        mut stay: Stay,
+        mut membership: Membership,
         lease: Duration,
         Reading { sent, roster, tag }: Reading,
     ) -> Arc<Self> {
         let now = host.now();
-        let me = stay.on_roster(&roster, now);
+        let me = membership.on_roster(&roster, now);
         count_members(&roster);
         let view = Arc::new(View::new(None, roster, me, now));
         let others =
@@ -88,11 +88,11 @@ impl Shared {
         let mut state = State {
             tag,
             heard_of: view.roster.version,
-            entrusted: Vec::new(),
+            delegated: Vec::new(),
             unconfirmed: others.collect(),
             lease: Lease::new(lease, view.roster.lease, now),
-            stay,
-            pulse: Pulse::new(now),
+            membership,
+            stalls: StallDetector::new(now),
             detector: Detector::default(),
         };
         state.detector.on_view(&view, now);
@@ -100,14 +100,14 @@ impl Shared {
             host,
             bucket,
             transport,
-            challenge: state.stay.token(),
+            challenge: state.membership.token(),
             proof: ArcSwapOption::from_pointee(me.map(|me| state.lease.proof(me, sent))),
             state: Mutex::new(state),
             views: watch::Sender::new(view.clone()),
             view: ArcSwap::new(view),
             answered: Notify::new(),
             reader_wanted: Notify::new(),
-            scribe_wanted: Notify::new(),
+            write_wanted: Notify::new(),
             watcher_wanted: Notify::new(),
         })
     }
@@ -116,7 +116,7 @@ impl Shared {
     pub(super) fn lock(&self) -> (MutexGuard<'_, State>, Instant) {
         let mut state = self.state.lock();
         let now = self.host.now();
-        let stall = state.pulse.beat(now);
+        let stall = state.stalls.check(now);
         if stall >= MIN_STALL {
             state.lease.on_stall(stall, now);
             state.detector.on_stall(stall, now);
@@ -150,7 +150,7 @@ impl Shared {
 
     fn advance(&self, state: &mut State, roster: Roster, now: Instant) {
         let previous = self.view.load_full();
-        let me = state.stay.on_roster(&roster, now);
+        let me = state.membership.on_roster(&roster, now);
         if me != previous.me {
             self.proof.store(None);
             match me {
@@ -163,7 +163,7 @@ impl Shared {
         state.detector.on_view(&view, now);
         self.view.store(view.clone());
         self.views.send_replace(view);
-        self.scribe_wanted.notify_one();
+        self.write_wanted.notify_one();
     }
 
     pub(super) fn is_proved(&self, incarnation: Incarnation, asked: Instant) -> bool {

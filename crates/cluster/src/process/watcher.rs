@@ -1,4 +1,4 @@
-//! The messages between members: sends the detector's probes, and answers those of others.
+//! The messages between members: sends the detector's pings, and answers those of others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,31 +11,31 @@ use futures::stream::FuturesUnordered;
 
 use super::messages::{Reply, Request};
 use super::state::Shared;
-use super::{locality, scribe};
-use crate::detector::{Probe, WITNESS_WAIT};
-use crate::pulse::TICK;
+use super::{locality, roster_writer};
+use crate::detector::{Ping, WITNESS_WAIT};
+use crate::stall::TICK;
 use crate::{Incarnation, JoinError, Service};
 
-/// Bounds the probes in flight. Even a late reply is of use: it earns the peer more patience.
-const PROBE_LIMIT: Duration = Duration::from_secs(2);
+/// Bounds the pings in flight. Even a late reply is of use: it lengthens the peer's timeout.
+const PING_LIMIT: Duration = Duration::from_secs(2);
 /// However many calls fail, the detector runs no more often than this.
 const MIN_TICK: Duration = Duration::from_millis(5);
 /// While evicted, we ping this many members, this often, to learn whether we can be heard.
-const KNOCKS: usize = 3;
-const KNOCK_INTERVAL: Duration = Duration::from_millis(250);
+const REJOIN_PINGS: usize = 3;
+const REJOIN_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) async fn run(shared: Arc<Shared>) {
     let host = &shared.host;
     loop {
-        let probes = {
+        let pings = {
             let (mut state, now) = shared.lock();
             let health = state.health(now);
-            if !state.detector.condemned(health).is_empty() {
-                shared.scribe_wanted.notify_one();
+            if !state.detector.failed_peers(health).is_empty() {
+                shared.write_wanted.notify_one();
             }
             state.detector.tick(health, host.random())
         };
-        probes.into_iter().for_each(|due| host.detach(probe(shared.clone(), due)));
+        pings.into_iter().for_each(|due| host.detach(send_ping(shared.clone(), due)));
         if host.timeout(TICK, shared.watcher_wanted.notified()).await.is_ok() {
             host.sleep(MIN_TICK).await;
         }
@@ -46,7 +46,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
 pub(super) fn announce(shared: &Arc<Shared>) {
     let view = shared.view.load();
     for member in view.roster.members.iter().filter(|it| Some(it.incarnation) != view.me) {
-        shared.host.detach(probe(shared.clone(), Probe::Ping(member.incarnation)));
+        shared.host.detach(send_ping(shared.clone(), Ping::Direct(member.incarnation)));
     }
 }
 
@@ -54,36 +54,36 @@ pub(super) fn announce(shared: &Arc<Shared>) {
 pub(super) async fn rejoin(shared: Arc<Shared>) {
     loop {
         shared.view_where(|view| view.me.is_none()).await;
-        shared.host.sleep(shared.host.jitter(KNOCK_INTERVAL)).await;
+        shared.host.sleep(shared.host.jitter(REJOIN_INTERVAL)).await;
         let view = shared.view.load_full();
-        if let Some(feature) = shared.lock().0.stay.lacking_feature(&view.roster) {
+        if let Some(feature) = shared.lock().0.membership.lacking_feature(&view.roster) {
             // No feature is ever turned off, so there is nothing to wait for.
             return tracing::error!(reason = %JoinError::lacking(feature), "cannot rejoin");
         }
         let (is_due, namesake) = {
             let (state, now) = shared.lock();
-            (state.stay.may_return(true, now), state.stay.namesake(&view.roster))
+            (state.membership.may_return(true, now), state.membership.namesake(&view.roster))
         };
         if !is_due {
             continue;
         }
         if let Some(namesake) = namesake
-            && ping(&shared, namesake.incarnation, PROBE_LIMIT).await
+            && ping(&shared, namesake.incarnation, PING_LIMIT).await
         {
             tracing::warn!(address = namesake.address, "another process has taken our name");
-            shared.host.sleep(PROBE_LIMIT).await;
+            shared.host.sleep(PING_LIMIT).await;
             continue;
         }
         let members = &view.roster.members;
         let first = shared.host.random() as usize % members.len().max(1);
-        let doors = members.iter().cycle().skip(first).take(KNOCKS.min(members.len()));
-        let knock = async |member| (member, ping(&shared, member, WITNESS_WAIT).await);
-        let knocks = join_all(doors.map(|member| knock(member.incarnation))).await;
+        let chosen = members.iter().cycle().skip(first).take(REJOIN_PINGS.min(members.len()));
+        let ping_one = async |member| (member, ping(&shared, member, WITNESS_WAIT).await);
+        let pings = join_all(chosen.map(|member| ping_one(member.incarnation))).await;
         let (mut state, now) = shared.lock();
-        let is_heard = state.stay.on_knocks(&knocks, now);
-        if state.stay.may_return(is_heard, now) {
-            state.stay.apply_again(shared.host.random());
-            shared.scribe_wanted.notify_one();
+        let is_heard = state.membership.on_rejoin_pings(&pings, now);
+        if state.membership.may_return(is_heard, now) {
+            state.membership.apply_again(shared.host.random());
+            shared.write_wanted.notify_one();
         }
     }
 }
@@ -96,8 +96,8 @@ pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
             let cut_off_for = state.health(now).reach.cut_off_for;
             Reply::Pong { version: shared.view.load().roster.version, cut_off_for }
         }
-        Ok(Request::Inquire(suspect)) => testify(shared, suspect).await,
-        Ok(Request::Entrust(changes)) => match scribe::accept(shared, changes) {
+        Ok(Request::IndirectPing(suspect)) => ping_for_peer(shared, suspect).await,
+        Ok(Request::Delegate(changes)) => match roster_writer::accept(shared, changes) {
             true => Reply::Accepted,
             false => Reply::Declined,
         },
@@ -107,39 +107,41 @@ pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
     envelope::encode(&reply)
 }
 
-async fn testify(shared: &Shared, suspect: Incarnation) -> Reply {
+async fn ping_for_peer(shared: &Shared, suspect: Incarnation) -> Reply {
     if shared.view.load().member(suspect).is_none() {
         return Reply::Declined;
     }
-    let allowance = || {
+    let extra_timeout = || {
         let (state, now) = shared.lock();
-        state.health(now).allowance
+        state.health(now).extra_timeout
     };
-    let before = allowance();
+    let before = extra_timeout();
     let was_reached = ping(shared, suspect, WITNESS_WAIT + before).await;
     // A witness that stalled while it waited may simply not have heard the reply.
-    if !was_reached && allowance() > before + WITNESS_WAIT {
+    if !was_reached && extra_timeout() > before + WITNESS_WAIT {
         return Reply::Declined;
     }
-    Reply::Testimony { was_reached }
+    Reply::IndirectPong { was_reached }
 }
 
-async fn probe(shared: Arc<Shared>, probe: Probe) {
-    match probe {
-        Probe::Ping(peer) => _ = ping(&shared, peer, PROBE_LIMIT).await,
-        Probe::Inquire { suspect, witnesses } => inquire(&shared, suspect, &witnesses).await,
+async fn send_ping(shared: Arc<Shared>, due: Ping) {
+    match due {
+        Ping::Direct(peer) => _ = ping(&shared, peer, PING_LIMIT).await,
+        Ping::Indirect { suspect, witnesses } => {
+            ping_indirectly(&shared, suspect, &witnesses).await
+        }
     }
 }
 
-/// The first testimony counts: a witness that can reach the suspect is the quickest to say so.
-async fn inquire(shared: &Shared, suspect: Incarnation, witnesses: &[Incarnation]) {
-    let (asked, request) = (shared.host.now(), Request::Inquire(suspect));
+/// The first reply counts: a witness that can reach the suspect is the quickest to say so.
+async fn ping_indirectly(shared: &Shared, suspect: Incarnation, witnesses: &[Incarnation]) {
+    let (asked, request) = (shared.host.now(), Request::IndirectPing(suspect));
     let mut replies: FuturesUnordered<_> =
-        witnesses.iter().map(|&witness| ask(shared, witness, &request, PROBE_LIMIT)).collect();
+        witnesses.iter().map(|&witness| ask(shared, witness, &request, PING_LIMIT)).collect();
     while let Some(reply) = replies.next().await {
-        if let Some(Reply::Testimony { was_reached }) = reply {
+        if let Some(Reply::IndirectPong { was_reached }) = reply {
             let (mut state, now) = shared.lock();
-            state.detector.on_testimony(suspect, was_reached, asked, now);
+            state.detector.on_indirect_pong(suspect, was_reached, asked, now);
             return shared.watcher_wanted.notify_one();
         }
     }

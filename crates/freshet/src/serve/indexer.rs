@@ -11,7 +11,7 @@ use super::{Member, MemberArguments};
 use crate::{process, units};
 
 /// These only move bytes to and from the bucket.
-const MOST_NETWORK_THREADS: usize = 4;
+const MAX_NETWORK_THREADS: usize = 4;
 /// Every indexer takes an equal share of the jobs.
 const WEIGHT: u32 = 100;
 
@@ -35,7 +35,7 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
         .thread_name(|_| "background".into())
         .start_handler(|_| process::lower_thread_priority())
         .build_global()?;
-    let workers = arguments.member.threads().clamp(2, MOST_NETWORK_THREADS);
+    let workers = arguments.member.threads().clamp(2, MAX_NETWORK_THREADS);
     arguments.clone().member.run(workers, async move |stop| {
         if let Some((server, indexer)) = stop.or(arguments.start()).await? {
             server.run_indexer(indexer, stop.asked()).await;

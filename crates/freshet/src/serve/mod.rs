@@ -25,7 +25,7 @@ pub use node::{NodeArguments, run_node};
 use crate::{process, units};
 
 /// How long a process waits for its bucket at start before it decides that it is misconfigured.
-const BUCKET_PATIENCE: Duration = Duration::from_secs(60);
+const MAX_WAIT_FOR_BUCKET: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A stop that takes longer, say with the bucket gone, ends as a crash would: that is always safe.
 const STOP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -231,7 +231,7 @@ fn advertised(given: Option<&str>, listening: &str) -> Result<(String, String)> 
 }
 
 async fn probe(host: &Host, bucket: &Bucket) -> Result<(), ProbeError> {
-    let deadline = host.now() + BUCKET_PATIENCE;
+    let deadline = host.now() + MAX_WAIT_FOR_BUCKET;
     loop {
         match bucket.probe().await {
             Err(ProbeError::Unreachable(error)) if host.now() < deadline => {

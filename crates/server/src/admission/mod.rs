@@ -8,7 +8,7 @@
 //! While those are behind, the machine holds the lane back, so that too shows here as a queue.
 
 mod delay;
-mod line;
+mod fifo;
 mod queue;
 mod refusals;
 #[cfg(test)]
@@ -27,14 +27,14 @@ use parking_lot::Mutex;
 
 use crate::keys::Tenant;
 use delay::SearchDelay;
-use line::Line;
+use fifo::Fifo;
 use queue::{Queue, Round};
 pub(crate) use refusals::Refusals;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 type Work = Box<dyn FnOnce() + Send>;
-type Searches<T> = Round<Tenant, Round<Option<Name>, Line<T>>>;
+type Searches<T> = Round<Tenant, Round<Option<Name>, Fifo<T>>>;
 /// Whose share a search uses.
 type Share = (Tenant, (Option<Name>, ()));
 

@@ -1,7 +1,7 @@
 //! A queue that shares threads fairly, and says when a newcomer would wait too long.
 //!
 //! A [`Round`] gives each of its members a turn (deficit round robin). Its members are queues
-//! themselves: a round of keys, each a round of namespaces, each a [`Line`] of searches. A search's
+//! themselves: a round of keys, each a round of namespaces, each a [`Fifo`] of searches. A search's
 //! cost is known only afterwards, so a costly one is paid for with later turns.
 
 use std::hash::Hash;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use freshet_host::Instant;
 
-use super::line::{LONG_LINE, Line, PATIENCE};
+use super::fifo::{Fifo, LONG_QUEUE, OVERLOADED_AFTER};
 
 /// What a turn is worth. Cheaper searches count as this much.
 const TURN: Duration = Duration::from_micros(100);
@@ -34,7 +34,7 @@ pub(super) trait Queue: Default {
     fn refuses(&mut self, path: &Self::Path, hurried: bool, now: Instant) -> bool;
     /// After a refusal: the items on `path` that are not worth waiting for any more.
     fn shed(&mut self, path: &Self::Path, now: Instant) -> Vec<Self::Item>;
-    /// Whether this is a line that gives way when the round that it is in is crowded.
+    /// Whether this is a queue that gives way when the round that it is in is crowded.
     fn adds_to_a_crowd(&self) -> bool {
         false
     }
@@ -42,7 +42,7 @@ pub(super) trait Queue: Default {
     fn is_forgettable(&mut self, now: Instant) -> bool;
 }
 
-impl<T> Queue for Line<T> {
+impl<T> Queue for Fifo<T> {
     type Path = ();
     type Item = T;
 
@@ -65,7 +65,7 @@ impl<T> Queue for Line<T> {
     }
 
     fn shed(&mut self, (): &(), now: Instant) -> Vec<T> {
-        Line::shed(self, now)
+        Fifo::shed(self, now)
     }
 
     fn is_forgettable(&mut self, now: Instant) -> bool {
@@ -77,11 +77,11 @@ impl<T> Queue for Line<T> {
 pub(super) struct Round<K, Q> {
     members: HashMap<K, Member<Q>>,
     /// The members with something queued.
-    turns: Line<K>,
+    turns: Fifo<K>,
     next_tidying: Instant,
-    /// A member has been refused lately, so the others get less patience.
+    /// A member has been refused lately, so the others count as overloaded sooner.
     hurried_until: Instant,
-    /// What all the members have queued, and since when that has been a long line's worth.
+    /// What all the members have queued, and since when that has been a long queue's worth.
     queued: usize,
     crowded_since: Option<Instant>,
 }
@@ -104,7 +104,7 @@ impl<K, Q> Default for Round<K, Q> {
     fn default() -> Self {
         Self {
             members: HashMap::default(),
-            turns: Line::default(),
+            turns: Fifo::default(),
             next_tidying: Instant::default(),
             hurried_until: Instant::default(),
             queued: 0,
@@ -117,7 +117,7 @@ impl<K, Q: Queue> Round<K, Q> {
     fn tidy(&mut self, now: Instant) {
         if now >= self.next_tidying {
             self.members.retain(|_, member| !member.is_forgettable(now));
-            self.next_tidying = now + PATIENCE;
+            self.next_tidying = now + OVERLOADED_AFTER;
         }
     }
 }
@@ -154,7 +154,7 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
                 self.turns.join(key.clone(), now);
             }
             self.queued -= 1;
-            self.crowded_since.take_if(|_| self.queued <= LONG_LINE);
+            self.crowded_since.take_if(|_| self.queued <= LONG_QUEUE);
             return Some(((key, path), item));
         }
     }
@@ -172,17 +172,17 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
 
     fn refuses(&mut self, (key, path): &Self::Path, hurried: bool, now: Instant) -> bool {
         let hurried = hurried || now < self.hurried_until;
-        let is_crowded = self.queued > LONG_LINE
+        let is_crowded = self.queued > LONG_QUEUE
             && self.turns.len() > LINES_IN_A_CROWD
-            && (hurried || now - *self.crowded_since.get_or_insert(now) >= PATIENCE);
+            && (hurried || now - *self.crowded_since.get_or_insert(now) >= OVERLOADED_AFTER);
         let by_member = |member: &mut Member<Q>| {
             member.queue.refuses(path, hurried, now) || is_crowded && member.queue.adds_to_a_crowd()
         };
-        // Both are asked, since asking is how a line learns that it is overloaded.
+        // Both are asked, since asking is how a queue learns that it is overloaded.
         let refuses =
             self.turns.is_full(hurried, now) | self.members.get_mut(key).is_some_and(by_member);
         if refuses {
-            self.hurried_until = now + PATIENCE;
+            self.hurried_until = now + OVERLOADED_AFTER;
         }
         refuses
     }

@@ -16,9 +16,9 @@ use crate::keys::Tenant;
 
 const AFTER_REFUSAL: f32 = 0.95;
 const AFTER_ANSWER: f32 = 1.01;
-const LEAST_PASSED: f32 = 0.05;
+const MIN_PASSED: f32 = 0.05;
 /// Forgetting a throttle early costs only trips to the owner.
-const MOST_THROTTLES: usize = 4096;
+const MAX_THROTTLES: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Refusals {
@@ -45,13 +45,13 @@ struct Throttle {
 impl Refusals {
     pub(crate) fn note_refusal(&self, tenant: Tenant, name: &Name, now: Instant) {
         let mut standing = self.standing.lock();
-        if standing.throttles.len() >= MOST_THROTTLES {
+        if standing.throttles.len() >= MAX_THROTTLES {
             standing.throttles.clear();
         }
         standing.last_ends = now + RETRY_AFTER;
         let throttle = standing.throttles.entry((tenant, name.clone())).or_default();
         let passed = if now < throttle.ends { throttle.passed } else { 1.0 };
-        throttle.passed = LEAST_PASSED.max(passed * AFTER_REFUSAL);
+        throttle.passed = MIN_PASSED.max(passed * AFTER_REFUSAL);
         throttle.ends = now + RETRY_AFTER;
         self.any.store(true, Relaxed);
     }

@@ -1,6 +1,6 @@
 //! One simulated thread serves open-loop streams of searches for ten seconds.
 
-use super::line::{LONG_WAIT, OVERLOADED_WAIT, PATIENCE};
+use super::fifo::{LONG_WAIT, OVERLOADED_AFTER, OVERLOADED_WAIT};
 use super::*;
 
 const STEP: Duration = Duration::from_micros(10);
@@ -103,14 +103,17 @@ fn nothing_is_refused_below_capacity() {
 fn a_burst_is_refused_only_if_it_does_not_drain() {
     let at = |time| Instant::after_boot(time);
     let refusals = |burst: u32| {
-        let mut line = Line::default();
-        (0..burst).for_each(|_| line.join((), at(Duration::ZERO)));
+        let mut queue = Fifo::default();
+        (0..burst).for_each(|_| queue.join((), at(Duration::ZERO)));
         let step = |millisecond| {
             let now = at(Duration::from_millis(millisecond));
-            (0..10).for_each(|_| _ = line.serve(now));
-            line.is_full(false, now)
+            (0..10).for_each(|_| _ = queue.serve(now));
+            queue.is_full(false, now)
         };
-        (0..3 * (PATIENCE + LONG_WAIT).as_millis() as u64).map(step).filter(|full| *full).count()
+        (0..3 * (OVERLOADED_AFTER + LONG_WAIT).as_millis() as u64)
+            .map(step)
+            .filter(|full| *full)
+            .count()
     };
     assert_eq!(refusals(9_000), 0);
     assert!(refusals(20_000) > 0);
@@ -119,7 +122,7 @@ fn a_burst_is_refused_only_if_it_does_not_drain() {
 #[test]
 fn the_backlog_of_a_namespace_with_a_small_share_is_shed() {
     let [hot, _] = run([stream(1, 0..1, 200, 1.0), stream(1, 1..50, 200, 2.0)]);
-    assert!(hot.served > 0.015 && hot.longest_wait < 2 * PATIENCE, "{hot:?}");
+    assert!(hot.served > 0.015 && hot.longest_wait < 2 * OVERLOADED_AFTER, "{hot:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -153,11 +156,15 @@ async fn a_query_that_is_shed_is_refused_and_the_first_is_still_served() {
         admitted.run(host.compute(Lane::Query, || Ok(()))).await
     };
     let resume = async {
-        host.sleep(3 * PATIENCE).await;
+        host.sleep(3 * OVERLOADED_AFTER).await;
         std::mem::take(&mut *machine.1.lock()).into_iter().for_each(|call| call());
     };
-    let (first, second, third, ()) =
-        tokio::join!(query(Duration::ZERO), query(2 * LONG_WAIT), query(2 * PATIENCE), resume);
+    let (first, second, third, ()) = tokio::join!(
+        query(Duration::ZERO),
+        query(2 * LONG_WAIT),
+        query(2 * OVERLOADED_AFTER),
+        resume
+    );
     assert!(first.is_ok() && second.is_err() && third.is_err());
     assert_eq!(admission.queued(), 0);
 }

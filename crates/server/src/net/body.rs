@@ -16,7 +16,7 @@ use crate::reply::Reply;
 const GRACE: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_SECOND: u64 = 64 << 10;
 /// However much time it has earned, a body may not stall for longer.
-const LONGEST_STALL: Duration = Duration::from_secs(30);
+const MAX_STALL: Duration = Duration::from_secs(30);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) async fn read(body: &mut Incoming, memory: &mut Reservation) -> Result<Bytes, Reply> {
@@ -25,7 +25,7 @@ pub(super) async fn read(body: &mut Incoming, memory: &mut Reservation) -> Resul
     let mut whole = Vec::new();
     while !body.is_end_stream() {
         let earned = Duration::from_secs(whole.len() as u64 / SLOWEST_BYTES_PER_SECOND);
-        let deadline = (began + GRACE + earned).min(Instant::now() + LONGEST_STALL);
+        let deadline = (began + GRACE + earned).min(Instant::now() + MAX_STALL);
         let Ok(frame) = timeout_at(deadline, body.frame()).await else {
             return Err(Reply::refusal(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"));
         };

@@ -27,7 +27,7 @@ use super::{Stream, tune};
 use crate::reply::Reply;
 
 /// Bounds a request's headers, and the buffer of every connection.
-const MOST_BUFFERED_BYTES: usize = 64 << 10;
+const MAX_BUFFERED_BYTES: usize = 64 << 10;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -62,7 +62,7 @@ async fn serve_http(
 ) {
     let service = service_fn(|request| answer(site, connection, request));
     let http = http1::Builder::new()
-        .max_buf_size(MOST_BUFFERED_BYTES)
+        .max_buf_size(MAX_BUFFERED_BYTES)
         .header_read_timeout(None)
         .serve_connection(TokioIo::new(io), service)
         .with_upgrades();

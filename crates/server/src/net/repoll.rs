@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU8, Ordering::AcqRel};
 use std::task::{Context, Poll, Wake, Waker};
 
 /// After this many polls in a row, other tasks get their turn.
-const MOST_POLLS: usize = 4;
+const MAX_POLLS: usize = 4;
 
 const POLLING: u8 = 1;
 const WOKEN: u8 = 2;
@@ -39,7 +39,7 @@ pub(super) async fn repolling<F: Future>(future: F) -> F::Output {
     let relay = Arc::new(Relay { state: AtomicU8::new(0), task });
     let (waker, mut future) = (Waker::from(relay.clone()), pin!(future));
     poll_fn(|_| {
-        for _ in 0..MOST_POLLS {
+        for _ in 0..MAX_POLLS {
             relay.state.swap(POLLING, AcqRel);
             let poll = future.as_mut().poll(&mut Context::from_waker(&waker));
             if poll.is_ready() || relay.state.swap(0, AcqRel) & WOKEN == 0 {
@@ -80,6 +80,6 @@ mod tests {
         };
         assert_eq!(wakes_heard(2, false), (3, 0));
         assert_eq!(wakes_heard(2, true), (3, 1));
-        assert_eq!(wakes_heard(100, false), (MOST_POLLS, 1));
+        assert_eq!(wakes_heard(100, false), (MAX_POLLS, 1));
     }
 }

@@ -10,7 +10,7 @@ use serde_json::value::to_raw_value;
 use crate::source::{Declarations, Record, SCHEMA_KEY};
 
 /// Bounds the node's work for one request when rows are tiny.
-const MOST_BATCH_ROWS: usize = 10_000;
+const MAX_BATCH_ROWS: usize = 10_000;
 
 /// Consecutive rows of the file.
 #[derive(Default)]
@@ -86,7 +86,7 @@ impl Batcher {
         }
         let pushed = self.identify(&mut record, number).and_then(|()| self.open.push(&record));
         pushed.with_context(|| format!("row {}", number + 1))?;
-        let full = self.open.bytes >= self.most_bytes || self.open.rows.len() >= MOST_BATCH_ROWS;
+        let full = self.open.bytes >= self.most_bytes || self.open.rows.len() >= MAX_BATCH_ROWS;
         Ok(if full { self.close() } else { None })
     }
 

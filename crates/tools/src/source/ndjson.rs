@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use super::record::{Declarations, Record, Source};
 
 /// Twice the largest document. A longer line is a file of some other kind.
-const MOST_LINE_BYTES: u64 = 128 << 20;
+const MAX_LINE_BYTES: u64 = 128 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 
 pub(super) fn open(path: &Path, bar: &ProgressBar) -> Result<Source> {
@@ -35,8 +35,8 @@ fn next_record(input: &mut impl BufRead, line_number: &mut u64) -> Result<Option
     while line.trim().is_empty() {
         line.clear();
         *line_number += 1;
-        let bytes = input.take(MOST_LINE_BYTES).read_line(&mut line)? as u64;
-        ensure!(bytes < MOST_LINE_BYTES, "too long for a document");
+        let bytes = input.take(MAX_LINE_BYTES).read_line(&mut line)? as u64;
+        ensure!(bytes < MAX_LINE_BYTES, "too long for a document");
         if bytes == 0 {
             return Ok(None);
         }

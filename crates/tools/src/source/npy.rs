@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use half::f16;
 
 /// NumPy's own are about 128 bytes.
-const MOST_HEADER_BYTES: u32 = 1 << 16;
+const MAX_HEADER_BYTES: u32 = 1 << 16;
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// The rows of a `.npy` file, as `f32`.
@@ -90,7 +90,7 @@ fn read_header(input: &mut impl Read) -> Result<String> {
     }
     let mut header = String::new();
     input
-        .take(u32::from_le_bytes(length).min(MOST_HEADER_BYTES).into())
+        .take(u32::from_le_bytes(length).min(MAX_HEADER_BYTES).into())
         .read_to_string(&mut header)?;
     Ok(header)
 }

@@ -262,8 +262,8 @@ fn garbled_request(random: &dyn Fn() -> u64) -> Value {
     };
     garble(pick(&[
         json!({ "Ping": number() }),
-        json!({ "Inquire": incarnation() }),
-        json!({ "Entrust": Value::from_iter((0..random() % 3).map(change)) }),
+        json!({ "IndirectPing": incarnation() }),
+        json!({ "Delegate": Value::from_iter((0..random() % 3).map(change)) }),
         json!({ "ReadChallenge": number() }),
     ]))
 }

@@ -24,9 +24,9 @@ use crate::net::{Binding, Io};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client's request that was held up for longer is declined: its router may have given up, and
 /// its client have sent it again. A router that still waits simply sends it once more.
-const LONGEST_TRANSIT: Duration = Duration::from_secs(2);
+const MAX_TRANSIT: Duration = Duration::from_secs(2);
 /// A live caller closes an idle link well before this.
-const LONGEST_SILENCE: Duration = Duration::from_secs(120);
+const MAX_SILENCE: Duration = Duration::from_secs(120);
 const NEWER_CALL: &str = "it was written by a newer version";
 
 /// The process that links lead to.
@@ -77,7 +77,7 @@ impl Link {
 
     async fn fall_silent(&self) {
         loop {
-            tokio::time::sleep(LONGEST_SILENCE).await;
+            tokio::time::sleep(MAX_SILENCE).await;
             if !self.heard.swap(false, Relaxed) {
                 return;
             }
@@ -119,7 +119,7 @@ impl Link {
         // A stamp is cut to whole microseconds, so the call was sent before the next one began.
         let sent_by =
             u64::try_from(stamp).map(|it| Duration::from_micros(it) + Duration::from_nanos(999));
-        transit > LONGEST_TRANSIT.as_micros() as i64
+        transit > MAX_TRANSIT.as_micros() as i64
             || sent_by
                 .map_or(true, |it| (self.called.last_pause)().has_held(Instant::after_boot(it)))
     }

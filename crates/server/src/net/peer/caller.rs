@@ -22,9 +22,9 @@ const TRUSTED_QUIET: Duration = Duration::from_millis(500);
 /// Silence is counted in checks rather than read off the clock, so our own pause is not silence.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A link that owes an answer, and ignores pings for this many checks, is reset.
-const MOST_SILENT_CHECKS: u32 = 4;
+const MAX_SILENT_CHECKS: u32 = 4;
 /// A link unused for this many checks is closed.
-const MOST_IDLE_CHECKS: u32 = 60;
+const MAX_IDLE_CHECKS: u32 = 60;
 /// Nobody waits for the reply to a ping with this number.
 const HEARTBEAT: CallId = CallId(0);
 
@@ -198,14 +198,14 @@ impl Link {
     /// Ends when the link has been idle, or fails when it has been silent, for too long.
     async fn watch(&self) -> io::Result<()> {
         let (mut silent, mut idle, mut last_heard) = (0, 0, None);
-        while idle < MOST_IDLE_CHECKS {
+        while idle < MAX_IDLE_CHECKS {
             tokio::time::sleep(CHECK_INTERVAL).await;
             let state = self.state.lock();
             if state.heard != last_heard {
                 (silent, idle, last_heard) = (0, 0, state.heard);
             } else if !state.owed && state.waiting.is_empty() {
                 idle += 1;
-            } else if silent + 1 < MOST_SILENT_CHECKS {
+            } else if silent + 1 < MAX_SILENT_CHECKS {
                 silent += 1;
                 let ping = Message::new(Kind::Ping, HEARTBEAT, Bytes::new());
                 self.outbox.push(ping, self.outbox.host.now());

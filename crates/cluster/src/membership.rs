@@ -11,15 +11,15 @@ use freshet_host::Instant;
 use crate::roster::Change;
 use crate::{ClusterConfig, Incarnation, Member, Roster, RosterVersion};
 
-/// The wait before rejoining doubles with each short stay, up to `MAX_DOUBLINGS` times.
+/// The wait before rejoining doubles with each short membership, up to `MAX_DOUBLINGS` times.
 const FIRST_BACK_OFF: Duration = Duration::from_millis(250);
 const MAX_DOUBLINGS: u32 = 4;
 /// How much longer to wait when no member answers: we are probably the ones who are cut off.
 const UNHEARD_FACTOR: u32 = 6;
 /// Each process cuts that wait short by a share of its own, up to this.
 const MAX_EARLY_PERCENT: u64 = 40;
-/// A stay this long forgives earlier evictions.
-const SETTLED_STAY: Duration = Duration::from_secs(15);
+/// A membership this long forgives earlier evictions.
+const SETTLED_MEMBERSHIP: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy)]
 enum Phase {
@@ -28,29 +28,29 @@ enum Phase {
     Out { since: Instant },
 }
 
-pub(crate) struct Stay {
+pub(crate) struct Membership {
     config: ClusterConfig,
     token: u64,
     phase: Phase,
-    /// The short stays that began with the cluster hearing us, and those that did not.
-    short_stays: u32,
-    futile_stays: u32,
+    /// The short memberships that began with the cluster hearing us, and those that did not.
+    short_memberships: u32,
+    futile_memberships: u32,
     /// Whether it heard us when we last asked.
     is_heard: bool,
-    /// The roster that ended our last stay but for futile ones, and the newest member to answer since.
+    /// The roster that ended our last membership but for futile ones, and the newest member to answer since.
     lost_at: RosterVersion,
     newest_answer: RosterVersion,
     is_leaving: bool,
 }
 
-impl Stay {
+impl Membership {
     pub(crate) fn new(config: ClusterConfig, token: u64) -> Self {
         Self {
             config,
             token,
             phase: Phase::Applying,
-            short_stays: 0,
-            futile_stays: 0,
+            short_memberships: 0,
+            futile_memberships: 0,
             is_heard: true,
             lost_at: RosterVersion(0),
             newest_answer: RosterVersion(0),
@@ -80,7 +80,7 @@ impl Stay {
             }
             Phase::In { me, .. } if roster.member(me).is_some() => Some(me),
             Phase::In { since, .. } => {
-                self.count_stay(now - since, roster.version);
+                self.count_membership(now - since, roster.version);
                 self.phase = Phase::Out { since: now };
                 None
             }
@@ -88,14 +88,15 @@ impl Stay {
         }
     }
 
-    fn count_stay(&mut self, length: Duration, ended_by: RosterVersion) {
+    fn count_membership(&mut self, length: Duration, ended_by: RosterVersion) {
         self.newest_answer = ended_by;
-        if length >= SETTLED_STAY {
-            (self.short_stays, self.futile_stays, self.lost_at) = (0, 0, ended_by);
+        if length >= SETTLED_MEMBERSHIP {
+            (self.short_memberships, self.futile_memberships, self.lost_at) = (0, 0, ended_by);
         } else if self.is_heard {
-            (self.short_stays, self.lost_at) = (self.short_stays.saturating_add(1), ended_by);
+            (self.short_memberships, self.lost_at) =
+                (self.short_memberships.saturating_add(1), ended_by);
         } else {
-            self.futile_stays = self.futile_stays.saturating_add(1);
+            self.futile_memberships = self.futile_memberships.saturating_add(1);
         }
     }
 
@@ -136,16 +137,16 @@ impl Stay {
     ///
     /// If only those answer that were admitted after our eviction, they are probably on our side of
     /// a split, and are trying what we would try. They will either evict the silent ones or be
-    /// evicted. Following them would add nothing, so their return counts as a futile stay of ours.
-    pub(crate) fn on_knocks(&mut self, knocks: &[(Incarnation, bool)], now: Instant) -> bool {
-        let answered = knocks.iter().filter(|(_, answered)| *answered).map(|(it, _)| it.admitted);
-        self.is_heard = answered.clone().count() == knocks.len()
+    /// evicted. Following them would add nothing, so their return counts as a futile membership of ours.
+    pub(crate) fn on_rejoin_pings(&mut self, pings: &[(Incarnation, bool)], now: Instant) -> bool {
+        let answered = pings.iter().filter(|(_, answered)| *answered).map(|(it, _)| it.admitted);
+        self.is_heard = answered.clone().count() == pings.len()
             || answered.clone().any(|admitted| admitted <= self.lost_at);
         if let (false, Phase::Out { since }) = (self.is_heard, &mut self.phase)
             && let Some(newest) = answered.max().filter(|newest| *newest > self.newest_answer)
         {
             (*since, self.newest_answer) = (now, newest);
-            self.futile_stays = self.futile_stays.saturating_add(1);
+            self.futile_memberships = self.futile_memberships.saturating_add(1);
         }
         self.is_heard
     }
@@ -156,10 +157,10 @@ impl Stay {
         // A return that nobody hears is most likely futile, and costs two changes of the roster,
         // so that wait also reaches its limit in half as many steps.
         let (factor, doublings) = match is_heard {
-            true => (1, self.short_stays),
+            true => (1, self.short_memberships),
             false => (
                 UNHEARD_FACTOR,
-                self.short_stays.saturating_add(self.futile_stays).saturating_mul(2),
+                self.short_memberships.saturating_add(self.futile_memberships).saturating_mul(2),
             ),
         };
         let back_off = FIRST_BACK_OFF * (factor << doublings.min(MAX_DOUBLINGS));

@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use freshet_host::Instant;
 
-/// A line is long if its first item has waited for longer than this,
+/// A queue is long if its first item has waited for longer than this,
 pub(super) const LONG_WAIT: Duration = Duration::from_millis(200);
 /// or if it has more items than any one client has connections.
-pub(super) const LONG_LINE: usize = 512;
+pub(super) const LONG_QUEUE: usize = 512;
 /// It is overloaded once it has been long for this time, and until it has refused nothing for as long.
-pub(super) const PATIENCE: Duration = Duration::from_secs(1);
-/// An overloaded line takes only what it can serve in this time.
+pub(super) const OVERLOADED_AFTER: Duration = Duration::from_secs(1);
+/// An overloaded queue takes only what it can serve in this time.
 pub(super) const OVERLOADED_WAIT: Duration = Duration::from_millis(20);
 
-pub(super) struct Line<T> {
+pub(super) struct Fifo<T> {
     waiting: VecDeque<Waiting<T>>,
     /// How long the last item served had waited, for each place in front of it and its own.
     pace: Duration,
@@ -32,14 +32,14 @@ struct Waiting<T> {
     place: u32,
 }
 
-impl<T> Default for Line<T> {
+impl<T> Default for Fifo<T> {
     fn default() -> Self {
         let (pace, overloaded_until) = Default::default();
         Self { waiting: VecDeque::new(), pace, long_since: None, overloaded_until }
     }
 }
 
-impl<T> Line<T> {
+impl<T> Fifo<T> {
     pub(super) fn join(&mut self, item: T, now: Instant) {
         let place = self.waiting.len() as u32 + 1;
         self.waiting.push_back(Waiting { item, since: now, place });
@@ -67,20 +67,21 @@ impl<T> Line<T> {
     }
 
     /// Whether a newcomer should be refused. `hurried` means that the threads are known to be
-    /// overloaded, so that a long line has no hope of draining.
+    /// overloaded, so that a long queue has no hope of draining.
     pub(super) fn is_full(&mut self, hurried: bool, now: Instant) -> bool {
         let is_full = if self.is_overloaded(now) {
             self.is_long(now) || self.pace * self.waiting.len() as u32 > OVERLOADED_WAIT
         } else {
-            self.is_long(now) && (hurried || now - *self.long_since.get_or_insert(now) >= PATIENCE)
+            self.is_long(now)
+                && (hurried || now - *self.long_since.get_or_insert(now) >= OVERLOADED_AFTER)
         };
         if is_full {
-            self.overloaded_until = now + PATIENCE;
+            self.overloaded_until = now + OVERLOADED_AFTER;
         }
         is_full
     }
 
-    /// Takes out of an overloaded line what it gathered while it was patient. Served at a fair
+    /// Takes out of an overloaded queue what it gathered before it counted as overloaded. Served at a fair
     /// share, that could take many seconds. The first item always stays.
     pub(super) fn shed(&mut self, now: Instant) -> Vec<T> {
         if !self.is_overloaded(now) || !self.is_long(now) {
@@ -90,7 +91,7 @@ impl<T> Line<T> {
     }
 
     fn is_long(&self, now: Instant) -> bool {
-        self.waiting.len() > LONG_LINE
+        self.waiting.len() > LONG_QUEUE
             || self.waiting.front().is_some_and(|first| now - first.since > LONG_WAIT)
     }
 }

@@ -1,7 +1,7 @@
 //! Changes the roster, combining many processes' changes in few swaps.
 //!
-//! Whoever wrote the latest version is the *scribe*. A process that is joining, or that has just
-//! lost a swap, hands its changes to the scribe, and swaps for itself only if that fails.
+//! Whoever wrote the latest version is the *last writer*. A process that is joining, or that has just
+//! lost a swap, hands its changes to the last writer, and swaps for itself only if that fails.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,11 +17,11 @@ use crate::roster::Change;
 use crate::{ROSTER_KEY, Roster, View};
 
 /// More than the largest cluster asks for at once; those refused swap for themselves.
-const MAX_ENTRUSTED: usize = 4096;
-/// The scribe accepts changes at once, or is passed over.
+const MAX_DELEGATED: usize = 4096;
+/// The last writer accepts changes at once, or is passed over.
 const ACCEPT_LIMIT: Duration = Duration::from_millis(300);
-/// Time for the swap that the scribe has under way, for the one with our changes, and for a read.
-const SCRIBE_LIMIT: Duration = Duration::from_millis(1500);
+/// Time for the swap that the last writer has under way, for the one with our changes, and for a read.
+const DELEGATION_LIMIT: Duration = Duration::from_millis(1500);
 /// An eviction that takes longer than this is reconsidered before it is sent again.
 const SWAP_LIMIT: Duration = Duration::from_secs(5);
 /// After a swap that failed with the roster unchanged.
@@ -31,14 +31,14 @@ pub(super) async fn run(shared: Arc<Shared>) {
     let mut has_lost = false;
     loop {
         let (view, wishes) = wishes(&shared);
-        let is_entrusted = !shared.lock().0.entrusted.is_empty();
-        if wishes.is_empty() && !is_entrusted {
+        let is_delegated = !shared.lock().0.delegated.is_empty();
+        if wishes.is_empty() && !is_delegated {
             has_lost = false;
-            shared.scribe_wanted.notified().await;
+            shared.write_wanted.notified().await;
             continue;
         }
-        let gives_way = !is_entrusted && (has_lost || view.me.is_none());
-        if gives_way && entrust(&shared, &view, wishes).await {
+        let gives_way = !is_delegated && (has_lost || view.me.is_none());
+        if gives_way && delegate(&shared, &view, wishes).await {
             continue;
         }
         has_lost = !swap(&shared).await;
@@ -54,11 +54,11 @@ pub(super) async fn run(shared: Arc<Shared>) {
 /// Takes a peer's changes for our next swap, if we are fit to make one.
 pub(super) fn accept(shared: &Shared, changes: Vec<Change>) -> bool {
     let (mut state, now) = shared.lock();
-    let has_room = state.entrusted.len() + changes.len() <= MAX_ENTRUSTED;
+    let has_room = state.delegated.len() + changes.len() <= MAX_DELEGATED;
     let is_fit = has_room && state.health(now).reach.cut_off_for.is_none();
     if is_fit {
-        state.entrusted.extend(changes);
-        shared.scribe_wanted.notify_one();
+        state.delegated.extend(changes);
+        shared.write_wanted.notify_one();
     }
     is_fit
 }
@@ -67,34 +67,38 @@ pub(super) fn accept(shared: &Shared, changes: Vec<Change>) -> bool {
 fn wishes(shared: &Shared) -> (Arc<View>, Vec<Change>) {
     let (state, now) = shared.lock();
     let view = shared.view.load_full();
-    let condemned = state.detector.condemned(state.health(now)).into_iter();
-    let evictions = condemned.filter_map(|member| Some(Change::Evict { member, by: view.me? }));
-    let wishes = evictions.chain(state.stay.wish(&view.roster)).collect();
+    let failed = state.detector.failed_peers(state.health(now)).into_iter();
+    let evictions = failed.filter_map(|member| Some(Change::Evict { member, by: view.me? }));
+    let wishes = evictions.chain(state.membership.wish(&view.roster)).collect();
     (view, wishes)
 }
 
-/// Returns whether the scribe made the changes, or was succeeded by another.
-async fn entrust(shared: &Shared, view: &View, changes: Vec<Change>) -> bool {
-    let scribe = view.roster.member_with_token(view.roster.scribe).map(|it| it.incarnation);
-    let Some(scribe) = scribe.filter(|&scribe| Some(scribe) != view.me) else { return false };
-    let request = Request::Entrust(changes.clone());
-    if watcher::ask(shared, scribe, &request, ACCEPT_LIMIT).await != Some(Reply::Accepted) {
+/// Returns whether the last writer made the changes, or was succeeded by another.
+async fn delegate(shared: &Shared, view: &View, changes: Vec<Change>) -> bool {
+    let last_writer =
+        view.roster.member_with_token(view.roster.last_writer).map(|it| it.incarnation);
+    let Some(last_writer) = last_writer.filter(|&last_writer| Some(last_writer) != view.me) else {
+        return false;
+    };
+    let request = Request::Delegate(changes.clone());
+    if watcher::ask(shared, last_writer, &request, ACCEPT_LIMIT).await != Some(Reply::Accepted) {
         return false;
     }
     let is_over = |newer: &View| {
-        newer.roster.scribe != scribe.token || newer.roster.after(&changes, 0, 0).is_none()
+        newer.roster.last_writer != last_writer.token
+            || newer.roster.after(&changes, 0, 0).is_none()
     };
-    shared.host.timeout(SCRIBE_LIMIT, shared.view_where(is_over)).await.is_ok()
+    shared.host.timeout(DELEGATION_LIMIT, shared.view_where(is_over)).await.is_ok()
 }
 
-/// One attempt at our changes and those entrusted to us; `false` if it was lost or is in doubt.
-/// Entrusted changes get no second attempt here: their authors know whether they still want them.
+/// One attempt at our changes and those delegated to us; `false` if it was lost or is in doubt.
+/// Delegated changes get no second attempt here: their authors know whether they still want them.
 async fn swap(shared: &Arc<Shared>) -> bool {
     let (_, mut changes) = wishes(shared);
     let (view, tag, token, sent) = {
         let (mut state, now) = shared.lock();
-        changes.append(&mut state.entrusted);
-        (shared.view.load_full(), state.tag.clone(), state.stay.token(), now)
+        changes.append(&mut state.delegated);
+        (shared.view.load_full(), state.tag.clone(), state.membership.token(), now)
     };
     let Some(next) = view.roster.after(&changes, token, shared.host.random()) else { return true };
     let swap = shared.bucket.swap(ROSTER_KEY, Some(&tag), envelope::encode(&next));

@@ -14,20 +14,20 @@ use parking_lot::RwLock;
 use crate::forward::{Attempt, Message, Outcome, Request, Wire};
 use crate::limits::sized;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Copying a byte takes about this many times less than parsing one.
 const COPYING_IS_FASTER: usize = 32;
 
 #[derive(Clone)]
-pub(crate) struct Courier {
+pub(crate) struct Relay {
     host: Host,
     cluster: Cluster,
     /// Members whose last call from here failed. Each has a task that tries it again.
     unreachable: Arc<RwLock<BTreeSet<Incarnation>>>,
 }
 
-impl Courier {
+impl Relay {
     pub(crate) fn new(host: Host, cluster: Cluster) -> Self {
         Self { host, cluster, unreachable: Arc::default() }
     }
@@ -104,10 +104,10 @@ impl Courier {
     async fn probe(self, peer: Incarnation) {
         while self.cluster.view().member(peer).is_some() {
             let call = self.cluster.call(peer, Service::Forward, Message::Probe.encode());
-            if let Ok(Ok(_)) = self.host.timeout(PROBE_TIMEOUT, call).await {
+            if let Ok(Ok(_)) = self.host.timeout(RETRY_TIMEOUT, call).await {
                 break;
             }
-            self.host.sleep(PROBE_INTERVAL).await;
+            self.host.sleep(RETRY_INTERVAL).await;
         }
         self.unreachable.write().remove(&peer);
     }

@@ -13,13 +13,13 @@ use freshet_format::{DecodeError, envelope};
 use freshet_host::Host;
 
 use super::state::{Reading, Shared};
-use crate::stay::Stay;
+use crate::membership::Membership;
 use crate::{ClusterConfig, HEADS_PREFIX, JoinError, ROSTER_KEY, Roster, Secret, Transport};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Tries until it succeeds or finds the bucket unfit; the caller limits the time.
-pub(super) async fn find_or_found(
+pub(super) async fn find_or_create(
     host: Host,
     bucket: Bucket,
     transport: Arc<dyn Transport>,
@@ -27,7 +27,7 @@ pub(super) async fn find_or_found(
 ) -> Result<Arc<Shared>, JoinError> {
     let (lease, may_create, location) = (config.lease, config.may_create, bucket.location());
     let grace = config.grace;
-    let stay = Stay::new(config, host.random());
+    let membership = Membership::new(config, host.random());
     // Known once listed. The roster is read again after that: another process may have founded the
     // cluster and written heads in between.
     let mut has_heads = None;
@@ -41,7 +41,7 @@ pub(super) async fn find_or_found(
                     let evidence = format!("its roster was made for {}", roster.location);
                     return Err(JoinError::copied(&location, &evidence));
                 }
-                if let Some(feature) = stay.lacking_feature(&roster) {
+                if let Some(feature) = membership.lacking_feature(&roster) {
                     return Err(JoinError::lacking(feature));
                 }
                 break Reading { sent, roster, tag: object.tag };
@@ -58,7 +58,7 @@ pub(super) async fn find_or_found(
                 )));
             }
             (Ok(None), Some(false)) => {
-                if let Some(first) = found(&host, &bucket, &stay, (lease, grace)).await {
+                if let Some(first) = create(&host, &bucket, &membership, (lease, grace)).await {
                     break first;
                 }
             }
@@ -72,7 +72,7 @@ pub(super) async fn find_or_found(
         }
         host.sleep(host.jitter(RETRY_PAUSE)).await;
     };
-    Ok(Shared::new(host, bucket, transport, stay, lease, first))
+    Ok(Shared::new(host, bucket, transport, membership, lease, first))
 }
 
 fn unreadable(location: &str, error: DecodeError) -> JoinError {
@@ -82,15 +82,16 @@ fn unreadable(location: &str, error: DecodeError) -> JoinError {
     })
 }
 
-async fn found(
+async fn create(
     host: &Host,
     bucket: &Bucket,
-    stay: &Stay,
+    membership: &Membership,
     (lease, grace): (Duration, Duration),
 ) -> Option<Reading> {
     let empty = Roster::empty(lease, Secret::random(host), bucket.location());
-    let empty = Roster { grace, features: stay.feature_names(), ..empty };
-    let roster = empty.after(stay.wish(&empty).as_slice(), stay.token(), host.random())?;
+    let empty = Roster { grace, features: membership.feature_names(), ..empty };
+    let roster =
+        empty.after(membership.wish(&empty).as_slice(), membership.token(), host.random())?;
     let sent = host.now();
     match bucket.swap(ROSTER_KEY, None, envelope::encode(&roster)).await {
         Swapped::Saved(tag) => Some(Reading { sent, roster, tag }),
