@@ -6,7 +6,9 @@
 //!
 //! The decisions are synchronous state machines that are told the time; `process` drives them.
 
+mod config;
 mod detector;
+mod errors;
 mod features;
 mod lease;
 mod membership;
@@ -18,9 +20,11 @@ mod stall;
 mod transport;
 mod view;
 
+pub use config::ClusterConfig;
+pub use errors::{JoinError, NoProof};
 pub use features::{FeatureError, read_roster, turn_on};
 pub use pause::LastPause;
-pub use process::{AdoptError, Cluster, ClusterConfig, JoinError, NoProof, adopt};
+pub use process::{AdoptError, Cluster, adopt};
 pub use roster::{
     HEADS_PREFIX, Incarnation, Member, ROSTER_KEY, Role, Roster, RosterVersion, Secret,
 };

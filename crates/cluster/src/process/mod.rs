@@ -18,14 +18,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
-use freshet_format::Feature;
 use freshet_host::{Host, Instant, Task};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::adoption::{AdoptError, adopt};
 use self::state::Shared;
-use crate::{CallError, Incarnation, LastPause, Role, Service, Standing, Transport, View};
+use crate::{
+    CallError, ClusterConfig, Incarnation, JoinError, LastPause, NoProof, Service, Standing,
+    Transport, View,
+};
 
 /// A process that cannot join within this time gives up.
 const JOIN_LIMIT: Duration = Duration::from_secs(60);
@@ -39,63 +41,6 @@ const UNSEEN_LIMIT: Duration = Duration::from_secs(1);
 /// A callee that was evicted may be alive and about to reply. Hanging up at once would turn its
 /// definite answer to a write into an unknown outcome. Its successor must wait longer in any case.
 const MAX_WAIT_AFTER_EVICTION: Duration = Duration::from_millis(100);
-
-/// Why freshness could not be proved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum NoProof {
-    /// The incarnation is out of the roster.
-    #[error("this node was evicted")]
-    Evicted,
-    /// No roster read vouched for it in time.
-    #[error("this node cannot prove that it is fresh")]
-    TimedOut,
-}
-
-/// How a process joins.
-#[derive(Clone, Debug)]
-pub struct ClusterConfig {
-    /// See [`Member::name`](crate::Member::name).
-    pub name: String,
-    /// See [`Member::address`](crate::Member::address).
-    pub address: String,
-    /// See [`Member::role`](crate::Member::role).
-    pub role: Role,
-    /// See [`Member::weight`](crate::Member::weight).
-    pub weight: u32,
-    /// See [`Member::zone`](crate::Member::zone).
-    pub zone: Option<String>,
-    /// See [`Member::memory_bytes`](crate::Member::memory_bytes).
-    pub memory_bytes: Option<u64>,
-    /// The lease to create the cluster with, and the longest that this process will trust.
-    pub lease: Duration,
-    /// The [grace period](crate::Roster::grace) to create the cluster with.
-    pub grace: Duration,
-    /// Whether to create a cluster if the bucket holds none. Otherwise that is an error.
-    pub may_create: bool,
-    /// What this build has. It joins only if that covers what is on, and creates a cluster with all on.
-    pub features: &'static [Feature],
-}
-
-/// The process cannot join this bucket's cluster.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct JoinError(pub String);
-
-impl JoinError {
-    fn lacking(feature: &str) -> Self {
-        Self(format!(
-            "the cluster's data is written by a newer version of Freshet: the feature `{feature}` \
-             is on, and this build lacks it. Upgrade this process"
-        ))
-    }
-
-    fn copied(location: &str, evidence: &str) -> Self {
-        Self(format!(
-            "{location} holds a copy of another cluster: {evidence}. To make the copy a cluster \
-             of its own, run `freshet adopt --bucket {location}`"
-        ))
-    }
-}
 
 /// This process's membership. Cheap to clone; its tasks end with the last clone.
 #[derive(Clone)]

@@ -16,8 +16,6 @@ use super::watcher;
 use crate::roster::Change;
 use crate::{ROSTER_KEY, Roster, View};
 
-/// More than the largest cluster asks for at once; those refused swap for themselves.
-const MAX_DELEGATED: usize = 4096;
 /// The last writer accepts changes at once, or is passed over.
 const ACCEPT_LIMIT: Duration = Duration::from_millis(300);
 /// Time for the swap that the last writer has under way, for the one with our changes, and for a read.
@@ -49,18 +47,6 @@ pub(super) async fn run(shared: Arc<Shared>) {
             }
         }
     }
-}
-
-/// Takes a peer's changes for our next swap, if we are fit to make one.
-pub(super) fn accept(shared: &Shared, changes: Vec<Change>) -> bool {
-    let (mut state, now) = shared.lock();
-    let has_room = state.delegated.len() + changes.len() <= MAX_DELEGATED;
-    let is_fit = has_room && state.health(now).reach.cut_off_for.is_none();
-    if is_fit {
-        state.delegated.extend(changes);
-        shared.write_wanted.notify_one();
-    }
-    is_fit
 }
 
 /// The newest view, and what this process wants changed in it.

@@ -9,13 +9,16 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
+use super::locality;
 use super::messages::{Reply, Request};
 use super::state::Shared;
-use super::{locality, roster_writer};
 use crate::detector::{Ping, WITNESS_WAIT};
+use crate::roster::Change;
 use crate::stall::TICK;
 use crate::{Incarnation, JoinError, Service};
 
+/// More than the largest cluster asks for at once; those refused swap for themselves.
+const MAX_DELEGATED: usize = 4096;
 /// Bounds the pings in flight. Even a late reply is of use: it lengthens the peer's timeout.
 const PING_LIMIT: Duration = Duration::from_secs(2);
 /// However many calls fail, the detector runs no more often than this.
@@ -97,7 +100,7 @@ pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
             Reply::Pong { version: shared.view.load().roster.version, cut_off_for }
         }
         Ok(Request::IndirectPing(suspect)) => ping_for_peer(shared, suspect).await,
-        Ok(Request::Delegate(changes)) => match roster_writer::accept(shared, changes) {
+        Ok(Request::Delegate(changes)) => match accept_changes(shared, changes) {
             true => Reply::Accepted,
             false => Reply::Declined,
         },
@@ -105,6 +108,18 @@ pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
         Err(_) => Reply::Declined,
     };
     envelope::encode(&reply)
+}
+
+/// Takes a peer's changes for our next swap, if we are fit to make one.
+fn accept_changes(shared: &Shared, changes: Vec<Change>) -> bool {
+    let (mut state, now) = shared.lock();
+    let has_room = state.delegated.len() + changes.len() <= MAX_DELEGATED;
+    let is_fit = has_room && state.health(now).reach.cut_off_for.is_none();
+    if is_fit {
+        state.delegated.extend(changes);
+        shared.write_wanted.notify_one();
+    }
+    is_fit
 }
 
 async fn ping_for_peer(shared: &Shared, suspect: Incarnation) -> Reply {

@@ -1,0 +1,33 @@
+//! Why a process cannot join, or cannot show that it is still a member.
+
+/// Why freshness could not be proved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoProof {
+    /// The incarnation is out of the roster.
+    #[error("this node was evicted")]
+    Evicted,
+    /// No roster read vouched for it in time.
+    #[error("this node cannot prove that it is fresh")]
+    TimedOut,
+}
+
+/// The process cannot join this bucket's cluster.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct JoinError(pub String);
+
+impl JoinError {
+    pub(crate) fn lacking(feature: &str) -> Self {
+        Self(format!(
+            "the cluster's data is written by a newer version of Freshet: the feature `{feature}` \
+             is on, and this build lacks it. Upgrade this process"
+        ))
+    }
+
+    pub(crate) fn copied(location: &str, evidence: &str) -> Self {
+        Self(format!(
+            "{location} holds a copy of another cluster: {evidence}. To make the copy a cluster \
+             of its own, run `freshet adopt --bucket {location}`"
+        ))
+    }
+}
