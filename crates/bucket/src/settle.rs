@@ -1,5 +1,8 @@
 //! Conditional writes, and what may truthfully be said of how they ended.
 //!
+//! A PUT whose reply is lost may still have been applied. Reporting it as failed could lose or repeat
+//! a write, so it is *settled*: sent again or read back until its outcome is known, if it can be.
+//!
 //! Bodies are unique, so finding ours under the key proves that it was saved. Nothing else is as
 //! simple as it looks:
 //!

@@ -1,7 +1,12 @@
-//! When to read the roster, and what the replies prove.
+//! The lease: how a node knows, without asking the bucket for each query, that it has not been replaced.
 //!
-//! A proof is timed from when its read was *sent*: the roster showed us at some moment after that,
-//! however long the reply took. Reads overlap, so that one slow reply costs nothing.
+//! A node that is paused or cut off can be evicted without hearing of it, and would then answer
+//! without its successor's writes. So each node re-reads the roster five times in each lease. Finding
+//! itself there is a *proof*, which lets it answer for one lease. A successor waits for longer than
+//! that, so the two never answer at once.
+//!
+//! A proof counts from when its read was *sent*. Counted from the reply, it could be renewed by a
+//! reply that was delayed until after the eviction. Reads overlap, so one slow reply costs nothing.
 
 use std::time::Duration;
 

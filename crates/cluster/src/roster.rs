@@ -1,7 +1,8 @@
-//! The roster as stored, and the changes that lead from one version to the next.
+//! The roster: the one object that lists the cluster's members, changed only by compare-and-swap.
 //!
-//! An incarnation names the version that admitted it, so one that was evicted can never return,
-//! however late or often a change is applied.
+//! Others take over a member's namespaces once it is off the list, so its removal must be final. If a
+//! delayed request could put it back, it would answer from old state. Each *incarnation* therefore
+//! names the version that admitted it, and a process that was evicted can only join as a new one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,7 +1,9 @@
 //! One roster as this process saw it, with the quarantines that it implies.
 //!
-//! A quarantine runs from the first reply that showed the eviction. The evicted node's last proof
-//! was sent before it was evicted, hence before that reply, so its lease ends first.
+//! An evicted node may go on answering until its lease runs out. If its successor took a write before
+//! then, a query could miss that write. So the successor first waits for a *quarantine*: one lease,
+//! plus a margin for clocks, from the first reply that showed it the eviction. The evicted node's last
+//! proof was sent before it was evicted, hence before that reply, so its lease ends first.
 
 use std::time::Duration;
 
