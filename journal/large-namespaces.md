@@ -51,6 +51,8 @@ groups, as it is for rows. Groups are opened while their risk is over a fifth of
 
 On 16 independent segments of a million 64-d rows, opening every group cost 2,050 µs against 1,390 with no filter, and 1,730 against 1,080 at 10%, at
 the same recall. On one such segment a query still ranks over half of the centroids, and gains nothing (243 µs before and after).
+We expected a gain at a million 768-d rows too, and could not show one: 1,690 µs fell to 1,120 in one pair of runs, and 970 rose to 1,000 in a quieter one.
+At 130,000 rows, which have no groups, a search became 8-25% slower over the period of this change, and we did not find why.
 
 Two guesses were wrong. We thought that a row would be found by its own vector through its segment's four nearest groups. A stray row
 is about equally far from all of them, so groups whose clusters hold strays are now opened too. And we thought that the stopping rule would
@@ -77,15 +79,19 @@ the *owner* stores them, under the names of the segments, and an open compares i
 considered putting them in the newest segment, which needs no new kind of object; but a split merge's outputs would then not cover each other.
 
 A checkpoint holds what the tail had hidden, too. We first published it at once, reasoning that an open always replays that tail. A follower need
-not, so it now waits until the tail is indexed. Without a checkpoint, opening 100 million rows in 37 segments took over 20 s.
+not, so it now waits until the tail is indexed. Without a checkpoint, opening 100 million rows in 37 segments took over 20 s. With one, a restarted
+node accepted a hint for that namespace after 0.5 s.
 
 ## What still grows with the rows
+
+Search time [grew](../docs/benchmarks-scale.md#one-large-namespace) about fourfold from one million rows to ten, and ninefold from there to a hundred. So at
+that size we have **not** shown that it grows less than the rows. That run read rows from the bucket and had a greater share of freshness probes, and we did not profile it.
 
 - **Filters that exclude the query's surroundings.** Centroids guide such a search badly, and it scores a large share of the matches.
 - **Filters of 0.1% or less**, whose matches are all scored.
 - **A write's ids** are looked up in every segment, and each commit copies a pointer for every 8,192 rows of a segment that it changes.
 - **Purging.** A segment with one hidden row is rewritten within half of `--purge-within`. Scattered overwrites therefore rewrite the whole
-  namespace twice an hour. Raise that flag for very large namespaces.
+  namespace twice an hour, as does the first release of the namespace after them. Raise that flag for very large namespaces.
 - **Directories.** An open reads every segment's, and the head lists every segment.
 - **Loading** slowed from 200,000 rows a second to about 100,000 as merges fell behind and held folds back, with the indexers mostly idle.
 - An indexer's bound rests on an estimate of a merge's memory. Only merges are split: a fold of one huge entry, or a copy, is not.
