@@ -8,7 +8,8 @@
 Both engines get the same million 768-d rows and the same top-10 queries, one at a time, with no
 filter and with filters that match 10% and 1% of the rows. Both return only ids and distances.
 Freshet has no settings, so Qdrant's are tuned, on the very queries that are scored, to be the
-fastest that reach Freshet's recall. Then the two take turns.
+fastest that reach Freshet's recall. Then the two take turns. Qdrant is also tuned to a recall of
+0.96, since a user who needs no more could choose that, and Freshet's user cannot.
 
 Qdrant runs in this process, as a library with no server and no usage reporting. Its time includes
 the call from Python, but not the building of the request. The rows and Qdrant's index are kept in
@@ -32,8 +33,10 @@ import numpy as np
 import qdrant_edge as qdrant
 
 TOP_K = 10
-# Freshet's classes of filter, and the attribute that each one tests.
-CLASSES = {"none": None, "equal-10%": "court", "contains-1%": "tags"}
+# Freshet's classes of filter, and the attribute that each one tests in Qdrant. Freshet finds the
+# issue in an array of tags. Qdrant gets it as a single value, which is the easier case.
+CLASSES = {"none": None, "equal-10%": "court", "contains-1%": "issue"}
+MODEST_RECALL = 0.96
 FILTERED_ATTRIBUTES = [name for name in CLASSES.values() if name]
 BATCH_ROWS = 2_000
 # How many times top-k Qdrant finds by its int8 vectors, before it scores them by the full ones.
@@ -105,7 +108,7 @@ def open_qdrant(path, vectors, attributes, threads):
 
 def read_attributes(path):
     with open(path) as lines:
-        return [{name: row[name] for name in FILTERED_ATTRIBUTES} for row in map(json.loads, lines)]
+        return [{"court": row["court"], "issue": row["tags"][1]} for row in map(json.loads, lines)]
 
 
 def exact_answers(vectors, attributes, attribute, queries):
@@ -113,9 +116,8 @@ def exact_answers(vectors, attributes, attribute, queries):
     rows_by_value = {None: range(len(vectors))}
     if attribute:
         rows_by_value = {}
-        for row, values in enumerate(row[attribute] for row in attributes):
-            for value in values if isinstance(values, list) else [values]:
-                rows_by_value.setdefault(value, []).append(row)
+        for row, value in enumerate(row[attribute] for row in attributes):
+            rows_by_value.setdefault(value, []).append(row)
     truths = [None] * len(queries)
     for value, rows in rows_by_value.items():
         asking = [index for index, query in enumerate(queries) if wanted_value(query) == value]
@@ -155,7 +157,8 @@ def qdrant_turn(shard, queries, ef, oversampling):
     for query in queries:
         condition = None
         if value := wanted_value(query):
-            condition = qdrant.Filter(must=[qdrant.FieldCondition(query["filter"][0], qdrant.MatchValue(value))])
+            attribute = value.split("-")[0]
+            condition = qdrant.Filter(must=[qdrant.FieldCondition(attribute, qdrant.MatchValue(value))])
         vector = qdrant.Query.Nearest(query["vector"])
         requests.append(
             qdrant.SearchRequest(
@@ -198,13 +201,13 @@ def cached(path, compute):
     return json.loads(path.read_text())
 
 
-def compare(name, freshet, shard, truths_of, turns):
-    """One line of the summary."""
+def compare(name, freshet, shard, truths_of, turns, wanted):
+    """One line of the summary, with Qdrant tuned to the `wanted` recall, or else to Freshet's."""
     first = freshet.turn(name)
     queries = first["queries"]
     truths = truths_of(queries)
     our_recall = recall(first["answers"], truths)
-    ef, oversampling = tune(shard, queries, truths, our_recall)
+    ef, oversampling = tune(shard, queries, truths, wanted or our_recall)
     ours, theirs = [], []
     for _ in range(turns):
         ours.append(len(queries) / freshet.turn(name)["seconds"])
@@ -244,8 +247,9 @@ def main():
             path = folder / f"truths-{name}-{len(queries)}.json"
             return cached(path, lambda: exact_answers(vectors, attributes, attribute, queries))
 
-        lines.append(compare(name, freshet, shard, truths_of, options.turns))
-        print(lines[-1], flush=True)
+        for wanted in (None, MODEST_RECALL):
+            lines.append(compare(name, freshet, shard, truths_of, options.turns, wanted))
+            print(lines[-1], flush=True)
     shard.close()
     freshet.process.communicate()
     print("\nMedian queries a CPU-second, and Freshet's over Qdrant's:", *lines, sep="\n")
