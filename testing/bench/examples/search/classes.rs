@@ -154,7 +154,7 @@ pub fn warm(table: &Table, query: &Query) -> Result<Vec<Id>> {
 }
 
 fn answer(table: &Table, query: &Query) -> Result<Answer> {
-    let reader = Reader::new(table.blocks.clone());
+    let reader = Reader::new(table.block_maps.clone());
     Ok(Search::new(table.snapshot.clone(), query.clone()).run(&reader)?)
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use freshet_bench::data::Dataset;
 use freshet_bench::data::filter::Filter;
-use freshet_format::{Block, BlockKey, ObjectId, Reader};
+use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Reader};
 use freshet_model::{Changes, Document, Id, Name, Query, Scalar, Schema};
 use freshet_search::{Built, Chunk, Segment, SegmentInfo, Snapshot, fold, merge};
 use rayon::prelude::*;
@@ -18,10 +18,34 @@ const ENTRY_ROWS: u32 = 500;
 
 pub type Blocks = foldhash::HashMap<BlockKey, Block>;
 
+/// Blocks that are lent an object at a time, as a node's cache lends a segment that is wholly in memory.
+pub struct BlockMaps(foldhash::HashMap<ObjectId, Arc<BlockMap>>);
+
+impl BlockMaps {
+    fn new(blocks: &Blocks) -> Self {
+        let mut block_maps = foldhash::HashMap::<ObjectId, BlockMap>::default();
+        for (key, block) in blocks {
+            block_maps.entry(key.object).or_default().insert(key.offset, block.clone());
+        }
+        Self(block_maps.into_iter().map(|(object, map)| (object, Arc::new(map))).collect())
+    }
+}
+
+impl BlockSource for BlockMaps {
+    fn get(&self, key: BlockKey) -> Option<Block> {
+        self.0.get(&key.object)?.get(&key.offset).cloned()
+    }
+
+    fn block_map(&self, object: ObjectId) -> Option<Arc<BlockMap>> {
+        self.0.get(&object).cloned()
+    }
+}
+
 pub struct Table {
     pub data: Dataset,
     pub snapshot: Snapshot,
     pub blocks: Arc<Blocks>,
+    pub block_maps: Arc<BlockMaps>,
     /// What a cold open would have fetched.
     pub fronts: Arc<Blocks>,
     has_text: bool,
@@ -77,7 +101,8 @@ impl Table {
             infos.iter().map(|info| Segment::open(info, &reader)).collect();
         let snapshot = Snapshot::open(schema.clone(), segments?, &reader)?
             .append(schema, &chunks?, &reader)?;
-        Ok(Self { data, snapshot, blocks, fronts, has_text: options.text_bytes > 0 })
+        let block_maps = Arc::new(BlockMaps::new(&blocks));
+        Ok(Self { data, snapshot, blocks, block_maps, fronts, has_text: options.text_bytes > 0 })
     }
 
     /// The query that a client would make, with `ANN` or `kNN` as its `kind`.
