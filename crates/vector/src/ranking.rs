@@ -1,48 +1,66 @@
 //! Picks the least few of many keys, such as the nearest of a segment's centroids.
 //!
-//! Sorting thousands of centroids would cost more than scoring them. A sample gives a limit
-//! instead, and one SIMD pass picks out the keys below it.
+//! Sorting thousands of centroids would cost more than scoring them, and even a quickselect
+//! mispredicts a branch for every other key. So a limit is found by bisection, each step of which
+//! is one SIMD pass that counts, and a last pass picks out the keys within it.
 
-use crate::kernels::select;
-
-/// The sample has about this many keys among the least that are wanted.
-const SAMPLED_WINNERS: usize = 4;
+use crate::kernels::{order, select};
 
 /// Sets `places` to the ascending places of the least `count` finite keys, or all if there are fewer.
+/// Of equal keys it takes the first.
 pub fn least(keys: &[f32], count: usize, places: &mut Vec<u32>) {
-    let stride = count.div_ceil(SAMPLED_WINNERS).max(1);
-    let mut sample: Vec<i32> = keys.iter().step_by(stride).map(|&key| ordered(key)).collect();
-    let mut rank = 2 * SAMPLED_WINNERS;
-    loop {
-        let limit = if rank < sample.len() {
-            let bits = *sample.select_nth_unstable(rank).1;
-            f32::from_bits(flip_negative(bits) as u32).min(f32::MAX)
-        } else {
-            f32::MAX
-        };
-        select(keys, (f32::NEG_INFINITY, limit), places);
-        if places.len() >= count || limit == f32::MAX {
-            break;
-        }
-        rank *= 2;
-    }
+    let limit = order::limit_of_least(keys, count);
+    select(keys, (f32::NEG_INFINITY, limit), places);
     if places.len() > count {
-        let key_and_place = |&place: &u32| (ordered(keys[place as usize]), place);
-        let mut pairs: Vec<i64> = (places.iter().map(key_and_place))
-            .map(|(key, place)| i64::from(key) << 32 | i64::from(place))
-            .collect();
-        let first_loser = *pairs.select_nth_unstable(count).1;
-        let first_loser = ((first_loser >> 32) as i32, first_loser as u32);
-        places.retain(|place| key_and_place(place) < first_loser);
+        let mut ties = count - places.iter().filter(|&&place| keys[place as usize] < limit).count();
+        places.retain(|&place| {
+            let is_tie = keys[place as usize] == limit;
+            let is_kept = !is_tie || ties > 0;
+            ties -= usize::from(is_tie && is_kept);
+            is_kept
+        });
     }
 }
 
-/// An integer that orders as `key` does, and is faster to compare.
-fn ordered(key: f32) -> i32 {
-    flip_negative(key.to_bits() as i32)
+/// The greatest of the least `count` finite keys, or infinity if there are fewer.
+pub fn last_of_least(keys: &[f32], count: usize) -> f32 {
+    let (found, greatest) = order::within(keys, order::limit_of_least(keys, count));
+    if found < count { f32::INFINITY } else { greatest }
 }
 
-/// Reverses the order of negative floats' bits. It is its own inverse.
-fn flip_negative(bits: i32) -> i32 {
-    bits ^ ((bits >> 31) & i32::MAX)
+#[cfg(test)]
+mod tests {
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::kernels::for_each_instruction_set;
+
+    #[test]
+    fn picks_what_a_stable_sort_would() {
+        let awkward = [0.0, -0.0, 1.0, -1.0, 1e-40, f32::MAX, f32::MIN, f32::INFINITY];
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+        for_each_instruction_set(|| {
+            for _ in 0..3000 {
+                let (length, awkward_share) = (random.random_range(0..90), random.random());
+                let keys =
+                    Vec::from_iter((0..length).map(|_| match random.random_bool(awkward_share) {
+                        true => awkward[random.random_range(0..awkward.len())],
+                        false => random.random_range(-1.0..3.0),
+                    }));
+                let (count, key) = (random.random_range(0..100), |place| keys[place as usize]);
+                let mut expected = Vec::from_iter((0..length).filter(|&at| key(at).is_finite()));
+                expected.sort_by(|&left, &right| key(left).partial_cmp(&key(right)).unwrap());
+                if count > 0 {
+                    let last = expected.get(count - 1).map_or(f32::INFINITY, |&at| key(at));
+                    assert_eq!(last_of_least(&keys, count), last, "{count} of {keys:?}");
+                }
+                expected.truncate(count);
+                expected.sort_unstable();
+                let mut places = Vec::new();
+                least(&keys, count, &mut places);
+                assert_eq!(places, expected, "{count} of {keys:?}");
+            }
+        });
+    }
 }

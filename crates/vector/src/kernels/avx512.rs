@@ -292,6 +292,20 @@ pub fn select(scores: &[f32], (low, high): (f32, f32), places: &mut Vec<u32>) {
     unsafe { append_ones(masks, 0, places) };
 }
 
+/// See [`super::order::limit_of_least`].
+#[target_feature(enable = "avx512f,avx512bw,avx512vl,popcnt")]
+pub fn limit_of_least(keys: &[f32], count: usize) -> f32 {
+    let (whole, rest) = keys.as_chunks::<16>();
+    let infinity = _mm512_set1_ps(f32::INFINITY);
+    // SAFETY: the mask keeps the load within `rest`.
+    let rest = unsafe { _mm512_mask_loadu_ps(infinity, first_lanes(rest.len()), rest.as_ptr()) };
+    super::order::bisect(keys, count, |limit| {
+        let within = |keys| _mm512_cmp_ps_mask::<_CMP_LE_OQ>(keys, _mm512_set1_ps(limit));
+        let counts = whole.iter().map(|&keys| within(zerocopy::transmute!(keys)).count_ones());
+        (within(rest).count_ones() + counts.sum::<u32>()) as usize
+    })
+}
+
 /// Appends `first` plus the position of each bit that is set, without a branch.
 ///
 /// # Safety

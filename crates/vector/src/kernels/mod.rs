@@ -12,6 +12,7 @@ mod batch;
 pub mod cosines;
 pub mod floats;
 mod layout;
+pub mod order;
 mod panel;
 mod score;
 mod select;
