@@ -21,4 +21,4 @@ pub use feature::Feature;
 pub use reader::{BlockMap, BlockSource, ReadError, Reader, Tier};
 pub use record::{Record, RecordRef};
 pub use round::Round;
-pub use rows::{RowLayout, RowRecord, RowTable, RowWriter};
+pub use rows::{FoundRow, RowLayout, RowRecord, RowTable, RowWriter};

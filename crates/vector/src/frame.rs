@@ -70,9 +70,11 @@ impl Frame {
 pub fn normalizer(metric: Metric, vector: &[f32]) -> f64 {
     match metric {
         Metric::EuclideanSquared => 1.0,
-        Metric::Cosine => match floats::wide_dot(vector, vector) {
-            0.0 => 0.0,
-            squared_length => 1.0 / squared_length.sqrt(),
-        },
+        Metric::Cosine => inverse_length(floats::wide_dot(vector, vector)),
     }
+}
+
+/// What scales a vector of `squared_length` to unit length, or 0 for a zero vector.
+pub fn inverse_length(squared_length: f64) -> f64 {
+    if squared_length == 0.0 { 0.0 } else { 1.0 / squared_length.sqrt() }
 }

@@ -94,12 +94,21 @@ fn offer<'a>(
     let mut widened = Vec::new();
     for batch in entries.chunks(BATCH_ROWS) {
         let cutoff = Cutoff::of_measured(best);
-        let mut loaded = [const { None }; BATCH_ROWS];
-        for (entry, slot) in batch.iter().filter(|entry| cutoff.admits(entry)).zip(&mut loaded) {
+        // Three passes, each of which starts the loads from memory that the next one needs.
+        let (mut found, mut loaded) = ([const { None }; BATCH_ROWS], [const { None }; BATCH_ROWS]);
+        for (entry, slot) in batch.iter().filter(|entry| cutoff.admits(entry)).zip(&mut found) {
             let index = index_of(entry.segment);
-            let read = |row| Ok((row, index.rows.get(row, RowRecord::Vector, reader)?));
-            let found = index.row_at(entry.row, reader).and_then(read);
-            if let Some((row, record)) = Round::default().attempt(found)? {
+            if let Some(row) = Round::default().attempt(index.row_at(entry.row, reader))? {
+                let row = index.rows.find(row, reader)?;
+                kernels::prefetch(row.extent_bytes());
+                *slot = Some((entry, index, row));
+            } else {
+                waiting.push(*entry);
+            }
+        }
+        for ((entry, index, found), slot) in found.into_iter().flatten().zip(&mut loaded) {
+            let (row, record) = (found.row, index.rows.read(found, RowRecord::Vector, reader));
+            if let Some(record) = Round::default().attempt(record)? {
                 kernels::prefetch(&record[index.directory.place_in_record()]);
                 *slot = Some((entry.segment, row, index, record));
             } else {

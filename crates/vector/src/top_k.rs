@@ -8,7 +8,7 @@ use std::collections::BinaryHeap;
 use freshet_format::Damaged;
 use freshet_model::{Metric, Vector};
 
-use crate::frame::normalizer;
+use crate::frame::{inverse_length, normalizer};
 use crate::kernels::floats;
 use crate::{Neighbor, Part};
 
@@ -65,8 +65,8 @@ impl TopK {
         let distance = match self.metric {
             Metric::EuclideanSquared => floats::wide_squared_distance(&self.query.0, vector),
             Metric::Cosine => {
-                let scale = self.query_scale * normalizer(self.metric, vector);
-                (1.0 - floats::wide_dot(&self.query.0, vector) * scale).clamp(0.0, 2.0)
+                let (dot, square) = floats::wide_dot_and_square(&self.query.0, vector);
+                (1.0 - dot * (self.query_scale * inverse_length(square))).clamp(0.0, 2.0)
             }
         };
         let narrow = distance as f32;

@@ -58,6 +58,25 @@ pub struct RowLayout {
     ends_offset: u64,
 }
 
+/// A row whose block has been looked for.
+pub struct FoundRow<'r> {
+    /// Its number in the table.
+    pub row: u32,
+    /// The number of its block, and its place among that block's rows.
+    number: usize,
+    place: usize,
+    block: Option<Cow<'r, Block>>,
+}
+
+impl FoundRow<'_> {
+    /// The bytes that say where it lies in its block, which reading it will need first.
+    #[inline]
+    pub fn extent_bytes(&self) -> &[u8] {
+        let ends = self.place.saturating_sub(1) * END_BYTES..(self.place + 1) * END_BYTES;
+        self.block.as_ref().and_then(|block| block.get(ends)).unwrap_or_default()
+    }
+}
+
 /// One segment's rows.
 #[derive(Debug)]
 pub struct RowTable {
@@ -121,14 +140,30 @@ impl RowTable {
         record: RowRecord,
         reader: &'r Reader,
     ) -> Result<Record<'r>, ReadError> {
+        self.read(self.find(row, reader)?, record, reader)
+    }
+
+    /// The first half of [`Self::get`]. Each half waits for memory, so a caller with several rows
+    /// gains by finding them all before it reads any.
+    #[inline]
+    pub fn find<'r>(&self, row: u32, reader: &'r Reader) -> Result<FoundRow<'r>, Damaged> {
         let number = self.block_number(row)?;
-        match reader.find(self.object, self.block(number))? {
-            Some(block) => {
-                let bytes = self.locate_in_block(number, &block, row, record)?;
-                Ok(Record::new(block, bytes)?)
-            }
-            None => self.get_alone(number, row, record, reader),
-        }
+        let place = (row - self.layout.first_rows[number]) as usize;
+        Ok(FoundRow { row, number, place, block: reader.find(self.object, self.block(number))? })
+    }
+
+    /// The second half.
+    #[inline]
+    pub fn read<'r>(
+        &self,
+        found: FoundRow<'r>,
+        record: RowRecord,
+        reader: &'r Reader,
+    ) -> Result<Record<'r>, ReadError> {
+        let FoundRow { row, number, block, .. } = found;
+        let Some(block) = block else { return self.get_alone(number, row, record, reader) };
+        let bytes = self.locate_in_block(number, &block, row, record)?;
+        Ok(Record::new(block, bytes)?)
     }
 
     /// Cuts ascending `rows` into the runs that share a block.

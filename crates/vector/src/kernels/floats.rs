@@ -25,14 +25,19 @@ pub(super) fn sum<A: Copy, B: Copy, T: Copy + Default + Add<Output = T>>(
             lanes[lane] = lanes[lane] + term(left[lane], right[lane]);
         }
     }
-    // Without this barrier the compiler narrows the loop above to suit the additions below.
+    left_rest.iter().zip(right_rest).fold(add_lanes(lanes), |sum, (&a, &b)| sum + term(a, b))
+}
+
+#[inline(always)]
+fn add_lanes<T: Copy + Add<Output = T>>(lanes: [T; LANES]) -> T {
+    // Without this barrier the compiler narrows the caller's loop to suit the additions below.
     let mut lanes = std::hint::black_box(lanes);
     for half in [8, 4, 2, 1] {
         for lane in 0..half {
             lanes[lane] = lanes[lane] + lanes[lane + half];
         }
     }
-    left_rest.iter().zip(right_rest).fold(lanes[0], |sum, (&a, &b)| sum + term(a, b))
+    lanes[0]
 }
 
 #[inline(always)]
@@ -54,6 +59,24 @@ vectorised! {
     /// The dot product, which neither overflows nor underflows.
     pub fn wide_dot(left: &[f32], right: &[f32]) -> f64 {
         sum(left, right, |a, b| f64::from(a) * f64::from(b))
+    }
+
+    /// The [`wide_dot`] of `left` with `right`, and of `right` with itself, in one pass.
+    pub fn wide_dot_and_square(left: &[f32], right: &[f32]) -> (f64, f64) {
+        let (left, left_rest) = left.as_chunks::<LANES>();
+        let (right, right_rest) = right.as_chunks::<LANES>();
+        let (mut dots, mut squares) = ([0.0; LANES], [0.0; LANES]);
+        for (left, right) in left.iter().zip(right) {
+            for lane in 0..LANES {
+                dots[lane] += f64::from(left[lane]) * f64::from(right[lane]);
+            }
+            for lane in 0..LANES {
+                squares[lane] += f64::from(right[lane]) * f64::from(right[lane]);
+            }
+        }
+        let rest = left_rest.iter().zip(right_rest).map(|(&a, &b)| (f64::from(a), f64::from(b)));
+        let sums = (add_lanes(dots), add_lanes(squares));
+        rest.fold(sums, |(dot, square), (a, b)| (dot + a * b, square + b * b))
     }
 
     /// The sum of squared differences, which neither overflows nor underflows.
