@@ -38,7 +38,7 @@ pub fn list_range(
     for first in words.clone().step_by(WINDOW_WORDS) {
         let window = &mut window[..WINDOW_WORDS.min(words.end - first)];
         candidates.fill(first, window)?;
-        if window.iter().all(|&word| word == 0) {
+        if window.iter().fold(0, |any, word| any | word) == 0 {
             continue;
         }
         if first == words.start {

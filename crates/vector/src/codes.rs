@@ -117,3 +117,14 @@ fn unit(width: Width, residual: &[f32], squared_length: f32) -> f32 {
         Width::Eight => floats::largest(residual) / 255.0,
     }
 }
+
+/// The usual length of a residual whose code has a scale of 1.
+pub fn length_per_scale(layout: CodeLayout) -> f32 {
+    let scale_per_deviation = match layout.width {
+        Width::One => 1.253,
+        Width::Two => 0.564,
+        Width::Four => 0.170,
+        Width::Eight => 0.012,
+    };
+    (layout.dimensions() as f32).sqrt() / scale_per_deviation
+}

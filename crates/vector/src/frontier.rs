@@ -43,7 +43,7 @@ const OPENING_DIVISOR: usize = 4;
 const GROUP_DEVIATIONS: f32 = 1.0;
 
 /// A cluster or a group of one of a search's targets.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 pub struct Place {
     pub target: u32,
     pub number: u32,
@@ -107,7 +107,10 @@ impl Ranked {
         }
         self.taken += entries.len();
         // Entries of one group are in order already, which this sort makes use of.
-        entries.sort_by_key(|&entry| self.places[entry as usize]);
+        entries.sort_by_key(|&entry| {
+            let Place { target, number } = self.places[entry as usize];
+            u64::from(target) << 32 | u64::from(number)
+        });
     }
 }
 
@@ -130,8 +133,6 @@ pub struct Frontier {
     /// The cosines that the best rows of visited clusters reached, and the best centroids of groups.
     rows_reached: Evidence,
     centroids_reached: Evidence,
-    /// The nearest estimate, weight and target of each visited cluster that may be in the answer.
-    sources: Vec<(f32, f32, u32)>,
 }
 
 impl Frontier {
@@ -241,14 +242,6 @@ impl Frontier {
         let weight = (spread / (TIGHT_SHARE * clusters.distances[at])).min(1.0);
         // Where a filter leaves some clusters full and others nearly empty, the full ones matter.
         self.rows_reached.add(cosine, weight, weight * share);
-        self.sources.push((nearest, weight, clusters.places[at].target));
-    }
-
-    /// Adds to each target's count its visited clusters that have a candidate within `limit`, which
-    /// must never rise.
-    pub fn count_sources(&mut self, limit: f32, counts: &mut [f32]) {
-        self.sources.retain(|&(nearest, ..)| nearest <= limit);
-        self.sources.iter().for_each(|&(_, weight, target)| counts[target as usize] += weight);
     }
 
     /// How many of the remaining clusters are expected to have a candidate within the squared

@@ -15,6 +15,7 @@ mod all_vectors;
 mod build;
 mod candidates;
 mod codes;
+mod copies;
 mod evidence;
 mod exact;
 mod frame;

@@ -15,13 +15,22 @@ use std::ops::Range;
 
 use freshet_format::{ReadError, Round};
 
+use crate::copies::distinct_rows;
 use crate::frontier::Frontier;
 use crate::groups::stray_radius;
-use crate::scorer::{FEW_CANDIDATES, Scorer, Sparse, Tally};
+use crate::scorer::{Scorer, Sparse, Tally};
 use crate::shortlist::Entry;
 use crate::target::Target;
 
+/// A search of up to this many candidates, in segments of up to this many rows, is exact.
+const FEW_CANDIDATES: usize = 1024;
 const SMALL_SEGMENT_ROWS: u32 = 4096;
+/// Scoring fewer matches than this costs less than choosing among their clusters would.
+const MIN_WALKED_MATCHES: usize = 2048;
+/// So it does if each cluster has this few, since a visit costs as much as a dozen rows. That stops
+/// at so many matches in all, beyond which a walk gains by leaving whole regions alone.
+const THIN_MATCHES_PER_CLUSTER: usize = 6;
+const MAX_THIN_MATCHES: usize = 8192;
 /// A walk's first band has at least this many clusters, and about this many matches.
 const MIN_FIRST_CLUSTERS: usize = 16;
 const MIN_FIRST_MATCHES: usize = 64;
@@ -39,14 +48,12 @@ const BAND_OVERHEAD_ROWS: f32 = 200.0;
 /// A segment gets a band if its risk for its cost is at least this share of the greatest.
 const MIN_URGENCY: f32 = 0.3;
 
-/// The tolerable risk for an answer of one row. It grows as the square of an answer's sources.
-const SINGLE_ROW_RISK: f32 = 0.018;
-/// The most that is tolerable for each cluster that an answer comes from.
-const MAX_RISK_PER_SOURCE: f32 = 0.12;
-/// An answer from fewer clusters than this, and than it has rows, may be copies of a few passages.
-const VARIED_SOURCES: f32 = 6.0;
-/// What a source counts for outside the segment that has the most: it may hold the same passage.
-const OTHER_SEGMENT_WEIGHT: f32 = 0.2;
+/// The tolerable risk for an answer of one row. It grows as the square of an answer's distinct rows.
+const SINGLE_ROW_RISK: f32 = 0.013;
+/// The most that is tolerable for each distinct row.
+const MAX_RISK_PER_ROW: f32 = 0.05;
+/// An answer with copies, and with fewer distinct rows than this, tolerates far less.
+const VARIED_ROWS: f32 = 6.0;
 
 /// The chances of clusters were fitted to segments of about this many. Real tails are heavier, and
 /// the more clusters lie far out in them, the more that adds up to. So the risk of a walk through
@@ -122,9 +129,10 @@ fn start_walks<'a>(
     sparse: &mut Vec<(u32, usize)>,
 ) -> Result<Vec<Walk>, ReadError> {
     let is_large = |target: &Target<'_>| target.index.directory.groups.count() > 0;
+    let all_matches = estimated_matches(targets);
     let (mut members, mut large) = (Vec::new(), Vec::new());
     for (target, number) in targets.iter().zip(0..) {
-        let most = FEW_CANDIDATES.max(target.index.directory.clusters() as usize);
+        let most = most_scored_outright(target, all_matches);
         match scorer.score_if_sparse(target, most)? {
             Sparse::Scored => {}
             Sparse::Deferred => sparse.push((number, most)),
@@ -141,15 +149,24 @@ fn start_walks<'a>(
     centroids.finish().map(|()| walks)
 }
 
+/// How many candidates a segment may have for scoring them all to cost less than a walk.
+fn most_scored_outright(target: &Target<'_>, all_matches: usize) -> usize {
+    let per_cluster = if all_matches <= MAX_THIN_MATCHES { THIN_MATCHES_PER_CLUSTER } else { 1 };
+    MIN_WALKED_MATCHES.max(per_cluster * target.index.directory.clusters() as usize)
+}
+
+fn estimated_matches(targets: &[Target<'_>]) -> usize {
+    targets.iter().map(|target| target.candidates.estimate() as usize).sum()
+}
+
 /// The deviations by which an estimate may exceed the answer's and still be checked. A search of few
 /// candidates can afford so many that its answer is exact; less so if each is a block to fetch.
 fn deviations(targets: &[Target<'_>]) -> f32 {
-    let matches: usize = targets.iter().map(|target| target.candidates.estimate() as usize).sum();
     let small = targets.iter().all(|target| target.index.directory.rows() <= SMALL_SEGMENT_ROWS);
-    match matches {
+    match estimated_matches(targets) {
         ..=FEW_CANDIDATES if small => 6.0,
-        ..=256 => 3.2,
-        _ => 1.6,
+        ..=256 => 2.4,
+        _ => 1.45,
     }
 }
 
@@ -160,22 +177,19 @@ fn search<'a>(
     scorer: &mut Scorer<'a>,
     count: usize,
 ) -> Result<(), ReadError> {
-    let mut counts = vec![0.0; targets.len()];
     while scorer.round.is_complete() && !walks.is_empty() {
         let shortlist = &mut scorer.tally.shortlist;
-        let (last, radius) = (shortlist.last_estimate(), shortlist.likely_radius());
-        let mut risk = 0.0;
-        counts.fill(0.0);
+        let (radius, mut risk) = (shortlist.likely_radius(), 0.0);
         for walk in walks.iter_mut() {
             walk.risk = walk.caution * walk.frontier.risk(targets, radius * radius)?;
-            walk.frontier.count_sources(last, &mut counts);
             risk += walk.risk;
         }
-        let most = counts.iter().copied().fold(0.0, f32::max);
-        let sources = most + OTHER_SEGMENT_WEIGHT * (counts.iter().sum::<f32>() - most);
-        let unvisited = unvisited_share(walks).powi(2);
-        let tolerance =
-            if radius.is_finite() { unvisited * tolerance(sources, count) } else { 0.0 };
+        let unvisited = if radius.is_finite() { unvisited_share(walks).powi(2) } else { 0.0 };
+        // Copies can only lower the tolerance, so they are not looked for until that matters.
+        let mut tolerance = unvisited * tolerance_for(count as f32, count);
+        if risk <= tolerance {
+            tolerance = unvisited * tolerance_for(distinct_rows(&shortlist.answer()), count);
+        }
         if risk <= tolerance {
             break;
         }
@@ -189,15 +203,15 @@ fn search<'a>(
     Ok(())
 }
 
-/// How many clusters with a better row a search may expect to leave out, when its answer of `count`
-/// rows comes from so many clusters, its `sources`.
+/// How many clusters with a better row a search may expect to leave out, when so many of its
+/// answer's `count` rows are [`distinct`](distinct_rows).
 ///
-/// The more sources, the less of the answer one missed cluster can be. With very few, the answer
-/// may be copies of one passage, and to miss a better passage is then to get every row wrong.
-fn tolerance(sources: f32, count: usize) -> f32 {
-    let sources = sources.clamp(1.0, count as f32);
-    let variety = (sources / VARIED_SOURCES.min(count as f32)).min(1.0);
-    sources * (SINGLE_ROW_RISK * sources).min(MAX_RISK_PER_SOURCE) * variety.powi(4)
+/// The more there are, the less of the answer one missed cluster can be. If the answer is copies of
+/// one passage, to miss a better passage is to get every row wrong.
+fn tolerance_for(distinct: f32, count: usize) -> f32 {
+    let distinct = distinct.clamp(1.0, count as f32);
+    let variety = (distinct / VARIED_ROWS.min(count as f32)).min(1.0);
+    distinct * (SINGLE_ROW_RISK * distinct).min(MAX_RISK_PER_ROW) * variety.powi(6)
 }
 
 /// The share of the clusters that have not been visited. The tolerance falls with it: a search that

@@ -5,7 +5,8 @@ use std::ops::Range;
 use freshet_format::ReadError;
 
 use crate::candidates::list_range;
-use crate::codes::NEGLIGIBLE_LENGTH;
+use crate::codes::{NEGLIGIBLE_LENGTH, length_per_scale};
+use crate::copies::Sketch;
 use crate::frontier::Frontier;
 use crate::kernels::cosines::place_of_least;
 use crate::kernels::{Batch, floats, select};
@@ -17,8 +18,6 @@ use freshet_format::Round;
 /// enough for the work arrays to stay in the fastest cache.
 const BATCH_ROWS: usize = 1024;
 const FIRST_BATCH_ROWS: usize = 48;
-/// Up to this many candidates in a segment are all scored.
-pub const FEW_CANDIDATES: usize = 1024;
 /// Rounding a query moves it off a row that equals it, and that row's estimate is then uncertain.
 /// It is allowed this many times its uncertainty, so that such a row is never lost.
 const ROUNDING_UNCERTAINTIES: f32 = 3.0;
@@ -82,9 +81,9 @@ impl<'a> Scorer<'a> {
             round: Round::default(),
             rows: Vec::with_capacity(2 * BATCH_ROWS),
             scores: Vec::with_capacity(2 * BATCH_ROWS),
-            visits: Vec::new(),
+            visits: Vec::with_capacity(128),
             batch: Batch::new(first.index.directory.code_shape()),
-            places: Vec::new(),
+            places: Vec::with_capacity(2 * BATCH_ROWS),
             listed: 0,
         }
     }
@@ -104,8 +103,7 @@ impl<'a> Scorer<'a> {
             // The estimate was far too low.
             Sparse::TooMany
         } else if self.gather_all(target)? {
-            target.clusters_of(&self.rows, &mut self.places);
-            self.round.attempt(target.measure(&self.places, &mut self.scores))?;
+            self.round.attempt(target.measure_for_rows(&self.rows, &mut self.scores))?;
             if self.score_gathered(target) { Sparse::Scored } else { Sparse::Deferred }
         } else {
             target.want_centroids();
@@ -201,6 +199,7 @@ impl<'a> Scorer<'a> {
         self.batch.score(query.weights(margin), scores);
         let limit = radius * (radius + widening * query_uncertainty) + slack;
         select(scores, (f32::NEG_INFINITY, limit), &mut self.places);
+        let length_per_scale = length_per_scale(index.directory.code_shape());
         self.tally.shortlist.extend(self.places.iter().map(|&place| {
             let place = place as usize;
             let scale = self.batch.factors(place).scale;
@@ -210,6 +209,7 @@ impl<'a> Scorer<'a> {
                 estimate: scores[place] + margin * scale,
                 uncertainty: code_uncertainty * scale + query_uncertainty,
                 slack: slack + ROUNDING_UNCERTAINTIES * code_uncertainty * scale * query.error,
+                sketch: Sketch { signs: self.batch.signs(place), length: scale * length_per_scale },
             }
         }));
         margin

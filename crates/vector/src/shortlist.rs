@@ -5,18 +5,20 @@
 //! last row, or within more of its first: when the answer is one row, or copies of one, a single
 //! unlucky estimate would lose all of it.
 
+use crate::copies::Sketch;
+use crate::ranking::{last_of_least, least};
 use crate::top_k::TopK;
 
 /// How many times its uncertainty an estimate is raised by before it may push other rows out. The
 /// least of many uncertain estimates is far too low, and must not displace a row with a good one.
-const CAUTION: f32 = 1.0;
+const CAUTION: f32 = 1.1;
 /// The same, when judging how far the answer's last row probably is.
-const LIKELY_CAUTION: f32 = 0.5;
+const LIKELY_CAUTION: f32 = 0.17;
 
 /// How many times its uncertainty a row is allowed against the answer's first row, when that row's
 /// distance is measured, and when it is the least of many estimates and so probably too low.
-const MEASURED_FIRST_UNCERTAINTIES: f32 = 1.7;
-const ESTIMATED_FIRST_UNCERTAINTIES: f32 = 2.0;
+const MEASURED_FIRST_UNCERTAINTIES: f32 = 1.85;
+const ESTIMATED_FIRST_UNCERTAINTIES: f32 = 2.2;
 // Otherwise the shortlist would have dropped rows that re-ranking still wants.
 const _: () = assert!(MEASURED_FIRST_UNCERTAINTIES <= ESTIMATED_FIRST_UNCERTAINTIES);
 
@@ -36,13 +38,14 @@ pub struct Entry {
     pub uncertainty: f32,
     /// How far it may be off besides, through rounding.
     pub slack: f32,
+    pub sketch: Sketch,
 }
 
 impl Entry {
-    /// The bits of its estimate, raised by so many `uncertainties`.
-    fn raised(&self, uncertainties: f32) -> u32 {
+    /// Its estimate, raised by so many `uncertainties`.
+    fn raised(&self, uncertainties: f32) -> f32 {
         let estimate = self.estimate.max(f32::MIN_POSITIVE);
-        (estimate + self.slack + uncertainties * self.uncertainty * estimate.sqrt()).to_bits()
+        estimate + self.slack + uncertainties * self.uncertainty * estimate.sqrt()
     }
 
     /// A key that orders entries by their estimates.
@@ -88,42 +91,43 @@ impl Cutoff {
 /// Collects entries as clusters are probed. However many cannot be told apart, it keeps them all.
 pub struct Shortlist {
     count: usize,
-    /// The bits of the least `count` cautious estimates, which order as the estimates do.
-    least: Vec<u32>,
+    /// The least `count` cautious estimates.
+    least: Vec<f32>,
     cutoff: Cutoff,
     entries: Vec<Entry>,
     /// When there are this many entries, those that the cutoff has since passed are dropped.
     prune_at: usize,
+    /// Room to rank the entries in.
+    keys: Vec<f32>,
+    places: Vec<u32>,
 }
 
 impl Shortlist {
     pub fn new(count: usize) -> Self {
         let (least, entries) = (Vec::with_capacity(128), Vec::with_capacity(256));
         let cutoff = Cutoff::of_estimates(f32::INFINITY, f32::INFINITY);
-        Self { count, least, cutoff, entries, prune_at: MIN_PRUNED_ENTRIES }
+        let (keys, places) = (Vec::with_capacity(256), Vec::with_capacity(256));
+        Self { count, least, cutoff, entries, prune_at: MIN_PRUNED_ENTRIES, keys, places }
     }
 
     pub fn cutoff(&self) -> Cutoff {
         self.cutoff
     }
 
-    /// The estimate of the answer's last row, or infinity if there are too few rows.
-    pub fn last_estimate(&mut self) -> f32 {
-        keep_admitted(&mut self.entries, 0, self.cutoff);
-        if self.entries.len() < self.count {
-            return f32::INFINITY;
-        }
-        let (_, last, _) = self.entries.select_nth_unstable_by_key(self.count - 1, Entry::order);
-        f32::from_bits(last.order())
+    /// The entries with the best estimates, best first: as many as the answer has, or all.
+    pub fn answer(&mut self) -> Vec<Entry> {
+        self.keys.clear();
+        self.keys.extend(self.entries.iter().map(|entry| entry.estimate));
+        least(&self.keys, self.count, &mut self.places);
+        self.in_order(self.places.iter().copied())
     }
 
     /// How far the answer's last row probably is, or infinity if there are too few rows.
-    pub fn likely_radius(&self) -> f32 {
-        let mut raised = Vec::from_iter(self.entries.iter().map(|it| it.raised(LIKELY_CAUTION)));
-        if raised.len() < self.count {
-            return f32::INFINITY;
-        }
-        radius_of(*raised.select_nth_unstable(self.count - 1).1)
+    pub fn likely_radius(&mut self) -> f32 {
+        keep_admitted(&mut self.entries, 0, self.cutoff);
+        self.keys.clear();
+        self.keys.extend(self.entries.iter().map(|entry| entry.raised(LIKELY_CAUTION)));
+        radius_of(last_of_least(&self.keys, self.count))
     }
 
     /// Takes a batch of entries. Whether each stays is unpredictable, so no branch depends on it.
@@ -133,10 +137,7 @@ impl Shortlist {
         keep_admitted(&mut self.entries, start, self.cutoff);
         self.least.extend(self.entries[start..].iter().map(|entry| entry.raised(CAUTION)));
         if self.entries.len() > start && self.least.len() >= self.count {
-            let (nearer, &mut last, _) = self.least.select_nth_unstable(self.count - 1);
-            let first = nearer.iter().copied().fold(last, u32::min);
-            self.least.truncate(self.count);
-            self.cutoff = Cutoff::of_estimates(radius_of(last), radius_of(first));
+            self.tighten_cutoff();
         }
         if self.entries.len() >= self.prune_at {
             keep_admitted(&mut self.entries, 0, self.cutoff);
@@ -144,16 +145,39 @@ impl Shortlist {
         }
     }
 
+    /// Cuts the cautious estimates down to the least, and sets the cutoff by them.
+    fn tighten_cutoff(&mut self) {
+        least(&self.least, self.count, &mut self.places);
+        let (mut first, mut last) = (f32::INFINITY, 0.0f32);
+        for (kept, &place) in self.places.iter().enumerate() {
+            let estimate = self.least[place as usize];
+            self.least[kept] = estimate;
+            (first, last) = (first.min(estimate), last.max(estimate));
+        }
+        self.least.truncate(self.places.len());
+        if self.least.len() == self.count {
+            self.cutoff = Cutoff::of_estimates(radius_of(last), radius_of(first));
+        }
+    }
+
     /// The entries, best first.
     pub fn finish(mut self) -> Vec<Entry> {
         keep_admitted(&mut self.entries, 0, self.cutoff);
-        self.entries.sort_unstable_by_key(Entry::order);
-        self.entries
+        self.in_order(0..self.entries.len() as u32)
+    }
+
+    /// The entries at `places`, best first. Integers sort several times faster than entries do.
+    fn in_order(&self, places: impl Iterator<Item = u32>) -> Vec<Entry> {
+        let key =
+            |place: u32| u64::from(self.entries[place as usize].order()) << 32 | u64::from(place);
+        let mut keys = Vec::from_iter(places.map(key));
+        keys.sort_unstable();
+        keys.iter().map(|&key| self.entries[key as u32 as usize]).collect()
     }
 }
 
-fn radius_of(estimate_bits: u32) -> f32 {
-    f32::from_bits(estimate_bits).sqrt() * (1.0 + ROUNDING)
+fn radius_of(estimate: f32) -> f32 {
+    estimate.sqrt() * (1.0 + ROUNDING)
 }
 
 /// Drops those of `entries` from `start` on that `cutoff` does not admit.

@@ -100,19 +100,30 @@ impl<'a> Target<'a> {
         Ok(())
     }
 
-    /// Sets `clusters` to the cluster of each of ascending `rows`.
-    pub fn clusters_of(&self, rows: &[u32], clusters: &mut Vec<u32>) {
+    /// Appends the distance of the centroid of each of ascending `rows`, measuring each one once.
+    pub fn measure_for_rows(
+        &self,
+        rows: &[u32],
+        distances: &mut Vec<f32>,
+    ) -> Result<(), ReadError> {
         let ends = &self.index.directory.starts[1..];
-        let mut cluster = 0;
-        clusters.clear();
-        clusters.extend(rows.iter().map(|&row| {
+        // The clusters that have any of the rows, and each row's place among those.
+        let (mut clusters, mut places) = (vec![0; rows.len().min(ends.len())], vec![0; rows.len()]);
+        let (mut cluster, mut found) = (0, 0);
+        for (&row, place) in rows.iter().zip(&mut places) {
+            found += usize::from(found == 0 || ends[cluster] <= row);
+            // One step without a branch is usually enough. Counting several at once saves others.
+            cluster += usize::from(ends[cluster] <= row);
             while ends[cluster] <= row {
-                // Counting several at once saves a mispredicted branch for each.
                 let next = ends[cluster..].first_chunk::<8>();
                 cluster += next.map_or(1, |next| next.iter().filter(|&&end| end <= row).count());
             }
-            cluster as u32
-        }));
+            (clusters[found - 1], *place) = (cluster as u32, found as u32 - 1);
+        }
+        let mut measured = Vec::with_capacity(found);
+        self.measure(&clusters[..found], &mut measured)?;
+        distances.extend(places.iter().map(|&place| measured[place as usize]));
+        Ok(())
     }
 
     /// Sets `batch` to the codes of ascending `rows`.

@@ -7,3 +7,5 @@ mod recall;
 mod storage;
 mod tail;
 mod uneven;
+
+pub use fixture::noise;
