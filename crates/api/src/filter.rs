@@ -11,18 +11,9 @@ use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use crate::json::{Text, abort, is_object, literal, parse_part};
+use crate::text::{TokenOperator, parse_token_filter};
 
-const LATER_OPERATORS: [&str; 9] = [
-    "Glob",
-    "NotGlob",
-    "IGlob",
-    "NotIGlob",
-    "Regex",
-    "Fuzzy",
-    "ContainsAllTokens",
-    "ContainsAnyToken",
-    "ContainsTokenSequence",
-];
+const LATER_OPERATORS: [&str; 6] = ["Glob", "NotGlob", "IGlob", "NotIGlob", "Regex", "Fuzzy"];
 const FORMS: &str =
     r#"[attribute, operator, operand], ["And", [...]], ["Or", [...]] or ["Not", filter]"#;
 
@@ -82,6 +73,11 @@ impl<'de> Visitor<'de> for Clause<'_> {
                 let operand = parse_operand(&first, operand).map_err(abort)?;
                 Expression::Compare(first.into(), operator, operand)
             }
+            Second::TokenOperator(operator) => {
+                let operand = parts.next_element()?.ok_or_else(misshapen)?;
+                let request = parse_token_filter(&first, operator, operand, parts.next_element()?);
+                Expression::Tokens(first.into(), request.map_err(abort)?)
+            }
         };
         match parts.next_element()? {
             Some(IgnoredAny) => Err(misshapen()),
@@ -114,6 +110,7 @@ struct SecondPart<'a> {
 
 enum Second {
     Operator(Operator),
+    TokenOperator(TokenOperator),
     Connected(Expression),
 }
 
@@ -135,6 +132,10 @@ impl<'de> Visitor<'de> for SecondPart<'_> {
     fn visit_str<E: de::Error>(self, name: &str) -> Result<Second, E> {
         if LATER_OPERATORS.contains(&name) {
             return Err(abort(unsupported(&format!("the filter operator `{name}`"))));
+        }
+        let of_tokens: Result<_, E> = TokenOperator::deserialize(name.into_deserializer());
+        if let Ok(operator) = of_tokens {
+            return Ok(Second::TokenOperator(operator));
         }
         Operator::deserialize(name.into_deserializer()).map(Second::Operator)
     }

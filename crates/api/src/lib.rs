@@ -4,6 +4,7 @@
 //! field at fault, in time and memory proportional to its length.
 
 mod filter;
+mod fusion;
 mod json;
 mod list;
 mod metadata;
@@ -12,10 +13,13 @@ mod query;
 mod reply;
 mod rows;
 mod schema;
+mod score;
 mod status;
+mod text;
 mod write;
 
 pub use freshet_model::request::unsupported;
+pub use fusion::Fusion;
 pub use list::{ListRequest, parse_list};
 pub use metadata::parse_metadata_update;
 pub use openapi::openapi;

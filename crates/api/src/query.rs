@@ -8,40 +8,42 @@ use freshet_model::request::{
     AggregateRequest, Attributes, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
     excerpt, unsupported,
 };
-use freshet_model::{Error, Metric, Operator, refuse};
+use freshet_model::{Error, Metric, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::filter::optional_filter;
+use crate::fusion::Fusion;
 use crate::json::{
     self, Elements, Later, Members, Object, as_text, inside_array, is_object, parse_body,
     parse_part, refuse_later,
 };
 use crate::schema::DistanceMetric;
+use crate::score::parse_score;
 
 const DEFAULT_RECALL_SAMPLES: u64 = 25;
 const DEFAULT_RECALL_TOP_K: u64 = 10;
 /// Enough for any ranking that is built, and to name those that are not.
 const MAX_RANK_BY_PARTS: usize = 64;
-const SCORE_FUNCTIONS: [&str; 7] =
-    ["Sum", "Max", "Product", "Saturate", "Decay", "Dist", "Attribute"];
 
 /// Names may repeat, and those to exclude need not exist.
 type Names = Elements<String, { 4 * MAX_ATTRIBUTES }>;
 
 /// How a query's reply is to be written.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ReplyOptions {
     /// Vectors as base64 rather than as numbers.
     pub base64_vectors: bool,
     /// The request had `queries`, so the reply has `results`.
     pub multi: bool,
+    /// The request had `rerank_by`, so there is only one result.
+    pub fusion: Option<Fusion>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, bound(deserialize = "'de: 'a"))]
 struct QueryBody<'a> {
-    rank_by: Option<Elements<&'a RawValue, MAX_RANK_BY_PARTS>>,
+    rank_by: Option<&'a RawValue>,
     top_k: Option<u64>,
     limit: Option<&'a RawValue>,
     offset: Option<u64>,
@@ -56,7 +58,7 @@ struct QueryBody<'a> {
     queries: Option<Elements<&'a RawValue, MAX_SUBQUERIES>>,
     group_by: Later,
     compute_attributes: Later,
-    rerank_by: Later,
+    rerank_by: Option<&'a RawValue>,
 }
 
 #[derive(PartialEq, Deserialize)]
@@ -96,7 +98,7 @@ struct RecallBody<'a> {
     #[serde(borrow)]
     filters: Option<&'a RawValue>,
     #[serde(borrow)]
-    rank_by: Option<Elements<&'a RawValue, MAX_RANK_BY_PARTS>>,
+    rank_by: Option<&'a RawValue>,
     include_ground_truth: Option<bool>,
 }
 
@@ -115,11 +117,18 @@ pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
         refuse!("`max_staleness_seconds` is only for the `eventual` level of `consistency`");
     }
     let base64_vectors = query.vector_encoding.take() == Some(VectorEncoding::Base64);
-    let options = ReplyOptions { base64_vectors, multi: query.queries.is_some() };
+    let options = ReplyOptions { base64_vectors, multi: query.queries.is_some(), fusion: None };
     let Some(Elements(queries)) = query.queries.take() else {
         return Ok((QueryRequest(vec![query.into_subquery()?]), options));
     };
     query.refuse_later()?;
+    let mut fusing = None;
+    if let Some(raw) = query.rerank_by {
+        // Beside `rerank_by`, turbopuffer ignores `top_k`.
+        query.top_k = None;
+        fusing = Some((raw, query.offset.take(), query.row_limit()?));
+        query.limit = None;
+    }
     if let Some(field) = query.first_field() {
         refuse!("`{field}` cannot stand beside `queries`: put it in each query");
     }
@@ -127,14 +136,16 @@ pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
         refuse!("`queries` must hold 1 to {MAX_SUBQUERIES} queries");
     }
     let parse = |raw| parse_part::<Object<QueryBody>>("queries", raw)?.0.into_subquery();
-    Ok((QueryRequest(queries.into_iter().map(parse).collect::<Result<_, _>>()?), options))
+    let queries: Vec<_> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
+    let fusion = fusing.map(|(raw, offset, limit)| Fusion::parse(raw, &queries, offset, limit));
+    Ok((QueryRequest(queries), ReplyOptions { fusion: fusion.transpose()?, ..options }))
 }
 
 /// Parses the body, which may be empty, of a request to measure recall.
 pub fn parse_recall(body: &[u8]) -> Result<RecallRequest, Error> {
     let recall: RecallBody =
         if body.is_empty() { RecallBody::default() } else { parse_body(body)? };
-    let rank_by = recall.rank_by.map(|Elements(parts)| parse_rank_by(&parts)).transpose()?;
+    let rank_by = recall.rank_by.map(parse_rank_by).transpose()?;
     let samples = match (&rank_by, recall.num) {
         (None, num) => count("num", num.unwrap_or(DEFAULT_RECALL_SAMPLES), MAX_RECALL_SAMPLES)?,
         (Some(_), None | Some(1)) => 1,
@@ -166,11 +177,7 @@ pub fn count(field: &str, value: u64, most: usize) -> Result<usize, Error> {
 
 impl QueryBody<'_> {
     fn refuse_later(&self) -> Result<(), Error> {
-        refuse_later([
-            ("group_by", self.group_by),
-            ("compute_attributes", self.compute_attributes),
-            ("rerank_by", self.rerank_by),
-        ])
+        refuse_later([("group_by", self.group_by), ("compute_attributes", self.compute_attributes)])
     }
 
     /// The first field given of those that only a query for rows has.
@@ -196,6 +203,9 @@ impl QueryBody<'_> {
 
     fn into_subquery(mut self) -> Result<Subquery, Error> {
         self.refuse_later()?;
+        if self.rerank_by.is_some() {
+            refuse!("`rerank_by` must stand beside `queries`");
+        }
         if let Some(field) = first_given([
             ("queries", self.queries.is_some()),
             ("consistency", self.consistency.is_some()),
@@ -230,8 +240,8 @@ impl QueryBody<'_> {
     }
 
     fn into_rows(self, limit: Option<usize>) -> Result<OutputRequest, Error> {
-        let rank_by = match &self.rank_by {
-            Some(Elements(parts)) => parse_rank_by(parts)?,
+        let rank_by = match self.rank_by {
+            Some(raw) => parse_rank_by(raw)?,
             None => RankBy::Field { name: "id".into(), descending: false },
         };
         let Some(limit) = limit else {
@@ -261,30 +271,32 @@ fn first_given<const N: usize>(fields: [(&'static str, bool); N]) -> Option<&'st
     fields.into_iter().find_map(|(name, given)| given.then_some(name))
 }
 
-fn parse_rank_by(parts: &[&RawValue]) -> Result<RankBy, Error> {
+fn parse_rank_by(raw: &RawValue) -> Result<RankBy, Error> {
+    let Elements::<&RawValue, MAX_RANK_BY_PARTS>(parts) = parse_part("rank_by", raw)?;
     let text = |index: usize| parts.get(index).and_then(|part| as_text(part));
     let (first, second) = (text(0), text(1));
-    let feature = match (first.as_deref(), second.as_deref(), parts) {
+    let feature = match (first.as_deref(), second.as_deref(), &parts[..]) {
         (Some(name), Some(order @ ("asc" | "desc")), [_, _]) => {
             return Ok(RankBy::Field { name: name.into(), descending: order == "desc" });
         }
-        (Some(_), Some("ANN" | "kNN"), [_, _, vector]) if is_embed(vector) => "`Embed`".into(),
+        (Some(_), Some("ANN" | "kNN"), [_, _, vector]) if is_embed(vector) => "`Embed`",
         (Some(name), Some(method @ ("ANN" | "kNN")), [_, _, vector]) => {
             let vector = json::vector(name, vector)?;
             return Ok(RankBy::Nearest { name: name.into(), vector, exact: method == "kNN" });
         }
-        (Some(_), Some(method @ ("BM25" | "SparseKNN")), _) => format!("`{method}`"),
-        (Some(function), _, _) if SCORE_FUNCTIONS.contains(&function) => {
-            format!("a score expression (`{function}`)")
+        (None, _, [key, ..]) if inside_array(key).is_some() => "several sort keys",
+        (Some(_), None, [_, _, ..]) | (Some("Attribute"), _, [_, _]) => {
+            return parse_score(raw).map(RankBy::Score);
         }
-        (Some(_), _, [_, operator, _]) if parse_part::<Operator>("", operator).is_ok() => {
-            "a score expression (a filter)".into()
+        (Some(_), Some(method), [_, _, _, ..])
+            if !["ANN", "kNN", "asc", "desc"].contains(&method) =>
+        {
+            return parse_score(raw).map(RankBy::Score);
         }
-        (None, _, [key, ..]) if inside_array(key).is_some() => "several sort keys".into(),
         _ => {
             return Err(Error::WrongShape(
-                "rank_by: expected [attribute, \"ANN\" or \"kNN\", vector] or \
-                 [attribute, \"asc\" or \"desc\"]"
+                "rank_by: expected [attribute, \"ANN\" or \"kNN\", vector], \
+                 [attribute, \"asc\" or \"desc\"] or a score expression"
                     .into(),
             ));
         }

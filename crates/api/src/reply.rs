@@ -63,7 +63,9 @@ pub fn render_write(outcome: &WriteOutcome, total: Duration) -> Vec<u8> {
 
 /// The reply to a query.
 pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timing) -> Vec<u8> {
-    let rows = outcome.answers.iter().flat_map(|answer| match answer {
+    let fused = options.fusion.map(|fusion| fusion.fuse(&outcome.answers));
+    let answers = fused.as_ref().map_or(&outcome.answers[..], std::slice::from_ref);
+    let rows = answers.iter().flat_map(|answer| match answer {
         Answer::Rows(rows) => rows.as_slice(),
         Answer::Aggregates(_) => &[],
     });
@@ -72,11 +74,11 @@ pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timin
     let mut out = Buffer(Vec::with_capacity(capacity));
     out.text("{");
     if options.multi {
-        out.text(r#""results":"#).array(&outcome.answers, |out, answer| {
+        out.text(r#""results":"#).array(answers, |out, answer| {
             out.text("{").answer(answer, &outcome.schema, options);
             out.text("}");
         });
-    } else if let Some(answer) = outcome.answers.first() {
+    } else if let Some(answer) = answers.first() {
         out.answer(answer, &outcome.schema, options);
     }
     let (size, ratio) = (outcome.size, outcome.cache_hit_ratio);

@@ -101,7 +101,7 @@ impl AttributeSchema<'_> {
     }
 }
 
-/// The setting in one canonical form, so that repeating it leaves the schema as it is.
+/// The setting as JSON text. Its options are checked when it meets the attribute.
 fn full_text_setting(field: &str, raw: &RawValue) -> Result<Option<String>, Error> {
     if raw.get().len() > MAX_FULL_TEXT_SEARCH_BYTES {
         refuse!("{field}: `full_text_search` may be at most {MAX_FULL_TEXT_SEARCH_BYTES} bytes");
@@ -126,7 +126,7 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
         entries.insert(vector.name.clone(), described);
     }
     for attribute in &schema.attributes {
-        let setting = attribute.full_text_search.as_ref().and_then(|text| text.parse().ok());
+        let setting = attribute.text_options().map(|options| json!(options));
         let type_name = attribute.value_type().to_string();
         entries
             .insert(attribute.name.clone(), entry(type_name, Some(attribute.filterable), setting));

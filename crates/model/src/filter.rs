@@ -1,10 +1,12 @@
-//! Filters, reduced from the API's many operators to three tests and two-valued logic.
+//! Filters, reduced from the API's many operators to four tests and two-valued logic.
 //!
 //! [`Filter::matches`] is the definition; the indexes must agree with it.
 
 use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
 
-use crate::{Document, Field, Scalar};
+use crate::text::TokenTest;
+use crate::{AttributeId, Document, Field, Scalar};
 
 /// A filter whose operands have their field's type.
 #[derive(Clone, Debug, PartialEq)]
@@ -21,6 +23,8 @@ pub enum Filter {
     In(Field, Vec<Scalar>),
     /// The value, or some element, lies between the bounds.
     Range(Field, Bound<Scalar>, Bound<Scalar>),
+    /// The attribute is present, and its tokens pass the test.
+    Tokens(AttributeId, Arc<TokenTest>),
 }
 
 impl Filter {
@@ -35,6 +39,9 @@ impl Filter {
             Self::In(field, list) => elements(field).any(|value| list.binary_search(value).is_ok()),
             Self::Range(field, low, high) => {
                 elements(field).any(|value| (low.as_ref(), high.as_ref()).contains(value))
+            }
+            Self::Tokens(attribute, test) => {
+                document.get(*attribute).is_some_and(|value| test.matches(value.texts()))
             }
         }
     }

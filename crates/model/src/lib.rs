@@ -13,6 +13,8 @@ mod outcome;
 mod query;
 pub mod request;
 mod schema;
+mod score;
+pub mod text;
 mod value;
 
 pub use batch::*;
@@ -24,4 +26,5 @@ pub use operator::Operator;
 pub use outcome::*;
 pub use query::*;
 pub use schema::*;
+pub use score::*;
 pub use value::*;

@@ -35,7 +35,7 @@ pub struct WriteOutcome {
 pub struct Row {
     /// The document.
     pub document: Document,
-    /// Its true distance, in a vector ranking.
+    /// Its true distance in a vector ranking, or its score in a ranking by score.
     pub distance: Option<f32>,
 }
 

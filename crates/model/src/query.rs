@@ -3,7 +3,7 @@
 //! It names attributes by number, and its values have their types, so running it cannot fail for
 //! anything that the client did.
 
-use crate::{AttributeId, Field, Filter, Vector, VectorId};
+use crate::{AttributeId, Field, Filter, Score, Vector, VectorId};
 
 /// One query. A multi-query is several of these on one snapshot.
 #[derive(Clone, Debug, PartialEq)]
@@ -51,6 +51,8 @@ pub enum Ranking {
         /// Highest first.
         descending: bool,
     },
+    /// By descending score. Documents that score 0 are left out.
+    Score(Score),
 }
 
 /// The parts of a document to return beside its id.

@@ -8,6 +8,8 @@ use std::fmt;
 use freshet_format::{Unknown, lossless};
 use serde::{Deserialize, Serialize};
 
+use crate::text::TextOptions;
+
 /// An attribute's place in [`Schema::attributes`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttributeId(pub u16);
@@ -100,7 +102,7 @@ pub struct Attribute {
     /// Whether queries may filter and order on it. This can change, with effect at once, so a
     /// segment may lack the index for an attribute that is filterable now.
     pub filterable: bool,
-    /// The `full_text_search` setting as JSON text, kept for the client.
+    /// The `full_text_search` setting as JSON text; see [`Self::text_options`]. This too can change.
     pub full_text_search: Option<String>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
@@ -112,6 +114,11 @@ impl Attribute {
     pub fn new(name: impl Into<String>, ValueType { element, array }: ValueType) -> Self {
         let (name, unknown) = (name.into(), Unknown::NONE);
         Self { name, element, array, filterable: true, full_text_search: None, unknown }
+    }
+
+    /// How its text is searched, unless it is not or this build cannot read the setting.
+    pub fn text_options(&self) -> Option<TextOptions> {
+        TextOptions::parse(self.full_text_search.as_ref()?, None).ok()
     }
 
     /// The type of its values.

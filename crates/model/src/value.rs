@@ -85,6 +85,14 @@ pub enum Value {
 }
 
 impl Value {
+    /// Its elements that are strings.
+    pub fn texts(&self) -> impl Iterator<Item = &str> {
+        self.elements().iter().filter_map(|element| match element {
+            Scalar::String(text) => Some(&**text),
+            _ => None,
+        })
+    }
+
     /// The one value, or the array's.
     pub fn elements(&self) -> &[Scalar] {
         match self {

@@ -58,8 +58,16 @@ pub(crate) struct Dictionary {
 
 impl Dictionary {
     pub fn write(postings: &Postings, writer: &mut BlockWriter) -> Result<Self, Damaged> {
-        let keys = postings.keys.view();
-        let unique = postings.rows.len() == keys.len();
+        Self::write_keys(postings.keys.view(), &postings.starts, writer)
+    }
+
+    /// `starts` has where each key's postings start, and where the last end.
+    pub fn write_keys(
+        keys: Keys<'_>,
+        starts: &[u32],
+        writer: &mut BlockWriter,
+    ) -> Result<Self, Damaged> {
+        let unique = starts[keys.len()] as usize == keys.len();
         let mut dictionary = Self {
             fences: KeyList::default(),
             starts: vec![Position::default()],
@@ -74,14 +82,14 @@ impl Dictionary {
                 page.push(key);
                 end += 1;
             }
-            let starts = if unique { &[] } else { postings.starts[first..=end].as_bytes() };
+            let stored_starts = if unique { &[] } else { starts[first..=end].as_bytes() };
             let payload = match page.view() {
-                Keys::Numbers(numbers) => [numbers.as_bytes(), starts].concat(),
-                Keys::Bytes { ends, bytes } => [ends.as_bytes(), starts, bytes].concat(),
+                Keys::Numbers(numbers) => [numbers.as_bytes(), stored_starts].concat(),
+                Keys::Bytes { ends, bytes } => [ends.as_bytes(), stored_starts, bytes].concat(),
             };
             let previous = first.checked_sub(1).map(|index| keys.get(index)).transpose()?;
             dictionary.fences.push(fence(previous, keys.get(first)?));
-            dictionary.starts.push(Position { ordinal: end as u32, posting: postings.starts[end] });
+            dictionary.starts.push(Position { ordinal: end as u32, posting: starts[end] });
             dictionary.pages.push(writer.push(&payload));
             first = end;
         }

@@ -47,7 +47,7 @@ impl Doubt {
 }
 
 impl Widened {
-    /// `None` if the answer depends on every row, as a count does.
+    /// `None` if the answer depends on every row, as a count does, or a score.
     pub fn new(mut query: Query) -> Option<Self> {
         let Output::Rows { ranking, offset, limit, projection } = &mut query.output else {
             return None;
@@ -59,6 +59,8 @@ impl Widened {
                 place.map(|_| *attribute)
             }
             Ranking::Field { field: Field::Id, .. } | Ranking::Nearest { .. } => None,
+            // Any row that comes or goes changes how rare a word is, and so every score.
+            Ranking::Score(_) => return None,
         };
         let offset = std::mem::take(offset);
         *limit = limit.saturating_add(offset);
@@ -108,6 +110,7 @@ impl Widened {
 fn ranks_after(ranking: &Ranking, row: &Row, other: &Row) -> bool {
     match *ranking {
         Ranking::Nearest { .. } => row.distance > other.distance,
+        Ranking::Score(_) => row.distance < other.distance,
         Ranking::Field { field, descending } => {
             let [row, other] = [row, other]
                 .map(|row| row.document.field(field).and_then(<[_]>::first).map(Key::of));

@@ -49,6 +49,13 @@ impl Hidden {
             .is_some_and(|page| bitmap::contains(page, row % PAGE_ROWS))
     }
 
+    /// The hidden rows, ascending.
+    pub(crate) fn rows(&self) -> impl Iterator<Item = u32> {
+        let pages =
+            self.pages.iter().zip(0..).filter_map(|(page, at)| Some((page.as_deref()?, at)));
+        pages.flat_map(|(page, at)| bitmap::ones(page).map(move |row| at * PAGE_ROWS + row))
+    }
+
     pub(crate) fn hide(&mut self, row: u32) {
         if self.contains(row) {
             return;

@@ -3,8 +3,11 @@
 //! This is what makes `time >= a And time < b` one narrow interval with an exact count, rather
 //! than two broad ones.
 
+use std::collections::BTreeSet;
 use std::ops::{Bound, Range};
+use std::sync::Arc;
 
+use freshet_model::text::TokenTest;
 use freshet_model::{AttributeId, Field, Filter, Scalar, Schema};
 
 use crate::coalesce;
@@ -17,6 +20,8 @@ pub(crate) struct Prepared {
     pub predicate: Predicate,
     /// The attributes that it reads, ascending.
     pub attributes: Vec<AttributeId>,
+    /// Those of them whose values it compares, rather than their tokens.
+    pub compared: Vec<AttributeId>,
 }
 
 impl Prepared {
@@ -29,7 +34,7 @@ impl Prepared {
                 }
                 Filter::Not(inner) => at_depth(inner, depth + 1),
                 Filter::In(_, list) => depth * list.len().max(1) as u64,
-                Filter::IsNull(_) | Filter::Range(..) => depth,
+                Filter::IsNull(_) | Filter::Range(..) | Filter::Tokens(..) => depth,
             }
         }
         at_depth(filter, 1)
@@ -41,10 +46,10 @@ impl Prepared {
             Field::Id => None,
             Field::Attribute(attribute) => Some(attribute),
         });
-        let mut attributes: Vec<_> = attributes.collect();
-        attributes.sort_unstable();
-        attributes.dedup();
-        Self { filter, predicate, attributes }
+        let compared = BTreeSet::from_iter(attributes);
+        let searched = BTreeSet::from_iter(predicate.token_tests().iter().map(|(id, _)| *id));
+        let attributes = compared.union(&searched).copied().collect();
+        Self { filter, predicate, attributes, compared: Vec::from_iter(compared) }
     }
 }
 
@@ -52,6 +57,7 @@ impl Prepared {
 #[derive(Debug)]
 pub(crate) enum Predicate {
     Test(Test),
+    Tokens(AttributeId, Arc<TokenTest>),
     And(Vec<Predicate>),
     Or(Vec<Predicate>),
     Not(Box<Predicate>),
@@ -94,6 +100,7 @@ impl Predicate {
             }
             Filter::Or(filters) => Self::any(filters.iter().map(|it| Self::new(schema, it))),
             Filter::Not(filter) => Self::new(schema, filter).not(),
+            Filter::Tokens(attribute, test) => Self::Tokens(*attribute, test.clone()),
             Filter::IsNull(field) => test(field, true, Vec::new()),
             Filter::In(field, list) => {
                 let point = |value| cut(value, Side::Before)..cut(value, Side::After);
@@ -121,7 +128,7 @@ impl Predicate {
                 let intervals = complement(test.intervals.into_iter());
                 Self::Test(Test { null: !test.null, intervals, ..test })
             }
-            Self::Test(_) => Self::Not(Box::new(self)),
+            Self::Test(_) | Self::Tokens(..) => Self::Not(Box::new(self)),
             Self::And(parts) => Self::Or(parts.into_iter().map(Self::not).collect()),
             Self::Or(parts) => Self::And(parts.into_iter().map(Self::not).collect()),
             Self::Not(inner) => *inner,
@@ -155,6 +162,18 @@ impl Predicate {
             Self::Test(test) => vec![test],
             Self::And(parts) | Self::Or(parts) => parts.iter().flat_map(Self::tests).collect(),
             Self::Not(inner) => inner.tests(),
+            Self::Tokens(..) => Vec::new(),
+        }
+    }
+
+    pub fn token_tests(&self) -> Vec<(AttributeId, &TokenTest)> {
+        match self {
+            Self::Tokens(attribute, test) => vec![(*attribute, test)],
+            Self::And(parts) | Self::Or(parts) => {
+                parts.iter().flat_map(Self::token_tests).collect()
+            }
+            Self::Not(inner) => inner.token_tests(),
+            Self::Test(_) => Vec::new(),
         }
     }
 

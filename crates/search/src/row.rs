@@ -83,6 +83,15 @@ impl<'a> Cell<'a> {
         Items::new(self.elements)
     }
 
+    /// Its elements, provided that they are strings.
+    pub fn texts(self) -> Result<Vec<&'a str>, Damaged> {
+        let text = |element| match element? {
+            Element::String(text) => Ok(text),
+            _ => Err(Damaged::new("value of the wrong type")),
+        };
+        self.elements().map(text).collect()
+    }
+
     /// The one element of a cell that is not an array.
     pub fn scalar(self) -> Result<Element<'a>, Damaged> {
         match take(self.elements)? {

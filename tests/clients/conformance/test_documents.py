@@ -133,7 +133,8 @@ def test_filterable_changes_with_effect_at_once(namespace):
     schema = {"n": {"type": "int", "filterable": False}, "text": {"type": "string", "full_text_search": True}}
     for _ in range(2):
         namespace.write(upsert_rows=rows, schema=schema)
-    assert namespace.schema()["text"] == {"type": "string", "filterable": False, "full_text_search": True}
+    text = namespace.schema()["text"]
+    assert text["filterable"] is False and text["full_text_search"]["tokenizer"] == "word_v4"
     assert namespace.rows() == rows
     namespace.try_query(top_k=1, filters=["n", "Eq", 0]).refused()
     namespace.try_query(top_k=1, rank_by=["text", "asc"]).refused()

@@ -138,7 +138,7 @@ def test_an_invalid_query_names_its_fault(small, body, saying):
 @pytest.mark.parametrize(
     "body, feature",
     [
-        ({"rank_by": ["tags", "BM25", "a"]}, "BM25"),
+        ({"rank_by": ["Attribute", "n"]}, "Attribute"),
         ({"rank_by": ["vector", "ANN", ["Embed", "text"]]}, "Embed"),
         ({"rank_by": [["n", "asc"], ["id", "asc"]]}, "several sort keys"),
         ({"filters": ["tags", "Glob", "a*"]}, "Glob"),

@@ -144,7 +144,7 @@ def test_errors_become_the_right_exceptions(namespace, name):
         Turbopuffer(base_url=URLS[0], api_key="wrong").namespace(name).schema()
     with pytest.raises(turbopuffer.NotFoundError):
         Turbopuffer(base_url=URLS[0]).namespace(f"{name}-not").query(rank_by=("id", "asc"), top_k=1)
-    with pytest.raises(turbopuffer.BadRequestError, match="BM25"):
+    with pytest.raises(turbopuffer.BadRequestError, match="full_text_search"):
         namespace.query(rank_by=("court", "BM25", "appeals"), top_k=1)
     with pytest.raises(turbopuffer.UnprocessableEntityError, match="expected a sequence"):
         namespace.write(upsert_rows={"id": 1})

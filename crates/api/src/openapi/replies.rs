@@ -1,6 +1,6 @@
 //! The schemas of replies.
 
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::shapes::*;
 
@@ -45,7 +45,7 @@ fn written(opening: [Property; 2]) -> Value {
 fn found() -> Value {
     let row = object(&["id"], [
         ("id", named("Id"), "The document's id."),
-        ("$dist", number(), "The true distance, for ANN and kNN."),
+        ("$dist", number(), "The true distance for ANN and kNN, or else the score."),
     ]);
     let answer = [
         ("rows", array(with(row, "additionalProperties", named("Value"))), "Nulls are left out."),
@@ -73,11 +73,11 @@ fn found() -> Value {
 
 #[rustfmt::skip]
 fn schema() -> Value {
-    let setting = either(&[boolean(), json!({"type": "object"}), null()]);
+    let setting = either(&[named("TextOptions"), null()]);
     map(object(&["type", "filterable", "full_text_search"], [
         ("type", named("Type"), "The attribute's type."),
         ("filterable", either(&[boolean(), null()]), "Null for the id and vectors."),
-        ("full_text_search", setting, "As it was given; null when off."),
+        ("full_text_search", setting, "Every option, with defaults filled in; null when off."),
         ("ann", boolean(), "Only for a vector."),
     ]))
 }

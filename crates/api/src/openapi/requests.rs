@@ -25,6 +25,8 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Declaration", declaration()),
         ("Declarations", map(either(&[named("Type"), named("Declaration")]))),
         ("Filter", filter()),
+        ("TextOptions", text_options()),
+        ("Score", score()),
         ("Row", row()),
         ("Columns", columns()),
         ("Batch", batch()),
@@ -54,22 +56,66 @@ fn type_name() -> Value {
 #[rustfmt::skip]
 fn declaration() -> Value {
     let ann = object(&[], [("distance_metric", named("Metric"), "The namespace's metric.")]);
-    let text_search = either(&[boolean(), json!({"type": "object"})]);
+    let text_search = either(&[boolean(), named("TextOptions")]);
     object(&[], [
         ("type", named("Type"), "It can never change."),
         ("filterable", boolean(), "Whether queries may filter and order on the attribute."),
         ("ann", either(&[boolean(), ann]), "Required for a vector. The first write may declare up to 8."),
-        ("full_text_search", text_search, "Stored only. It makes `filterable` default to false."),
+        ("full_text_search", text_search, "Enables `BM25` and the token filters. For a new attribute, it makes `filterable` default to false."),
+    ])
+}
+
+#[rustfmt::skip]
+fn text_options() -> Value {
+    let tokenizers = one_of(&["word_v3", "word_v4", "whitespace", "pre_tokenized_array"]);
+    object(&[], [
+        ("tokenizer", tokenizers, "At first `word_v4`. It stays as it is when left out."),
+        ("language", either(&[string(), null()]), "For stemming and stop words; `english` by default."),
+        ("stemming", boolean(), "Reduce words to their stems."),
+        ("remove_stopwords", boolean(), "Drop the commonest words."),
+        ("case_sensitive", boolean(), "Keep upper case."),
+        ("ascii_folding", boolean(), "Remove accents."),
+        ("max_token_length", either(&[integer_up_to(254), null()]), "In characters; 39 by default."),
+        ("k1", number(), "How slowly repeats in a document stop counting; 1.2 by default."),
+        ("b", number(), "How much length counts against a document; 0.75 by default."),
+        ("k3", number(), "How slowly repeats in the query stop counting; 8 by default."),
+    ])
+}
+
+/// A string, or tokens for an attribute that is given as tokens.
+fn keywords() -> Value {
+    either(&[string(), array(string())])
+}
+
+/// `[attribute, operator, keywords]`, with or without options.
+fn with_keywords(operators: &[&str]) -> Value {
+    let options = object(&[], [("last_as_prefix", boolean(), "The last word may be unfinished.")]);
+    let parts = [string(), one_of(operators), keywords(), options];
+    either(&[tuple(&parts[..3]), tuple(&parts)])
+}
+
+fn score() -> Value {
+    either(&[
+        with_keywords(&["BM25"]),
+        tuple(&[one_of(&["Sum", "Max"]), array(either(&[named("Score"), number()]))]),
+        tuple(&[one_of(&["Product"]), number(), named("Score")]),
+        tuple(&[one_of(&["Product"]), named("Score"), number()]),
+        named("Filter"),
     ])
 }
 
 fn filter() -> Value {
+    let within = ("within", unsigned(), "The most other words among the phrases.");
+    let near = object(&["within"], [within, ("ordered", boolean(), "Whether order matters.")]);
     let operators = Operator::ALL.map(|operator| operator.to_string());
     let reference = record([("$ref_new", string(), "An attribute of the row being written.")]);
     either(&[
         tuple(&[string(), json!({"enum": operators}), either(&[named("Value"), reference])]),
         tuple(&[one_of(&["And", "Or"]), array(named("Filter"))]),
         tuple(&[one_of(&["Not"]), named("Filter")]),
+        with_keywords(&["ContainsAllTokens", "ContainsAnyToken"]),
+        tuple(&[string(), one_of(&["ContainsTokenSequence"]), keywords()]),
+        tuple(&[string(), one_of(&["ContainsNear"]), array(keywords()), near]),
     ])
 }
 
@@ -130,6 +176,7 @@ fn query_fields() -> [Property; 9] {
     let rank_by = either(&[
         tuple(&[string(), one_of(&["ANN", "kNN"]), named("Vector")]),
         tuple(&[string(), one_of(&["asc", "desc"])]),
+        named("Score"),
     ]);
     let rows = || integer_up_to(MAX_QUERY_ROWS);
     let limit = either(&[rows(), record([("total", rows(), "The same as a bare number.")])]);
@@ -167,7 +214,15 @@ fn request_fields() -> [Property; 2] {
 fn multi_query() -> Value {
     let queries = with(array(object(&[], query_fields())), "minItems", 1);
     let queries = ("queries", with(queries, "maxItems", MAX_SUBQUERIES), "Run on one snapshot.");
-    object(&["queries"], request_fields().into_iter().chain([queries]))
+    let constant = ("rank_constant", unsigned(), "At least 1; 60 by default.");
+    let options = object(&[], [constant, ("weights", array(number()), "One for each query.")]);
+    let fusion = either(&[tuple(&[one_of(&["RRF"])]), tuple(&[one_of(&["RRF"]), options])]);
+    let [limit, offset] =
+        ["limit", "offset"].map(|name| query_fields().into_iter().find(|it| it.0 == name));
+    let fusion =
+        ("rerank_by", fusion, "Fuses the rows into one list, which `limit` and `offset` then cut.");
+    let fields = request_fields().into_iter().chain([queries, fusion]);
+    object(&["queries"], fields.chain(limit).chain(offset))
 }
 
 #[rustfmt::skip]

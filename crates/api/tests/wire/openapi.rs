@@ -9,7 +9,7 @@ use crate::fixture::json;
 
 /// Known to the parser only so that it can name them when it refuses.
 const NOT_BUILT: &str = "branch_from_namespace encryption sharding group_by compute_attributes \
-    rerank_by regex glob fuzzy embed sparse_knn drop";
+    regex glob fuzzy embed sparse_knn drop";
 
 /// The names that serde lists when it refuses an unknown one.
 fn listed<T>(refusal: Result<T, Error>) -> BTreeSet<String> {

@@ -56,7 +56,10 @@ fn a_multi_query_keeps_its_order_and_its_options() {
     let body = r#"{"queries": [{"aggregate_by": {"z": ["Count", "id"], "a": ["Sum", "id"]}}, {"top_k": 1}],
         "vector_encoding": "base64", "consistency": {"level": "eventual", "max_staleness_seconds": 5}}"#;
     let (request, options) = parse_query(body.as_bytes()).unwrap();
-    assert_eq!((request.0.len(), options), (2, ReplyOptions { base64_vectors: true, multi: true }));
+    assert_eq!(
+        (request.0.len(), options),
+        (2, ReplyOptions { base64_vectors: true, multi: true, fusion: None })
+    );
     let aggregates = vec![("z".into(), Aggregate::Count), ("a".into(), Aggregate::Sum(Field::Id))];
     assert_eq!(output(body), Output::Aggregates(aggregates));
 }
@@ -99,16 +102,24 @@ fn bad_queries_are_refused() {
         400 | `top_k` cannot stand beside | {"queries": [{"top_k": 1}], "top_k": 1}
         400 | belongs to the whole request | {"queries": [{"queries": [{"top_k": 1}]}]}
         400 | attribute not found | {"queries": [{"top_k": 1}, {"top_k": 1, "rank_by": ["nope", "asc"]}]}
-        400 | `BM25` is not supported | {"top_k": 1, "rank_by": ["body", "BM25", "text"]}
+        400 | is not enabled | {"top_k": 1, "rank_by": ["title", "BM25", "text"]}
+        400 | expecting string | {"top_k": 1, "rank_by": ["body", "BM25", ["text"]]}
+        422 | unknown field | {"top_k": 1, "rank_by": ["body", "BM25", "text", {"prefix": true}]}
         400 | `SparseKNN` is not supported | {"top_k": 1, "rank_by": ["v", "SparseKNN", {"a": 1}]}
         400 | `Embed` is not supported | {"top_k": 1, "rank_by": ["vector", "ANN", ["Embed", "text"]]}
-        400 | score expression | {"top_k": 1, "rank_by": ["Sum", [["body", "BM25", "text"]]]}
-        400 | score expression | {"top_k": 1, "rank_by": ["year", "Eq", 1]}
+        400 | must not be negative | {"top_k": 1, "rank_by": ["Product", -1, ["body", "BM25", "a"]]}
+        400 | cannot stand inside | {"top_k": 1, "rank_by": ["Sum", [["vector", "ANN", [1, 2]]]]}
+        400 | `Attribute` is not supported | {"top_k": 1, "rank_by": ["Attribute", "year"]}
+        400 | `Decay` is not supported | {"top_k": 1, "rank_by": ["Max", [["Decay", ["Attribute", "year"], {}]]]}
         400 | several sort keys | {"top_k": 1, "rank_by": [["year", "asc"], ["id", "desc"]]}
         400 | `limit.per` is not supported | {"limit": {"total": 1, "per": {}}}
         400 | `group_by` is not supported | {"aggregate_by": {"n": ["Count"]}, "group_by": ["year"]}
         400 | `compute_attributes` is not supported | {"top_k": 1, "compute_attributes": {}}
-        400 | `rerank_by` is not supported | {"queries": [{"top_k": 1}], "limit": 1, "rerank_by": ["RRF"]}"#;
+        400 | two or more | {"queries": [{"top_k": 1}], "limit": 1, "rerank_by": ["RRF"]}
+        400 | must stand beside | {"top_k": 1, "rerank_by": ["RRF"]}
+        400 | needs a `limit` | {"queries": [{"top_k": 1}, {"top_k": 1}], "offset": 1, "rerank_by": ["RRF"]}
+        400 | one positive number | {"queries": [{"top_k": 1}, {"top_k": 1}], "rerank_by": ["RRF", {"weights": [1]}]}
+        400 | with a model is not supported | {"queries": [{"top_k": 1}], "rerank_by": {"model": "m"}}"#;
     let library = Namespace::with(LIBRARY);
     assert_refusals(table, |body| library.query(body));
 }

@@ -41,7 +41,7 @@ fn a_multi_query_reply_has_results_in_order_and_only_finite_numbers() {
         Answer::Rows(vec![row(0.25), row(f32::INFINITY)]),
         Answer::Aggregates(sums.map(|(label, number)| (label.into(), number)).into()),
     ]);
-    let options = ReplyOptions { base64_vectors: true, multi: true };
+    let options = ReplyOptions { base64_vectors: true, multi: true, fusion: None };
     let row = |distance| json!({"id": 1, "$dist": distance, "vector": "AACAPwAAAD8=", "a\"b": "x"});
     let expected = json!({
         "results": [{"rows": [row(0.25), row(3.4028235e38)]}, {"aggregations": {"n": -3, "f": f64::MAX}}],

@@ -37,7 +37,12 @@ fn a_write_that_adds_nothing_keeps_the_same_schema() {
 #[test]
 fn options_change_in_place_and_those_left_out_stay() {
     let mut namespace = Namespace::with(LIBRARY);
-    let text = json!({"type": "string", "filterable": false, "full_text_search": true});
+    let defaults = json!({
+        "tokenizer": "word_v4", "language": "english", "stemming": false, "remove_stopwords": false,
+        "case_sensitive": false, "ascii_folding": false, "max_token_length": 39,
+        "k1": 1.2, "b": 0.75, "k3": 8.0,
+    });
+    let text = json!({"type": "string", "filterable": false, "full_text_search": defaults});
     assert_eq!(namespace.described()["body"], text);
 
     namespace.write(r#"{"schema": {"year": {"filterable": false}, "body": {"filterable": true}}}"#);
@@ -45,9 +50,16 @@ fn options_change_in_place_and_those_left_out_stay() {
     let described = namespace.described();
     assert_eq!(described["year"]["filterable"], false);
     assert_eq!(described["body"]["filterable"], true);
-    assert_eq!(described["body"]["full_text_search"], true);
-    assert_eq!(described["title"]["filterable"], false);
-    assert_eq!(described["title"]["full_text_search"], json!({"k1": 1.5}));
+    assert_eq!(described["body"]["full_text_search"], defaults);
+    assert_eq!(described["title"]["filterable"], true);
+    assert_eq!(described["title"]["full_text_search"]["k1"], 1.5);
+
+    namespace
+        .write(r#"{"schema": {"title": {"full_text_search": {"tokenizer": "word_v3", "b": 0}}}}"#);
+    namespace.write(r#"{"schema": {"title": {"full_text_search": {"stemming": true}}}}"#);
+    let mut replaced = defaults;
+    (replaced["tokenizer"], replaced["stemming"]) = (json!("word_v3"), json!(true));
+    assert_eq!(namespace.described()["title"]["full_text_search"], replaced);
 }
 
 #[test]
@@ -77,6 +89,15 @@ fn bad_declarations_are_refused() {
         400 | cannot add the vector `new` | "new": {"type": "[2]f32", "ann": true}
         400 | needs a `type` | "new": {"filterable": false}
         400 | not a string | "year": {"full_text_search": true}
+        400 | unknown field `stem` | "title": {"full_text_search": {"stem": true}}
+        400 | unknown variant `latin` | "title": {"full_text_search": {"language": "latin"}}
+        400 | `nori` is not supported | "title": {"full_text_search": {"tokenizer": "nori"}}
+        400 | from 1 to 254 | "title": {"full_text_search": {"max_token_length": 255}}
+        400 | above 0 | "title": {"full_text_search": {"k1": 0}}
+        400 | from 0 to 1 | "title": {"full_text_search": {"b": 1.1}}
+        400 | `case_sensitive` | "title": {"full_text_search": {"case_sensitive": true, "stemming": true}}
+        400 | no stop words | "title": {"full_text_search": {"language": "tamil", "remove_stopwords": true}}
+        400 | []string | "title": {"full_text_search": {"tokenizer": "pre_tokenized_array"}}
         400 | must not start with `$` | "$new": "int"
         400 | given twice | "new": "int", "new": "int"
         400 | `[2]i8` is not supported | "new": {"type": "[2]i8", "ann": true}

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use super::text::{TextField, TokenRequest};
 use super::{Literal, excerpt};
 use crate::operator::Expects;
 use crate::{Condition, Error, Field, Filter, Operator, Scalar, Schema, ValueType};
@@ -17,6 +18,8 @@ pub enum Expression {
     Not(Box<Expression>),
     /// `[attribute, operator, operand]`
     Compare(String, Operator, Operand),
+    /// `[attribute, token operator, text, options]`
+    Tokens(String, TokenRequest),
 }
 
 /// The right-hand side of a comparison.
@@ -40,6 +43,9 @@ impl Expression {
             Self::Compare(name, operator, Operand::Literal(literal)) => {
                 Comparison::new(schema, name, *operator)?.with_literal(literal)?
             }
+            Self::Tokens(name, request) => {
+                TextField::find(schema, name, "filter")?.bind_filter(request)?
+            }
             Self::Compare(name, _, Operand::New(_)) => {
                 return Err(in_key(name, "`$ref_new` is only for the conditions of a write"));
             }
@@ -54,7 +60,9 @@ impl Expression {
             Self::And(parts) => Condition::And(all(parts)?),
             Self::Or(parts) => Condition::Or(all(parts)?),
             Self::Not(part) => Condition::Not(Box::new(part.bind_condition(schema)?)),
-            Self::Compare(_, _, Operand::Literal(_)) => Condition::Stored(self.bind(schema)?),
+            Self::Compare(_, _, Operand::Literal(_)) | Self::Tokens(..) => {
+                Condition::Stored(self.bind(schema)?)
+            }
             Self::Compare(name, operator, Operand::New(source)) => {
                 Comparison::new(schema, name, *operator)?.with_reference(schema, source)?
             }

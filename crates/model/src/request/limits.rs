@@ -21,6 +21,8 @@ pub const MAX_AGGREGATES: usize = 8;
 pub const MAX_PATCH_BY_FILTER_ROWS: usize = 50_000;
 /// Rows that one `delete_by_filter` touches.
 pub const MAX_DELETE_BY_FILTER_ROWS: usize = 5_000_000;
+/// The characters of a text to search for.
+pub const MAX_QUERY_TEXT_CHARS: usize = 8192;
 /// Names in a page of the listing.
 pub const MAX_PAGE_SIZE: usize = 1000;
 
@@ -28,6 +30,12 @@ pub const MAX_PAGE_SIZE: usize = 1000;
 pub const MAX_FILTER_DEPTH: usize = 32;
 /// Comparisons and connectives in a filter, each of which may cost a pass over the namespace.
 pub const MAX_FILTER_CLAUSES: usize = 16_384;
+/// The parts of a score expression, counting a filter as one.
+pub const MAX_SCORE_CLAUSES: usize = 256;
+/// Phrases in a `ContainsNear`, whose cost doubles with each.
+pub const MAX_NEAR_PHRASES: usize = 8;
+/// The `within` of a `ContainsNear`: far less than the gap between two elements' positions.
+pub const MAX_NEAR_WITHIN: u32 = 1_000_000;
 /// The JSON text of a query request, or of one filter in a write.
 pub const MAX_QUERY_BYTES: usize = 16 << 20;
 /// The JSON text of one string: the 8 MiB that a value may hold, with every byte escaped.

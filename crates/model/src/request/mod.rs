@@ -10,7 +10,9 @@ pub mod limits;
 mod literal;
 mod query;
 mod schema_change;
+mod score;
 mod table;
+mod text;
 mod vector;
 mod write;
 
@@ -20,7 +22,9 @@ pub use literal::{Literal, format_datetime};
 pub use query::{
     AggregateRequest, Attributes, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
 };
+pub use score::ScoreRequest;
 pub use table::{ColumnIndex, Table};
+pub use text::{Keywords, TokenRequest};
 pub use vector::{vector_from_base64, vector_from_numbers};
 pub use write::{ByFilter, Operations, WriteRequest};
 

@@ -1,7 +1,7 @@
 //! Queries as clients send them, and their binding.
 
 use super::expression::{filterable_field, find_field};
-use super::{Expression, excerpt};
+use super::{Expression, ScoreRequest, excerpt};
 use crate::{
     Aggregate, AttributeId, Error, Metric, Output, Projection, Query, Ranking, RecallQuery,
     ScalarType, Schema, ValueType, Vector, refuse,
@@ -59,6 +59,8 @@ pub enum RankBy {
         /// Highest first.
         descending: bool,
     },
+    /// By descending score.
+    Score(ScoreRequest),
 }
 
 /// A [`Projection`] that names its attributes.
@@ -157,6 +159,7 @@ impl RankBy {
                 declared.check(vector)?;
                 Ok(Ranking::Nearest { attribute, vector: vector.clone(), exact: *exact })
             }
+            Self::Score(score) => score.bind(schema).map(Ranking::Score),
             Self::Field { name, descending } => match filterable_field(schema, name) {
                 Ok((_, ValueType { array: true, .. })) => {
                     refuse!("cannot rank by `{name}`: an array has no order")

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use super::limits::{MAX_ATTRIBUTES, MAX_VECTORS};
 use super::table::Column;
 use super::{Declaration, DeclaredType, Literal, Operations, VECTOR};
+use crate::text::TextOptions;
 use crate::{
     Attribute, Error, Id, Metric, Precision, Scalar, ScalarType, Schema, ValueType,
     VectorAttribute, refuse,
@@ -104,6 +105,7 @@ impl Operations {
         if declaration.is_vector() {
             return Err(late_vector(name));
         }
+        let is_new = schema.attribute(name).is_none();
         let index = match (schema.attribute(name), declaration.declared_type) {
             (Some((id, attribute)), _) => {
                 check_same_type(declaration, DeclaredType::Value(attribute.value_type()))?;
@@ -115,7 +117,7 @@ impl Operations {
                 None => refuse!("new attribute `{name}` needs a `type` in `schema`"),
             },
         };
-        let attribute = with_options(&schema.attributes[index], declaration)?;
+        let attribute = with_options(&schema.attributes[index], declaration, is_new)?;
         if attribute != schema.attributes[index] {
             Arc::make_mut(schema).attributes[index] = attribute;
         }
@@ -150,18 +152,34 @@ impl VectorAttribute {
     }
 }
 
-fn with_options(attribute: &Attribute, declaration: &Declaration) -> Result<Attribute, Error> {
-    let searchable = declaration.full_text_setting().is_some();
-    if searchable && attribute.element != ScalarType::String {
-        refuse!("`full_text_search` needs text, but `{}` is not a string", attribute.name);
+/// An attribute that `is_new` and has `full_text_search` is not filterable unless that is asked for.
+fn with_options(
+    attribute: &Attribute,
+    declaration: &Declaration,
+    is_new: bool,
+) -> Result<Attribute, Error> {
+    let full_text_search = match &declaration.full_text_search {
+        Some(Some(setting)) => Some(text_options(attribute, setting)?.to_setting()),
+        Some(None) => None,
+        None => attribute.full_text_search.clone(),
+    };
+    let by_default = if is_new { full_text_search.is_none() } else { attribute.filterable };
+    let filterable = declaration.filterable.unwrap_or(by_default);
+    Ok(Attribute { filterable, full_text_search, ..attribute.clone() })
+}
+
+fn text_options(attribute: &Attribute, setting: &str) -> Result<TextOptions, Error> {
+    let name = &attribute.name;
+    if attribute.element != ScalarType::String {
+        refuse!("`full_text_search` needs text, but `{name}` is not a string");
     }
-    let newly_searchable = searchable && attribute.full_text_search.is_none();
-    let setting = declaration.full_text_search.as_ref().unwrap_or(&attribute.full_text_search);
-    Ok(Attribute {
-        filterable: declaration.filterable.unwrap_or(attribute.filterable && !newly_searchable),
-        full_text_search: setting.clone(),
-        ..attribute.clone()
-    })
+    match TextOptions::parse(setting, attribute.text_options()) {
+        Ok(options) if options.analysis().is_pre_tokenized() && !attribute.array => {
+            refuse!("`pre_tokenized_array` needs the type []string, but `{name}` is a string")
+        }
+        Ok(options) => Ok(options),
+        Err(problem) => refuse!("`full_text_search` of `{name}`: {problem}"),
+    }
 }
 
 fn check_same_type(declaration: &Declaration, current: DeclaredType) -> Result<(), Error> {

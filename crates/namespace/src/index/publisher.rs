@@ -186,12 +186,13 @@ impl Publisher {
     }
 
     fn shapes(&self, state: &State, checkpointed: &[ObjectId]) -> Vec<(ObjectId, Shape)> {
-        let segments = state.documents.snapshot().into_iter().flat_map(Snapshot::segments);
-        let shapes = segments.map(|(segment, hidden)| {
+        let Some(snapshot) = state.documents.snapshot() else { return Vec::new() };
+        let schema = snapshot.schema();
+        let shapes = snapshot.segments().map(|(segment, hidden)| {
             let info = segment.info();
             let merging = self.merges.iter().any(|job| job.merges(info.object));
             let checkpointed = checkpointed.contains(&info.object);
-            (info.object, Shape { merging, checkpointed, ..Shape::of(segment, hidden) })
+            (info.object, Shape { merging, checkpointed, ..Shape::of(segment, hidden, schema) })
         });
         shapes.collect()
     }

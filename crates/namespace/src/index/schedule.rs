@@ -24,6 +24,10 @@ const MAX_FOLDS: usize = 6;
 /// Enough for small merges to go on behind two split ones, a large one and a middling one.
 const MAX_MERGES: usize = 5;
 
+/// A segment that lacks a text index is rewritten after this long. An indexer of an older build does
+/// not add one, and without a pause would be sent the same job as fast as it could run it.
+const TEXT_INDEX_DELAY: Duration = Duration::from_secs(2);
+
 /// The pause after a job has failed.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(3));
 
@@ -157,9 +161,12 @@ impl Schedule {
     fn mark_overdue(&mut self, facts: &Facts, plan: &mut Plan) -> Vec<Shape> {
         let known = std::mem::take(&mut self.purge_times);
         let mark = |&(object, mut shape): &(ObjectId, Shape)| {
-            if shape.hidden > 0 || shape.tombstones > 0 {
+            if shape.hidden > 0 || shape.tombstones > 0 || shape.needs_text_index {
                 let first_seen = || facts.now + self.purge_delay(object);
-                let time = known.get(&object).copied().unwrap_or_else(first_seen);
+                let mut time = known.get(&object).copied().unwrap_or_else(first_seen);
+                if shape.needs_text_index {
+                    time = time.min(facts.now + TEXT_INDEX_DELAY);
+                }
                 self.purge_times.insert(object, time);
                 shape.overdue = plan.is_due(time, facts.now) || facts.is_retiring;
             }
@@ -344,6 +351,18 @@ mod tests {
         assert_eq!(plan(schedule, 20, 5).alarm, Some(at(20 + 1800)));
         assert_eq!(plan(schedule, 1819, 5).jobs, []);
         assert_eq!(plan(schedule, 1820, 5).jobs, purge);
+    }
+
+    #[test]
+    fn a_segment_that_lacks_a_text_index_is_rewritten_after_a_pause() {
+        let shape = Shape { bytes: 1 << 20, rows: 10, needs_text_index: true, ..Shape::default() };
+        let (segments, tail, mut schedule) =
+            (&[(EPOCH.object_id(0), shape)], tail(&[]), schedule());
+        schedule.plan(&facts(0, &tail));
+        let early = schedule.plan(&Facts { segments, ..facts(60, &tail) });
+        assert_eq!((early.jobs, early.alarm), (vec![], Some(at(62))));
+        let due = schedule.plan(&Facts { segments, ..facts(62, &tail) });
+        assert_eq!(due.jobs, [NewJob::Merge { run: 0..1, keep_tombstones: false }]);
     }
 
     #[test]

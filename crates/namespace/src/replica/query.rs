@@ -83,9 +83,11 @@ impl Replica {
         deadline: Instant,
     ) -> Result<Metadata, Failure> {
         let look = |state: &State| (state.documents.clone(), state.tail.is_empty());
-        let (documents, up_to_date) = freshness.read(self, deadline, look).await?;
+        let (documents, is_folded) = freshness.read(self, deadline, look).await?;
         let Live { snapshot, created_at, updated_at } = documents.into_live(&self.name)?;
         let (schema, size) = (snapshot.schema().clone(), snapshot.size());
+        let up_to_date =
+            is_folded && !snapshot.segments().any(|(it, _)| it.needs_text_index(&schema));
         Ok(Metadata { schema, size, up_to_date, created_at, updated_at, pinning: None })
     }
 

@@ -20,6 +20,8 @@ use crate::segment::{Access, Segment};
 const BITMAP_AS_POSTINGS_ONE_IN: u32 = 256;
 /// Up to one row in this many is kept as a sorted list: sorting costs less than a bitmap would.
 const LISTED_ONE_IN: u32 = 512;
+/// The share of rows that a token filter is taken to match until its lists have come.
+const GUESSED_TOKEN_SHARE: f64 = 0.05;
 /// Each part of a combination may hold a bitmap, so longer ones are evaluated as they are compiled.
 const MAX_PARTS: usize = 8;
 // Evaluating them leaves one, which must make room for the next.
@@ -48,6 +50,15 @@ impl<'a> Compiler<'a> {
                 Access::Column(column) => self.test(column, test),
                 Access::Null | Access::Rows => Ok(Plan::constant(test.null)),
             },
+            Predicate::Tokens(attribute, test) => {
+                match self.segment.text_index(*attribute, &test.analysis, self.blocks.reader) {
+                    Some(index) => Ok(match self.fetched(index.matching(test))? {
+                        Some(matched) => Plan::marked(matched, self.rows),
+                        None => guess(GUESSED_TOKEN_SHARE),
+                    }),
+                    None => Ok(Plan::constant(false)),
+                }
+            }
         }
     }
 

@@ -28,7 +28,7 @@ pub(crate) enum SegmentFilter {
     Waiting {
         share: f64,
     },
-    /// The filter reads an attribute that has no column here, so every row is being tested.
+    /// The filter reads an attribute that has no suitable index here, so every row is being tested.
     Scanning {
         scan: RowScan,
         matched: Vec<u64>,
@@ -57,12 +57,11 @@ impl SegmentFilter {
         window: &mut Window,
     ) -> Result<(), ReadError> {
         let segment = &*live.segment;
-        let unindexed = |id: &_| matches!(segment.access(Field::Attribute(*id)), Access::Rows);
         let plan = match (&mut *self, filter) {
             (Self::Ready(..), _) => return Ok(()),
             _ if live.live_rows() == 0 => Plan::constant(false),
             (_, None) => Plan::constant(true),
-            (Self::Waiting { .. }, Some(prepared)) if prepared.attributes.iter().any(unindexed) => {
+            (Self::Waiting { .. }, Some(prepared)) if needs_rows(prepared, segment) => {
                 let scan = RowScan::new(bitmap::ones(&live.hidden.live(segment.rows())).collect());
                 let matched = vec![0; bitmap::words_for(segment.rows())];
                 *self = Self::Scanning { scan, matched };
@@ -118,6 +117,14 @@ impl SegmentFilter {
             Self::Ready(..) => self.matches(live).ok().map(|matches| matches.estimate()),
         }
     }
+}
+
+/// Whether `segment` lacks an index that `filter` needs.
+fn needs_rows(filter: &Prepared, segment: &Segment) -> bool {
+    let lacks_column = |id: &_| matches!(segment.access(Field::Attribute(*id)), Access::Rows);
+    let mut token_tests = filter.predicate.token_tests().into_iter();
+    filter.compared.iter().any(lacks_column)
+        || token_tests.any(|(id, test)| segment.lacks_text_index(id, &test.analysis))
 }
 
 fn estimate(share: f64, live_rows: u32) -> u32 {

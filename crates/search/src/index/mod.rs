@@ -1,4 +1,5 @@
-//! The kinds of index: columns for filters and orderings, and vectors for nearest neighbours.
+//! The kinds of index: columns for filters and orderings, vectors for nearest neighbours, and texts
+//! for keywords.
 //!
 //! Each kind has a folder with its builder, its reader and its form in the tail, and implements
 //! [`Kind`]. This file is the only list of the kinds. Segments and the tail handle them all as one,
@@ -9,6 +10,7 @@
 
 pub(crate) mod column;
 mod kind;
+pub(crate) mod text;
 pub(crate) mod vector;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use self::column::Columns;
 pub(crate) use self::kind::{Benefit, Builder, Kind, NewRows, Origin, Source, Wish, cover};
+use self::text::Texts;
 use self::vector::VectorIndexes;
 
 /// What a segment's directory says of one kind.
@@ -28,18 +31,21 @@ use self::vector::VectorIndexes;
 pub(crate) enum Layout {
     Columns(<Columns as Kind>::Layout),
     Vectors(<VectorIndexes as Kind>::Layout),
+    Texts(<Texts as Kind>::Layout),
 }
 
 /// All of a segment's indexes.
 pub(crate) struct Indexes {
     pub columns: Columns,
     pub vectors: VectorIndexes,
+    pub texts: Texts,
 }
 
 /// What a merge reads of all a segment's indexes.
 pub(crate) struct Inputs {
     columns: <Columns as Kind>::Input,
     vectors: <VectorIndexes as Kind>::Input,
+    texts: <Texts as Kind>::Input,
 }
 
 /// The builders of all a new segment's indexes.
@@ -47,12 +53,14 @@ pub(crate) struct Builders<'a> {
     columns: <Columns as Kind>::Builder<'a>,
     /// This one also chooses the order of the rows.
     pub vectors: <VectorIndexes as Kind>::Builder<'a>,
+    texts: <Texts as Kind>::Builder<'a>,
 }
 
 /// All the indexes of one log entry.
 pub(crate) struct TailIndexes {
     pub columns: <Columns as Kind>::Tail,
     pub vectors: <VectorIndexes as Kind>::Tail,
+    pub texts: <Texts as Kind>::Tail,
 }
 
 impl Kind for Indexes {
@@ -68,6 +76,7 @@ impl Kind for Indexes {
         Ok(Builders {
             columns: Columns::builder(rows, &narrow(sources, |inputs| &inputs.columns))?,
             vectors: VectorIndexes::builder(rows, &narrow(sources, |inputs| &inputs.vectors))?,
+            texts: Texts::builder(rows, &narrow(sources, |inputs| &inputs.texts))?,
         })
     }
 
@@ -76,39 +85,43 @@ impl Kind for Indexes {
         object: ObjectId,
         table: &Arc<RowTable>,
     ) -> Result<Self, Damaged> {
-        let (mut columns, mut vectors) = Default::default();
+        let (mut columns, mut vectors, mut texts) = Default::default();
         for layout in layouts.0 {
             match layout {
                 Layout::Columns(layout) => columns = layout,
                 Layout::Vectors(layout) => vectors = layout,
+                Layout::Texts(layout) => texts = layout,
             }
         }
         Ok(Self {
             columns: Columns::open(columns, object, table)?,
             vectors: VectorIndexes::open(vectors, object, table)?,
+            texts: Texts::open(texts, object, table)?,
         })
     }
 
     fn blocks(&self) -> Vec<BlockRef> {
-        let Self { columns, vectors } = self;
-        [vectors.blocks(), columns.blocks()].concat()
+        let Self { columns, vectors, texts } = self;
+        [vectors.blocks(), columns.blocks(), texts.blocks()].concat()
     }
 
     fn load(&self, schema: &Schema, rows: &[u32], reader: &Reader) -> Result<Inputs, ReadError> {
         // Every kind is tried before the first error, so that all missing blocks are noted.
         let columns = self.columns.load(schema, rows, reader);
         let vectors = self.vectors.load(schema, rows, reader);
-        Ok(Inputs { columns: columns?, vectors: vectors? })
+        let texts = self.texts.load(schema, rows, reader);
+        Ok(Inputs { columns: columns?, vectors: vectors?, texts: texts? })
     }
 
     fn merge_bytes(&self, rows: u32) -> u64 {
-        let Self { columns, vectors } = self;
-        columns.merge_bytes(rows) + vectors.merge_bytes(rows)
+        let Self { columns, vectors, texts } = self;
+        columns.merge_bytes(rows) + vectors.merge_bytes(rows) + texts.merge_bytes(rows)
     }
 
     fn check(&self, reader: &Reader) -> Result<(), ReadError> {
-        let Self { columns, vectors } = self;
+        let Self { columns, vectors, texts } = self;
         columns.check(reader)?;
+        texts.check(reader)?;
         vectors.check(reader)
     }
 
@@ -116,6 +129,7 @@ impl Kind for Indexes {
         Ok(TailIndexes {
             columns: Columns::tail(schema, documents)?,
             vectors: VectorIndexes::tail(schema, documents)?,
+            texts: Texts::tail(schema, documents)?,
         })
     }
 }
@@ -124,9 +138,10 @@ impl Builder for Builders<'_> {
     type Layout = Kinds<Layout>;
 
     fn write_front(&mut self, writer: &mut BlockWriter) {
-        let Self { columns, vectors } = self;
+        let Self { columns, vectors, texts } = self;
         columns.write_front(writer);
         vectors.write_front(writer);
+        texts.write_front(writer);
     }
 
     fn finish(
@@ -135,11 +150,14 @@ impl Builder for Builders<'_> {
         writer: &mut BlockWriter,
         wishes: &mut Vec<Wish>,
     ) -> Result<Kinds<Layout>, Damaged> {
-        let Self { columns, vectors } = self;
-        Ok(Kinds(vec![
+        let Self { columns, vectors, texts } = self;
+        let mut layouts = vec![
             Layout::Columns(columns.finish(row_numbers, writer, wishes)?),
             Layout::Vectors(vectors.finish(row_numbers, writer, wishes)?),
-        ]))
+        ];
+        let texts = texts.finish(row_numbers, writer, wishes)?;
+        layouts.extend((!texts.is_empty()).then_some(Layout::Texts(texts)));
+        Ok(Kinds(layouts))
     }
 }
 

@@ -9,6 +9,7 @@ mod nearest;
 mod ordered;
 mod rows;
 mod scope;
+mod scored;
 
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ use self::nearest::ByDistance;
 use self::ordered::ByField;
 use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
+use self::scored::{ByScore, text_nanos};
 use crate::Snapshot;
 use crate::predicate::{Prepared, Test};
 use crate::segment::Access;
@@ -44,6 +46,7 @@ pub struct Search {
 enum Work {
     Nearest(Box<ByDistance>, ResultPage),
     Ordered(ByField, ResultPage),
+    Scored(Box<ByScore>, ResultPage),
     /// The ranking is done, and only the documents are left to read.
     Reading(Box<Reading>),
     Aggregates(Aggregates),
@@ -54,7 +57,10 @@ enum Work {
 impl Search {
     /// A rough forecast of the CPU time that [`Self::new`] takes: seconds, for the largest filters.
     pub fn planning_cost(query: &Query) -> Duration {
-        let intervals = query.filter.as_ref().map_or(0, Prepared::intervals_handled);
+        let mut intervals = query.filter.as_ref().map_or(0, Prepared::intervals_handled);
+        if let Output::Rows { ranking: Ranking::Score(score), .. } = &query.output {
+            intervals += score.filters().into_iter().map(Prepared::intervals_handled).sum::<u64>();
+        }
         Duration::from_nanos(intervals * INTERVAL_NANOS)
     }
 
@@ -76,6 +82,9 @@ impl Search {
                     Ranking::Field { field, descending } => {
                         Work::Ordered(ByField::new(field, descending, page.end(), segments), page)
                     }
+                    Ranking::Score(score) => {
+                        Work::Scored(Box::new(ByScore::new(&snapshot, score, page.end())), page)
+                    }
                 }
             }
         };
@@ -94,22 +103,30 @@ impl Search {
         };
         let returning =
             |page: &ResultPage| snapshot.size().rows.min(page.end() as u64) * RETURNED_ROW_NANOS;
-        let filtering = filter.as_ref().map_or(0, |filter| {
+        let filtering = |filter: &Prepared| {
             let parts = (segments.len() + snapshot.tail().chunks().len()) as u64;
-            let scans = filter.attributes.iter().map(|id| decoding(Field::Attribute(*id)));
+            let scans = filter.compared.iter().map(|id| decoding(Field::Attribute(*id)));
             let tests = filter.predicate.tests();
             let test_nanos = |test: &&Test| {
                 parts * (TEST_NANOS + test.intervals.len() as u64 * INTERVAL_NANOS)
                     + segment_rows / FILTERED_ROWS_PER_NANO
             };
-            tests.iter().map(test_nanos).sum::<u64>() + scans.max().unwrap_or(0)
-        });
+            let texts = filter.predicate.token_tests().into_iter();
+            let texts =
+                texts.map(|(id, it)| text_nanos(snapshot, id, &it.analysis, it.terms.len() + 1));
+            tests.iter().map(test_nanos).chain(texts).sum::<u64>() + scans.max().unwrap_or(0)
+        };
         let reading = |field| decoding(field) + tail_rows * TAIL_ROW_NANOS;
         let work = match &self.work {
             Work::Nearest(search, page) => {
                 search.cost(segment_rows, tail_rows).as_nanos() as u64 + returning(page)
             }
             Work::Ordered(search, page) => reading(search.field()) + returning(page),
+            Work::Scored(search, page) => {
+                search.filters().map(filtering).sum::<u64>()
+                    + search.cost_nanos(snapshot)
+                    + returning(page)
+            }
             Work::Aggregates(aggregates) => aggregates
                 .iter()
                 .map(|aggregate| match aggregate {
@@ -119,7 +136,7 @@ impl Search {
                 .sum(),
             Work::Reading(_) | Work::Nothing => 0,
         };
-        Duration::from_nanos(filtering + work)
+        Duration::from_nanos(filter.as_ref().map_or(0, filtering) + work)
     }
 
     /// Goes on as far as the blocks in memory allow. Call it again after [`ReadError::Missing`].
@@ -156,6 +173,7 @@ impl Search {
             Work::Aggregates(aggregates) => return aggregates.run(scope, reader),
             Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
             Work::Nearest(search, page) => (search.run(scope, reader)?, page),
+            Work::Scored(search, page) => (search.run(scope, reader)?, page),
             Work::Ordered(search, page)
                 if search.field() == Field::Id && page.projection == Projection::default() =>
             {

@@ -19,7 +19,8 @@ use freshet_format::envelope::{self, Stored};
 use freshet_format::{
     BlockRef, Damaged, Kinds, ObjectId, ReadError, Reader, RowLayout, RowTable, Unknown,
 };
-use freshet_model::{AttributeId, Field};
+use freshet_model::text::Analysis;
+use freshet_model::{AttributeId, Field, Schema};
 use serde::{Deserialize, Serialize};
 
 pub use self::fold::fold;
@@ -31,6 +32,7 @@ pub use self::split::{Share, Split, share_count};
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Dictionary;
 use crate::index::column::{Bitmaps, Column};
+use crate::index::text::{TextView, searchable};
 use crate::index::{self, Indexes, Kind};
 
 /// What the head records of a segment.
@@ -195,9 +197,34 @@ impl Segment {
         let Field::Attribute(attribute) = field else { return Access::Column(self.ids()) };
         match self.indexes.columns.get(attribute) {
             Some(column) => Access::Column(column),
-            None if self.directory.attributes.binary_search(&attribute).is_ok() => Access::Rows,
+            None if self.holds(attribute) => Access::Rows,
             None => Access::Null,
         }
+    }
+
+    /// Whether any row has `attribute`.
+    pub(crate) fn holds(&self, attribute: AttributeId) -> bool {
+        self.directory.attributes.binary_search(&attribute).is_ok()
+    }
+
+    pub(crate) fn text_index<'a>(
+        &'a self,
+        attribute: AttributeId,
+        analysis: &Analysis,
+        reader: &'a Reader,
+    ) -> Option<TextView<'a>> {
+        let index = self.indexes.texts.get(attribute, analysis)?;
+        Some(TextView::Stored(index, self.through(reader)))
+    }
+
+    /// Whether a search of `attribute` under `analysis` has to read the rows.
+    pub(crate) fn lacks_text_index(&self, attribute: AttributeId, analysis: &Analysis) -> bool {
+        self.holds(attribute) && self.indexes.texts.get(attribute, analysis).is_none()
+    }
+
+    /// Whether it lacks a text index that `schema` asks for, which a merge would give it.
+    pub fn needs_text_index(&self, schema: &Schema) -> bool {
+        searchable(schema).any(|(attribute, analysis)| self.lacks_text_index(attribute, &analysis))
     }
 
     pub(crate) fn through<'a>(&self, reader: &'a Reader) -> Blocks<'a> {

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use freshet_format::Damaged;
-use freshet_model::{Changes, Document, Id, Schema};
+use freshet_model::text::TokenTest;
+use freshet_model::{AttributeId, Changes, Document, Id, Schema};
 
 use crate::blocks::ensure;
 use crate::index::{Indexes, Kind, TailIndexes};
@@ -80,14 +81,37 @@ impl Chunk {
     /// Clears from `mask` the rows that fail the filter.
     pub(super) fn refine(&self, prepared: &Prepared, mask: &mut [u64]) -> Result<(), Damaged> {
         let columns = &self.0.indexes.columns;
-        if columns.cover(&prepared.attributes) {
-            return columns.refine(&prepared.predicate, mask);
+        if columns.cover(&prepared.compared) {
+            let tokens =
+                |id, test: &TokenTest, mask: &mut [u64]| self.refine_by_tokens(id, test, mask);
+            return columns.refine(&prepared.predicate, &tokens, mask);
         }
+        self.retain(mask, |document| prepared.filter.matches(document));
+        Ok(())
+    }
+
+    fn refine_by_tokens(
+        &self,
+        attribute: AttributeId,
+        test: &TokenTest,
+        mask: &mut [u64],
+    ) -> Result<(), Damaged> {
+        match self.0.indexes.texts.get(attribute, &test.analysis) {
+            // An index in memory cannot lack blocks.
+            Some(index) => bitmap::intersect(mask, &index.matching(test).map_err(Damaged::new)?),
+            None => self.retain(mask, |document| {
+                document.get(attribute).is_some_and(|value| test.matches(value.texts()))
+            }),
+        }
+        Ok(())
+    }
+
+    /// Clears from `mask` the rows whose documents fail, for want of an index.
+    fn retain(&self, mask: &mut [u64], passes: impl Fn(&Document) -> bool) {
         let mut matched = vec![0; mask.len()];
         bitmap::ones(mask)
-            .filter(|row| prepared.filter.matches(&self.0.documents[*row as usize]))
+            .filter(|row| passes(&self.0.documents[*row as usize]))
             .for_each(|row| bitmap::set(&mut matched, row));
         mask.copy_from_slice(&matched);
-        Ok(())
     }
 }

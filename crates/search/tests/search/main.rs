@@ -9,5 +9,6 @@ mod oracle;
 mod splitting;
 mod stored_format;
 mod table;
+mod text;
 mod together;
 mod traps;

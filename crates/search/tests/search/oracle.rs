@@ -25,10 +25,11 @@ pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query,
                 Ranking::Nearest { attribute, vector, .. } => {
                     Some(distance(schema, *attribute, vector, document))
                 }
-                Ranking::Field { .. } => None,
+                Ranking::Field { .. } | Ranking::Score(_) => None,
             };
             // Stable sorts leave ties in order of id.
             match *ranking {
+                Ranking::Score(_) => unreachable!("the tests of text have a model of their own"),
                 Ranking::Nearest { .. } => {
                     matches.sort_by_cached_key(|it| distance(it).map(f32::to_bits));
                 }

@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use freshet_host::Instant;
+use freshet_model::Schema;
 use freshet_search::{Segment, SegmentInfo, Snapshot, share_count};
 
 /// A busy namespace is folded this often, which keeps its tail to a second or two of writes.
@@ -90,12 +91,14 @@ pub(super) struct Shape {
     pub checkpointed: bool,
     /// A running merge has it as an input.
     pub merging: bool,
-    /// Its deleted rows are due to leave the bucket.
+    /// It lacks a text index that the schema asks for, so keyword searches must read its rows.
+    pub needs_text_index: bool,
+    /// It is time for its deleted rows to leave the bucket, or for it to get that index.
     pub overdue: bool,
 }
 
 impl Shape {
-    pub fn of(segment: &Segment, hidden: u32) -> Self {
+    pub fn of(segment: &Segment, hidden: u32, schema: &Schema) -> Self {
         let &SegmentInfo { bytes, rows, tombstones, family, .. } = segment.info();
         let (merge_bytes, tombstone_bytes) =
             (segment.merge_bytes(hidden), segment.merge_bytes_for_tombstones());
@@ -107,6 +110,7 @@ impl Shape {
             merge_bytes,
             tombstone_bytes,
             family,
+            needs_text_index: segment.needs_text_index(schema),
             ..Self::default()
         }
     }
@@ -134,8 +138,11 @@ pub(super) fn may_fold(segments: &[Shape], limit_bytes: u64) -> bool {
 
 /// Whether no merge would be worth doing, even once writes have stopped.
 pub(crate) fn is_merged(snapshot: &Snapshot, limit_bytes: u64) -> bool {
-    let shapes = snapshot.segments().map(|(segment, hidden)| Shape::of(segment, hidden));
-    choose_merge(&shapes.collect::<Vec<_>>(), true, limit_bytes).is_none()
+    let shapes =
+        snapshot.segments().map(|(segment, hidden)| Shape::of(segment, hidden, snapshot.schema()));
+    let shapes = Vec::from_iter(shapes);
+    shapes.iter().all(|shape| !shape.needs_text_index)
+        && choose_merge(&shapes, true, limit_bytes).is_none()
 }
 
 /// Whether opening the namespace would look up so many ids that it should get a new checkpoint.
@@ -241,7 +248,7 @@ fn is_worth_merging(older: &[Shape], run: &[Shape], is_quiet: bool) -> bool {
     let newer_bytes = total(newer, Shape::live_bytes);
     let (least_newer, ratio) = if is_quiet { (1, 4) } else { (2, 1) };
     let is_outgrown = newer.len() >= least_newer && first.live_bytes() <= ratio * newer_bytes;
-    (first.overdue && can_purge) || is_wasteful || is_outgrown
+    (first.overdue && (can_purge || first.needs_text_index)) || is_wasteful || is_outgrown
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use freshet_format::Damaged;
+use freshet_model::text::TokenTest;
 use freshet_model::{AttributeId, Document, Field, Schema};
 use smallvec::{SmallVec, smallvec};
 
@@ -16,6 +17,9 @@ use crate::predicate::{Predicate, Test};
 
 /// A set of a chunk's rows, on the stack for a chunk of ordinary size.
 type Mask = SmallVec<[u64; 16]>;
+
+/// Clears from a mask the rows that fail a token test, which columns cannot answer.
+type RefineByTokens<'a> = &'a dyn Fn(AttributeId, &TokenTest, &mut [u64]) -> Result<(), Damaged>;
 
 /// A column has up to this many steps, so a test reads about one posting in 32 at most.
 const STEPS: usize = 16;
@@ -75,18 +79,26 @@ impl TailColumns {
     }
 
     /// Clears from `mask` the rows that fail `predicate`.
-    pub fn refine(&self, predicate: &Predicate, mask: &mut [u64]) -> Result<(), Damaged> {
+    pub fn refine(
+        &self,
+        predicate: &Predicate,
+        tokens: RefineByTokens<'_>,
+        mask: &mut [u64],
+    ) -> Result<(), Damaged> {
         if bitmap::is_empty(mask) {
             return Ok(());
         }
         match predicate {
-            Predicate::And(parts) => parts.iter().try_for_each(|part| self.refine(part, mask))?,
+            Predicate::And(parts) => {
+                parts.iter().try_for_each(|part| self.refine(part, tokens, mask))?
+            }
             Predicate::Or(parts) => {
                 let mut unmatched = Mask::from_slice(mask);
-                parts.iter().try_for_each(|part| self.remove(part, &mut unmatched))?;
+                parts.iter().try_for_each(|part| self.remove(part, tokens, &mut unmatched))?;
                 bitmap::subtract(mask, &unmatched);
             }
-            Predicate::Not(inner) => self.remove(inner, mask)?,
+            Predicate::Not(inner) => self.remove(inner, tokens, mask)?,
+            Predicate::Tokens(attribute, test) => tokens(*attribute, test, mask)?,
             Predicate::Test(test) => {
                 match self.columns.binary_search_by_key(&test.field, |it| it.0) {
                     Ok(index) => self.columns[index].1.refine(test, mask)?,
@@ -99,9 +111,14 @@ impl TailColumns {
     }
 
     /// Clears the rows that pass.
-    fn remove(&self, predicate: &Predicate, mask: &mut [u64]) -> Result<(), Damaged> {
+    fn remove(
+        &self,
+        predicate: &Predicate,
+        tokens: RefineByTokens<'_>,
+        mask: &mut [u64],
+    ) -> Result<(), Damaged> {
         let mut matched = Mask::from_slice(mask);
-        self.refine(predicate, &mut matched)?;
+        self.refine(predicate, tokens, &mut matched)?;
         bitmap::subtract(mask, &matched);
         Ok(())
     }

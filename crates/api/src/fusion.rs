@@ -1,0 +1,104 @@
+//! Reciprocal rank fusion: one list of rows from those of several queries.
+//!
+//! It needs only their answers, which come from one snapshot, so it is done as the reply is written.
+
+use std::collections::BTreeMap;
+
+use freshet_model::request::limits::MAX_SUBQUERIES;
+use freshet_model::request::{OutputRequest, Subquery, unsupported};
+use freshet_model::{Answer, Document, Error, Row, refuse};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use crate::json::{Elements, Object, as_text, is_object, parse_part};
+
+const DEFAULT_RANK_CONSTANT: u64 = 60;
+
+/// How the rows of a request's queries are fused, and which of them are returned.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Fusion {
+    rank_constant: f64,
+    weights: [f64; MAX_SUBQUERIES],
+    offset: usize,
+    limit: usize,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Options {
+    rank_constant: Option<u64>,
+    weights: Option<Elements<f64, MAX_SUBQUERIES>>,
+}
+
+impl Fusion {
+    /// Reads `rerank_by`, beside which stood `offset` and `limit`.
+    pub(crate) fn parse(
+        raw: &RawValue,
+        queries: &[Subquery],
+        offset: Option<u64>,
+        limit: Option<usize>,
+    ) -> Result<Self, Error> {
+        if is_object(raw) {
+            return Err(unsupported("`rerank_by` with a model"));
+        }
+        let Elements::<&RawValue, 2>(parts) = parse_part("rerank_by", raw)?;
+        if parts.first().and_then(|method| as_text(method)).as_deref() != Some("RRF") {
+            return Err(Error::WrongShape(
+                r#"rerank_by: expected ["RRF"] or ["RRF", options]"#.into(),
+            ));
+        }
+        let options = parts.get(1).map(|raw| parse_part("rerank_by", raw)).transpose()?;
+        let Options { rank_constant, weights } = options.map(|Object(it)| it).unwrap_or_default();
+        let aggregates = |query: &Subquery| matches!(query.output, OutputRequest::Aggregates(_));
+        if queries.len() < 2 || queries.iter().any(aggregates) {
+            refuse!("`rerank_by` needs two or more `queries`, none of which aggregates");
+        }
+        if rank_constant == Some(0) {
+            refuse!("`rank_constant` must be at least 1");
+        }
+        if offset.is_some() && limit.is_none() {
+            refuse!("an `offset` beside `rerank_by` needs a `limit`");
+        }
+        let mut fusion = Self {
+            rank_constant: rank_constant.unwrap_or(DEFAULT_RANK_CONSTANT) as f64,
+            weights: [1.0; MAX_SUBQUERIES],
+            offset: usize::try_from(offset.unwrap_or(0)).unwrap_or(usize::MAX),
+            limit: limit.unwrap_or(usize::MAX),
+        };
+        if let Some(Elements(weights)) = weights {
+            if weights.len() != queries.len() || weights.iter().any(|weight| *weight <= 0.0) {
+                refuse!("`weights` must hold one positive number for each of the `queries`");
+            }
+            fusion.weights[..weights.len()].copy_from_slice(&weights);
+        }
+        Ok(fusion)
+    }
+
+    /// The fused rows, best first and then by id. Each has all that any query returned of it.
+    pub(crate) fn fuse(&self, answers: &[Answer]) -> Answer {
+        let mut found: BTreeMap<_, (Document, f64)> = BTreeMap::new();
+        for (answer, weight) in answers.iter().zip(self.weights) {
+            let Answer::Rows(rows) = answer else { continue };
+            for (Row { document, .. }, rank) in rows.iter().zip(1u32..) {
+                let entry =
+                    found.entry(&document.id).and_modify(|(whole, _)| join(whole, document));
+                let (_, score) = entry.or_insert_with(|| (document.clone(), 0.0));
+                *score += weight / (self.rank_constant + f64::from(rank));
+            }
+        }
+        let mut scored = Vec::from_iter(found.into_values().map(|(it, score)| (it, score as f32)));
+        scored.sort_by(|left, right| right.1.total_cmp(&left.1));
+        let page = scored.into_iter().skip(self.offset).take(self.limit);
+        Answer::Rows(
+            page.map(|(document, score)| Row { document, distance: Some(score) }).collect(),
+        )
+    }
+}
+
+/// Adds to `whole` the parts of the same document that `other` has.
+fn join(whole: &mut Document, other: &Document) {
+    other.vectors.iter().for_each(|(id, vector)| whole.vectors.set(id, vector.clone()));
+    whole.attributes.extend_from_slice(&other.attributes);
+    whole.attributes.sort_by_key(|(id, _)| *id);
+    whole.attributes.dedup_by_key(|(id, _)| *id);
+}

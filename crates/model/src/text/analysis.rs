@@ -1,0 +1,188 @@
+//! Turns text into tokens: split, drop long tokens, lower the case, drop stop words, stem and fold.
+//!
+//! The work is done by `alyze`, whose output is part of the stored format. This module keeps clear of
+//! its traps, so that no text and no options can cause a panic or make one call affect another.
+
+use std::cell::RefCell;
+
+use alyze::analyze::{
+    AnalysisOptions, Analyzer, LanguageWithStopwords, ReusableBuffer, StemmingLanguage,
+    StopwordRemoval, TokenizerOptions,
+};
+use serde::{Deserialize, Serialize};
+
+/// Where a token is. The high half counts an array's elements, and the low half the words in one,
+/// dropped words included. So words of different elements are never near each other.
+pub type Position = u64;
+
+const ELEMENT_SHIFT: u32 = 32;
+
+/// How text is split into words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tokenizer {
+    /// Another name for [`Self::WordV4`].
+    WordV3,
+    /// At Unicode's word boundaries.
+    WordV4,
+    /// At white space, which keeps punctuation.
+    Whitespace,
+    /// Not at all: each element of an array is one token.
+    PreTokenizedArray,
+}
+
+/// A language whose words can be stemmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "named as in the API")]
+pub enum Language {
+    Arabic,
+    Danish,
+    Dutch,
+    English,
+    Finnish,
+    French,
+    German,
+    Greek,
+    Hungarian,
+    Italian,
+    Norwegian,
+    Portuguese,
+    Romanian,
+    Russian,
+    Spanish,
+    Swedish,
+    Tamil,
+    Turkish,
+}
+
+impl Language {
+    pub(super) fn has_stop_words(self) -> bool {
+        self.in_alyze().1.is_some()
+    }
+
+    fn in_alyze(self) -> (Option<StemmingLanguage>, Option<LanguageWithStopwords>) {
+        use {LanguageWithStopwords as Stop, StemmingLanguage as Stem};
+        match self {
+            Self::Arabic => (Some(Stem::Arabic), None),
+            Self::Danish => (Some(Stem::Danish), Some(Stop::Danish)),
+            Self::Dutch => (Some(Stem::Dutch), Some(Stop::Dutch)),
+            Self::English => (Some(Stem::English), Some(Stop::English)),
+            Self::Finnish => (Some(Stem::Finnish), Some(Stop::Finnish)),
+            Self::French => (Some(Stem::French), Some(Stop::French)),
+            Self::German => (Some(Stem::German), Some(Stop::German)),
+            // Its Greek stemmer panics on some words.
+            Self::Greek => (None, None),
+            Self::Hungarian => (Some(Stem::Hungarian), Some(Stop::Hungarian)),
+            Self::Italian => (Some(Stem::Italian), Some(Stop::Italian)),
+            Self::Norwegian => (Some(Stem::Norwegian), Some(Stop::Norwegian)),
+            Self::Portuguese => (Some(Stem::Portuguese), Some(Stop::Portuguese)),
+            Self::Romanian => (Some(Stem::Romanian), None),
+            Self::Russian => (Some(Stem::Russian), Some(Stop::Russian)),
+            Self::Spanish => (Some(Stem::Spanish), Some(Stop::Spanish)),
+            Self::Swedish => (Some(Stem::Swedish), Some(Stop::Swedish)),
+            Self::Tamil => (Some(Stem::Tamil), None),
+            Self::Turkish => (Some(Stem::Turkish), None),
+        }
+    }
+}
+
+/// Everything that decides a text's tokens, and nothing else. Only valid options can make one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Analysis {
+    pub(super) tokenizer: Tokenizer,
+    pub(super) max_token_length: Option<u8>,
+    pub(super) case_sensitive: bool,
+    pub(super) stop_words: Option<Language>,
+    pub(super) stemming: Option<Language>,
+    pub(super) ascii_folding: bool,
+}
+
+thread_local! {
+    /// The buffer remembers stems but not their language, so it is replaced when that changes.
+    static BUFFER: RefCell<(Option<Language>, ReusableBuffer)> =
+        RefCell::new((None, ReusableBuffer::new()));
+}
+
+impl Analysis {
+    /// Raised whenever the same options would give other tokens, so that indexes are rebuilt.
+    const VERSION: u32 = 1;
+
+    /// What an index stores to say how it was built. Equal names mean equal tokens.
+    pub fn name(&self) -> String {
+        serde_json::json!([Self::VERSION, self]).to_string()
+    }
+
+    /// Whether texts and queries are given as arrays of tokens.
+    pub fn is_pre_tokenized(&self) -> bool {
+        self.tokenizer == Tokenizer::PreTokenizedArray
+    }
+
+    /// The analysis of an unfinished word, which is only lowered and folded.
+    pub(crate) fn for_prefix(self) -> Self {
+        Self { max_token_length: None, stop_words: None, stemming: None, ..self }
+    }
+
+    /// Calls `found` with each token of a value's `elements`, in ascending order of position.
+    /// `found` must not analyse text itself.
+    pub fn tokenize<'a>(
+        &self,
+        elements: impl IntoIterator<Item = &'a str>,
+        mut found: impl FnMut(&str, Position),
+    ) {
+        let elements = elements.into_iter().zip(0u64..);
+        if self.is_pre_tokenized() {
+            return elements.for_each(|(token, position)| found(token, position));
+        }
+        let is_greek = self.stemming == Some(Language::Greek);
+        let analyzer = Analyzer::new(self.in_alyze(self.ascii_folding && !is_greek));
+        BUFFER.with_borrow_mut(|(language, buffer)| {
+            if self.stemming.is_some() && self.stemming != *language {
+                (*language, *buffer) = (self.stemming, ReusableBuffer::new());
+            }
+            for (text, element) in elements {
+                let (first, mut greek) = (element << ELEMENT_SHIFT, Vec::new());
+                analyzer.analyze(text, buffer, |token| {
+                    let position = first + token.position as u64;
+                    if is_greek {
+                        greek.push((token.text.to_owned(), position));
+                    } else {
+                        found(token.text, position);
+                    }
+                    true
+                });
+                greek.iter().for_each(|(word, at)| found(&self.stem_greek(word, buffer), *at));
+            }
+        });
+    }
+
+    /// Stems a lowered word, and then folds it if that is asked for.
+    fn stem_greek(&self, word: &str, buffer: &mut ReusableBuffer) -> String {
+        let stem = frostem::Stemmer::new(frostem::Algorithm::Greek).stem(word);
+        if !self.ascii_folding {
+            return stem.into_owned();
+        }
+        let only_folding = Self { tokenizer: Tokenizer::Whitespace, ..self.for_prefix() };
+        let mut folded = String::new();
+        Analyzer::new(only_folding.in_alyze(true)).analyze(&stem, buffer, |token| {
+            folded.push_str(token.text);
+            true
+        });
+        folded
+    }
+
+    fn in_alyze(&self, ascii_folding: bool) -> AnalysisOptions {
+        let stop_words = self.stop_words.and_then(|language| language.in_alyze().1);
+        AnalysisOptions {
+            tokenizer: match self.tokenizer {
+                Tokenizer::Whitespace => TokenizerOptions::Whitespace,
+                _ => TokenizerOptions::UAX29Word(Default::default()),
+            },
+            maximum_token_length: self.max_token_length.map(usize::from),
+            case_sensitive: self.case_sensitive,
+            stopword_removal: stop_words.map(StopwordRemoval::ForLanguage),
+            stemming: self.stemming.and_then(|language| language.in_alyze().0),
+            ascii_folding,
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Text indexes: for each term of an attribute, the rows that hold it, how often, and where.
+//!
+//! An attribute has one if it had `full_text_search` when its segment or chunk was made, and the
+//! index records how the text was analysed. That setting can change at any time, so a query that
+//! finds no index of the analysis that it needs reads the rows instead, until a merge builds one.
+
+mod invert;
+mod list;
+mod stored;
+mod view;
+
+use std::sync::Arc;
+
+use freshet_format::{BlockRef, BlockWriter, Damaged, ObjectId, ReadError, Reader, RowTable};
+use freshet_model::text::Analysis;
+use freshet_model::{AttributeId, Document, Schema};
+
+pub(crate) use self::invert::Totals;
+use self::invert::{Inverted, Inverter};
+pub(crate) use self::list::{Cursor, List, Posting};
+use self::stored::StoredText;
+pub(crate) use self::view::TextView;
+use super::kind::{Benefit, Builder, Kind, NewRows, Source, Wish, cover};
+use crate::blocks::{Blocks, ensure};
+
+/// The text indexes of a segment's attributes, in ascending order of attribute.
+pub(crate) struct Texts {
+    object: ObjectId,
+    indexes: Vec<(AttributeId, StoredText)>,
+}
+
+/// The text indexes of a chunk.
+pub(crate) struct TailTexts(Vec<(AttributeId, Inverted)>);
+
+pub(crate) struct TextsBuilder<'a>(NewRows<'a>);
+
+/// Each attribute that has `full_text_search`, with its analysis.
+pub(crate) fn searchable(schema: &Schema) -> impl Iterator<Item = (AttributeId, Analysis)> {
+    let attributes = schema.attributes.iter().zip(0..=u16::MAX);
+    attributes.filter_map(|(it, id)| Some((AttributeId(id), it.text_options()?.analysis())))
+}
+
+impl Texts {
+    pub fn get(&self, attribute: AttributeId, analysis: &Analysis) -> Option<&StoredText> {
+        let place = self.indexes.binary_search_by_key(&attribute, |(id, _)| *id).ok()?;
+        Some(&self.indexes[place].1).filter(|index| index.analysis == analysis.name())
+    }
+}
+
+impl TailTexts {
+    pub fn get(&self, attribute: AttributeId, analysis: &Analysis) -> Option<TextView<'_>> {
+        let found = self.0.iter().find(|(id, it)| *id == attribute && it.analysis == *analysis);
+        found.map(|(_, index)| TextView::Memory(index))
+    }
+}
+
+impl Kind for Texts {
+    type Layout = Vec<(AttributeId, StoredText)>;
+    /// A merge analyses its rows' texts afresh. Renumbering the old lists would make each share of a
+    /// split merge read all of them, and would not serve when the analysis has changed.
+    type Input = ();
+    type Builder<'a> = TextsBuilder<'a>;
+    type Tail = TailTexts;
+
+    fn builder<'a>(rows: NewRows<'a>, _: &[Source<'a, ()>]) -> Result<TextsBuilder<'a>, Damaged> {
+        Ok(TextsBuilder(rows))
+    }
+
+    fn open(
+        indexes: Self::Layout,
+        object: ObjectId,
+        table: &Arc<RowTable>,
+    ) -> Result<Self, Damaged> {
+        ensure(indexes.is_sorted_by(|left, right| left.0 < right.0), "text indexes out of order")?;
+        indexes.iter().try_for_each(|(_, index)| index.check(table.rows()))?;
+        Ok(Self { object, indexes })
+    }
+
+    fn blocks(&self) -> Vec<BlockRef> {
+        self.indexes.iter().flat_map(|(_, index)| index.blocks()).collect()
+    }
+
+    fn load(&self, _: &Schema, _: &[u32], _: &Reader) -> Result<(), ReadError> {
+        Ok(())
+    }
+
+    /// Attributes are inverted one at a time, so the largest counts.
+    fn merge_bytes(&self, _rows: u32) -> u64 {
+        self.indexes.iter().map(|(_, index)| index.merge_bytes()).fold(0, u64::max)
+    }
+
+    fn check(&self, reader: &Reader) -> Result<(), ReadError> {
+        let blocks = Blocks { object: self.object, reader };
+        self.indexes.iter().try_for_each(|(_, index)| TextView::check(index, blocks))
+    }
+
+    fn tail(schema: &Schema, documents: &[Document]) -> Result<TailTexts, Damaged> {
+        let invert = |(attribute, analysis)| {
+            let mut inverter = Inverter::new(analysis, documents.len() as u32);
+            for (document, row) in documents.iter().zip(0..) {
+                if let Some(value) = document.get(attribute) {
+                    inverter.add(row, value.texts());
+                }
+            }
+            Ok((attribute, inverter.finish()?))
+        };
+        searchable(schema).map(invert).collect::<Result<_, _>>().map(TailTexts)
+    }
+}
+
+impl Builder for TextsBuilder<'_> {
+    type Layout = Vec<(AttributeId, StoredText)>;
+
+    fn finish(
+        self,
+        row_numbers: &[u32],
+        writer: &mut BlockWriter,
+        wishes: &mut Vec<Wish>,
+    ) -> Result<Self::Layout, Damaged> {
+        let NewRows { schema, stored, populated, .. } = self.0;
+        let mut indexes = Vec::new();
+        for (attribute, analysis) in searchable(schema).filter(|(id, _)| populated.contains(id)) {
+            let mut rows = Vec::from_iter(row_numbers.iter().copied().zip(stored));
+            rows.sort_unstable_by_key(|(row, _)| *row);
+            let mut inverter = Inverter::new(analysis, rows.len() as u32);
+            for (row, stored) in rows {
+                if let Some(cell) = stored.cell(attribute)? {
+                    inverter.add(row, cell.texts()?);
+                }
+            }
+            let index = StoredText::write(&inverter.finish()?, writer)?;
+            let dictionary = cover(index.dictionary.pages.iter().copied());
+            if !dictionary.is_empty() {
+                wishes.push(Wish { benefit: Benefit::SavesRequest, range: dictionary });
+            }
+            indexes.push((attribute, index));
+        }
+        Ok(indexes)
+    }
+}

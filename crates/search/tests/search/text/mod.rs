@@ -1,0 +1,295 @@
+//! Keyword search over random histories, against brute force.
+
+mod model;
+
+use std::sync::Arc;
+
+use freshet_format::{Block, BlockKey};
+use freshet_model::text::{Phrase, Proximity, TextOptions, TokenRule, TokenTest};
+use freshet_model::{
+    Answer, AttributeId, Bm25, Document, Field, Filter, Id, Query, Ranking, Scalar, ScalarType,
+    Schema, Score, Value, Vector, Vectors,
+};
+use freshet_search::{Search, Segment, Snapshot, check};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use self::model::{Model, SETTINGS};
+use crate::generate::{attribute, rows, vector_attribute};
+use crate::table::{Memory, Table};
+
+const TEXTS: [AttributeId; 2] = [AttributeId(0), AttributeId(1)];
+const GROUP: AttributeId = AttributeId(2);
+
+struct World {
+    random: StdRng,
+    table: Table,
+    ids: u64,
+}
+
+impl World {
+    fn new(seed: u64, ids: u64) -> Self {
+        let text = |array| attribute(ScalarType::String, array, false);
+        let attributes = vec![text(false), text(true), attribute(ScalarType::Uint, false, true)];
+        let vectors = Vec::from_iter(seed.is_multiple_of(2).then(|| vector_attribute(1)));
+        let table = Table::new(Schema::new(ScalarType::Uint, vectors, attributes));
+        Self { random: StdRng::seed_from_u64(seed), table, ids }
+    }
+
+    fn below(&mut self, end: usize) -> usize {
+        self.random.random_range(0..end)
+    }
+
+    /// A few words are common, and thousands are rare.
+    fn word(&mut self) -> String {
+        let number = 3000f64.powf(self.random.random::<f64>().powi(2)) as u32;
+        format!("{}{number}", if self.below(8) == 0 { 'W' } else { 'w' })
+    }
+
+    fn text(&mut self) -> Scalar {
+        let most = [3, 12, 40][self.below(3)];
+        Scalar::String(Vec::from_iter((0..self.below(most)).map(|_| self.word())).join(" ").into())
+    }
+
+    fn write(&mut self, count: usize) {
+        let ids = (0..count).map(|_| Id(Scalar::Uint(self.random.random_range(0..self.ids))));
+        let (mut upserts, mut deletes) = (Vec::new(), Vec::new());
+        for id in std::collections::BTreeSet::from_iter(ids) {
+            let mut attributes = vec![
+                (TEXTS[0], Value::Scalar(self.text())),
+                (TEXTS[1], Value::Array((0..self.below(3)).map(|_| self.text()).collect())),
+                (GROUP, Value::Scalar(Scalar::Uint(self.below(4) as u64))),
+            ];
+            attributes.retain(|_| self.below(10) > 0);
+            let vectors = match self.table.schema.vectors.len() {
+                0 => Vectors::NONE,
+                _ => Vector([self.below(1000) as f32].into()).into(),
+            };
+            match self.below(6) {
+                0 => deletes.push(id),
+                _ => upserts.push(Document { id, vectors, attributes }),
+            }
+        }
+        self.table.write(upserts, deletes);
+    }
+
+    fn change_settings(&mut self) {
+        for attribute in TEXTS {
+            let setting = Some(SETTINGS[self.below(SETTINGS.len())].into());
+            Arc::make_mut(&mut self.table.schema).attributes[attribute.0 as usize]
+                .full_text_search = setting;
+        }
+        self.write(0);
+    }
+
+    fn step(&mut self) {
+        let (segments, entries) = (self.table.segment_count(), self.table.log.len());
+        match self.below(10) {
+            0 => self.change_settings(),
+            1 | 2 if entries > 0 => {
+                let entries = 1 + self.below(entries);
+                self.table.fold(entries);
+            }
+            3 | 4 if segments > 0 => {
+                let (start, divisor) = (self.below(segments), 1 + self.below(3) as u64);
+                let merged = self.table.build_split_merge(start..segments, divisor);
+                self.table.publish_merge(merged);
+            }
+            5 => self.table.reopen(),
+            _ => {
+                let count = self.below(self.ids as usize / 2);
+                self.write(count);
+            }
+        }
+    }
+
+    fn text_attribute(&mut self) -> (AttributeId, TextOptions) {
+        let attribute = TEXTS[self.below(2)];
+        (attribute, self.table.schema.attributes[attribute.0 as usize].text_options().unwrap())
+    }
+
+    fn terms(&mut self, most: usize) -> Vec<String> {
+        let terms = (0..1 + self.below(most)).map(|_| self.word());
+        Vec::from_iter(std::collections::BTreeSet::from_iter(terms))
+    }
+
+    fn filter(&mut self) -> Filter {
+        let ((attribute, options), mut terms) = (self.text_attribute(), self.terms(3));
+        let mut prefix = (self.below(3) == 0).then(|| self.word());
+        let rule = match self.below(9) {
+            0 => return Filter::In(Field::Attribute(GROUP), vec![Scalar::Uint(1)]),
+            1 => return Filter::Not(Box::new(self.filter())),
+            2 => return Filter::And(vec![self.filter(), self.filter()]),
+            3 => return Filter::Or(vec![self.filter(), self.filter()]),
+            4 => TokenRule::Any,
+            5 => TokenRule::All,
+            _ => {
+                (terms, prefix) = (vec!["w1".into(), "w2".into()], None);
+                let (gap, first) = (1 + self.below(2) as u64, self.below(2));
+                let mut phrases = vec![Phrase(vec![(first, 0), (1 - first, gap)])];
+                phrases.extend((0..self.below(3)).map(|_| Phrase(vec![(self.below(2), 0)])));
+                let (within, ordered) = (self.below(4) as u32, self.below(2) == 0);
+                TokenRule::Near(Proximity { phrases, within, ordered })
+            }
+        };
+        Filter::Tokens(
+            attribute,
+            Arc::new(TokenTest { analysis: options.analysis(), terms, prefix, rule }),
+        )
+    }
+
+    fn score(&mut self) -> Score {
+        let (attribute, options) = self.text_attribute();
+        match self.below(9) {
+            0 => Score::Sum(vec![self.score(), self.score()]),
+            1 => Score::Max(vec![self.score(), self.score()]),
+            2 => Score::Product([0.0, 0.3, 7.0][self.below(3)], Box::new(self.score())),
+            3 => Score::Filter(self.filter()),
+            _ => Score::Bm25(Bm25 {
+                attribute,
+                analysis: options.analysis(),
+                parameters: options.parameters,
+                terms: self.terms(7).into_iter().map(|it| (it, 1 + self.below(2) as u32)).collect(),
+            }),
+        }
+    }
+
+    fn query(&mut self) -> (Query, Score, usize) {
+        let (filter, score) = ((self.below(2) == 0).then(|| self.filter()), self.score());
+        let limit = [1, 3, 10, 10_000][self.below(4)];
+        (rows(filter, Ranking::Score(score.clone()), limit), score, limit)
+    }
+
+    /// Gives how many rows the answer had.
+    fn check_query(&mut self) -> usize {
+        let (query, score, limit) = self.query();
+        let model = Model { schema: &self.table.schema, documents: &self.table.documents };
+        let passes = |document| query.filter.as_ref().is_none_or(|it| model.passes(it, document));
+        let scored = model.documents.values().zip(model.scores(&score));
+        let scored = scored.filter(|(document, score)| *score > 0.0 && passes(document));
+        let mut expected = Vec::from_iter(scored.map(|(it, score)| (it.id.clone(), score as f32)));
+        expected.sort_by(|left, right| right.1.total_cmp(&left.1));
+        expected.truncate(limit);
+        let warm = self.table.query_from(Arc::new(self.table.objects.blocks.clone()), &query).0;
+        for answer in [self.table.query(&query), warm] {
+            let Answer::Rows(rows) = answer else { panic!("not rows") };
+            let found = rows.into_iter().map(|row| (row.document.id, row.distance.unwrap()));
+            assert_eq!(Vec::from_iter(found), expected, "{query:?}");
+        }
+        expected.len()
+    }
+
+    fn verify(&self) -> bool {
+        let Table { objects, schema, snapshot, .. } = &self.table;
+        snapshot
+            .segments()
+            .all(|(it, _)| objects.try_read(|reader| check(schema, it.info(), reader)).is_ok())
+    }
+
+    fn indexed(seed: u64, ids: u64) -> Self {
+        let mut world = Self::new(seed, ids);
+        world.change_settings();
+        world.write(2 * ids as usize);
+        world.table.fold_all();
+        world
+    }
+}
+
+fn run_history(seed: u64, ids: u64, steps: usize) {
+    println!("seed {seed}");
+    let mut world = World::new(seed, ids);
+    // These rows are indexed before text search is turned on.
+    world.write(ids as usize);
+    world.table.fold_all();
+    world.change_settings();
+    let mut returned = 0;
+    for _ in 0..steps {
+        world.step();
+        returned += (0..4).map(|_| world.check_query()).sum::<usize>();
+    }
+    assert!(returned > 0 && world.verify());
+}
+
+#[test]
+fn small_random_histories_agree_with_brute_force() {
+    (0..40).for_each(|seed| run_history(seed, 150, 30));
+}
+
+#[test]
+fn histories_with_many_groups_and_pages_agree_with_brute_force() {
+    (0..2).for_each(|seed| run_history(seed, 14_000, 12));
+}
+
+#[test]
+fn large_indexed_segments_with_hidden_rows_agree_with_brute_force() {
+    for seed in 0..2 {
+        let mut world = World::indexed(seed, 14_000);
+        world.write(500);
+        assert!((0..40).map(|_| world.check_query()).sum::<usize>() > 0);
+    }
+}
+
+#[test]
+fn a_merge_builds_a_missing_index_and_then_a_query_reads_little() {
+    let mut world = World::new(0, 30_000);
+    world.write(60_000);
+    world.table.fold_all();
+    Arc::make_mut(&mut world.table.schema).attributes[0].full_text_search = Some("true".into());
+    world.write(0);
+    let options = world.table.schema.attributes[0].text_options().unwrap();
+    let (analysis, parameters, terms) =
+        (options.analysis(), options.parameters, vec![("w700".into(), 1)]);
+    let query = rows(
+        None,
+        Ranking::Score(Score::Bm25(Bm25 { attribute: TEXTS[0], analysis, parameters, terms })),
+        1,
+    );
+    let run = |table: &Table| {
+        let needs = table.snapshot.segments().any(|(it, _)| it.needs_text_index(&table.schema));
+        (needs, table.query_from(Arc::new(Memory::default()), &query))
+    };
+    let (needed, (scanned, scanning)) = run(&world.table);
+    world.table.merge(0..1);
+    let (needs, (indexed, searching)) = run(&world.table);
+    assert!(needed && !needs && scanned == indexed);
+    assert!(
+        searching.bytes * 4 < scanning.bytes && searching.rounds <= 4,
+        "{searching:?} {scanning:?}"
+    );
+}
+
+#[test]
+fn mutated_text_indexes_never_cause_a_panic() {
+    let mut detected = 0;
+    for seed in 0..4 {
+        let mut world = World::indexed(seed, 400);
+        let info = world.table.snapshot.segments().next().unwrap().0.info().clone();
+        world.write(20);
+        let (checkpoint, schema) = (world.table.snapshot.checkpoint(), world.table.schema.clone());
+        let mut keys: Vec<BlockKey> = world.table.objects.blocks.keys().copied().collect();
+        keys.sort();
+        for _ in 0..1000 {
+            // The two text indexes come last, with four blocks each, and then the directory.
+            let key = keys[keys.len() - 1 - world.below(9)];
+            let mut bytes = world.table.objects.blocks[&key].to_vec();
+            let reach = bytes.len().min([200, usize::MAX][world.below(2)]);
+            bytes[world.below(reach)] = [0, 0xff, world.random.random()][world.below(3)];
+            if key == keys[keys.len() - 1] {
+                let (body, checksum) = bytes.split_last_chunk_mut().unwrap();
+                *checksum = crc32fast::hash(body).to_le_bytes();
+            }
+            let sound = world.table.objects.blocks.insert(key, Block::copy_of(&bytes)).unwrap();
+            detected += usize::from(!world.verify());
+            let opened = world.table.objects.try_read(|reader| {
+                let segments = vec![Segment::open(&info, reader)?];
+                Snapshot::open_from(&checkpoint, schema.clone(), segments, reader)
+            });
+            for snapshot in opened.iter().cycle().take(4) {
+                let mut search = Search::new(snapshot.clone(), world.query().0);
+                let _ = world.table.objects.try_read(|reader| search.run(reader));
+            }
+            world.table.objects.blocks.insert(key, sound);
+        }
+    }
+    assert!(detected > 2000, "only {detected} were noticed");
+}

@@ -1,0 +1,125 @@
+//! Scores and token filters by brute force. Texts are plain words between spaces, so that finding
+//! their tokens needs none of the code under test.
+
+use std::collections::BTreeMap;
+
+use freshet_model::text::{Phrase, Proximity, TokenRule, TokenTest};
+use freshet_model::{AttributeId, Bm25, Document, Filter, Id, Schema, Score};
+
+/// Each differs from the others in its tokens or its scores.
+pub const SETTINGS: [&str; 4] = [
+    "true",
+    r#"{"max_token_length": 3}"#,
+    r#"{"case_sensitive": true, "b": 1}"#,
+    r#"{"k1": 3, "b": 0, "k3": 0.5}"#,
+];
+
+/// What a query asks of a document, worked out from its text alone.
+pub struct Model<'a> {
+    pub schema: &'a Schema,
+    pub documents: &'a BTreeMap<Id, Document>,
+}
+
+impl Model<'_> {
+    /// The words of each element, with `None` for one that is dropped.
+    fn words(
+        &self,
+        document: &Document,
+        attribute: AttributeId,
+    ) -> Option<Vec<Vec<Option<String>>>> {
+        let setting = self.schema.attributes[attribute.0 as usize].full_text_search.as_deref();
+        let token = |word: &str| match setting {
+            Some(setting) if setting == SETTINGS[1] && word.len() > 3 => None,
+            Some(setting) if setting == SETTINGS[2] => Some(word.to_owned()),
+            _ => Some(word.to_lowercase()),
+        };
+        let texts = document.get(attribute)?.texts();
+        Some(texts.map(|text| text.split_whitespace().map(token).collect()).collect())
+    }
+
+    pub fn passes(&self, filter: &Filter, document: &Document) -> bool {
+        let (attribute, test) = match filter {
+            Filter::And(parts) => return parts.iter().all(|part| self.passes(part, document)),
+            Filter::Or(parts) => return parts.iter().any(|part| self.passes(part, document)),
+            Filter::Not(inner) => return !self.passes(inner, document),
+            Filter::Tokens(attribute, test) => (*attribute, test),
+            other => return other.matches(document),
+        };
+        let elements = self.words(document, attribute).unwrap_or_default();
+        let tokens = || elements.iter().flatten().flatten();
+        let prefixed = test.prefix.iter().map(|it| tokens().any(|token| token.starts_with(it)));
+        let mut found =
+            test.terms.iter().map(|it| tokens().any(|token| token == it)).chain(prefixed);
+        match &test.rule {
+            TokenRule::Any => found.any(|found| found),
+            TokenRule::All => found.all(|found| found),
+            TokenRule::Near(near) => elements.iter().any(|words| place(test, near, words, &[])),
+        }
+    }
+
+    /// The score of every document, in order of id.
+    pub fn scores(&self, score: &Score) -> Vec<f64> {
+        let combine = |parts: &[Score], join: fn(f64, f64) -> f64| {
+            parts.iter().fold(vec![0.0; self.documents.len()], |all, part| {
+                all.iter().zip(self.scores(part)).map(|(left, right)| join(*left, right)).collect()
+            })
+        };
+        match score {
+            Score::Sum(parts) => combine(parts, |left, right| left + right),
+            Score::Max(parts) => combine(parts, f64::max),
+            Score::Product(weight, part) => {
+                self.scores(part).iter().map(|it| it * weight).collect()
+            }
+            Score::Filter(filter) => {
+                self.documents.values().map(|it| f64::from(self.passes(filter, it))).collect()
+            }
+            Score::Bm25(query) => self.bm25(query),
+        }
+    }
+
+    fn bm25(&self, query: &Bm25) -> Vec<f64> {
+        let tokens =
+            |it| Some(self.words(it, query.attribute)?.into_iter().flatten().flatten().collect());
+        let texts: Vec<Option<Vec<String>>> = self.documents.values().map(tokens).collect();
+        let length = |text: &Vec<String>| text.len().max(1) as f64;
+        let count = texts.iter().flatten().count() as f64;
+        let mean = texts.iter().flatten().map(length).sum::<f64>() / count;
+        let (k1, b, k3) = (query.parameters.k1, query.parameters.b, query.parameters.k3);
+        let mut scores = vec![0.0; texts.len()];
+        for (term, repeats) in &query.terms {
+            let holding = texts.iter().flatten().filter(|text| text.contains(term)).count() as f64;
+            let rarity = (1.0 + (count - holding + 0.5) / (holding + 0.5)).ln();
+            let emphasis = f64::from(*repeats) * (k3 + 1.0) / (f64::from(*repeats) + k3);
+            for (score, text) in scores.iter_mut().zip(&texts) {
+                let Some(text) = text else { continue };
+                let frequency = text.iter().filter(|token| *token == term).count() as f64;
+                let damping = k1 * (1.0 - b + b * length(text) / mean);
+                *score += rarity * emphasis * frequency * (k1 + 1.0) / (frequency + damping);
+            }
+        }
+        scores
+    }
+}
+
+/// Tries every place for each phrase after those that are `placed`, as ranges of `words`.
+fn place(
+    test: &TokenTest,
+    near: &Proximity,
+    words: &[Option<String>],
+    placed: &[(usize, usize)],
+) -> bool {
+    let Some(Phrase(phrase)) = near.phrases.get(placed.len()) else {
+        let (start, end) = (placed.iter().map(|it| it.0).min(), placed.iter().map(|it| it.1).max());
+        let taken: usize = placed.iter().map(|(start, end)| end - start).sum();
+        return end.unwrap() - start.unwrap() - taken <= near.within as usize;
+    };
+    (0..words.len()).any(|start| {
+        let end = start + phrase.last().unwrap().1 as usize + 1;
+        let is_at = |(term, offset): &(usize, u64)| {
+            words.get(start + *offset as usize).and_then(Option::as_ref) == Some(&test.terms[*term])
+        };
+        phrase.iter().all(is_at)
+            && placed.iter().all(|it| it.1 <= start || (!near.ordered && end <= it.0))
+            && place(test, near, words, &[placed, &[(start, end)]].concat())
+    })
+}

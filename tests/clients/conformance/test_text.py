@@ -1,0 +1,160 @@
+"""Keyword search through the official SDK, straight after each write and once it is indexed."""
+
+import math
+from collections import Counter
+from random import Random
+
+import pytest
+import turbopuffer
+from wire import URLS
+
+TEXTS = ["notice of breach", "breach of contract and breach of duty", "duty to mitigate", ""]
+DEFAULTS = {
+    "tokenizer": "word_v4",
+    "language": "english",
+    "stemming": False,
+    "remove_stopwords": False,
+    "case_sensitive": False,
+    "ascii_folding": False,
+    "max_token_length": 39,
+    "k1": 1.2,
+    "b": 0.75,
+    "k3": 8.0,
+}
+
+
+def sdk(namespace):
+    return turbopuffer.Turbopuffer(base_url=URLS[-1], max_retries=0).namespace(namespace.name)
+
+
+def load(namespace, texts, options=True):
+    kind = "[]string" if isinstance(texts[0], list) else "string"
+    rows = [{"id": id, "text": text, "n": id} for id, text in enumerate(texts, 1)]
+    namespace.write(upsert_rows=rows, schema={"text": {"type": kind, "full_text_search": options}})
+
+
+def ranked(namespace, rank_by, top_k=10, **rest):
+    rows = sdk(namespace).query(rank_by=rank_by, top_k=top_k, **rest).rows
+    return [(row.id, pytest.approx(row["$dist"], rel=1e-5)) for row in rows]
+
+
+def matching(namespace, *filter):
+    return [row.id for row in sdk(namespace).query(rank_by=("id", "asc"), filters=filter, top_k=10).rows]
+
+
+def bm25(documents, query):
+    words = {id: text.split() for id, text in documents.items()}
+    mean = sum(max(len(each), 1) for each in words.values()) / len(words)
+    scores = Counter()
+    for term, repeats in sorted(Counter(query.split()).items()):
+        holding = {id: each for id, each in words.items() if term in each}
+        rarity = math.log(1 + (len(words) - len(holding) + 0.5) / (len(holding) + 0.5))
+        for id, each in holding.items():
+            damped = each.count(term) * 2.2 / (each.count(term) + 1.2 * (0.25 + 0.75 * len(each) / mean))
+            scores[id] += rarity * damped * repeats * 9 / (repeats + 8)
+    return sorted(scores.items(), key=lambda item: (-round(item[1], 9), item[0]))
+
+
+def test_scores_follow_the_formula_and_filters_do_not_change_them(namespace):
+    load(namespace, TEXTS)
+    query = ("text", "BM25", "Breach, duty duty!")
+    assert ranked(namespace, query) == [(2, 1.629305), (3, 1.325106), (1, 0.736170)]
+    assert ranked(namespace, query, filters=("n", "NotEq", 2)) == [(3, 1.325106), (1, 0.736170)]
+    assert namespace.ids(rank_by=query, offset=1, top_k=1) == [3]
+    assert ranked(namespace, ("text", "BM25", "?")) == []
+    assert namespace.schema()["text"] == {"type": "string", "filterable": False, "full_text_search": DEFAULTS}
+
+
+def test_scores_count_only_live_documents(namespace):
+    random, documents = Random(1), {}
+    words = lambda count: " ".join(f"w{int(200 ** random.random())}" for _ in range(count))
+    for size in (1500, 400, 50):
+        ids = random.sample(range(2000), size)
+        deletes, written = ids[: size // 4], {id: words(random.randrange(30)) for id in ids[size // 4 :]}
+        namespace.write(
+            upsert_rows=[{"id": id, "text": text, "vector": [random.random(), 1]} for id, text in written.items()],
+            deletes=deletes,
+            schema={"text": {"type": "string", "full_text_search": True}},
+            distance_metric="euclidean_squared",
+        )
+        documents = {id: text for id, text in (documents | written).items() if id not in deletes}
+        for query in [words(count) for count in (1, 2, 5, 20)]:
+            assert ranked(namespace, ("text", "BM25", query)) == bm25(documents, query)[:10]
+
+
+def test_search_that_is_turned_on_or_changed_is_right_at_once_and_gets_its_index(namespace):
+    namespace.write(upsert_rows=[{"id": 1, "text": "The Duties"}, {"id": 2, "text": "a duty"}])
+    with pytest.raises(turbopuffer.BadRequestError, match="full_text_search"):
+        ranked(namespace, ("text", "BM25", "duty"))
+    for options, expected in [(True, [2]), ({"stemming": True}, [1, 2]), ({"max_token_length": 3}, [])]:
+        sdk(namespace).update_schema(schema={"text": {"type": "string", "full_text_search": options}})
+        for _ in range(2):
+            assert [id for id, _ in ranked(namespace, ("text", "BM25", "duty"))] == expected
+            assert matching(namespace, "text", "ContainsAnyToken", "duty") == expected
+            if namespace.indexed:
+                namespace.wait_for_index()
+    assert matching(namespace, "text", "Eq", "a duty") == [2]
+
+
+def test_token_filters(namespace):
+    texts = [["breach of contract"], ["contract", "breach"], ["the contract was in clear breach"], [], None]
+    load(namespace, texts, {"stemming": True, "remove_stopwords": True})
+    find = lambda *filter: matching(namespace, "text", *filter)
+    prefix = {"last_as_prefix": True}
+    assert find("ContainsAllTokens", "contracts breached") == [1, 2, 3]
+    assert find("ContainsAnyToken", "clearly tort") == [3]
+    assert find("ContainsAllTokens", "breach cl") == [] and find("ContainsAllTokens", "breach cl", prefix) == [3]
+    assert find("ContainsAnyToken", "of") == [] and find("ContainsAllTokens", "of") == [1, 2, 3, 4]
+    assert find("ContainsTokenSequence", "breach in contracts") == [1]
+    assert find("ContainsTokenSequence", "breach contract") == find("ContainsTokenSequence", "contract breach") == []
+    assert find("ContainsNear", ["contract", "breach"], {"within": 2}) == [1]
+    assert find("ContainsNear", ["contract", "breach"], {"within": 3}) == [1, 3]
+    assert find("ContainsNear", ["contract", "clear breach"], {"within": 2, "ordered": True}) == [3]
+    assert find("ContainsNear", ["breach", "breach"], {"within": 9}) == []
+    assert matching(namespace, "Not", ("text", "ContainsAnyToken", "breach")) == [4, 5]
+
+
+def test_token_filters_work_wherever_a_filter_does(namespace):
+    rows = [{"id": id, "text": text, "vector": [id, 0]} for id, text in enumerate(TEXTS, 1)]
+    schema = {"text": {"type": "string", "full_text_search": True}}
+    namespace.write(upsert_rows=rows, schema=schema, distance_metric="euclidean_squared")
+    duty = ["text", "ContainsAllTokens", "duty"]
+    assert namespace.ids(rank_by=["vector", "ANN", [9, 0]], filters=duty) == [3, 2]
+    assert namespace.count(filters=duty) == 2
+    assert namespace.write(deletes=[1, 3], delete_condition=duty)["rows_affected"] == 1
+    namespace.write(delete_by_filter=["text", "ContainsTokenSequence", "of contract"])
+    assert namespace.ids() == [1, 4]
+
+
+def test_score_expressions(namespace):
+    load(namespace, TEXTS)
+    breach, duty = ("text", "BM25", "breach"), ("text", "BM25", "duty duty")
+    assert ranked(namespace, ("Sum", [breach, duty])) == [(2, 1.629305), (3, 1.325106), (1, 0.736170)]
+    assert ranked(namespace, ("Product", 2, duty), 1) == ranked(namespace, ("Product", duty, 2), 1) == [(3, 2.650212)]
+    assert ranked(namespace, ("Max", [1, breach, duty])) == [(3, 1.325106), (1, 1), (2, 1), (4, 1)]
+    assert ranked(namespace, ("Sum", [("n", "Gt", 2), ("Product", 0, breach)])) == [(3, 1), (4, 1)]
+    assert ranked(namespace, ("text", "BM25", "notice MIT", {"last_as_prefix": True})) == [(1, 1.278702), (3, 1)]
+
+
+def test_tokens_that_the_client_made(namespace):
+    load(namespace, [["§ 1983", "Claim"], ["claim"]], {"tokenizer": "pre_tokenized_array"})
+    assert [id for id, _ in ranked(namespace, ("text", "BM25", ["Claim"]))] == [1]
+    assert matching(namespace, "text", "ContainsTokenSequence", ["§ 1983", "Claim"]) == [1]
+    message = r"invalid input \\?'claim\\?' for rank_by field .*text.*, expecting \[\]string"
+    with pytest.raises(turbopuffer.BadRequestError, match=message):
+        ranked(namespace, ("text", "BM25", "claim"))
+
+
+def test_fusion_adds_reciprocal_ranks(namespace):
+    load(namespace, TEXTS)
+    queries = [
+        {"rank_by": ("text", "BM25", "duty"), "top_k": 9, "include_attributes": ["text"]},
+        {"rank_by": ("n", "asc"), "top_k": 2, "include_attributes": ["n"]},
+    ]
+    [fused] = sdk(namespace).multi_query(queries=queries, rerank_by=("RRF",)).results
+    scores = [(row.id, pytest.approx(row["$dist"])) for row in fused.rows]
+    assert scores == [(2, 2 / 62), (1, 1 / 61), (3, 1 / 61)]
+    assert (fused.rows[0].text, fused.rows[0].n) == (TEXTS[1], 2)
+    weighted = ["RRF", {"rank_constant": 1, "weights": [1, 3]}]
+    [page] = namespace.query(queries=queries, rerank_by=weighted, offset=1, limit=1)["results"]
+    assert [(row["id"], row["$dist"]) for row in page["rows"]] == [(2, pytest.approx(4 / 3))]
