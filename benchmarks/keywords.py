@@ -1,0 +1,80 @@
+"""Measures keyword search through the HTTP API of a running cluster.
+
+    tests/clients/run target/release/freshet -- python3 benchmarks/keywords.py relevance CLAUSES QUERIES
+    tests/clients/run target/release/freshet -- python3 benchmarks/keywords.py speed PASSAGES QUESTIONS
+
+Each file is gzipped JSON lines with a `text`. For `relevance`, clauses also have an `id`, and queries have
+`grades` by that id, as in ACORD. It prints nDCG@10 with linear gains, skipping clauses that a query has no
+grade for. `speed` prints the time of one warm query at a time, as the client sees it.
+"""
+
+import gzip
+import http.client
+import json
+import math
+import os
+import statistics
+import sys
+import time
+import uuid
+
+CONNECTION = http.client.HTTPConnection(os.environ["FRESHET_URLS"].split(",")[0].removeprefix("http://"))
+HEADERS = {"Authorization": f"Bearer {os.environ['TURBOPUFFER_API_KEY']}", "Content-Type": "application/json"}
+BATCH_ROWS = 10_000
+
+
+def send(path, body=None):
+    CONNECTION.request("POST" if body else "GET", path, body and json.dumps(body), HEADERS)
+    response = CONNECTION.getresponse()
+    reply = json.load(response)
+    assert response.status == 200, reply
+    return reply
+
+
+def load(documents, options):
+    """Gives the path of a new namespace, once all of it is indexed."""
+    path = f"/v2/namespaces/keywords-{uuid.uuid4().hex}"
+    rows = [{"id": row.get("id", number), "text": row["text"]} for number, row in enumerate(documents)]
+    schema = {"text": {"type": "string", "full_text_search": options}}
+    for start in range(0, len(rows), BATCH_ROWS):
+        send(path, {"upsert_rows": rows[start : start + BATCH_ROWS], "schema": schema})
+    while send(f"{path}/metadata")["index"]["status"] != "up-to-date":
+        time.sleep(0.1)
+    return path
+
+
+def gain(grades):
+    return sum(grade / math.log2(rank + 2) for rank, grade in enumerate(grades[:10]))
+
+
+def relevance(clauses, queries):
+    for options in (True, {"stemming": True}):
+        path, scores = load(clauses, options), []
+        for query in queries:
+            grades = query["grades"]
+            body = {"rank_by": ["text", "BM25", query["text"]], "filters": ["id", "In", list(grades)], "top_k": 10}
+            found = [grades[row["id"]] for row in send(f"{path}/query", body)["rows"]]
+            scores.append(gain(found) / gain(sorted(grades.values(), reverse=True)))
+        print(f"{options}: nDCG@10 {statistics.mean(scores):.3f}")
+
+
+def speed(passages, questions):
+    path = load(passages, True)
+    kinds = {
+        "the first ten ids": lambda text: {},
+        "BM25": lambda text: {"rank_by": ["text", "BM25", text]},
+        "phrase": lambda text: {"filters": ["text", "ContainsTokenSequence", " ".join(text.split()[:3])]},
+    }
+    for name, body in 3 * list(kinds.items()):
+        times = []
+        for question in questions:
+            start = time.perf_counter()
+            send(f"{path}/query", body(question["text"]) | {"top_k": 10})
+            times.append(1000 * (time.perf_counter() - start))
+        cuts = statistics.quantiles(times, n=100)
+        print(f"{name}: p50 {cuts[49]:.2f} ms, p99 {cuts[98]:.2f} ms")
+
+
+if __name__ == "__main__":
+    files = [[json.loads(line) for line in gzip.open(name)] for name in sys.argv[2:]]
+    {"relevance": relevance, "speed": speed}[sys.argv[1]](*files)
