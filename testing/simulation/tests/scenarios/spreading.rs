@@ -46,6 +46,12 @@ fn a_busy_namespace_gains_followers_in_another_zone_and_loses_them_when_it_is_id
             assert!(chosen.iter().any(|node| node % 2 != owner % 2), "{owner}, {chosen:?}");
             keep_busy(client, 20).await;
             assert_eq!(followers(client), chosen);
+            client.await_index(NAME).await;
+            keep_busy(client, 10).await;
+            let storage = &client.fleet.world.storage;
+            storage.take_requests();
+            keep_busy(client, 10).await;
+            assert!(storage.take_requests().iter().all(|request| request.key == "roster"));
             sleep(ms(60_000)).await;
             assert!(followers(client).is_empty());
         },
