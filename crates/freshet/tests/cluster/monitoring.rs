@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use freshet_local::{Client, Faults};
+use freshet_local::{Client, EVERYONE, Faults};
+use futures::future::join_all;
 
-use crate::fixture::{Cluster, until_true};
+use crate::fixture::{Cluster, pause, until_true};
 use crate::table::{Table, page_from};
 
 const ALERTS: &str = include_str!("../../../../deploy/helm/monitoring/alerts.yml");
@@ -67,6 +68,29 @@ impl Unseen {
     }
 }
 
+/// In a namespace of its own, because a follower would hide the damage that comes later.
+async fn provoke_replicas(cluster: &Cluster, unseen: &mut Unseen) {
+    let mut table = Table::new("followed", 64);
+    table.upsert(&cluster.client(0), 0..200, 1).await;
+    let cast = cluster.cast(&table.name).await;
+    let (client, pinning) = (&cast.through_other, r#"{"pinning": {"replicas": 2}}"#);
+    client.send("PATCH", "/v1/namespaces/followed/metadata", pinning).await.unwrap().ok().unwrap();
+    unseen.provoke(cluster, "freshet_followed_namespaces", async || {}).await;
+
+    let query = async || drop(client.query(&table.name, &page_from(0)).await);
+    unseen.provoke(cluster, "freshet_follower_queries_total", query).await;
+    let crowd = async || drop(join_all((0..64).map(|_| query())).await);
+    unseen.provoke(cluster, "freshet_search_delay_seconds", crowd).await;
+    let stall = async || {
+        cluster.set_faults(&Faults::cut(&[EVERYONE])).await.unwrap();
+        tokio::join!(query(), async {
+            pause(1000).await;
+            cluster.set_faults(&Faults::default()).await.unwrap();
+        });
+    };
+    unseen.provoke(cluster, "freshet_hedged_queries_total", stall).await;
+}
+
 #[tokio::test]
 async fn every_metric_in_the_dashboard_and_the_alerts_moves_in_a_troubled_cluster() {
     // With no lease, every query waits for a proof.
@@ -78,6 +102,7 @@ async fn every_metric_in_the_dashboard_and_the_alerts_moves_in_a_troubled_cluste
     table.until_indexed(&cluster.client(0)).await;
     table.check(&cluster.client(0)).await;
     unseen.provoke(&cluster, "freshet_cache_disk_written_bytes_total", async || {}).await;
+    provoke_replicas(&cluster, &mut unseen).await;
 
     cluster.indexer(0).kill().await;
     let cast = cluster.cast(&table.name).await;
