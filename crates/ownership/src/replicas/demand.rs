@@ -10,6 +10,9 @@ use freshet_host::Instant;
 
 /// The reason for more replicas must last for this long, so that a burst adds none.
 const GROW_AFTER: Duration = Duration::from_millis(1500);
+/// Replicas that are far behind are multiplied by this much rather than doubled, since each step
+/// takes as long as warming does.
+const GROWTH_IF_SWAMPED: usize = 4;
 /// Load must stay low for this long before replicas are dropped.
 const SHRINK_AFTER: Duration = Duration::from_secs(20);
 /// If no replica has been busy for this long, one is dropped even though the load has not fallen.
@@ -33,6 +36,8 @@ pub(super) struct Load {
     pub node_cores: f64,
     pub ready_replicas: usize,
     pub busy_replicas: usize,
+    /// Those of the busy ones that are at or near the point of refusing queries.
+    pub swamped_replicas: usize,
     /// Help is already on its way.
     pub has_warming_replicas: bool,
     /// How many replicas there could be.
@@ -103,8 +108,10 @@ impl Demand {
         let is_calm = load.busy_replicas == 0;
         let may_try_fewer = has_lasted(&mut self.calm_since, is_calm, TRY_FEWER_AFTER, now);
         if should_grow {
+            let is_swamped = load.swamped_replicas == load.ready_replicas;
+            let growth = if is_swamped { GROWTH_IF_SWAMPED } else { 2 };
             // From those that are ready, or it would go on doubling while every node declines.
-            self.resize((2 * load.ready_replicas).min(load.nodes).max(self.replicas), load);
+            self.resize((growth * load.ready_replicas).min(load.nodes).max(self.replicas), load);
             self.last_growth = Some(now);
         } else if should_shrink && is_unused {
             self.resize(1, load);
@@ -150,6 +157,7 @@ mod tests {
                 node_cores: cores,
                 ready_replicas: replicas,
                 busy_replicas: if cores > 0.8 * replicas as f64 { replicas } else { 0 },
+                swamped_replicas: 0,
                 has_warming_replicas: false,
                 nodes: 32,
             }
@@ -182,6 +190,13 @@ mod tests {
         assert_eq!(story.offer(500, |second| if second % 100 < 50 { 5.0 } else { 3.0 }).len(), 2);
         let mut story = Story::default();
         assert_eq!(story.offer(500, |second| if second % 10 == 9 { 9.0 } else { 0.5 }), [1, 2]);
+    }
+
+    #[test]
+    fn a_swamped_owner_does_not_start_with_just_one_follower() {
+        let mut story = Story::default();
+        let swamped = Load { swamped_replicas: 1, ..story.load(9.0) };
+        assert_eq!([(); 3].map(|()| story.step(swamped)), [1, 1, 4]);
     }
 
     #[test]

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 /// whatever is using them, which the time spent searching does not.
 pub const BUSY_SEARCH_DELAY: Duration = Duration::from_millis(2);
 
+/// A node that is refusing queries keeps the wait of the others at about twice this.
+const SWAMPED_SEARCH_DELAY: Duration = Duration::from_millis(10);
+
 /// About what parsing a request and rendering its reply cost a replica.
 const REQUEST_WORK: Duration = Duration::from_micros(20);
 /// Rates are averaged over about this long, so that a burst changes nothing.
@@ -78,6 +81,10 @@ pub(crate) struct NodeLoad {
 impl NodeLoad {
     pub fn is_busy(&self) -> bool {
         self.search_delay >= BUSY_SEARCH_DELAY
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.search_delay >= SWAMPED_SEARCH_DELAY
     }
 }
 

@@ -83,6 +83,7 @@ impl Plan {
             load.node_cores += node.cores;
             load.ready_replicas += 1;
             load.busy_replicas += usize::from(node.is_busy());
+            load.swamped_replicas += usize::from(node.is_swamped());
         }
         load.has_warming_replicas = self.followers.iter().any(|it| it.is_warming(facts.now));
         self.demand.update(&load, facts.now);
