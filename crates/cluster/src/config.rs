@@ -25,7 +25,8 @@ pub struct ClusterConfig {
     pub lease: Duration,
     /// The [grace period](crate::Roster::grace) to create the cluster with.
     pub grace: Duration,
-    /// Whether to create a cluster if the bucket holds none. Otherwise that is an error.
+    /// Whether to create a cluster if the bucket holds none, or as an indexer to wait for a node
+    /// to. Otherwise that is an error.
     pub may_create: bool,
     /// What this build has. It joins only if that covers what is on, and creates a cluster with all on.
     pub features: &'static [Feature],

@@ -14,7 +14,7 @@ use freshet_host::Host;
 
 use super::state::{Reading, Shared};
 use crate::membership::Membership;
-use crate::{ClusterConfig, HEADS_PREFIX, JoinError, ROSTER_KEY, Roster, Secret, Transport};
+use crate::{ClusterConfig, HEADS_PREFIX, JoinError, ROSTER_KEY, Role, Roster, Secret, Transport};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -26,7 +26,7 @@ pub(super) async fn find_or_create(
     config: ClusterConfig,
 ) -> Result<Arc<Shared>, JoinError> {
     let (lease, may_create, location) = (config.lease, config.may_create, bucket.location());
-    let grace = config.grace;
+    let (grace, role) = (config.grace, config.role);
     let membership = Membership::new(config, host.random());
     // Known once listed. The roster is read again after that: another process may have founded the
     // cluster and written heads in between.
@@ -57,6 +57,8 @@ pub(super) async fn find_or_create(
                      endpoint. To create one, run `freshet node --create-cluster --bucket {location}`"
                 )));
             }
+            // Whoever creates the cluster fixes the grace period, which only a node knows.
+            (Ok(None), Some(false)) if role == Role::Indexer => {}
             (Ok(None), Some(false)) => {
                 if let Some(first) = create(&host, &bucket, &membership, (lease, grace)).await {
                     break first;
