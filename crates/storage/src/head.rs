@@ -41,8 +41,8 @@ pub struct Head {
     pub generation: Generation,
     /// The log before this is in `contents`.
     pub position: Position,
-    /// How far the owner had applied the log when it last revised the head. The schema and the
-    /// checkpoint may be that recent, so a follower answers nothing until it has come this far.
+    /// How far the owner had applied the log when it last revised the head. The schema in
+    /// `contents` may be that recent, so a follower answers nothing until it has come this far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub applied: Option<Position>,
     /// `None` before the namespace is created and after it is deleted.

@@ -241,8 +241,12 @@ async fn follow_head(knowledge: &Knowledge, head: &Head) -> Result<(), Error> {
     let segments = documents.open_segments(replica.context(), replica.name(), head).await?;
     drop(documents);
     // Its segments may need a schema that is that recent.
-    append_up_to(knowledge, Applied::shown_by(head)).await?;
-    rebase(knowledge, head, segments).await
+    match append_up_to(knowledge, Applied::shown_by(head)).await {
+        Ok(()) => rebase(knowledge, head, segments).await,
+        // Appending looks ids up in our old segments, which may have been collected by now.
+        Err(Error::Damaged(_)) => reload(knowledge, head).await,
+        Err(error) => Err(error),
+    }
 }
 
 /// Swaps the segments of `head` in. Most of the work is done while entries go on being appended,

@@ -17,17 +17,17 @@ use freshet_storage::position::Position;
 use futures::future::{BoxFuture, join_all};
 
 use super::knowledge::Knowledge;
-use super::rounds::Rounds;
+use super::rounds::{Pace, Rounds};
 use crate::feed::{Applied, Cursor, Item, MAX_PULL_WAIT, News, Pull};
 use crate::replica::Committed;
 use crate::state::TailEntry;
 
 /// Long enough to send a full feed.
 const PULL_LIMIT: Duration = MAX_PULL_WAIT.saturating_mul(6);
-/// One question is out at a time, so a lost one must not hold up the next for long.
+/// A question to an owner that is paused gives its place up after this long.
 const QUESTION_LIMIT: Duration = Duration::from_secs(1);
-/// While questions fail at once, they are not sent more often than this.
-const PAUSE_AFTER_FAILED_QUESTION: Duration = Duration::from_millis(20);
+/// Questions overlap only when they are slow, as they all are without a lease.
+const QUESTION_PACE: Pace = Pace { spacing: Duration::from_millis(10), max_in_flight: 32 };
 /// While there is no owner to listen to, the head is read this often.
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 
@@ -57,22 +57,15 @@ pub(super) async fn ask_questions(
     questions: Arc<Rounds<Applied>>,
 ) {
     let (host, name) = (&knowledge.replica.context().host, knowledge.replica.name());
-    loop {
-        let round = questions.begin().await;
-        let answer = host.timeout(QUESTION_LIMIT, upstream.ask(name, knowledge.owner())).await;
+    let ask = || async {
         metrics::counter!("freshet_follower_questions_total").increment(1);
-        match answer.unwrap_or_else(|_| Err(unavailable("the owner did not answer"))) {
-            Ok((owner, applied)) => {
-                knowledge.hear_of_owner(applied.end.epoch, Some(owner));
-                knowledge.hear_applied(applied);
-                round.finish(Ok(applied));
-            }
-            Err(error) => {
-                round.finish(Err(error));
-                host.sleep(PAUSE_AFTER_FAILED_QUESTION).await;
-            }
-        }
-    }
+        let answer = host.timeout(QUESTION_LIMIT, upstream.ask(name, knowledge.owner())).await;
+        let (owner, applied) = answer.map_err(|_| unavailable("the owner did not answer"))??;
+        knowledge.hear_of_owner(applied.end.epoch, Some(owner));
+        knowledge.hear_applied(applied);
+        Ok(applied)
+    };
+    questions.run(QUESTION_PACE, ask).await;
 }
 
 /// Reads the feed of one owner after another. In between, it looks for the next in the head.

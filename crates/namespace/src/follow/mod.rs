@@ -32,7 +32,7 @@ use freshet_storage::errors::unavailable;
 use self::knowledge::Knowledge;
 pub use self::listen::Upstream;
 use self::probe::{Probe, Prober};
-use self::rounds::Rounds;
+use self::rounds::{Outcome, Rounds};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::feed::Applied;
@@ -42,6 +42,8 @@ use crate::state::State;
 /// A question that takes longer than this has the bucket probed as well. It is far more than a
 /// round trip between peers, and far less than one to the bucket.
 const PROBE_AFTER: Duration = Duration::from_millis(40);
+/// Without a lease, the owner reads the bucket before each answer.
+const PROBE_AFTER_WITHOUT_LEASE: Duration = Duration::from_millis(300);
 /// If the owner has answered and we cannot catch up in this time, it had better answer the query.
 const MAX_CATCH_UP_WAIT: Duration = Duration::from_millis(50);
 
@@ -134,13 +136,11 @@ impl Follower {
         if !self.replica().is_serving() {
             return Err(unavailable("the follower is still loading"));
         }
-        // While the owner is known to be slow, there is no use in waiting for it first.
-        let probe_at = self.questions.unanswered_since().unwrap_or(host.now()) + PROBE_AFTER;
         let mut question = match self.questions.under_way() {
             Some(earlier) if planted("earlier-confirmation") => earlier,
             _ => self.questions.join(),
         };
-        if let Ok(Ok(applied)) = host.until(probe_at.min(deadline), &mut question).await {
+        if let Some(applied) = self.await_answer(&mut question, deadline).await {
             return Ok(Proof::Confirmed(applied));
         }
         let either = Box::pin(async {
@@ -152,6 +152,25 @@ impl Follower {
         });
         let timed_out = |_| Err(unavailable("neither the owner nor the bucket answered"));
         host.until(deadline, either).await.unwrap_or_else(timed_out)
+    }
+
+    /// Waits for `question` until it is time to probe. While the owner answers nobody, the time that
+    /// earlier queries have waited counts too.
+    async fn await_answer(
+        &self,
+        question: &mut Outcome<Applied>,
+        deadline: Instant,
+    ) -> Option<Applied> {
+        let Context { host, cluster, .. } = &**self.replica().context();
+        let has_lease = !cluster.view().roster.lease.is_zero();
+        let patience = if has_lease { PROBE_AFTER } else { PROBE_AFTER_WITHOUT_LEASE };
+        let (arrived, silent_since) = (host.now(), self.questions.unanswered_since());
+        let limit = |since: Instant| deadline.min(since + patience);
+        let mut answer = host.until(limit(silent_since.unwrap_or(arrived)), &mut *question).await;
+        if answer.is_err() && self.questions.unanswered_since() != silent_since {
+            answer = host.until(limit(arrived), question).await;
+        }
+        answer.ok()?.ok()
     }
 }
 
@@ -180,7 +199,9 @@ impl Freshness for CatchUp<'_> {
             if let Some(seen) = replica.read(look_if_caught_up)? {
                 return Ok(seen);
             }
-            if host.until(deadline, updates.changed()).await.is_err() {
+            // Only the bucket can take us into another epoch, which is slower than forwarding.
+            let is_in_reach = replica.read(|state| state.end.epoch >= end.epoch)?;
+            if !is_in_reach || host.until(deadline, updates.changed()).await.is_err() {
                 return Err(unavailable("the follower is behind").into());
             }
         }

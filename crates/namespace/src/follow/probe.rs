@@ -19,19 +19,16 @@ use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
 use freshet_storage::log::{Entry, Onward, read_onward};
 use freshet_storage::position::Position;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 
 use super::knowledge::Knowledge;
-use super::rounds::Rounds;
+use super::rounds::{Pace, Rounds};
 use crate::feed::Applied;
 use crate::replica::Committed;
 use crate::state::{State, TailEntry};
 
-/// Probes overlap, so that a query waits for the next to begin and not for the last to end.
-const MIN_PROBE_SPACING: Duration = Duration::from_millis(25);
-const MAX_PROBES_IN_FLIGHT: usize = 12;
+/// Enough in flight to keep that spacing when each takes two round trips.
+const PACE: Pace = Pace { spacing: Duration::from_millis(25), max_in_flight: 16 };
 /// With more in doubt, a follower should catch up rather than judge them all for each query.
 const MAX_ENTRIES_IN_DOUBT: usize = 256;
 
@@ -69,24 +66,7 @@ impl Prober {
     }
 
     pub async fn run(self, rounds: Arc<Rounds<Arc<Probe>>>) {
-        let (host, this) = (&self.knowledge.replica.context().host, &self);
-        let (mut running, mut next_start) = (FuturesUnordered::new(), host.now());
-        loop {
-            let next = async {
-                if host.now() < next_start {
-                    host.sleep_until(next_start).await;
-                }
-                rounds.begin().await
-            };
-            tokio::select! {
-                biased;
-                Some(()) = running.next() => {}
-                round = next, if running.len() < MAX_PROBES_IN_FLIGHT => {
-                    next_start = host.now() + MIN_PROBE_SPACING;
-                    running.push(async move { round.finish(this.probe().await) });
-                }
-            }
-        }
+        rounds.run(PACE, || self.probe()).await;
     }
 
     async fn probe(&self) -> Result<Arc<Probe>, Error> {

@@ -6,12 +6,14 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use freshet_host::{Host, Instant};
 use freshet_model::Error;
 use freshet_storage::errors::unavailable;
-use futures::FutureExt;
 use futures::future::Shared;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -45,10 +47,13 @@ impl<T: Clone> Future for Outcome<T> {
     }
 }
 
-/// A round that nobody else can join.
-pub(super) struct Round<'a, T> {
-    rounds: &'a Rounds<T>,
-    sender: Sender<T>,
+/// A round begins as soon as the last has succeeded. Slow ones overlap, so that a query waits for
+/// the next to begin and not for the last to end.
+#[derive(Clone, Copy)]
+pub(super) struct Pace {
+    /// The least time after the start of a round that is still under way, or that failed.
+    pub spacing: Duration,
+    pub max_in_flight: usize,
 }
 
 impl<T: Clone> Rounds<T> {
@@ -78,27 +83,57 @@ impl<T: Clone> Rounds<T> {
         self.progress.lock().unanswered_since
     }
 
+    /// Does `work` for each round, for ever.
+    pub async fn run<F: Future<Output = Result<T, Error>>>(
+        &self,
+        pace: Pace,
+        work: impl Fn() -> F,
+    ) {
+        let (host, work) = (&self.host, &work);
+        let (mut running, mut next_start) = (FuturesUnordered::new(), host.now());
+        loop {
+            let next = async {
+                if host.now() < next_start {
+                    host.sleep_until(next_start).await;
+                }
+                self.begin().await
+            };
+            tokio::select! {
+                biased;
+                Some(has_succeeded) = running.next() => {
+                    if has_succeeded && running.is_empty() {
+                        next_start = host.now();
+                    }
+                }
+                sender = next, if running.len() < pace.max_in_flight => {
+                    next_start = host.now() + pace.spacing;
+                    running.push(async move { self.finish(sender, work().await) });
+                }
+            }
+        }
+    }
+
     /// Waits until a query has joined, and closes the round. Only then may its work start.
-    pub async fn begin(&self) -> Round<'_, T> {
+    async fn begin(&self) -> Sender<T> {
         loop {
             self.is_wanted.notified().await;
             let mut progress = self.progress.lock();
             if let Some((sender, outcome)) = progress.next.take() {
                 progress.under_way = Some(outcome);
                 progress.unanswered_since.get_or_insert(self.host.now());
-                return Round { rounds: self, sender };
+                return sender;
             }
         }
     }
-}
 
-impl<T> Round<'_, T> {
-    pub fn finish(self, result: Result<T, Error>) {
-        let mut progress = self.rounds.progress.lock();
+    /// True if the round has succeeded.
+    fn finish(&self, sender: Sender<T>, result: Result<T, Error>) -> bool {
+        let (mut progress, has_succeeded) = (self.progress.lock(), result.is_ok());
         progress.under_way = None;
-        progress.unanswered_since.take_if(|_| result.is_ok());
+        progress.unanswered_since.take_if(|_| has_succeeded);
         drop(progress);
-        let _ = self.sender.send(result);
+        let _ = sender.send(result);
+        has_succeeded
     }
 }
 
@@ -112,8 +147,8 @@ mod tests {
         let (first, second) = (rounds.join(), rounds.join());
         let round = rounds.begin().await;
         let late = rounds.join();
-        round.finish(Ok(1));
-        rounds.begin().await.finish(Ok(2));
+        rounds.finish(round, Ok(1));
+        rounds.finish(rounds.begin().await, Ok(2));
         assert_eq!([first.await, second.await, late.await], [Ok(1), Ok(1), Ok(2)]);
     }
 }
