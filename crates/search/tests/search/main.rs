@@ -3,6 +3,7 @@
 
 mod cold;
 mod damage;
+mod following;
 mod generate;
 mod operations;
 mod oracle;

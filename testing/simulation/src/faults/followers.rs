@@ -7,15 +7,46 @@ use freshet_storage::paths::{self, Part};
 use freshet_storage::position::Position;
 use tokio::time::sleep;
 
-use super::Strike;
-use crate::world::{Obstructed, Obstruction, Phase, Step, ms};
+use super::ambush::Blow;
+use super::{Fault, Strike};
+use crate::world::{Obstructed, Obstruction, Phase, Place, Step, ms};
 
 /// Queries that a follower gets when it is let out again.
 const QUERIES_ON_RETURN: usize = 6;
 
 impl Strike {
+    pub(super) async fn strike_follower(&self, fault: Fault) {
+        let Some(follower) = self.at_follower() else { return };
+        match fault {
+            Fault::Deafen => follower.probed(follower.deafen()).await,
+            Fault::Strand => follower.probed(follower.strand()).await,
+            Fault::DeafenIntoAmbush => {
+                let _deaf = follower.block(vec![Step::Question, Step::Feed], true);
+                let step = self.world().dice.pick(&[Step::Deletion, Step::Creation]);
+                follower.ambush(step, Blow::Delay).await;
+            }
+            Fault::Mislead => follower.mislead().await,
+            _ => unreachable!("{fault:?} is not aimed at a follower"),
+        }
+    }
+
+    async fn mislead(&self) {
+        let Some(&owner) = self.fleet.holders(&self.namespace).first() else { return };
+        let (world, owner) = (self.world(), Self { victim: owner, ..self.clone() });
+        let fault = async {
+            let _deaf =
+                [self, &owner].map(|it| world.cut(Place::Roster, Place::Process(it.victim)));
+            // It would find the successor in the head.
+            let _heads = self.block(vec![Step::HeadRead, Step::HeadMiss], true);
+            owner.evict_victim();
+            sleep(self.fleet.plan.lease * 2).await;
+            self.linger().await;
+        };
+        owner.probed(fault).await;
+    }
+
     /// The same strike, at a follower of a namespace that is in use now, if it has any.
-    pub(super) fn at_follower(&self) -> Option<Self> {
+    fn at_follower(&self) -> Option<Self> {
         let namespace = self.workload.choose_namespace();
         let followers = self.fleet.followers(&namespace);
         let victim = (!followers.is_empty()).then(|| self.world().dice.pick(&followers))?;
@@ -23,7 +54,7 @@ impl Strike {
     }
 
     /// The follower hears nothing from the owner, and perhaps reads the log only very slowly.
-    pub(super) async fn deafen(&self) {
+    async fn deafen(&self) {
         let dice = &self.world().dice;
         let steps = dice.pick(&[&[Step::Question, Step::Feed][..], &[Step::Feed]]).to_vec();
         let _deaf = self.block(steps, dice.chance(0.5));
@@ -36,7 +67,7 @@ impl Strike {
 
     /// The follower learns nothing at all for a while, in which the namespace may change owner.
     /// Then it gets back one way of proving its freshness, and is queried at once.
-    pub(super) async fn strand(&self) {
+    async fn strand(&self) {
         let dice = &self.world().dice;
         let _feed = dice.chance(0.7).then(|| self.block(vec![Step::Feed], true));
         let mut questions = Some(self.block(vec![Step::Question], true));

@@ -61,10 +61,14 @@ pub(crate) enum Fault {
     Detour,
     /// An owner is paused with a write in hand, which it must drop.
     PauseWithWrite,
-    /// A follower hears nothing from the owner. This and the next need a plan with followers.
+    /// A follower hears nothing from the owner. This and the next three need a plan with followers.
     Deafen,
     /// A follower learns nothing from anywhere, and is queried the moment that it can again.
     Strand,
+    /// A follower reads the head by itself, while the owner waits to hear of a swap that it sent.
+    DeafenIntoAmbush,
+    /// An owner is evicted, and neither it nor a follower can read the roster to learn that.
+    Mislead,
 }
 
 impl Fault {
@@ -146,13 +150,8 @@ impl Strike {
             Fault::Outcast => self.outcast().await,
             Fault::Detour => self.at_owner().force_detour().await,
             Fault::PauseWithWrite => self.at_owner().pause_with_write().await,
-            Fault::Deafen => {
-                let Some(follower) = self.at_follower() else { return };
-                follower.probed(follower.deafen()).await;
-            }
-            Fault::Strand => {
-                let Some(follower) = self.at_follower() else { return };
-                follower.probed(follower.strand()).await;
+            Fault::Deafen | Fault::Strand | Fault::DeafenIntoAmbush | Fault::Mislead => {
+                self.strike_follower(fault).await
             }
             Fault::DeposeIntoAmbush => {
                 let step = dice.pick(&[Step::Claim, Step::Seal, Step::LogRead]);
@@ -211,6 +210,8 @@ impl Strike {
             | Fault::Outcast
             | Fault::Deafen
             | Fault::Strand
+            | Fault::DeafenIntoAmbush
+            | Fault::Mislead
             | Fault::Detour
             | Fault::PauseWithWrite => {
                 unreachable!("these are aimed")

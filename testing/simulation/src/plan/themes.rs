@@ -200,9 +200,10 @@ fn followers(plan: Plan, dice: &Dice) -> Plan {
     plan.targets.push(dice.pick(&[Step::Question, Step::Append, Step::Deletion]));
     let faults = [Fault::Zombie, Fault::Depose, Fault::Crash, Fault::Pause, Fault::Deafen];
     plan.faults.extend(some_of(&faults, dice));
-    plan.faults.push(dice.pick(&[Fault::Zombie, Fault::Deafen]));
+    plan.faults.push(dice.pick(&[Fault::Mislead, Fault::Deafen]));
     if dice.chance(0.5) {
         plan.actions.extend([Action::DeleteNamespace, Action::Restore]);
+        plan.faults.extend([Fault::DeafenIntoAmbush; 2]);
     }
     Plan {
         nodes: dice.pick(&[3, 4]),

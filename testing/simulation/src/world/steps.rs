@@ -175,6 +175,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
     }
 
+    /// Likewise fails every question that it asks as a follower, so that it has to probe.
+    pub fn refuse_questions(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Question];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
+    }
+
     /// Takes a request past any trap or obstruction. False if it is to fail.
     pub(super) async fn pass(&self, passage: &Passage, phase: Phase) -> bool {
         if let Some(trap) = self.spring_trap(passage, phase) {

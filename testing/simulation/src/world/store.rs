@@ -78,6 +78,8 @@ pub enum Verb {
 pub struct Request {
     /// When.
     pub at: Duration,
+    /// The address of the process that sent it.
+    pub from: usize,
     /// Its kind.
     pub verb: Verb,
     /// Its key or prefix; the first key of a delete.
@@ -207,7 +209,12 @@ impl Connection {
     fn send(&self, verb: Verb, key: &str, body: &[u8]) -> Trip {
         let (world, dice) = (&self.world, &self.world.dice);
         world.note((self.place(), verb, key));
-        world.storage.requests.lock().push(Request { at: world.now(), verb, key: key.into() });
+        world.storage.requests.lock().push(Request {
+            at: world.now(),
+            from: self.address,
+            verb,
+            key: key.into(),
+        });
         let latency = dice.millis(world.storage.weather.lock().latency_ms.clone());
         let latency = latency * if verb == Verb::List { LISTING_SLOWNESS } else { 1 };
         let outward = dice.millis(0..=latency.as_millis() as u64);
