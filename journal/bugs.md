@@ -54,3 +54,5 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | Rows that a rehearsal had read were thrown away. | The first query after a takeover took one more round trip. | Reading the code | `only_a_rehearsal_keeps_and_shares_rows_from_the_bucket`, in `crates/cache` |
 | A follower that was promoted while it still held collected segments took their loss for damage. | A sound namespace answered 500 until it was next released. | Simulation, with a tiny cache, no disk and no grace period | None staged yet |
 | A checkpoint could be published while entries whose effects it held were still in the log. | None seen. A follower that answered from such a head before it had those entries would have had neither version of an overwritten row. | Reading the followers' code | `a_checkpoint_waits_until_the_tail_that_it_saw_is_indexed`, in `crates/namespace`; publishing also asserts it |
+| A follower had to append entries to its old segments before it could take up new ones. | Once the old ones were collected and not cached, it forwarded every query until a later fold passed it. | Simulation, with a tiny cache, no disk and no grace period | `a_follower_whose_segments_were_collected_before_it_could_catch_up_starts_afresh`, in `followers.rs` |
+| Without a lease, every answer to a follower's question was slow enough to start a probe, and questions went one at a time. | 292 needless reads a second, and a median of 211 ms where the owner's is 141. | Measuring for [the journal](replicas.md) | `only_probing_reads_the_bucket_and_queries_share_those_reads`, in `followers.rs` |
