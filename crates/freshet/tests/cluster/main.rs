@@ -13,6 +13,7 @@ mod durability;
 mod emulator;
 mod failover;
 mod fixture;
+mod followers;
 mod freshness;
 mod gateway;
 mod import_export;

@@ -1,0 +1,84 @@
+//! Followers on real processes: they see every change at once, and answer while the owner cannot.
+
+use freshet_local::Client;
+use futures::future::join_all;
+use serde_json::json;
+
+use crate::fixture::{Cluster, until_true};
+use crate::table::Table;
+
+/// Three nodes that all have a ready replica of a table.
+async fn followed(flags: &[&str]) -> (Cluster, Table) {
+    let (cluster, mut table) = (Cluster::start(3, flags).await, Table::new("followed", 8));
+    let client = cluster.client(0);
+    table.upsert(&client, 0..500, 1).await;
+    let pinning = json!({"pinning": {"replicas": 3}}).to_string();
+    let path = format!("/v1/namespaces/{}/metadata", table.name);
+    client.send("PATCH", &path, pinning).await.unwrap().ok().unwrap();
+    until_true("all three replicas are ready", async || {
+        table.metadata(&client).await["pinning"]["status"]["ready_replicas"] == 3
+    })
+    .await;
+    (cluster, table)
+}
+
+/// How many queries the node behind `client` has answered as a follower, by this kind of `proof`.
+async fn answered(client: &Client, proof: &str) -> u64 {
+    let page = client.get("/metrics").await.unwrap().body;
+    let wanted = ["freshet_follower_queries_total{", "\"answered\"", &format!("\"{proof}\"")];
+    let mut lines = str::from_utf8(&page).unwrap().lines();
+    let line = lines.find(|line| wanted.iter().all(|part| line.contains(part)));
+    line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
+}
+
+#[tokio::test]
+async fn followers_see_each_change_at_once_while_it_is_indexed_and_collected() {
+    let (cluster, mut table) = followed(&["--grace=500"]).await;
+    let clients = cluster.clients();
+    for round in 0..12 {
+        let writer = &clients[round as usize % 3];
+        table.upsert(writer, round * 40..round * 40 + 100, 2 + round).await;
+        table.delete(writer, round * 7..round * 7 + 5).await;
+        join_all(clients.iter().map(|client| table.check(client))).await;
+        if round % 4 == 3 {
+            table.until_indexed(writer).await;
+        }
+    }
+    let counts = join_all(clients.iter().map(|client| answered(client, "owner"))).await;
+    assert!(counts.iter().filter(|count| **count > 0).count() >= 2, "{counts:?}");
+    table.delete_namespace(&clients[0]).await;
+    for client in &clients {
+        assert_eq!(client.query(&table.name, &json!({"top_k": 1})).await.unwrap().status, 404);
+    }
+}
+
+async fn a_follower_answers_while_the_owner_is_paused(flags: &[&str]) {
+    let (cluster, mut table) = followed(flags).await;
+    let cast = cluster.cast(&table.name).await;
+    table.upsert(&cast.through_owner, 400..600, 2).await;
+    // Once it has answered by asking, it knows that this write was applied.
+    let before = answered(&cast.through_other, "owner").await;
+    until_true("the follower answers", async || {
+        table.check(&cast.through_other).await;
+        answered(&cast.through_other, "owner").await > before
+    })
+    .await;
+    let before = answered(&cast.through_other, "probe").await;
+    cast.owner.pause();
+    table.check(&cast.through_other).await;
+    assert!(answered(&cast.through_other, "probe").await > before);
+
+    table.upsert(&cast.through_other, 0..50, 3).await;
+    cast.owner.resume();
+    join_all(cluster.clients().iter().map(|client| table.check(client))).await;
+}
+
+#[tokio::test]
+async fn a_follower_answers_while_the_owner_is_paused_under_a_lease() {
+    a_follower_answers_while_the_owner_is_paused(&[]).await;
+}
+
+#[tokio::test]
+async fn a_follower_answers_while_the_owner_is_paused_without_a_lease() {
+    a_follower_answers_while_the_owner_is_paused(&["--lease=0"]).await;
+}
