@@ -102,7 +102,8 @@ No query was missed and no answer was wrong. We had guessed that 2-4% of the que
 | `probe-no-head` | 14 | `seal-without-head` | 250 |
 | `answer-while-replacing` | 15 | | |
 
-That is from `scripts/plant-bugs --seeds 1000 --failures 5`. With no bug planted, 10,200 seeds passed.
+That is from `scripts/plant-bugs --seeds 1000 --failures 5`. With no bug planted, 10,200 seeds passed. Once routers used followers too, 2 of 10,200 failed.
+In both, three copies shared tiny indexers, and each started again whenever its client resent it, so none finished in two minutes. That is still open.
 
 The last two need a seal in a collected slot, exactly where a follower stands. No seed could be expected to arrange that, so the fault `Strand` puts that seal
 there by hand, as a slow claimant's PUT would. The simulation's queries have no offset, so `crates/search/tests/search/following.rs` checks the rule for entries
