@@ -26,6 +26,9 @@ const READ_COST_BYTES: u64 = 16 << 10;
 /// lock and touches no reference count, and the processor can overlap one look-up with the next.
 pub type BlockMap = HashMap<u64, Block>;
 
+/// An object, and its block map if the source has one.
+type BorrowedMap = (ObjectId, Option<Arc<BlockMap>>);
+
 /// Where an object's bytes are to be had. It steers how they are asked for, and never an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
@@ -85,7 +88,8 @@ impl From<DecodeError> for ReadError {
 /// One computation's access to blocks.
 pub struct Reader {
     source: Arc<dyn BlockSource>,
-    block_maps: [OnceCell<(ObjectId, Option<Arc<BlockMap>>)>; MAX_BLOCK_MAPS],
+    /// On the heap, because a reader is moved through every future that a query passes through.
+    block_maps: Box<[OnceCell<BorrowedMap>]>,
     pinned: RefCell<HashMap<BlockKey, Block>>,
     missing: RefCell<Vec<(ObjectId, BlockRef)>>,
     missing_records: RefCell<Vec<(ObjectId, RecordRef)>>,
@@ -96,7 +100,7 @@ impl Reader {
     /// A reader with nothing pinned.
     pub fn new(source: Arc<dyn BlockSource>) -> Self {
         let (pinned, missing, missing_records, missing_cost) = Default::default();
-        let block_maps = [const { OnceCell::new() }; MAX_BLOCK_MAPS];
+        let block_maps = std::iter::repeat_with(OnceCell::new).take(MAX_BLOCK_MAPS).collect();
         Self { source, block_maps, pinned, missing, missing_records, missing_cost }
     }
 
@@ -208,7 +212,7 @@ impl Reader {
 
     /// Lets go of the block maps, which would otherwise hold whole segments while blocks are fetched.
     pub fn release_block_maps(&mut self) {
-        self.block_maps = [const { OnceCell::new() }; MAX_BLOCK_MAPS];
+        self.block_maps.fill_with(OnceCell::new);
     }
 
     /// Keeps fetched blocks and records at hand.

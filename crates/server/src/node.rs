@@ -356,3 +356,30 @@ impl Drop for InFlight<'_> {
         self.0.fetch_sub(1, Relaxed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A future is copied whole whenever it is boxed or passed on, several times for each query.
+    /// At 37 KB, that emptied the processor's first-level cache.
+    const MAX_FUTURE_BYTES: usize = 4 << 10;
+
+    fn size_of_result<T>(_never_called: impl FnOnce() -> T) -> usize {
+        size_of::<T>()
+    }
+
+    fn any<T>() -> T {
+        unreachable!("only its type is wanted")
+    }
+
+    #[test]
+    fn the_futures_that_every_query_passes_through_are_small() {
+        let sizes = [
+            size_of_result(|| Node::serve(any(), any(), any(), any(), any())),
+            size_of_result(|| Node::answer_router(any(), any())),
+            size_of_result(|| Owner::attempt(any(), any(), any(), any())),
+        ];
+        assert!(sizes.iter().all(|size| *size <= MAX_FUTURE_BYTES), "{sizes:?}");
+    }
+}

@@ -144,9 +144,11 @@ impl Replica {
 }
 
 /// Planning a very long filter where it is would hold up every task on that async thread.
-async fn plan(context: &Context, snapshot: Snapshot, query: Query) -> Search {
+/// The plan is boxed so that the futures which pass it along stay small.
+async fn plan(context: &Context, snapshot: Snapshot, query: Query) -> Box<Search> {
     if Search::planning_cost(&query) <= BRIEF_SEARCH {
-        return Search::new(snapshot, query);
+        return Box::new(Search::new(snapshot, query));
     }
-    Box::pin(context.host.compute(Lane::Query, move || Search::new(snapshot, query))).await
+    Box::pin(context.host.compute(Lane::Query, move || Box::new(Search::new(snapshot, query))))
+        .await
 }

@@ -25,7 +25,10 @@ const FULL_PASS: usize = 8;
 const MAX_PARTIAL_PASSES: usize = 2;
 
 /// A search and its reader, back from a pass.
-type Passed = (Result<Answer, ReadError>, Search, Reader);
+type Passed = (Result<Answer, ReadError>, Box<Search>, Reader);
+
+/// A search and its reader, with where to send them after their pass.
+type Waiting = (Box<Search>, Reader, oneshot::Sender<Passed>);
 
 pub(super) fn is_worth_sharing(snapshot: &Snapshot) -> bool {
     let dimensions = snapshot.schema().vectors.iter().map(|it| it.dimensions).max().unwrap_or(0);
@@ -37,7 +40,7 @@ pub(super) struct SharedScans {
     host: Host,
     usage: Arc<Usage>,
     /// Every eighth to wait here waits in the query lane too, whose admission so bounds both.
-    waiting: Mutex<VecDeque<(Search, Reader, oneshot::Sender<Passed>)>>,
+    waiting: Mutex<VecDeque<Waiting>>,
     partial: Arc<Semaphore>,
 }
 
@@ -54,7 +57,7 @@ impl SharedScans {
     }
 
     /// Runs `search` once, in whichever pass takes it first.
-    pub async fn run(self: &Arc<Self>, search: Search, reader: Reader) -> Passed {
+    pub async fn run(self: &Arc<Self>, search: Box<Search>, reader: Reader) -> Passed {
         let (sender, mut passed) = oneshot::channel();
         let mut fills_a_pass = {
             let mut waiting = self.waiting.lock();
@@ -99,7 +102,7 @@ impl SharedScans {
         metrics::counter!("freshet_shared_passes_total").increment(1);
         metrics::counter!("freshet_shared_searches_total").increment(taken.len() as u64);
         let mut searches: Vec<_> =
-            taken.iter_mut().map(|(search, reader, _)| (search, &*reader)).collect();
+            taken.iter_mut().map(|(search, reader, _)| (&mut **search, &*reader)).collect();
         let results = self.usage.timed(&self.host, || Search::run_together(&mut searches));
         for (result, (search, reader, sender)) in results.into_iter().zip(taken) {
             let _ = sender.send((result, search, reader));
@@ -125,7 +128,11 @@ mod tests {
             let snapshot = Snapshot::open(schema, vec![], &reader).unwrap();
             let query = Query { filter: None, output: Output::Aggregates(vec![]) };
             let (sender, passed) = oneshot::channel();
-            scans.waiting.lock().push_back((Search::new(snapshot, query), reader, sender));
+            scans.waiting.lock().push_back((
+                Box::new(Search::new(snapshot, query)),
+                reader,
+                sender,
+            ));
             (held, passed)
         };
         let ((abandoned, passed), (awaited, _passed)) = (wait(), wait());
