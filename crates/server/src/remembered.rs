@@ -1,37 +1,43 @@
 //! Which node last answered for each recently used namespace. Only ever a hint.
 
-use foldhash::HashMap;
 use freshet_cluster::Incarnation;
 use freshet_model::Name;
-use parking_lot::RwLock;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, UnitWeighter};
 
-/// A name is forgotten once between this many and twice as many others have been used since.
-const GENERATION_NAMES: usize = 32_768;
+const MAX_NAMES: usize = 65_536;
 
-/// The young generation, then the old.
-#[derive(Default)]
-pub(crate) struct RememberedOwners(RwLock<[HashMap<Name, Incarnation>; 2]>);
+pub(crate) struct RememberedOwners(Cache<Name, Incarnation>);
+
+impl Default for RememberedOwners {
+    /// Clients choose the names, so their hashes are seeded at random. With a single shard, what is
+    /// evicted does not depend on the hashes, and a simulation still replays.
+    fn default() -> Self {
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(MAX_NAMES)
+            .weight_capacity(MAX_NAMES as u64)
+            .shards(1)
+            .build()
+            .expect("the options are complete");
+        let (hasher, lifecycle) = (Default::default(), DefaultLifecycle::default());
+        Self(Cache::with_options(options, UnitWeighter, hasher, lifecycle))
+    }
+}
 
 impl RememberedOwners {
     pub(crate) fn get(&self, name: &Name) -> Option<Incarnation> {
-        self.0.read().iter().find_map(|generation| generation.get(name).copied())
+        self.0.get(name)
     }
 
     pub(crate) fn set(&self, name: &Name, owner: Incarnation) {
-        if self.0.read()[0].get(name) == Some(&owner) {
-            return;
+        // Nearly every answer confirms what is known, which takes only the lock for reading.
+        if self.get(name) != Some(owner) {
+            self.0.insert(name.clone(), owner);
         }
-        let [young, old] = &mut *self.0.write();
-        if young.len() >= GENERATION_NAMES {
-            *old = std::mem::take(young);
-        }
-        young.insert(name.clone(), owner);
     }
 
     pub(crate) fn forget(&self, name: &Name) {
-        for generation in &mut *self.0.write() {
-            generation.remove(name);
-        }
+        self.0.remove(name);
     }
 }
 
@@ -46,12 +52,13 @@ mod tests {
         let owner = Incarnation { admitted: RosterVersion(1), token: 7 };
         let name = |number: usize| Name::new(&number.to_string()).unwrap();
         let remembered = RememberedOwners::default();
-        for number in 1..3 * GENERATION_NAMES {
+        for number in 1..3 * MAX_NAMES {
             remembered.set(&name(number), owner);
             if number % 1000 == 0 {
                 remembered.set(&name(0), owner);
             }
         }
-        assert_eq!((remembered.get(&name(0)), remembered.get(&name(1))), (Some(owner), None));
+        assert_eq!(remembered.get(&name(0)), Some(owner));
+        assert!(remembered.0.len() <= MAX_NAMES);
     }
 }
