@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use freshet_cluster::{Callee, Cluster};
+use freshet_cluster::{Callee, Cluster, LastPause, Secret};
 use freshet_host::{Host, Instant, Task};
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
@@ -88,6 +88,14 @@ impl Server {
         self.attach(Process { called, is_ready: Box::new(move || cluster.is_ready()), node: None });
         stop.await;
         indexer.stop().await;
+    }
+
+    /// Answers the calls of whoever knows `secret`, outside any cluster. This lets the links be
+    /// measured by themselves.
+    pub fn answer_peers(&self, secret: Secret, callee: impl Callee) {
+        let (host, callee) = (self.port.site.host.clone(), Arc::new(callee));
+        let called = Called { host, secret, callee, last_pause: Arc::new(LastPause::default) };
+        self.attach(Process { called, is_ready: Box::new(|| true), node: None });
     }
 
     pub(super) fn attach(&self, process: Process) {
