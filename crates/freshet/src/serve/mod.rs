@@ -111,10 +111,6 @@ impl MemberArguments {
         process::keep_new_files_private();
         self.logging.start()?;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        if let Ok(us) = std::env::var("XPARK") {
-            let us = std::time::Duration::from_micros(us.parse().unwrap());
-            runtime.on_thread_park(move || std::thread::sleep(us));
-        }
         let runtime =
             runtime.worker_threads(workers).thread_name("network").enable_all().build()?;
         let ended = runtime.block_on(async {

@@ -69,10 +69,10 @@ pub(super) fn full_fold_bytes(backlog_limit_bytes: u64) -> u64 {
 pub(super) fn fold_due(tail: Unfolded, backlog_limit_bytes: u64) -> Instant {
     if tail.bytes >= full_fold_bytes(backlog_limit_bytes) {
         tail.oldest
-    } else if tail.bytes >= knob("XW", 1 << 20) {
-        tail.oldest + Duration::from_millis(knob("XF", 1000))
+    } else if tail.bytes >= WORTHWHILE_FOLD_BYTES {
+        tail.oldest + FOLD_INTERVAL
     } else {
-        (tail.newest + PAUSE_BEFORE_FOLD).min(tail.oldest + Duration::from_millis(knob("XO", 10000)))
+        (tail.newest + PAUSE_BEFORE_FOLD).min(tail.oldest + OLDEST_UNFOLDED)
     }
 }
 
@@ -246,11 +246,10 @@ fn is_worth_merging(older: &[Shape], run: &[Shape], is_quiet: bool) -> bool {
     // A row is rewritten only when that at least doubles its segment, so about log(size) times.
     // Once writes stop, a last, dearer merge pays for itself in every later query.
     let newer_bytes = total(newer, Shape::live_bytes);
-    let (least_newer, ratio) = if is_quiet { (1, knob("XQ", 4)) } else { (knob("XN", 2) as usize, knob("XR", 1)) };
+    let (least_newer, ratio) = if is_quiet { (1, 4) } else { (2, 1) };
     let is_outgrown = newer.len() >= least_newer && first.live_bytes() <= ratio * newer_bytes;
     (first.overdue && (can_purge || first.needs_text_index)) || is_wasteful || is_outgrown
 }
 
 #[cfg(test)]
 mod tests;
-fn knob(n: &str, d: u64) -> u64 { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }
