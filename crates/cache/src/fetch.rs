@@ -4,7 +4,7 @@
 //! disk as from the bucket, and what the disk fails to supply comes from the bucket instead.
 //!
 //! Records are not admitted to memory: the next query will want others, and they would only push
-//! out the index blocks that every query reads. The exception is a [rehearsal](rehearse).
+//! out the index blocks that every query reads. The exception is a [dry run](dry_run).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -84,7 +84,7 @@ async fn read(
 
 /// As [`fetch`], for a query that is about to be run again. What it reads from the bucket is shared
 /// and kept, records included, or the second run would pay the same round trip.
-pub(crate) async fn rehearse(
+pub(crate) async fn dry_run(
     entry: &Arc<Entry>,
     blocks: &[(ObjectId, BlockRef)],
     records: &[(ObjectId, RecordRef)],
@@ -161,9 +161,9 @@ fn locate(
         // From the bucket, a block of the index costs no more requests than its records would,
         // and can be kept for the next query.
         let record = record.filter(|_| part == Part::Rows || file.is_some());
-        let rehearsed = record.filter(|_| file.is_none()).map(|record| record.key(object));
+        let prefetched = record.filter(|_| file.is_none()).map(|record| record.key(object));
         if let Some(found) =
-            rehearsed.and_then(|key| Some((key, entry.tiers.memory.blocks.peek(&key)?)))
+            prefetched.and_then(|key| Some((key, entry.tiers.memory.blocks.peek(&key)?)))
         {
             at_hand.push(found);
             continue;

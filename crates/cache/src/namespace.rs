@@ -103,12 +103,12 @@ impl NamespaceCache {
     }
 
     /// As `fetch`, for a query that is about to be run again and will then want the same.
-    pub async fn rehearse(
+    pub async fn dry_run(
         &self,
         blocks: &[(ObjectId, BlockRef)],
         records: &[(ObjectId, RecordRef)],
     ) -> Result<Fetched, FetchError> {
-        fetch::rehearse(&self.0, blocks, records).await
+        fetch::dry_run(&self.0, blocks, records).await
     }
 
     /// For a request that is about to open segments: every block in some whole-block ranges, in one

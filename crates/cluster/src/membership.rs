@@ -101,7 +101,7 @@ impl Membership {
     }
 
     /// The change that would make `roster` say of us what it should.
-    pub(crate) fn wish(&self, roster: &Roster) -> Option<Change> {
+    pub(crate) fn wanted_change(&self, roster: &Roster) -> Option<Change> {
         let may_apply = || !self.is_leaving && self.lacking_feature(roster).is_none();
         let ClusterConfig { ref name, ref address, role, weight, memory_bytes, .. } = self.config;
         match self.phase {

@@ -20,7 +20,7 @@ const MAX_ROUNDS: usize = 1 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Task {
     Query,
-    Rehearsal,
+    DryRun,
     Other,
 }
 
@@ -48,8 +48,8 @@ impl<'a> Loader<'a> {
     }
 
     /// The same for a query that is about to be run again, for which it keeps the rows that it reads.
-    pub fn for_rehearsal(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
-        Self { task: Task::Rehearsal, ..Self::for_query(context, name, cache) }
+    pub fn for_dry_run(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
+        Self { task: Task::DryRun, ..Self::for_query(context, name, cache) }
     }
 
     /// A reader over what is in memory, for [`Self::run_rounds`].
@@ -154,9 +154,7 @@ impl<'a> Loader<'a> {
         }
         let cache = self.cache.clone();
         match self.task {
-            Task::Rehearsal => {
-                self.fetch_round(&mut reader, cache.rehearse(&blocks, &records)).await?
-            }
+            Task::DryRun => self.fetch_round(&mut reader, cache.dry_run(&blocks, &records)).await?,
             _ => self.fetch_round(&mut reader, cache.fetch(&blocks, &records)).await?,
         }
         Ok(reader)

@@ -167,7 +167,7 @@ impl Owner {
         work: Work,
         fallback: &Indexer,
     ) -> Result<Product, Error> {
-        index::build(&self.tenure, &self.collector, source, work, index::Venue::AnyOr(fallback))
+        index::build(&self.tenure, &self.collector, source, work, index::RunOn::AnyOr(fallback))
             .await
     }
 

@@ -165,16 +165,16 @@ impl Namespaces {
             owned.for_request().query(call, request, true).await
         };
         // It goes on beside the real search, which then shares the reads that it has in flight.
-        let rehearsal = async {
+        let dry_run = async {
             if let Some(preview) = self.registry.preview(&call.name).await {
-                let _ = preview.rehearse(request).await;
+                let _ = preview.dry_run(request).await;
             }
             std::future::pending().await
         };
         tokio::select! {
             biased;
             answer = answer => answer,
-            never = rehearsal => never,
+            never = dry_run => never,
         }
     }
 

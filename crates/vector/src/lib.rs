@@ -52,5 +52,5 @@ pub use mapping::invert;
 pub use nearest::Nearest;
 pub use neighbor::{Neighbor, Part};
 pub use parts::{Chunks, Parts};
-pub use regions::{Parcel, divide};
+pub use regions::{WeightedPoint, divide};
 pub use tail::TailVectors;

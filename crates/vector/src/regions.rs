@@ -43,29 +43,29 @@ impl Index {
 
 /// Some rows that go to one region together.
 #[derive(Clone, Copy)]
-pub struct Parcel<'a> {
-    /// Where they lie. Parcels that all have no coordinates fill the regions in order.
+pub struct WeightedPoint<'a> {
+    /// Where they lie. Items that all have no coordinates fill the regions in order.
     pub centroid: &'a [f32],
     /// What they count for against a region's capacity. Not zero.
     pub weight: u64,
 }
 
-/// The region of each parcel, among as many regions as have `capacities`. A capacity is exceeded
-/// only by a parcel that fits nowhere.
-pub fn divide(parcels: &[Parcel<'_>], capacities: &[u64], seed: u64) -> Vec<usize> {
+/// The region of each item, among as many regions as have `capacities`. A capacity is exceeded
+/// only by an item that fits nowhere.
+pub fn divide(items: &[WeightedPoint<'_>], capacities: &[u64], seed: u64) -> Vec<usize> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-    let mut draw = || parcels.choose_weighted(&mut random, |parcel| parcel.weight).ok();
+    let mut draw = || items.choose_weighted(&mut random, |item| item.weight).ok();
     let mut centres: Vec<Vec<f32>> =
         capacities.iter().filter_map(|_| Some(draw()?.centroid.to_vec())).collect();
     let mut regions = Vec::new();
     for _ in 0..PASSES {
-        regions = assign(parcels, &centres, capacities.to_vec());
+        regions = assign(items, &centres, capacities.to_vec());
         let mut weights = vec![0; centres.len()];
-        for (parcel, &region) in parcels.iter().zip(&regions) {
-            // A running mean, so that a region without parcels keeps its centre.
-            weights[region] += parcel.weight;
-            let share = parcel.weight as f32 / weights[region] as f32;
-            for (centre, value) in centres[region].iter_mut().zip(parcel.centroid) {
+        for (item, &region) in items.iter().zip(&regions) {
+            // A running mean, so that a region without items keeps its centre.
+            weights[region] += item.weight;
+            let share = item.weight as f32 / weights[region] as f32;
+            for (centre, value) in centres[region].iter_mut().zip(item.centroid) {
                 *centre += share * (value - *centre);
             }
         }
@@ -73,10 +73,10 @@ pub fn divide(parcels: &[Parcel<'_>], capacities: &[u64], seed: u64) -> Vec<usiz
     regions
 }
 
-/// Gives each parcel the nearest region that has `room`. Those with the most to lose choose first.
-fn assign(parcels: &[Parcel<'_>], centres: &[Vec<f32>], mut room: Vec<u64>) -> Vec<usize> {
-    let preferences = parcels.iter().map(|parcel| {
-        let distances = centres.iter().map(|it| floats::wide_squared_distance(it, parcel.centroid));
+/// Gives each item the nearest region that has `room`. Those with the most to lose choose first.
+fn assign(items: &[WeightedPoint<'_>], centres: &[Vec<f32>], mut room: Vec<u64>) -> Vec<usize> {
+    let preferences = items.iter().map(|item| {
+        let distances = centres.iter().map(|it| floats::wide_squared_distance(it, item.centroid));
         let mut ranked = Vec::from_iter(distances.zip(0usize..));
         ranked.sort_by(|left, right| left.0.total_cmp(&right.0));
         ranked
@@ -84,13 +84,13 @@ fn assign(parcels: &[Parcel<'_>], centres: &[Vec<f32>], mut room: Vec<u64>) -> V
     let mut turns = Vec::from_iter(preferences.enumerate());
     let regret = |ranked: &[(f64, usize)]| ranked.get(1).map_or(0.0, |next| next.0 - ranked[0].0);
     turns.sort_by(|left, right| regret(&right.1).total_cmp(&regret(&left.1)));
-    let mut regions = vec![0; parcels.len()];
-    for (parcel, ranked) in turns {
-        let (weight, choices) = (parcels[parcel].weight, ranked.iter().map(|&(_, region)| region));
+    let mut regions = vec![0; items.len()];
+    for (item, ranked) in turns {
+        let (weight, choices) = (items[item].weight, ranked.iter().map(|&(_, region)| region));
         let fitting = choices.clone().find(|&region| room[region] >= weight);
         let region = fitting.or_else(|| choices.max_by_key(|&region| room[region])).unwrap_or(0);
         room[region] = room[region].saturating_sub(weight);
-        regions[parcel] = region;
+        regions[item] = region;
     }
     regions
 }
@@ -101,8 +101,9 @@ mod tests {
 
     fn divide_line(points: impl Iterator<Item = f32>, capacities: &[u64]) -> Vec<usize> {
         let points = Vec::from_iter(points.map(|point| [point]));
-        let parcels = Vec::from_iter(points.iter().map(|centroid| Parcel { centroid, weight: 1 }));
-        divide(&parcels, capacities, 1)
+        let items =
+            Vec::from_iter(points.iter().map(|centroid| WeightedPoint { centroid, weight: 1 }));
+        divide(&items, capacities, 1)
     }
 
     #[test]
@@ -113,7 +114,7 @@ mod tests {
     }
 
     #[test]
-    fn no_region_exceeds_its_capacity_even_if_all_parcels_are_alike() {
+    fn no_region_exceeds_its_capacity_even_if_all_items_are_alike() {
         let regions = divide_line([7.0; 100].into_iter(), &[10, 45, 45]);
         let count = |region| regions.iter().filter(|&&it| it == region).count();
         assert_eq!([0, 1, 2].map(count), [10, 45, 45]);

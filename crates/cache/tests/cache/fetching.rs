@@ -179,7 +179,7 @@ async fn queries_that_queue_for_the_bucket_leave_the_queue_once_their_rows_are_c
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_rehearsal_keeps_and_shares_rows_from_the_bucket() {
+async fn only_a_dry_run_keeps_and_shares_rows_from_the_bucket() {
     let machine = Machine::new(0);
     let (store, cache) = (&machine.store, machine.start(16 * MIB).await);
     let segment = Segment::typical(store, "a", 1, 20).await;
@@ -190,8 +190,8 @@ async fn only_a_rehearsal_keeps_and_shares_rows_from_the_bucket() {
 
     let (namespace, wanted) =
         (cache.namespace(&segment.namespace), rows.map(|it| (segment.place.id, it)));
-    let (rehearsed, _) = tokio::join!(biased; namespace.rehearse(&[], &wanted), query());
-    assert_eq!((rehearsed.unwrap().from_bucket, query().await, take(&store.gets)), (2, 0, 2));
+    let (prefetched, _) = tokio::join!(biased; namespace.dry_run(&[], &wanted), query());
+    assert_eq!((prefetched.unwrap().from_bucket, query().await, take(&store.gets)), (2, 0, 2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -92,8 +92,11 @@ async fn create(
 ) -> Option<Reading> {
     let empty = Roster::empty(lease, Secret::random(host), bucket.location());
     let empty = Roster { grace, features: membership.feature_names(), ..empty };
-    let roster =
-        empty.after(membership.wish(&empty).as_slice(), membership.token(), host.random())?;
+    let roster = empty.after(
+        membership.wanted_change(&empty).as_slice(),
+        membership.token(),
+        host.random(),
+    )?;
     let sent = host.now();
     match bucket.swap(ROSTER_KEY, None, envelope::encode(&roster)).await {
         Swapped::Saved(tag) => Some(Reading { sent, roster, tag }),

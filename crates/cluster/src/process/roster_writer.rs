@@ -28,15 +28,15 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 pub(super) async fn run(shared: Arc<Shared>) {
     let mut has_lost = false;
     loop {
-        let (view, wishes) = wishes(&shared);
+        let (view, wanted) = wanted_changes(&shared);
         let is_delegated = !shared.lock().0.delegated.is_empty();
-        if wishes.is_empty() && !is_delegated {
+        if wanted.is_empty() && !is_delegated {
             has_lost = false;
             shared.write_wanted.notified().await;
             continue;
         }
         let gives_way = !is_delegated && (has_lost || view.me.is_none());
-        if gives_way && delegate(&shared, &view, wishes).await {
+        if gives_way && delegate(&shared, &view, wanted).await {
             continue;
         }
         has_lost = !swap(&shared).await;
@@ -50,13 +50,13 @@ pub(super) async fn run(shared: Arc<Shared>) {
 }
 
 /// The newest view, and what this process wants changed in it.
-fn wishes(shared: &Shared) -> (Arc<View>, Vec<Change>) {
+fn wanted_changes(shared: &Shared) -> (Arc<View>, Vec<Change>) {
     let (state, now) = shared.lock();
     let view = shared.view.load_full();
     let failed = state.detector.failed_peers(state.health(now)).into_iter();
     let evictions = failed.filter_map(|member| Some(Change::Evict { member, by: view.me? }));
-    let wishes = evictions.chain(state.membership.wish(&view.roster)).collect();
-    (view, wishes)
+    let wanted = evictions.chain(state.membership.wanted_change(&view.roster)).collect();
+    (view, wanted)
 }
 
 /// Returns whether the last writer made the changes, or was succeeded by another.
@@ -80,7 +80,7 @@ async fn delegate(shared: &Shared, view: &View, changes: Vec<Change>) -> bool {
 /// One attempt at our changes and those delegated to us; `false` if it was lost or is in doubt.
 /// Delegated changes get no second attempt here: their authors know whether they still want them.
 async fn swap(shared: &Arc<Shared>) -> bool {
-    let (_, mut changes) = wishes(shared);
+    let (_, mut changes) = wanted_changes(shared);
     let (view, tag, token, sent) = {
         let (mut state, now) = shared.lock();
         changes.append(&mut state.delegated);

@@ -26,7 +26,7 @@ pub struct Product {
 
 /// Which indexer gets a job.
 #[derive(Clone, Copy)]
-pub(crate) enum Venue<'a> {
+pub(crate) enum RunOn<'a> {
     /// One at random, so that a busy namespace uses them all and a retry is likely to meet another.
     Any,
     /// The same, or this local one if the cluster has none.
@@ -41,7 +41,7 @@ pub(crate) async fn build(
     collector: &Arc<Collector>,
     source: &Name,
     work: Work,
-    venue: Venue<'_>,
+    run_on: RunOn<'_>,
 ) -> Result<Product, Error> {
     let (context, time_limit, kind) = (&tenure.context, work.time_limit(), work.kind());
     let mut output = collector.new_output(Part::Segment);
@@ -53,7 +53,7 @@ pub(crate) async fn build(
         work,
         watch_period: watch_period(context.settings.purge_within),
     };
-    let result = context.host.timeout(time_limit, send(tenure, job, venue)).await;
+    let result = context.host.timeout(time_limit, send(tenure, job, run_on)).await;
     let result = result.unwrap_or_else(|_| Err(unavailable("the indexer took too long")));
     let outcome = if result.is_ok() { "done" } else { "failed" };
     metrics::counter!("freshet_jobs_total", "work" => kind, "outcome" => outcome).increment(1);
@@ -70,14 +70,14 @@ pub(crate) async fn build(
     Ok(Product { segment, output })
 }
 
-async fn send(tenure: &Tenure, job: Job, venue: Venue<'_>) -> Result<Done, Error> {
+async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Error> {
     let context = &tenure.context;
     let view = context.cluster.view();
     let indexers = view.ranked(&tenure.name, Role::Indexer);
-    let turn = if let Venue::Turn(turn) = venue { turn } else { context.host.random() };
-    let indexer = match ((turn as usize).checked_rem(indexers.len()), venue) {
+    let turn = if let RunOn::Turn(turn) = run_on { turn } else { context.host.random() };
+    let indexer = match ((turn as usize).checked_rem(indexers.len()), run_on) {
         (Some(index), _) => indexers[index].incarnation,
-        (None, Venue::AnyOr(local)) => return local.run(job).await,
+        (None, RunOn::AnyOr(local)) => return local.run(job).await,
         (None, _) => return Err(unavailable("the cluster has no indexer")),
     };
     let reply = context.cluster.call(indexer, Service::Job, envelope::encode(&job)).await;

@@ -14,7 +14,7 @@ mod publisher;
 mod schedule;
 
 pub use dispatch::Product;
-pub(crate) use dispatch::{Venue, build};
+pub(crate) use dispatch::{RunOn, build};
 pub(crate) use merge::merge_limit_bytes;
 pub(crate) use policy::is_merged;
 pub(crate) use publisher::PublisherHandle;

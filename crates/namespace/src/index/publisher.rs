@@ -24,7 +24,7 @@ use freshet_storage::receipts::Receipt;
 use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use tokio::sync::watch;
 
-use super::dispatch::{Product, Venue, build};
+use super::dispatch::{Product, RunOn, build};
 use super::merge::{Merge, merge_limit_bytes};
 use super::policy::Shape;
 use super::publish::{Finished, Replaces, publish};
@@ -211,7 +211,7 @@ impl Publisher {
                 let (replaces, time_limit) =
                     (Replaces::Entries { first, count }, work.time_limit());
                 let fold = async move {
-                    Ok(vec![build(&tenure, &collector, &tenure.name, work, Venue::Any).await?])
+                    Ok(vec![build(&tenure, &collector, &tenure.name, work, RunOn::Any).await?])
                 };
                 self.folds.push(self.spawn(replaces, time_limit, fold, receipts));
             }

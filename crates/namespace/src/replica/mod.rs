@@ -6,7 +6,7 @@
 //!
 //! - a successor that is warming up, which has only [prefetched](Replica::prefetch) segments;
 //! - a *preview* of a namespace that is opening, which lacks the log and can only
-//!   [rehearse](Replica::rehearse) a query;
+//!   make a [dry run](Replica::dry_run) of a query;
 //! - the final state of a handover, which waits to hear that the handover took place;
 //! - the owner's own copy, for which its lease vouches;
 //! - a *follower's* copy, for which the owner or the bucket vouches, anew for each query.

@@ -93,9 +93,9 @@ impl Replica {
 
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown
     /// away, so the state need not be fresh.
-    pub async fn rehearse(&self, request: &QueryRequest) -> Result<(), Error> {
+    pub async fn dry_run(&self, request: &QueryRequest) -> Result<(), Error> {
         let snapshot = self.documents()?.into_live(&self.name)?.snapshot;
-        let mut loader = Loader::for_rehearsal(&self.context, &self.name, self.cache.clone());
+        let mut loader = Loader::for_dry_run(&self.context, &self.name, self.cache.clone());
         for query in request.bind(snapshot.schema())? {
             let mut search = plan(&self.context, snapshot.clone(), query).await;
             loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;

@@ -138,11 +138,10 @@ impl Writer {
     ) -> Result<(), Error> {
         let (tenure, host) = (&self.tenure, &self.tenure.context.host);
         if reads_documents(batch) {
-            // A rehearsal brings the blocks into memory, so that the sequencer does not wait for them.
+            // A dry run brings the blocks into memory, so that the sequencer does not wait for them.
             let before = Sequenced { committed, pending: Vec::new() };
-            let rehearsal =
-                fetch_and_resolve(tenure, batch.clone(), WriteOutcome::default(), before);
-            let _ = host.until(call.deadline, Box::pin(rehearsal)).await;
+            let dry_run = fetch_and_resolve(tenure, batch.clone(), WriteOutcome::default(), before);
+            let _ = host.until(call.deadline, Box::pin(dry_run)).await;
         } else if !is_keyed {
             // Under a surge, refuse at once rather than hold the batch until its turn. One with a
             // key may be a repeat, which needs no room and is owed its first outcome.

@@ -71,13 +71,13 @@ pub(crate) trait Builder {
     /// Writes what nearly every query needs. It is always in the front, so it must be small.
     fn write_front(&mut self, _writer: &mut BlockWriter) {}
 
-    /// Writes the rest, and adds to `wishes` the parts of it that would help in the front.
+    /// Writes the rest, and adds to `prefetches` the parts of it that would help in the front.
     /// `row_numbers` has the number that each of the [`NewRows`] got.
     fn finish(
         self,
         row_numbers: &[u32],
         writer: &mut BlockWriter,
-        wishes: &mut Vec<Wish>,
+        prefetches: &mut Vec<Prefetch>,
     ) -> Result<Self::Layout, Damaged>;
 }
 
@@ -114,12 +114,12 @@ pub(crate) enum Source<'a, Input> {
 }
 
 /// Whole blocks that an index would like a cold open to fetch, if there is room in the front.
-pub(crate) struct Wish {
+pub(crate) struct Prefetch {
     pub benefit: Benefit,
     pub range: Range<u64>,
 }
 
-/// What a cold query gains from a [`Wish`], the greatest gain first.
+/// What a cold query gains from a [`Prefetch`], the greatest gain first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Benefit {
     /// Every search of some index starts with these blocks.
@@ -129,7 +129,7 @@ pub(crate) enum Benefit {
     /// They could be fetched beside others that it needs anyway.
     SavesRequest,
     /// Blocks of one size that a query reads many of. They are outside the front's budget, and are
-    /// fetched only if the whole namespace has few. A segment can have one such wish.
+    /// fetched only if the whole namespace has few. A segment can have one such prefetch.
     Bulk { block_bytes: u32 },
 }
 

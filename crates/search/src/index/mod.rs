@@ -22,7 +22,7 @@ use freshet_model::{Document, Schema};
 use serde::{Deserialize, Serialize};
 
 use self::column::Columns;
-pub(crate) use self::kind::{Benefit, Builder, Kind, NewRows, Origin, Source, Wish, cover};
+pub(crate) use self::kind::{Benefit, Builder, Kind, NewRows, Origin, Prefetch, Source, cover};
 use self::text::Texts;
 use self::vector::VectorIndexes;
 
@@ -148,14 +148,14 @@ impl Builder for Builders<'_> {
         self,
         row_numbers: &[u32],
         writer: &mut BlockWriter,
-        wishes: &mut Vec<Wish>,
+        prefetches: &mut Vec<Prefetch>,
     ) -> Result<Kinds<Layout>, Damaged> {
         let Self { columns, vectors, texts } = self;
         let mut layouts = vec![
-            Layout::Columns(columns.finish(row_numbers, writer, wishes)?),
-            Layout::Vectors(vectors.finish(row_numbers, writer, wishes)?),
+            Layout::Columns(columns.finish(row_numbers, writer, prefetches)?),
+            Layout::Vectors(vectors.finish(row_numbers, writer, prefetches)?),
         ];
-        let texts = texts.finish(row_numbers, writer, wishes)?;
+        let texts = texts.finish(row_numbers, writer, prefetches)?;
         layouts.extend((!texts.is_empty()).then_some(Layout::Texts(texts)));
         Ok(Kinds(layouts))
     }

@@ -81,8 +81,8 @@ pub(super) fn build(
     let tombstones = Dictionary::write(&tombstones, &mut writer)?;
     let ids = Postings::new(ids.into_iter().zip(row_numbers.iter().copied()).collect());
     let ids = Column::write(rows, &ids, None, &mut writer)?;
-    let mut wishes = Vec::new();
-    let indexes = indexes.finish(&row_numbers, &mut writer, &mut wishes)?;
+    let mut prefetches = Vec::new();
+    let indexes = indexes.finish(&row_numbers, &mut writer, &mut prefetches)?;
 
     let directory = Directory { rows, logical_bytes, table, ids, tombstones, attributes, indexes };
     let directory_block = writer.push(&envelope::encode(&directory));
@@ -98,7 +98,7 @@ pub(super) fn build(
             &directory.ids,
             &directory.tombstones,
             always,
-            wishes,
+            prefetches,
             directory_block,
         ),
         family: None,

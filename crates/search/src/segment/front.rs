@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::dictionary::Dictionary;
 use crate::index::column::Column;
-use crate::index::{Benefit, Wish, cover};
+use crate::index::{Benefit, Prefetch, cover};
 
 /// Apart from its codes, a front has this much for each row, or the least if that is more.
 const BYTES_PER_ROW: u64 = 64;
@@ -34,12 +34,12 @@ pub struct Front {
     pub unknown: Unknown,
 }
 
-/// Queries need `always`, whatever its size. The indexes' `wishes` are granted while there is room.
+/// Queries need `always`, whatever its size. The indexes' `prefetches` are granted while there is room.
 pub(super) fn choose(
     ids: &Column,
     tombstones: &Dictionary,
     always: Range<u64>,
-    mut wishes: Vec<Wish>,
+    mut prefetches: Vec<Prefetch>,
     directory_block: BlockRef,
 ) -> Front {
     let entries = u64::from(ids.present) + u64::from(tombstones.end().ordinal);
@@ -48,15 +48,15 @@ pub(super) fn choose(
     let lookups = [cover(tombstones.pages.iter().copied()), cover(ids.lookup_blocks())];
     let for_writes = widen(vec![directory_block.range()], lookups, budget);
 
-    // The sort is stable, so among equals the wish that was made first wins.
-    wishes.sort_by_key(|wish| wish.benefit);
-    let (wishes, bulk) =
-        wishes.split_at(wishes.partition_point(|wish| wish.benefit <= Benefit::SavesRequest));
-    let ranges = wishes.iter().map(|wish| wish.range.clone());
+    // The sort is stable, so among equals the prefetch that was made first wins.
+    prefetches.sort_by_key(|prefetch| prefetch.benefit);
+    let (prefetches, bulk) = prefetches
+        .split_at(prefetches.partition_point(|prefetch| prefetch.benefit <= Benefit::SavesRequest));
+    let ranges = prefetches.iter().map(|prefetch| prefetch.range.clone());
     let for_queries = widen(with(for_writes.clone(), always), ranges, budget);
 
     let (codes, code_block_bytes) = match bulk.first() {
-        Some(Wish { benefit: Benefit::Bulk { block_bytes }, range }) => {
+        Some(Prefetch { benefit: Benefit::Bulk { block_bytes }, range }) => {
             (range.clone(), *block_bytes)
         }
         _ => (0..0, 0),
@@ -64,14 +64,14 @@ pub(super) fn choose(
     Front { for_writes, for_queries, codes, code_block_bytes, unknown: Unknown::NONE }
 }
 
-/// Adds to `ranges` each of `wishes` that leaves them within `budget` bytes.
+/// Adds to `ranges` each of `prefetches` that leaves them within `budget` bytes.
 fn widen(
     mut ranges: Vec<Range<u64>>,
-    wishes: impl IntoIterator<Item = Range<u64>>,
+    prefetches: impl IntoIterator<Item = Range<u64>>,
     budget: u64,
 ) -> Vec<Range<u64>> {
-    for wish in wishes {
-        let wider = with(ranges.clone(), wish);
+    for prefetch in prefetches {
+        let wider = with(ranges.clone(), prefetch);
         let bytes: u64 = wider.iter().map(|range| range.end - range.start).sum();
         if bytes <= budget && wider.len() <= MAX_RANGES {
             ranges = wider;

@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_vector::{Parcel, divide};
+use freshet_vector::{WeightedPoint, divide};
 
 use super::live::LiveSegment;
 use super::{Segment, SegmentInfo};
@@ -172,14 +172,16 @@ impl Split {
     ) -> Vec<Vec<Piece>> {
         let largest_piece = (self.whole_bytes() / count as u64 / MIN_PARCELS_PER_SHARE).max(1);
         let pieces = self.cut(clusters, largest_piece);
-        let parcel =
-            |it: &Piece| Parcel { centroid: &clusters[it.cluster].2, weight: it.memory_bytes };
-        let parcels = Vec::from_iter(pieces.iter().map(parcel));
-        let total = self.tombstone_bytes() + parcels.iter().map(|it| it.weight).sum::<u64>();
+        let item = |it: &Piece| WeightedPoint {
+            centroid: &clusters[it.cluster].2,
+            weight: it.memory_bytes,
+        };
+        let items = Vec::from_iter(pieces.iter().map(item));
+        let total = self.tombstone_bytes() + items.iter().map(|it| it.weight).sum::<u64>();
         let mut capacities = vec![total / count as u64 * (100 + MAX_EXCESS_PERCENT) / 100; count];
         capacities[0] = capacities[0].saturating_sub(self.tombstone_bytes());
         let mut shares = Vec::from_iter((0..count).map(|_| Vec::new()));
-        for (piece, region) in pieces.into_iter().zip(divide(&parcels, &capacities, seed)) {
+        for (piece, region) in pieces.into_iter().zip(divide(&items, &capacities, seed)) {
             shares[region].push(piece);
         }
         let mut numbers = 0..;

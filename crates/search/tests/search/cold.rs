@@ -172,7 +172,7 @@ fn a_further_vector_is_found_as_well_and_as_soon_as_the_first() {
     let (mut generator, further) = (generator(), VectorId(1));
     generator.schema.vectors[0].dimensions = 3;
     generator.add_vector(64, freshet_model::Precision::F32);
-    // Each of these wishes for a range of the front, which must not crowd the vector out.
+    // Each of these asks for a range of the front, which must not crowd the vector out.
     (0..8).for_each(|_| generator.add_attribute(attribute(ScalarType::Int, false, true), 9, 1.0));
     let mut table = Table::new(generator.schema.clone());
     for (count, deleting) in [(COUNT, 0.0), (20_000, 0.5)] {

@@ -4,7 +4,7 @@ use freshet_format::{BlockWriter, Damaged};
 use freshet_model::{Attribute, AttributeId};
 
 use super::stored::Column;
-use crate::index::kind::{Benefit, Builder, NewRows, Wish, cover};
+use crate::index::kind::{Benefit, Builder, NewRows, Prefetch, cover};
 use crate::postings::Postings;
 use crate::row::{Cell, Items};
 
@@ -17,7 +17,7 @@ impl Builder for ColumnsBuilder<'_> {
         self,
         row_numbers: &[u32],
         writer: &mut BlockWriter,
-        wishes: &mut Vec<Wish>,
+        prefetches: &mut Vec<Prefetch>,
     ) -> Result<Self::Layout, Damaged> {
         let NewRows { schema, stored, populated, .. } = self.0;
         // Each row's cells that no column has taken yet. Attributes ascend here as they do in a row.
@@ -33,9 +33,10 @@ impl Builder for ColumnsBuilder<'_> {
             let column = write_column(declared, cells, stored.len() as u32, writer)?;
             // A filter estimates its matches from a dictionary's fences, unless it has just one page.
             if let [only] = column.dictionary.pages[..] {
-                wishes.push(Wish { benefit: Benefit::SavesRound, range: only.range() });
+                prefetches.push(Prefetch { benefit: Benefit::SavesRound, range: only.range() });
             }
-            wishes.push(Wish { benefit: Benefit::SavesRequest, range: cover(column.blocks()) });
+            prefetches
+                .push(Prefetch { benefit: Benefit::SavesRequest, range: cover(column.blocks()) });
             columns.push((attribute, column));
         }
         Ok(columns)

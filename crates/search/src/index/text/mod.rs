@@ -20,7 +20,7 @@ use self::invert::{Inverted, Inverter};
 pub(crate) use self::list::{Cursor, List, Posting};
 use self::stored::StoredText;
 pub(crate) use self::view::TextView;
-use super::kind::{Benefit, Builder, Kind, NewRows, Source, Wish, cover};
+use super::kind::{Benefit, Builder, Kind, NewRows, Prefetch, Source, cover};
 use crate::blocks::{Blocks, ensure};
 
 /// The text indexes of a segment's attributes, in ascending order of attribute.
@@ -115,7 +115,7 @@ impl Builder for TextsBuilder<'_> {
         self,
         row_numbers: &[u32],
         writer: &mut BlockWriter,
-        wishes: &mut Vec<Wish>,
+        prefetches: &mut Vec<Prefetch>,
     ) -> Result<Self::Layout, Damaged> {
         let NewRows { schema, stored, populated, .. } = self.0;
         let mut indexes = Vec::new();
@@ -131,7 +131,7 @@ impl Builder for TextsBuilder<'_> {
             let index = StoredText::write(&inverter.finish()?, writer)?;
             let dictionary = cover(index.dictionary.pages.iter().copied());
             if !dictionary.is_empty() {
-                wishes.push(Wish { benefit: Benefit::SavesRequest, range: dictionary });
+                prefetches.push(Prefetch { benefit: Benefit::SavesRequest, range: dictionary });
             }
             indexes.push((attribute, index));
         }

@@ -4,7 +4,7 @@ use freshet_format::{BlockWriter, Damaged, RowWriter};
 use freshet_model::{Document, VectorId};
 use freshet_vector::{AllVectors, Directory, IndexBuilder, invert};
 
-use crate::index::kind::{Benefit, Builder, NewRows, Origin, Source, Wish, cover};
+use crate::index::kind::{Benefit, Builder, NewRows, Origin, Prefetch, Source, cover};
 
 pub(crate) struct VectorsBuilder<'a> {
     rows: NewRows<'a>,
@@ -64,16 +64,17 @@ impl Builder for VectorsBuilder<'_> {
         mut self,
         row_numbers: &[u32],
         writer: &mut BlockWriter,
-        wishes: &mut Vec<Wish>,
+        prefetches: &mut Vec<Prefetch>,
     ) -> Result<Vec<Directory>, Damaged> {
-        // What is wished for comes before all the large codes, so that it joins into one range.
+        // What is prefetched comes before all the large codes, so that it joins into one range.
         for index in self.indexes.iter_mut().skip(1) {
             let start = writer.offset();
             index.write_mapping(row_numbers, writer);
             let middle = writer.offset();
             index.write_front(writer);
             let ranges = [start..middle, middle..writer.offset()];
-            wishes.extend(ranges.map(|range| Wish { benefit: Benefit::StartsSearch, range }));
+            prefetches
+                .extend(ranges.map(|range| Prefetch { benefit: Benefit::StartsSearch, range }));
         }
         let back = writer.offset();
         let layout = Vec::from_iter(self.indexes.into_iter().map(|index| index.write_back(writer)));
@@ -81,7 +82,8 @@ impl Builder for VectorsBuilder<'_> {
         let codes = || layout.iter().take(1).flat_map(Directory::code_blocks);
         if let Some(block) = codes().next().filter(|block| block.offset >= back) {
             let block_bytes = (block.range().end - block.offset) as u32;
-            wishes.push(Wish { benefit: Benefit::Bulk { block_bytes }, range: cover(codes()) });
+            prefetches
+                .push(Prefetch { benefit: Benefit::Bulk { block_bytes }, range: cover(codes()) });
         }
         Ok(layout)
     }
