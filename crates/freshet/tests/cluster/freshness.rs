@@ -48,9 +48,7 @@ fn namespace_requests(stats: &Stats) -> u64 {
 #[tokio::test]
 async fn warm_queries_and_idle_namespaces_make_no_bucket_request() {
     // The long lease keeps a busy machine from adding roster reads of its own.
-    let cluster = Cluster::start(1, &["--lease=10000", "--grace=500"]).await;
-    // This one only routes. Otherwise it would begin to follow, and download the segments.
-    cluster.add_node(&["--weight=0"]).await.unwrap();
+    let cluster = Cluster::start(2, &["--lease=10000", "--grace=500"]).await;
     let (clients, mut table) = (cluster.clients(), Table::new("warm", 16));
     table.upsert(&clients[0], 0..5000, 1).await;
     table.until_indexed(&clients[0]).await;

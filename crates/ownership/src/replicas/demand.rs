@@ -13,6 +13,11 @@ const GROW_AFTER: Duration = Duration::from_millis(1500);
 /// Replicas that are far behind are multiplied by this much rather than doubled, since each step
 /// takes as long as warming does.
 const GROWTH_IF_SWAMPED: usize = 4;
+/// The first follower costs a download of the namespace, which a short spell of use does not repay.
+/// So a spell must have had as many requests as this many seconds at the steady rate bring, or have
+/// kept a core busy for this long.
+const MIN_STEADY_SECONDS: f64 = 40.0;
+const MIN_CORE_SECONDS: f64 = 10.0;
 /// Load must stay low for this long before replicas are dropped.
 const SHRINK_AFTER: Duration = Duration::from_secs(20);
 /// If no replica has been busy for this long, one is dropped even though the load has not fallen.
@@ -49,6 +54,9 @@ pub(super) struct Demand {
     replicas: usize,
     /// The most cores that this number of replicas has had to give.
     peak_cores: f64,
+    /// The present spell of use without a follower, as a share of what repays one.
+    repaid: f64,
+    last_update: Option<Instant>,
     steady_since: Option<Instant>,
     overloaded_since: Option<Instant>,
     low_since: Option<Instant>,
@@ -75,6 +83,8 @@ impl Demand {
         Self {
             replicas: replicas.max(1),
             peak_cores: 0.0,
+            repaid: 0.0,
+            last_update: None,
             steady_since,
             overloaded_since,
             low_since,
@@ -107,6 +117,9 @@ impl Demand {
         let should_shrink = has_lasted(&mut self.low_since, is_low, SHRINK_AFTER, now);
         let is_calm = load.busy_replicas == 0;
         let may_try_fewer = has_lasted(&mut self.calm_since, is_calm, TRY_FEWER_AFTER, now);
+        if self.replicas == 1 && !self.repays_a_follower(load, is_overloaded, now) {
+            return;
+        }
         if should_grow {
             let is_swamped = load.swamped_replicas == load.ready_replicas;
             let growth = if is_swamped { GROWTH_IF_SWAMPED } else { 2 };
@@ -123,6 +136,14 @@ impl Demand {
         } else if is_steady && self.replicas < 2 {
             self.resize(2, load);
         }
+    }
+
+    fn repays_a_follower(&mut self, load: &Load, is_overloaded: bool, now: Instant) -> bool {
+        let seconds = (now - self.last_update.replace(now).unwrap_or(now)).as_secs_f64();
+        let rate = (load.relative_rate / MIN_STEADY_SECONDS).max(load.cores / MIN_CORE_SECONDS);
+        let spell_goes_on = load.relative_rate >= 1.0 || is_overloaded;
+        self.repaid = if spell_goes_on { self.repaid + rate * seconds } else { 0.0 };
+        self.repaid >= 1.0
     }
 
     fn resize(&mut self, replicas: usize, load: &Load) {
@@ -190,6 +211,13 @@ mod tests {
         assert_eq!(story.offer(500, |second| if second % 100 < 50 { 5.0 } else { 3.0 }).len(), 2);
         let mut story = Story::default();
         assert_eq!(story.offer(500, |second| if second % 10 == 9 { 9.0 } else { 0.5 }), [1, 2]);
+    }
+
+    #[test]
+    fn short_spells_of_use_get_no_follower_however_many_there_are() {
+        let mut story = Story::default();
+        assert_eq!(story.offer(500, |second| if second % 20 < 10 { 0.03 } else { 0.0 }), [1]);
+        assert_eq!(story.offer(20, |_| 0.03), [1, 2]);
     }
 
     #[test]

@@ -41,7 +41,7 @@ fn a_busy_namespace_gains_followers_in_another_zone_and_loses_them_when_it_is_id
             let (owner, _) = create(client).await;
             sleep(ms(10_000)).await;
             assert!(followers(client).is_empty());
-            keep_busy(client, 10).await;
+            keep_busy(client, 30).await;
             let chosen = followers(client);
             assert!(chosen.iter().any(|node| node % 2 != owner % 2), "{owner}, {chosen:?}");
             keep_busy(client, 20).await;
@@ -64,7 +64,7 @@ fn queries_are_answered_before_anyone_replaces_a_silent_owner() {
         |_| {},
         async |client| {
             let (fleet, (owner, _)) = (&client.fleet, create(client).await);
-            keep_busy(client, 10).await;
+            keep_busy(client, 30).await;
             let chosen = followers(client);
             let _paused = fleet.computer(owner).unwrap().pause();
             let others = (0..3).filter(|node| *node != owner);
