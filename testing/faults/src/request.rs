@@ -14,6 +14,8 @@ use crate::documents::Document;
 pub const LEDGER_ROWS: u64 = 6;
 pub const TAGS: u64 = 3;
 pub const TOP_K: usize = 10;
+/// The limit of [`Read::Oldest`].
+pub const OLDEST_ROWS: usize = 2;
 /// The most rows that a query may return.
 const LIMIT: usize = 10_000;
 /// The nodes' limit. Every batch is under half of it.
@@ -44,6 +46,9 @@ pub struct Batch {
     pub marker: u64,
     /// Whether it carries an `Idempotency-Key`.
     pub keyed: bool,
+    /// The SDKs' number for this attempt. Attempts that differ only in it share their marker.
+    #[serde(default)]
+    pub retry_count: Option<u32>,
     /// What upserts and patches set the tag to.
     pub tag: u64,
     pub delete_tagged: Option<u64>,
@@ -74,6 +79,11 @@ pub enum Read {
     Tagged(u64),
     /// The sum of the contended rows' stamps.
     Sum,
+    /// One contended row. Most writes leave it alone, so a follower that cannot reach the owner may
+    /// answer while they are in doubt.
+    Row(u64),
+    /// The contended rows with the lowest stamps. Rows outside the answer can change it too.
+    Oldest,
 }
 
 /// A write to a corpus. It always carries a key.
@@ -145,6 +155,10 @@ impl Request {
         }
     }
 
+    pub fn retry_count(&self) -> Option<u32> {
+        if let Self::Write(batch) = self { batch.retry_count } else { None }
+    }
+
     pub fn idempotency_key(&self) -> Option<u64> {
         self.identity().filter(|_| !matches!(self, Self::Write(Batch { keyed: false, .. })))
     }
@@ -208,6 +222,18 @@ impl Read {
                 "include_attributes": true,
             }),
             Self::Sum => json!({"filters": contended, "aggregate_by": {"sum": ["Sum", "stamp"]}}),
+            Self::Row(id) => json!({
+                "rank_by": ["id", "asc"],
+                "filters": ["id", "Eq", id],
+                "limit": 1,
+                "include_attributes": true,
+            }),
+            Self::Oldest => json!({
+                "rank_by": ["stamp", "asc"],
+                "filters": contended,
+                "limit": OLDEST_ROWS,
+                "include_attributes": true,
+            }),
         }
     }
 }

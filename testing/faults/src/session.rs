@@ -122,6 +122,9 @@ impl Session {
         if let Some(key) = request.idempotency_key() {
             client = client.with_header("idempotency-key", &format!("{}-{key}", self.setup.run));
         }
+        if let Some(count) = request.retry_count() {
+            client = client.with_header("x-stainless-retry-count", &count.to_string());
+        }
         let (method, path, body) = request.render(namespace);
         let is_change =
             request.identity().is_some() || matches!(request, Request::Drop | Request::Copy(_));

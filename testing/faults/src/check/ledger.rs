@@ -13,7 +13,7 @@ use porcupine_rs::{CheckResult, Operation, check_operations_timeout};
 use serde_json::Value;
 
 use super::model::{Action, Contents, Model, Row, Rows, Step};
-use super::report::{ACKNOWLEDGED, LEDGER_READS};
+use super::report::{ACKNOWLEDGED, LEDGER_READS, OVERTAKEN};
 use super::{Answer, Promise, Report, attempts, close};
 use crate::record::{Exchange, Micros, Record};
 use crate::request::{LEDGER_ROWS, Read, Request};
@@ -34,6 +34,7 @@ pub fn check(record: &Record, exchanges: &[&Exchange], copied: &[Exchange]) -> R
         History { exchanges, late_window, operations: Vec::new(), report: Report::default() };
     let census = history.check_markers();
     for attempts in attempts(exchanges).values() {
+        history.check_overtaken(attempts);
         history.add_write(attempts, census.as_ref());
     }
     for exchange in exchanges.iter().copied().chain(copied) {
@@ -82,6 +83,21 @@ impl History<'_> {
         last.filter(|_| !dropped)
     }
 
+    /// Once a resend has been acknowledged, an attempt with a lower count must be refused. The client
+    /// sends no other attempts with counts, so together they are one operation, like those under a key.
+    fn check_overtaken(&mut self, attempts: &[&Exchange]) {
+        let [resend, later @ ..] = attempts else { return };
+        for attempt in
+            later.iter().filter(|e| e.request.retry_count() < resend.request.retry_count())
+        {
+            self.report.count(OVERTAKEN, 1);
+            if attempt.succeeded() {
+                let what = format!("it was applied after its resend on line {}", resend.line);
+                self.report.violate_at(Promise::Linearizable, attempt, what);
+            }
+        }
+    }
+
     /// All the attempts under one key are one operation, which ends at the first acknowledgment.
     fn add_write(&mut self, attempts: &[&Exchange], census: Option<&Census>) {
         let live: Vec<&Exchange> = attempts.iter().copied().filter(|e| !e.refused()).collect();
@@ -91,7 +107,7 @@ impl History<'_> {
             |counts| Action::Write { batch: batch.clone(), counts, racing: BTreeSet::new() };
         if let Some(acknowledged) = live.iter().find(|attempt| attempt.succeeded()) {
             self.report.count(ACKNOWLEDGED, 1);
-            self.report.count("resends under a key", live.len() - 1);
+            self.report.count("resends under a key", if batch.keyed { live.len() - 1 } else { 0 });
             let counts = Some(acknowledged.body().unwrap_or_default());
             return self.add(first, acknowledged.returned, Step::new(first, write(counts)));
         }
@@ -221,6 +237,14 @@ fn observe(exchange: &Exchange) -> Result<Option<Action>> {
             Action::Tagged(tag, rows(&answer)?)
         }
         Request::Read(Read::Sum) => Action::Sum(answer.total("sum")?),
+        Request::Read(Read::Row(id)) => Action::Row(id, rows(&answer)?),
+        Request::Read(Read::Oldest) => {
+            ensure!(
+                answer.rows()?.is_sorted_by_key(|row| (row.stamp, row.id)),
+                "rows out of order"
+            );
+            Action::Oldest(rows(&answer)?)
+        }
         Request::Markers => Action::Markers(answer.rows()?.len() as u64),
         Request::Drop => Action::Drop,
         Request::List => {

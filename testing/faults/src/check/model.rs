@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use serde::Deserialize;
 
 use crate::record::{Exchange, Micros};
-use crate::request::{Batch, Condition};
+use crate::request::{Batch, Condition, OLDEST_ROWS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Row {
@@ -53,6 +53,8 @@ pub enum Action {
     Markers(u64),
     Tagged(u64, Rows),
     Sum(u64),
+    Row(u64, Rows),
+    Oldest(Rows),
 }
 
 #[derive(Clone, Debug)]
@@ -126,9 +128,17 @@ impl Action {
             (Self::Sum(sum), Some(Contents { rows, .. })) => {
                 *sum == rows.values().map(|row| row.stamp).sum::<u64>()
             }
+            (Self::Row(id, seen), Some(Contents { rows, .. })) => rows.range(id..=id).eq(seen),
+            (Self::Oldest(seen), Some(Contents { rows, .. })) => *seen == oldest(rows),
         };
         if legal { vec![ledger.clone()] } else { Vec::new() }
     }
+}
+
+fn oldest(rows: &Rows) -> Rows {
+    let mut rows: Vec<_> = rows.clone().into_iter().collect();
+    rows.sort_by_key(|(id, row)| (row.stamp, *id));
+    rows.into_iter().take(OLDEST_ROWS).collect()
 }
 
 impl Counts {

@@ -10,6 +10,7 @@ use crate::record::{Exchange, SECOND};
 const SHOWN: usize = 10;
 
 pub const ACKNOWLEDGED: &str = "ledger writes acknowledged";
+pub const OVERTAKEN: &str = "SDK attempts sent after their resend was acknowledged";
 pub const LEDGER_READS: &str = "ledger reads checked";
 pub const EXACT_SEARCHES: &str = "exact searches checked";
 pub const INDEXED_SEARCHES: &str = "ANN searches of a mostly indexed corpus";

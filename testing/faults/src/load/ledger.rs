@@ -18,8 +18,10 @@ use crate::session::{BACKOFF, PATIENCE, SDK_PATIENCE, Session};
 /// a replayed key.
 const GENERATION: Micros = 90 * SECOND;
 const ATTEMPTS: u32 = 3;
-/// How many acknowledged writes a client keeps, to send again under their keys.
+/// How many acknowledged writes a client keeps, to send again under their keys or with a lower count.
 const REPLAYABLE: usize = 16;
+/// How many times in a row a chasing reader asks the same question.
+const CHASE_READS: usize = 4;
 
 pub struct Ledger {
     writers: usize,
@@ -66,7 +68,22 @@ impl Ledger {
                 session.send(&name(session, index), &any_read(), patience).await;
             }
         };
-        tokio::join!(join_all((0..self.writers).map(write)), join_all((0..self.readers).map(read)));
+        tokio::join!(
+            join_all((0..self.writers).map(write)),
+            join_all((0..self.readers).map(read)),
+            join_all((0..self.readers).map(|_| self.chase(clients, index))),
+        );
+    }
+
+    /// Repeats one read through nodes drawn at random, without a pause. A replica that is ahead of
+    /// or behind another, by a write not yet acknowledged, would make the answers go backwards.
+    async fn chase(&self, clients: &Clients<'_>, index: usize) {
+        while clients.go_on_after(self.pause_ms.clone()).await {
+            let (namespace, read) = (name(clients.session, index), any_narrow_read());
+            for _ in 0..CHASE_READS {
+                clients.session.send(&namespace, &read, Duration::from_secs(1)).await;
+            }
+        }
     }
 }
 
@@ -91,6 +108,7 @@ impl<'a> Writer<'a> {
             29..35 => self.resend_then_delete().await,
             35..50 if !dropped => self.resend_then_delete().await,
             50..60 => self.resend(Request::Write(any_batch(self.session)), SDK_PATIENCE).await,
+            60..65 => self.overtake().await,
             _ => self.resend(Request::Write(any_batch(self.session)), PATIENCE).await,
         }
         self.session.send(&self.namespace, &any_read(), PATIENCE).await;
@@ -107,6 +125,23 @@ impl<'a> Writer<'a> {
         self.resend(Request::Write(Batch { deletes: ids, ..blank(self.session) }), PATIENCE).await;
     }
 
+    /// An SDK's resend, whose first attempt arrives later: at once, and again whenever it is replayed.
+    async fn overtake(&mut self) {
+        let batch = Batch { keyed: false, ..any_batch(self.session) };
+        let attempt = |count| Request::Write(Batch { retry_count: Some(count), ..batch.clone() });
+        let resend = self.session.send(&self.namespace, &attempt(1), PATIENCE).await;
+        self.left_doubt |= resend.in_doubt();
+        if resend.succeeded() {
+            self.session.send(&self.namespace, &attempt(0), PATIENCE).await;
+            self.keep(attempt(0));
+        }
+    }
+
+    fn keep(&mut self, request: Request) {
+        self.replayable.push_front(request);
+        self.replayable.truncate(REPLAYABLE);
+    }
+
     /// Stands for an attempt that the network held back for seconds.
     async fn replay(&mut self) {
         if !self.replayable.is_empty() {
@@ -121,8 +156,7 @@ impl<'a> Writer<'a> {
             self.left_doubt |= exchange.in_doubt();
             if exchange.answered() {
                 if request.idempotency_key().is_some() {
-                    self.replayable.push_front(request);
-                    self.replayable.truncate(REPLAYABLE);
+                    self.keep(request);
                 }
                 return;
             }
@@ -150,6 +184,15 @@ fn any_read() -> Request {
         2..5 => Request::Read(Read::Tagged(random_range(0..TAGS))),
         _ => Request::Read(Read::All),
     }
+}
+
+/// A read that a probe of the bucket can answer while writes are in doubt.
+fn any_narrow_read() -> Request {
+    Request::Read(match random_range(0..4) {
+        0 => Read::Tagged(random_range(0..TAGS)),
+        1 => Read::Oldest,
+        _ => Read::Row(random_range(0..LEDGER_ROWS)),
+    })
 }
 
 fn any_batch(session: &Session) -> Batch {

@@ -246,3 +246,53 @@ fn a_copy_holds_its_source_as_it_was() {
     assert_eq!(copy_holds(&[new]), [Linearizable]);
     assert_eq!(copy_holds(&[old, new]), [Linearizable]);
 }
+
+#[test]
+fn narrow_reads_may_not_go_backwards_over_a_write_that_is_never_acknowledged() {
+    let sees = |read, answers: [&[(u64, u64)]; 2]| {
+        broken(|story| {
+            story.write(upsert(11, &[0])).reply = None;
+            for (node, found) in answers.into_iter().enumerate() {
+                story.add(Request::Read(read), 200, json!({"rows": rows(found)})).node = node;
+            }
+            story.markers(&[10, 11]);
+        })
+    };
+    let (old, new) = (&[(0, 10)][..], &[(0, 11)][..]);
+    assert_eq!(sees(Read::Row(0), [old, new]), []);
+    assert_eq!(sees(Read::Row(0), [new, old]), [Linearizable]);
+    let (old, new) = (&[(0, 10), (1, 10)][..], &[(1, 10), (0, 11)][..]);
+    assert_eq!(sees(Read::Oldest, [old, new]), []);
+    assert_eq!(sees(Read::Oldest, [new, old]), [Linearizable]);
+}
+
+#[test]
+fn an_attempt_that_its_resend_overtook_is_refused_and_changes_nothing() {
+    let ends = |status, found: &[(u64, u64)]| {
+        broken(|story| {
+            let attempt = |count| Batch { retry_count: Some(count), ..upsert(11, &[0]) };
+            story.write(attempt(1));
+            story.write(delete(12, 0));
+            story.fail(Request::Write(attempt(0)), status);
+            story.read(found, 3);
+        })
+    };
+    assert_eq!(ends(503, &[(1, 10)]), []);
+    assert_eq!(ends(200, &[(1, 10)]), [Linearizable]);
+    assert_eq!(ends(503, &[(0, 11), (1, 10)]), [Linearizable]);
+}
+
+#[test]
+fn only_a_deletion_under_way_excuses_a_name_missing_from_a_listing() {
+    let omitted_during = |request, body| {
+        broken(|story| {
+            story.add(request, 200, body).lingers();
+            story.add(Request::List, 200, json!({"namespaces": []}));
+            story.add(Request::Metadata, 200, json!({}));
+            story.add(Request::Drop, 200, json!({})).reply = None;
+        })
+    };
+    assert_eq!(omitted_during(Request::Drop, json!({})), []);
+    let write = Request::Write(upsert(11, &[]));
+    assert_eq!(omitted_during(write, json!({"rows_upserted": 1})), [Linearizable]);
+}
