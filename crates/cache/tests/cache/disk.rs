@@ -63,9 +63,11 @@ impl Machine {
     }
 
     /// Reads all of the segment until none of it comes from the bucket. A busy machine can stall the
-    /// disk for long enough that some does, so a test that needs no download counts bytes instead.
+    /// disk for long enough that some does. What was read may also stay in memory, so the state is
+    /// checked too. A test that allows no download checks it before any reading.
     async fn until_served_from_disk(&self, cache: &Cache, segment: &Segment) {
-        self.until("the disk serves everything", async || segment.scan(cache).await == 0).await;
+        let is_served = async || segment.scan(cache).await == 0 && segment.is_wholly_on_disk(cache);
+        self.until("the disk serves everything", is_served).await;
     }
 
     /// Ten times the memory, in blocks of every size, on the disk of a stopped cache.
@@ -116,6 +118,7 @@ async fn a_young_segment_is_on_disk_after_closing() {
     drop(cache);
     let cache = machine.start(64 * MIB).await;
     young.open(&cache);
+    assert!(young.is_wholly_on_disk(&cache));
     machine.until_served_from_disk(&cache, &young).await;
 }
 
@@ -206,6 +209,11 @@ async fn a_disk_that_runs_out_of_space_costs_only_time_and_is_used_again_once_th
     setrlimit(Resource::Fsize, Rlimit { current: None, maximum: None }).unwrap();
     machine.until_served_from_disk(&cache, &segment).await;
     assert_eq!(machine.paths().len(), 2, "the failed writes left something behind");
+    // A file that is unlinked but still open keeps its space.
+    let descriptors = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let open = descriptors.flat_map(|descriptor| fs::read_link(descriptor.path()));
+    let leaked = open.filter(|path| path.starts_with(machine.directory.path()) && !path.exists());
+    assert_eq!(leaked.count(), 0, "the files of failed writes stay open");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -225,6 +233,7 @@ async fn more_files_than_descriptors_are_all_read() {
     let cache = machine.start(256 * MIB).await;
     for segment in &segments {
         segment.open(&cache);
+        assert!(segment.is_wholly_on_disk(&cache));
         machine.until_served_from_disk(&cache, segment).await;
     }
 }

@@ -87,6 +87,10 @@ impl Segment {
         cache.namespace(&self.namespace).residency().state
     }
 
+    pub fn is_wholly_on_disk(&self, cache: &Cache) -> bool {
+        cache.namespace(&self.namespace).residency().disk_bytes == self.bytes
+    }
+
     /// Fetches and checks blocks and records, and says how many came from the bucket.
     pub async fn fetch(&self, cache: &Cache, blocks: &[BlockRef], records: &[RecordRef]) -> usize {
         let (id, namespace) = (self.place.id, cache.namespace(&self.namespace));
