@@ -22,6 +22,8 @@ use crate::receipts::{Applied, Receipt, ReceiptFile, RequestHash};
 const OWNER: Incarnation = Incarnation { admitted: RosterVersion(3), token: 99 };
 const POSITION: Position = Position { epoch: Epoch(2), slot: Slot(5) };
 const AGE: Age = Age(Duration::from_secs(8));
+/// After the magic, the version and a header that requires no feature.
+const VALUE_START: usize = 7;
 
 fn schema() -> Arc<Schema> {
     let vector = VectorAttribute::new("vector", 2, Precision::F32, Metric::Cosine);
@@ -78,6 +80,38 @@ fn what_earlier_builds_stored_is_read_the_same() {
     assert_eq!(stored.receipts, file.receipts);
 }
 
+/// Whether `new` has all of `old`, and differs only by further fields.
+fn extends(new: &rmpv::Value, old: &rmpv::Value) -> bool {
+    use rmpv::Value::{Array, Map};
+    match (new, old) {
+        (Map(new), Map(old)) => old.iter().all(|(name, old)| {
+            new.iter().any(|(new_name, new)| new_name == name && extends(new, old))
+        }),
+        (Array(new), Array(old)) => {
+            new.len() == old.len() && new.iter().zip(old).all(|(new, old)| extends(new, old))
+        }
+        _ => new == old,
+    }
+}
+
+/// If this fails, an earlier build may misread what this one stores, so an upgrade cannot be undone.
+#[test]
+fn what_earlier_builds_stored_is_still_written() {
+    let receipts = envelope::encode(&ReceiptFile { receipts: entry().receipts });
+    let [entry, seal] = [Record::Entry(entry()), Record::Seal(POSITION)].map(|it| it.encode());
+    let objects =
+        [("head", head().encode()), ("entry", entry), ("seal", seal), ("receipts", receipts)];
+    for (name, current) in objects {
+        let stored = fixture(name, &current);
+        assert_eq!(current[..VALUE_START], stored[..VALUE_START], "{name}");
+        assert!(extends(&value_of(&current), &value_of(&stored)), "{name}");
+    }
+}
+
+fn value_of(bytes: &[u8]) -> rmpv::Value {
+    rmpv::decode::read_value(&mut &bytes[VALUE_START..]).unwrap()
+}
+
 fn wordy_entry() -> Record {
     let mut entry = entry();
     let text = Scalar::String("res ipsa loquitur ".repeat(1000).into());
@@ -126,8 +160,6 @@ fn with_a_new_field(value: &rmpv::Value) -> Vec<(String, rmpv::Value)> {
 
 #[test]
 fn a_new_field_anywhere_in_a_head_is_written_back_or_refused_as_newer() {
-    const VALUE_START: usize = 7;
-    let value_of = |bytes: &[u8]| rmpv::decode::read_value(&mut &bytes[VALUE_START..]).unwrap();
     let built = freshet_search::fold(ObjectId(1), &schema(), vec![entry().changes], true);
     let mut head = head();
     head.contents.as_mut().unwrap().segments.push(built.unwrap().unwrap().info);
