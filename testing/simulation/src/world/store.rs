@@ -143,7 +143,8 @@ impl Storage {
         let plain = |key: &str, body: &[u8]| {
             let name = Name::new(key.split('/').nth(1)?).ok()?;
             let Part::Log(position) = Part::parse(&name, key)? else { return None };
-            Some(Record::decode(body, position).ok()?.encode())
+            // Passing over an entry would hide the rows that it holds compressed.
+            Some(Record::decode(body, position).expect("log entries are sound").encode())
         };
         let mut objects = self.objects.contents();
         for (key, body) in &mut objects {

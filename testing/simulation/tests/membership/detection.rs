@@ -270,6 +270,8 @@ fn garbled_request(random: &dyn Fn() -> u64) -> Value {
 
 #[test]
 fn garbled_messages_from_a_peer_never_cause_a_panic() {
+    /// The magic and the version.
+    const PREFIX_BYTES: u64 = 6;
     /// Has a request's framing, and any body.
     #[derive(serde::Serialize, serde::Deserialize)]
     struct Garbled(Value);
@@ -286,5 +288,17 @@ fn garbled_messages_from_a_peer_never_cause_a_panic() {
             sleep(ms(1)).await;
         }
         assert!(replies.len() > 2, "some of them are understood");
+        // Those were all well encoded. These are not, but their checksum lets them reach the decoder.
+        for _ in 0..20_000 {
+            let sound = envelope::encode(&Garbled(garbled_request(&|| dice.bits())));
+            let mut bytes = sound[..sound.len() - size_of::<u32>()].to_vec();
+            for _ in 0..dice.within(1..=4) {
+                let place = dice.within(PREFIX_BYTES..=bytes.len() as u64 - 1) as usize;
+                bytes[place] = dice.pick(&[0, 1, 2, 255, dice.bits() as u8, dice.bits() as u8]);
+            }
+            bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+            members.cluster(0).handle(bytes.into()).await;
+            sleep(ms(1)).await;
+        }
     });
 }
