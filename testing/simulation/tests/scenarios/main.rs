@@ -114,6 +114,10 @@ fn the_follower_of_a_busy_namespace_takes_it_over_without_reading_its_large_segm
         world.storage.take_requests();
         client.fleet.kill(client.fleet.holders(NAME)[0]);
         client.perform(NAME, READ).await;
+        // The follower can answer that by a probe. Only an owner gives the metadata.
+        client.perform(NAME, Operation::Read(Query::Size)).await;
+        assert_eq!(client.fleet.holders(NAME).len(), 1);
+        client.perform(NAME, READ).await;
         assert!(world.storage.take_requests().iter().all(|it| !it.key.contains("/segments/")));
         client.check();
     });
