@@ -46,7 +46,7 @@ changes no passing run, and the seed passes.
 | Handovers; namespaces shed for load | 37,051; 3,523 |
 | Folds; merges | 123,275; 89,804 |
 
-`scripts/test simulation` runs the first 1,600 seeds and 100 new ones.
+`scripts/test simulation` runs the first 2,000 seeds and 100 new ones.
 
 In `tests/scenarios`, 256 nodes and 8 indexers that start together agree on the roster after 2.84 s.
 When a quarter of the nodes then lose power, all 256 namespaces answer again within 2.86 s.
@@ -55,7 +55,7 @@ When a quarter of the nodes then lose power, all 256 namespaces answer again wit
 
 Each bug of `testing/simulation/planted.toml` has a switch point in the product, `planted("name")`, which is the
 constant `false` unless the feature `planted-bugs` is on. The `freshet` program refuses to compile with that feature.
-`scripts/plant-bugs` turns the bugs on in turn, and `scripts/test planted` requires the same 1,600 seeds to catch each.
+`scripts/plant-bugs` turns the bugs on in turn, and `scripts/test planted` requires the same 2,000 seeds to catch each.
 They used to be patches of the source's text. Those needed a build each, no test ran them, and any edit nearby disarmed
 them. A test now compares the list with the switch points.
 
@@ -177,7 +177,7 @@ seeds that fail (`scripts/plant-bugs NAME --seeds 1000 --failures 5`). The last 
 The misses were not rare interleavings. Each was a path that no seed took at all, so more seeds would not have helped.
 Slow merges and short streaks within the indexing theme left the first at 1 or 2 of 1,000, since its probes kept upserting.
 Late writes without slow folds left `refusal-after-doubt` at 1 of 1,000. With two more themes, the fixed seeds went from 1,000 to
-1,600, so that each theme keeps its 200.
+1,600, so that each theme keeps its 200. The two themes for followers made it 2,000.
 
 The stronger runs found no bug in the product, and one in the simulation: it had peers read the roster early by calling them
 from outside their machines, which hid a pause from a paused peer.
