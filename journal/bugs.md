@@ -48,7 +48,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A second copy of a handover's `Prepare` could be promoted under the head that confirmed the first. | None yet, since the transport never repeats a call. With one that did, a successor that gave up and reopened would lose acknowledged writes from its answers. | Model checking | `a_repeated_prepare_does_not_bring_back_the_state_of_the_handover`, in `moves.rs` |
 | A merge was split into as many shares as its memory called for, even when one row took most of that. | With a huge row and tiny indexers, a purge became 200 jobs and missed its deadline. | The simulation, before the change was landed | `one_huge_row_does_not_multiply_the_shares`, in `crates/search` |
 | With groups of centroids, only the nearest few groups of a segment were sure to be opened. | A stray row in a distant, wide cluster was not found by its own vector. | A test written for the change, before it was landed | `a_stray_row_is_found_by_its_own_vector_though_another_segment_is_full_of_its_neighbours`, in `crates/vector` |
-| The walk that large segments share counted an answer's sources as if they lay in one segment, and trusted chances fitted to far fewer clusters. | Recall of 0.84-0.88 on 16 million rows in 16 segments. | The search benchmark, at that size | None: it takes millions of rows to show. [large-namespaces.md](large-namespaces.md) has the command |
+| The walk that large segments share counted an answer's sources as if they lay in one segment, and trusted chances fitted to far fewer clusters. | Recall of 0.84-0.88 on 16 million rows in 16 segments. | The search benchmark, at that size | `an_answer_that_is_spread_over_segments_counts_for_less`, in `crates/vector`, for the first cause. The second takes millions of rows to show: [large-namespaces.md](large-namespaces.md) has the command |
 | The cache disk reused its oldest space, whether or not that held live data. | Writes to one namespace sent the others' queries to the bucket, for good. | Measuring beyond memory | `writes_that_turn_the_disk_over_five_times_evict_nothing_that_is_live`, in `crates/cache` |
 | A query that had queued for the bucket stayed in the queue after its rows were cached. | An empty node under heavy load answered late, or not at all, for seconds after it was warm. | Starting a node under the headline load | `queries_that_queue_for_the_bucket_leave_the_queue_once_their_rows_are_cached`, in `crates/cache` |
 | Rows that a rehearsal had read were thrown away. | The first query after a takeover took one more round trip. | Reading the code | `only_a_rehearsal_keeps_and_shares_rows_from_the_bucket`, in `crates/cache` |
@@ -56,3 +56,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A checkpoint could be published while entries whose effects it held were still in the log. | None seen. A follower that answered from such a head before it had those entries would have had neither version of an overwritten row. | Reading the followers' code | `a_checkpoint_waits_until_the_tail_that_it_saw_is_indexed`, in `crates/namespace`; publishing also asserts it |
 | A follower had to append entries to its old segments before it could take up new ones. | Once the old ones were collected and not cached, it forwarded every query until a later fold passed it. | Simulation, with a tiny cache, no disk and no grace period | `a_follower_whose_segments_were_collected_before_it_could_catch_up_starts_afresh`, in `followers.rs` |
 | Without a lease, every answer to a follower's question was slow enough to start a probe, and questions went one at a time. | 292 needless reads a second, and a median of 211 ms where the owner's is 141. | Measuring for [the journal](replicas.md) | `only_probing_reads_the_bucket_and_queries_share_those_reads`, in `followers.rs` |
+| Clusters narrower than the rounding of their centroids all showed the same cosine, so a search was sure too soon that it had seen enough of them. | Among dense points of few dimensions, 3 to 6 rows in 1,000 were not found by their own vectors. | `freshet bench recall --only dimensions-2` | `a_point_in_a_town_is_found_by_its_own_vector` and `a_point_in_a_town_of_many_groups_is_found_by_its_own_vector`, in `crates/vector` |

@@ -92,6 +92,10 @@ These were tried by changing constants and a few lines while tuning, and were no
   0.71-0.80, and no change to the rule moved it. Small groups share a cluster and have poor estimates, and the luckiest of those pushed nearer rows off the
   shortlist. An estimate is now raised by 1.6 deviations, not 0.8, before it may do that: 0.96-0.97 in search alone (2.4 gave 0.99). The shortlist is longer, so a cold top 10 on the passages
   fetches 23 MB, not 15, in the same rounds. The other figures on this page are from before this change.
+- That rounding only costs time. Where a whole town of 2-d points is narrower than the rounding of a centroid, its clusters share one rounded centroid,
+  and all their rows lie to one side of it. Their cosines agree, so the search grew sure after 30 clusters, in an order that meant nothing. We suspected the
+  shortlist, but each missed row (43 of 2,069 in a test) had never been scored. Such *blurred* clusters are now all visited if they may hold the query.
+  No row was then missed in 24,828 searches, at 2, 3 and 8 dimensions and four scales.
 
 ## What it costs
 More than we wanted. The aim was at most 15% of the headline's CPU, of which search is about a third. `search --segments SIZES --samples 60`, mean µs

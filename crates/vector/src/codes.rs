@@ -50,6 +50,11 @@ impl RoundedQuery {
         self.error = error.sqrt();
     }
 
+    /// The furthest that rounding can move a point near it, such as a centroid.
+    pub fn resolution(&self) -> f32 {
+        0.5 * self.step * (self.values.len() as f32).sqrt()
+    }
+
     /// Weights under which a row scores its estimate, less `|p - c|^2` and `margin * scale`.
     pub fn weights(&self, margin: f32) -> Weights<'_> {
         Weights { values: &self.values, sum: self.sum, gain: 2.0 * self.step, margin }

@@ -12,6 +12,10 @@
 //!
 //! A [group](crate::groups) that has not been opened stands in for its best cluster. How near that
 //! one's centroid may be is learned in the same way, from the groups that have been opened.
+//!
+//! None of this holds for *blurred* clusters, which are no wider than the rounding of their
+//! centroids. Their rows all lie to one side of the rounded centroid, so their cosines agree and
+//! say nothing of which has the nearest row. Those around the query are all visited.
 
 use std::ops::Range;
 
@@ -29,6 +33,9 @@ const TIGHT_SHARE: f32 = 0.1;
 
 /// A query that is rounded, or is a near copy of a row, may lie this much outside the row's cluster.
 const ENCLOSING_SLACK: f32 = 1.05;
+
+/// A cluster is blurred if its radius is at most this many times what rounding can move a centroid.
+const BLURRED_RESOLUTIONS: f32 = 3.0;
 
 /// Each segment's nearest groups are always opened, whatever the other segments hold.
 const FIRST_GROUPS: usize = 4;
@@ -155,17 +162,21 @@ impl Frontier {
         self.groups.outer_radii.extend_from_slice(&segment.index.group_radii.outer);
         let new = self.groups.admit();
         self.centres[new.clone()].copy_from_slice(&self.groups.distances[new.clone()]);
-        self.open(targets, &mut self.first_groups(new, &segment.index.group_radii.stray))?;
+        self.open(targets, &mut self.first_groups(new, segment))?;
         Ok(first..self.clusters.places.len())
     }
 
-    /// Of one segment's groups, the nearest, and those whose strays reach as far as the query.
-    fn first_groups(&self, entries: Range<usize>, stray_radii: &[f32]) -> Vec<u32> {
+    /// Of one segment's groups, the nearest, and those whose strays or blurred clusters reach as
+    /// far as the query.
+    fn first_groups(&self, entries: Range<usize>, segment: &Target<'_>) -> Vec<u32> {
+        let (stray_radii, blur) = (&segment.index.group_radii.stray, blur_of(segment));
         let mut groups = Vec::new();
         least(&self.centres[entries.clone()], FIRST_GROUPS, &mut groups);
         for ((at, &radius), group) in entries.clone().zip(stray_radii).zip(0..) {
             let reach = self.outer_spreads[at] + ENCLOSING_SLACK * radius;
             groups.extend((radius > 0.0 && self.centres[at] <= reach * reach).then_some(group));
+            let is_near = self.centres[at] <= (self.outer_spreads[at] + 2.0 * blur).powi(2);
+            groups.extend((self.inner_spreads[at] <= blur && is_near).then_some(group));
         }
         groups.sort_unstable();
         groups.dedup();
@@ -228,6 +239,22 @@ impl Frontier {
         least(&keys, count, band);
         band.iter_mut().for_each(|entry| *entry += entries.start as u32);
         band.retain(|&entry| penalties[entry as usize] == 0.0);
+        self.clusters.take(band);
+    }
+
+    /// Sets `band` to the blurred clusters that remain and may hold the query, in stored order.
+    pub fn take_blurred(&mut self, targets: &[Target<'_>], band: &mut Vec<u32>) {
+        let Ranked { places, distances, outer_radii, penalties, .. } = &self.clusters;
+        // Hardly any cluster is this small, so the others cost one comparison each.
+        let widest = targets.iter().map(blur_of).fold(0.0, f32::max);
+        let small = outer_radii.iter().enumerate().filter(|(_, radius)| **radius <= widest);
+        band.clear();
+        for (at, &radius) in small {
+            let segment = &targets[places[at].target as usize];
+            let reach = ENCLOSING_SLACK * radius + segment.query.resolution();
+            let may_hold = radius <= blur_of(segment) && distances[at] <= reach * reach;
+            band.extend((may_hold && penalties[at] == 0.0).then_some(at as u32));
+        }
         self.clusters.take(band);
     }
 
@@ -338,4 +365,9 @@ impl Frontier {
         }
         Ok(new)
     }
+}
+
+/// The radius up to which a segment's clusters near the query are blurred.
+fn blur_of(segment: &Target<'_>) -> f32 {
+    BLURRED_RESOLUTIONS * segment.query.resolution()
 }

@@ -300,7 +300,8 @@ impl Walk {
             self.frontier.take_enclosing(entries, stray_radius, MIN_FIRST_CLUSTERS, &mut self.band);
             self.visit_band(targets, scorer)?;
         }
-        Ok(())
+        self.frontier.take_blurred(targets, &mut self.band);
+        self.visit_band(targets, scorer)
     }
 
     /// Visits the bands that were waiting for blocks.

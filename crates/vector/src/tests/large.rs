@@ -62,3 +62,17 @@ fn centroids_can_be_compared_across_segments() {
         assert!((95.0..105.0).contains(&apart), "{apart}");
     }
 }
+
+#[test]
+fn a_point_in_a_town_of_many_groups_is_found_by_its_own_vector() {
+    let (towns, mut vectors) = (noise(3, 2, 1), noise(ROWS + 8000, 2, 2));
+    for (town, home) in towns.iter().cycle().zip(&mut vectors) {
+        home.iter_mut().zip(town).for_each(|(value, centre)| *value = centre + 0.0003 * *value);
+    }
+    let fixture = Fixture::new(attribute(2, Metric::EuclideanSquared), vectors, &[ROWS, 8000]);
+    assert!(fixture.segments[0].0.directory.groups.count() > 0);
+    for position in (0..ROWS).step_by(1700) {
+        let found = fixture.search(&fixture.vectors[position], 1, false, &|_| true).unwrap();
+        assert_eq!(found.rows[0].1, 0.0, "row {position}");
+    }
+}

@@ -151,3 +151,26 @@ fn recall_holds_far_from_tight_groups_of_very_different_sizes() {
     let fixture = Fixture::new(attribute(128, Metric::EuclideanSquared), vectors, &[22_000, 8000]);
     assert_recall("tight groups", &fixture, &noise(300, 128, 3));
 }
+
+#[test]
+fn a_point_in_a_town_is_found_by_its_own_vector() {
+    const ROWS: usize = 60_000;
+    for (dimensions, widest) in [(2, 0.3), (2, 2.0), (3, 0.3)] {
+        // The towns' sizes follow Zipf's law, and their widths differ a thousandfold.
+        let (towns, offsets) = (noise(256, dimensions, 1), noise(ROWS, dimensions, 2));
+        let home = |(row, offset): (usize, &Vec<f32>)| {
+            let town = 256f64.powf((row * 7919 % ROWS) as f64 / ROWS as f64) as usize - 1;
+            let tightness = 1.0 - (town * 37 % 100) as f32 / 100.0;
+            moved(&towns[town], offset, widest / 1000f32.powf(tightness))
+        };
+        let vectors = offsets.iter().enumerate().map(home).collect();
+        let attribute = attribute(dimensions, Metric::EuclideanSquared);
+        let fixture = Fixture::new(attribute, vectors, &[50_000, 8000, 1700, 300]);
+        let is_missed = |position: &usize| {
+            let found = fixture.search(&fixture.vectors[*position], 1, false, &|_| true).unwrap();
+            found.rows[0].1 > 0.0
+        };
+        let missed = Vec::from_iter((0..ROWS).step_by(29).filter(is_missed));
+        assert!(missed.is_empty(), "{dimensions} dimensions: {missed:?}");
+    }
+}
