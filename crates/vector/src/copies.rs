@@ -100,4 +100,18 @@ mod tests {
             }
         }
     }
+
+    #[test]
+    fn an_answer_that_is_spread_over_segments_counts_for_less() {
+        // Rows whose lengths differ this much are unlike, whatever their signs.
+        let entry = |row: u32, segment| {
+            let sketch = Sketch { signs: 0, length: 10.0 * row as f32 };
+            Entry { segment, row, estimate: 1.0, uncertainty: 0.0, slack: 0.0, sketch }
+        };
+        let count_in = |segments: u32| {
+            distinct_rows(&Vec::from_iter((0..10).map(|row| entry(row, row % segments))))
+        };
+        assert_eq!(count_in(1), 10.0);
+        assert!(count_in(10) < 5.0, "{}", count_in(10));
+    }
 }
