@@ -66,7 +66,8 @@ async fn a_newer_log_entry_is_refused_and_kept() {
 #[tokio::test]
 async fn data_from_the_first_release_is_to_be_exported_and_imported() {
     const ADVICE: &str = "Export each namespace from a 0.1 cluster with `freshet export`";
-    let cluster = Cluster::start(0, &[]).await;
+    let cluster = Cluster::start(1, &[]).await;
+    cluster.node(0).kill().await;
     cluster.indexer(0).kill().await;
     plant(&cluster, "freshet/roster", Some(OLD_ROSTER.into())).await;
     plant(&cluster, "freshet/heads/old", Some(OLD_HEAD.into())).await;
