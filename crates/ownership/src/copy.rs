@@ -4,21 +4,28 @@
 //! under its own names, and swaps them all in at once. So a copy is of one instant, nobody sees part
 //! of it, and the two namespaces share no object.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshet_host::planted;
 use freshet_model::{Affected, Error, Name, WriteOutcome};
 use freshet_namespace::state::{Documents, Live, State, TailEntry};
-use freshet_namespace::{Call, Failure, Freshness, Identity, Owner, Replacement, no_longer_owner};
+use freshet_namespace::{
+    Call, Failure, Freshness, Identity, Product, Replacement, no_longer_owner,
+};
 use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::Contents;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::job::Work;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::oneshot;
 
+use crate::copy_progress::{JobKey, Progress};
 use crate::intent::{Creation, Intent};
+use crate::owned::Owned;
 use crate::peer::{self, Description, Message, Reply};
 use crate::registry::Registry;
 
@@ -30,6 +37,9 @@ const MAX_REDIRECTS: usize = 3;
 
 /// Segments copied at once.
 const CONCURRENT_JOBS: usize = 8;
+
+/// How long an attempt's segments are kept for a resend. The SDKs wait for at most 8 s.
+const MAX_RESEND_WAIT: Duration = Duration::from_secs(10);
 
 /// The source's side.
 pub(crate) async fn describe(registry: &Arc<Registry>, name: &Name, may_claim: bool) -> Reply {
@@ -96,7 +106,7 @@ pub(crate) async fn copy(
         Err(failure) => return owner.earlier_outcome(call, &identity).await?.ok_or(failure),
     };
 
-    let replacement = build(owner, local, source, description).await?;
+    let replacement = build(&owned, local, source, description).await?;
     // A large copy outlasts an ordinary write's deadline; it goes on while its client waits.
     let call =
         Call { deadline: call.deadline.max(context.host.now() + DESCRIBE_LIMIT), ..call.clone() };
@@ -104,15 +114,14 @@ pub(crate) async fn copy(
     owner.replace(&call, &identity, allowed, replacement).await
 }
 
-/// Has the segments built under the names of `owner`, and opens them.
+/// Has the segments built under the destination's names, and opens them.
 async fn build(
-    owner: &Owner,
+    owned: &Arc<Owned>,
     local: &Indexer,
     source: &Name,
     Description { schema, size, works }: Description,
 ) -> Result<Replacement, Error> {
-    let (context, name) = (owner.replica().context(), owner.replica().name());
-    let builds = stream::iter(works).map(|work| owner.build(source, work, local));
+    let (context, name) = (owned.owner.replica().context(), owned.owner.replica().name());
     // Neither the source's owner nor our successor keeps objects for a copy that outlasts them.
     let overtaken = |error| match error {
         Error::Damaged(reason) => {
@@ -120,8 +129,7 @@ async fn build(
         }
         error => error,
     };
-    let products: Vec<_> =
-        builds.buffered(CONCURRENT_JOBS).try_collect().await.map_err(overtaken)?;
+    let products = run_jobs(owned, local, source, works).await.map_err(overtaken)?;
     let built = products.iter().filter_map(|product| product.segment.as_ref());
     let segments: Vec<SegmentInfo> = built.map(|segment| segment.info().clone()).collect();
     let now = context.host.wall_time();
@@ -137,6 +145,43 @@ async fn build(
             ..WriteOutcome::default()
         },
     })
+}
+
+/// The product of each of `works`, in order. If this is cancelled or fails, those that are done are
+/// kept for a while, for the next attempt.
+async fn run_jobs(
+    owned: &Arc<Owned>,
+    local: &Indexer,
+    source: &Name,
+    works: Vec<Work>,
+) -> Result<Vec<Product>, Error> {
+    let keys = Vec::from_iter(works.iter().map(|work| JobKey::new(source, work)));
+    let progress = owned.copies.begin(&keys);
+    let (_running, ended) = oneshot::channel();
+    owned.owner.replica().context().host.detach(keep(owned.clone(), progress.clone(), ended));
+
+    let products = &progress.products;
+    let mut jobs = Vec::from_iter(keys.iter().cloned().zip(works));
+    jobs.retain(|(key, _)| !products.lock().contains_key(key));
+    let builds = stream::iter(jobs).map(|(key, work)| async move {
+        let product = owned.owner.build(source, work, local).await?;
+        products.lock().insert(key, product);
+        Ok::<(), Error>(())
+    });
+    builds.buffer_unordered(CONCURRENT_JOBS).try_collect::<()>().await?;
+    let mut products = products.lock();
+    Ok(keys.iter().map(|key| products.remove(key).expect("every job is done")).collect())
+}
+
+/// Holds what an attempt leaves unused, and the namespace too: a later owner could not use it.
+async fn keep(owned: Arc<Owned>, progress: Arc<Progress>, ended: oneshot::Receiver<Infallible>) {
+    let replica = owned.owner.replica();
+    let _in_use = replica.usage().begin_long_request();
+    let _ = ended.await;
+    progress.has_ended.store(true, Ordering::Release);
+    if !progress.products.lock().is_empty() {
+        let _ = replica.context().host.timeout(MAX_RESEND_WAIT, owned.owner.tenure().ended()).await;
+    }
 }
 
 async fn ask_owner(registry: &Arc<Registry>, source: &Name) -> Result<Description, Error> {

@@ -15,6 +15,7 @@
 
 mod claim;
 mod copy;
+mod copy_progress;
 mod followers;
 mod following;
 mod handover;

@@ -9,12 +9,14 @@ use freshet_model::Name;
 use freshet_namespace::{Activity, Owner};
 use parking_lot::{Mutex, RwLock};
 
+use crate::copy_progress::CopyAttempts;
 use crate::replicas::{Assignment, Plan, ReplicaSet, Report};
 
 pub(crate) struct Owned {
     pub owner: Owner,
     pub record: Mutex<Record>,
     pub plan: Mutex<Plan>,
+    pub copies: CopyAttempts,
     /// Taken from the plan, for every query's reply to read.
     replica_set: RwLock<Option<Arc<ReplicaSet>>>,
 }
@@ -53,7 +55,8 @@ impl Owned {
     pub fn new(owner: Owner, is_guest: bool, inherited: Option<Assignment>) -> Self {
         let (me, now) = (owner.tenure().incarnation, owner.replica().context().host.now());
         let record = Mutex::new(Record { is_guest, ..Record::default() });
-        let owned = Self { owner, record, plan: Mutex::default(), replica_set: RwLock::default() };
+        let (plan, copies, replica_set) = Default::default();
+        let owned = Self { owner, record, plan, copies, replica_set };
         if let Some(last) = inherited {
             owned.change_plan(|plan| *plan = Plan::inherit(&last, me, now));
         }

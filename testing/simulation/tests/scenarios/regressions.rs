@@ -211,3 +211,23 @@ fn a_namespace_is_not_released_as_idle_while_a_copy_into_it_runs() {
         },
     );
 }
+
+/// A tiny indexer makes many segments and copies one at a time, which takes longer than any attempt.
+#[test]
+fn a_copy_that_takes_longer_than_its_client_waits_is_finished_by_resends() {
+    tell(
+        |plan| (plan.indexer_memory_bytes, plan.settings.idle_release) = (12 << 10, ms(900_000)),
+        async |client| {
+            for first in (0..120).step_by(20) {
+                client.perform("source", upsert(client, first..first + 20, 0)).await;
+                client.await_index("source").await;
+            }
+            sleep(ms(120_000)).await;
+            client.fleet.world.storage.set_weather(Weather::fair(600..=700));
+            let copy = Operation::Copy("source".into(), Default::default());
+            let (answer, had_to_resend) = client.insist(1_001, NAME, &copy).await;
+            assert!(answer == Answer::Yes && had_to_resend);
+            client.insist(1_002, NAME, &Operation::Delete).await;
+        },
+    );
+}
