@@ -77,6 +77,18 @@ Against a real cluster, checking every answer (`freshet bench headline --rows 25
 load average 57), 20,000 queries and 4,100 batches a second took 1.7 cores. Lateness was 0.14 ms at
 p50 but 25 ms at p99: with no core to spare the generator waits like everything else, and says so.
 
+The generator writes its own HTTP/1.1, on `httparse`. The tools and the tests use hyper's pooled client, which costs more:
+`cargo run --release -p freshet-bench --example http_clients`, three alternations on each of two quiet virtual machines.
+
+| Requests in flight | The generator's, CPU µs a request | hyper's |
+|--:|--:|--:|
+| 1 | 21-24 | 26-30 |
+| 32 | 5.3-6.1 | 8.8-10.3 |
+| 512 | 5.4-7.0 | 9.8-11.4 |
+
+That is 1.7 times as much under load, though only a tenth of a core at the headline's rate. The 130 lines stay because the generator shares
+its machine with the cluster, and because changing it would make new figures incomparable with the old.
+
 HTTP/1.1 needs a connection for each request in flight, so these are bounded: 12,000 in all, and
 2,000 queries and 4,000 writes for one namespace. Beyond that a request waits in the generator, on
 the clock. In a long stall the cluster therefore holds fewer requests than a real crowd would send

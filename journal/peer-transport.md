@@ -11,7 +11,7 @@ failure detector's ping, and the hang-up that keeps an abandoned write from bein
   peer: membership, small calls, large calls. Whatever gathers during one write goes out in the next, and a large
   message is cut into 64 KiB frames that small ones overtake.
 
-HTTP/2 was not built. It would give the multiplexing but not the stamps described below.
+HTTP/2 would give the multiplexing, but [costs more](#against-http2) and lacks the stamps described below.
 
 ## Measured
 Four nodes and namespaces of about 100 rows, so that the search is small. The machine's 32 cores were shared with
@@ -38,6 +38,33 @@ by side over the same seconds**; each cell gives two runs. Counts are from `perf
 
 Links use 12 to 22% less of the nodes' whole CPU. The busier the node, the more frames share a system call. Pooling also
 needs a connection for each waiting write: 4,000 batches a second for 200 ms each is 800.
+
+## Against HTTP/2
+`cargo run --release -p freshet-bench --example peer_transports` makes calls of 1,100 bytes with replies of 800, over the real links and
+over the `h2` crate, with no hyper on top and wide windows. Each end has two threads. The ranges are over three alternations on each of two
+quiet virtual machines, built without link-time optimisation. CPU is that of both ends.
+
+| Calls in flight | Links: CPU µs a call | HTTP/2 | Links: p99 µs | HTTP/2 |
+|--:|--:|--:|--:|--:|
+| 1 | 43-52 | 50-58 | 73-95 | 84-114 |
+| 8 | 15-19 | 30-35 | 120-164 | 191-225 |
+| 64 | 4.2-6.4 | 25-32 | 209-323 | 939-1,124 |
+
+A lone call is mostly wake-ups, and the two are close. Under load the links get cheaper, because frames share system calls, while HTTP/2 stays near
+25 µs. One HTTP/2 connection reached 110,000 calls a second, and one link 350,000 to 590,000. At the headline's load the difference
+would be 2 to 4% of a query. That alone would be a weak reason. The other is that a stamp is needed on every *frame*: a header could say when a long
+write began, but not that its last bytes were held up. So the links stay.
+
+## Remembering owners
+The router's table of who answered last was two generations of hash maps, and is now a `quick_cache` of one shard, whose evictions do not
+depend on its random hashes. `cargo run --release -p freshet-bench --example owner_hints`, on the same machines, in nanoseconds for each request:
+
+| Namespaces | Two maps, 1 thread | `quick_cache` | Two maps, 4 threads | `quick_cache` |
+|--:|--:|--:|--:|--:|
+| 1,000 | 26 | 30-39 | 253-404 | 303-459 |
+| 60,000 | 69-72 | 38-41 | 809-1,538 | 298-437 |
+
+It is a little slower with few namespaces, by a ten-thousandth of a query, and two to three times as fast with as many as the reference user has.
 
 ## The wake-up that nobody asked for
 A query needs 2.5 wake-ups on average: one if it is local, three if it is forwarded. We counted four. hyper passes a

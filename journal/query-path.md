@@ -42,6 +42,8 @@ The profile is now flat. Search is half: the kernels 11%, compiling and evaluati
 documents 3%, the tail 4%. The other half is HTTP, the hop to the owner, and waking threads. Filters that exclude the query's
 neighbourhood are 3 of the 17 classes and over half of the hot namespace's search time.
 
+[request-overhead.md](request-overhead.md) tells what was tried on the other half.
+
 ## Shared passes
 
 Queries share a pass only over a tail of 16 million numbers or more. The usual tail stays in the processor's cache, where sharing

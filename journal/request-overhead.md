@@ -1,0 +1,68 @@
+# What a query costs apart from its search
+
+## The problem
+The headline was to take a fifth fewer cores than at `db8f05e`, and the search is only a third to a half of them. This page is about
+the rest. **The target was missed:** almost everything tried here gained nothing, and the headline now costs more than it did.
+
+## How it was measured
+One build took from 3.5 to 5.5 cores on six virtual machines of the same kind, and on one of them its cost drifted by a third within
+minutes. Running builds in turn could not show a gain of 5%. So [`side_by_side.sh`](../benchmarks/side_by_side.sh) runs two clusters over
+the same seconds on one machine of 8 cores (AMD EPYC), each with a quarter of the headline: 5,000 queries and 1,000 batches a second,
+for about 2 cores. Each figure below is the ratio of one such pair, for nodes and indexers together. No run had a miss or a wrong answer.
+The whole headline was not run, and the two clusters disturb each other's latency.
+
+| Against `db8f05e` | Cores | Query p99 |
+|---|---|---|
+| `d01e9e4`: the new stopping rule, row table, cache and messages; 9 pairs | 1.14-1.18 | 0.96-1.27 |
+FINAL
+
+Between half and two thirds of the first row's excess is in the search. That build finds more of the true neighbours (0.990 against 0.983 with no
+filter), and locating a row in its block waited for memory once for each row. Field names in forwarded messages are about 1% of the profile.
+
+## Where the time goes
+`perf record -e cpu-clock` on the nodes and indexers of `db8f05e`, by symbol:
+
+| Search, with its blocks | Waking threads | Other kernel, mostly TCP | Allocator | Tokio | HTTP | Router and links | Copying | JSON | The rest |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 31% | 17% | 12% | 10% | 5% | 3% | 3% | 3% | 2% | 14% |
+
+Indexers are 5 to 6% of the whole. No function of ours outside the search reaches 1.2%. A thread sleeps between most events, so much of this is
+probably cache misses on waking; the machines have no counters to confirm that.
+
+## What was kept
+**Small futures: 0.975-0.997 in 7 pairs** (`64d83c6`). A reader held 64 block maps by value, and each `async fn` that took one kept a copy of
+its own. The future of a query had grown to 19 KB, and to 37 KB under a time limit, and was copied whole each time that it was wrapped or boxed. With the maps and the
+search on the heap it is 2.3 KB, and a test keeps it under 4 KiB. I expected 6% or more.
+
+## What lost
+The switches for these are in `6a680e4`.
+
+| Option | Cores | Why not |
+|---|---|---|
+| A stack of freed blocks for each thread, in front of mimalloc | **0.949-0.955** | See below |
+| jemalloc with huge pages, preloaded | 0.95-0.96 of a thrifty mimalloc | A roomy mimalloc takes 0.92-0.94, with 1,250 MiB against 1,400 |
+| mimalloc with pages of 16 KiB (`MI_ARENA_SLICE_SHIFT=14`) | 1.02-1.04 | |
+| mimalloc's options for keeping and choosing pages | within 2% | |
+| The program's code on huge pages | 1.03-1.07 | |
+| 2 or 4 network threads, not 8 | 0.99-1.03 | |
+| A thread sleeps for 100 µs before it waits for events, so that more gather | 4.1-5.6 cores against 3.5-5.5, in turn, at twice the rate | The sleep is itself a wake-up, and adds about 0.3 ms to the median |
+| Merging sooner (one newer segment of half the size is enough) | 1.03, one pair | The nodes saved nothing, and the indexers did 44% more |
+| Folding two to three times as often | 1.00 | It also makes more PUTs |
+| Folding half as often, and merging later | 1.00-1.01 | |
+
+The first row is a real gain. mimalloc hands out all of a page's free blocks before it reuses the one just freed, so most allocations touch a cold
+line: its fast path, a dozen instructions, is 4% of the profile. But the stack is a global allocator of our own. It would be
+`unsafe` code under everything, where we allow that only in kernels, byte casts and I/O, and the experiment leaks its stacks when a thread ends.
+Making fewer allocations for each segment searched should gain the same safely.
+
+Merging sooner for namespaces that are queried most was not built. A PUT costs as much as a third of a second of a core, and a merge makes several.
+
+## Wrong guesses
+- *A build without link-time optimisation will do for comparing with a release.* It takes about 12% more, which first made the regression look like 31%.
+- *Two mimalloc options gave 8 to 10%.* So did an option that does nothing. These nodes had just under 2 GiB of cache, which makes the allocator
+  [thrifty](memory.md#the-allocator) unless any `MIMALLOC_` variable is set. Thrift costs 7 to 8% here, and saves about 330 MiB on the largest node. The ratio to
+  `db8f05e` and the gain from the stack are the same either way.
+
+## Not tried
+Profile-guided optimisation suits a profile this flat, but a plain `cargo build` would need a stored profile, which goes stale with each change.
+Fat link-time optimisation was not timed.
