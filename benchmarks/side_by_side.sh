@@ -13,6 +13,7 @@ rounds=${3:-3}
 generator=${GENERATOR:-target/release/freshet}
 # Both clusters must have started, loaded and indexed their rows within this time.
 loading_seconds=${LOADING_SECONDS:-32}
+warm_up_seconds=${WARM_UP_SECONDS:-3}
 out=target/bench/side-by-side
 mkdir -p "$out"
 
@@ -21,7 +22,7 @@ for _ in $(seq "$rounds"); do
     runs=()
     for side in 0 1; do
         # Eight network threads are what a node has on the 32 cores that the whole headline needs.
-        "$generator" bench headline --scale 0.25 --seconds 15 --warm-up 3 --start-at "$start" \
+        "$generator" bench headline --scale 0.25 --seconds 15 --warm-up "$warm_up_seconds" --start-at "$start" \
             --binary "${builds[side]}" --node-flags "--network-threads ${NETWORK_THREADS:-8}" \
             --out "$out/$side" >"$out/$side.log" 2>&1 &
         runs+=($!)
