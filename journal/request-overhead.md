@@ -14,10 +14,16 @@ The whole headline was not run, and the two clusters disturb each other's latenc
 | Against `db8f05e` | Cores | Query p99 |
 |---|---|---|
 | `d01e9e4`: the new stopping rule, row table, cache and messages; 9 pairs | 1.14-1.18 | 0.96-1.27 |
-FINAL
+| `eb91cae` with small futures: also a faster search, and replicas; 12 pairs | 1.20-1.26 | 1.07-1.45, and one of 0.50 |
+| The same after 40 s of warming up, not 3 (`WARM_UP_SECONDS=40`); 4 pairs | **1.14-1.18** | 1.00-1.26 |
 
 Between half and two thirds of the first row's excess is in the search. That build finds more of the true neighbours (0.990 against 0.983 with no
 filter), and locating a row in its block waited for memory once for each row. Field names in forwarded messages are about 1% of the profile.
+
+In the second row, the busiest namespaces gain followers during the run, and those download their segments. Once that is over the cost is what it was before:
+replicas take about as much as the faster search and the small futures gave. Followers fetch every new segment and apply every write, and the bucket gets
+230 GETs a second against 130. A follower that exists only in case of a failure also answers the queries that reach its node. That saves no round trip, since
+it must ask the owner, and puts a second copy of the data through the processor's caches. Forwarding those queries instead is the next thing to try.
 
 ## Where the time goes
 `perf record -e cpu-clock` on the nodes and indexers of `db8f05e`, by symbol:
