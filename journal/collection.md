@@ -17,9 +17,14 @@ Requests are for 60,000 namespaces of which 3,000 were written lately, by arithm
 | Only the owner collects, from memory | nothing | A dead owner's deleted rows stay for ever. |
 | **The owner collects from memory, and keeps a marker in the bucket while it has chores** | 3 listings for each node | Chosen. |
 
-The marker costs one PUT for each burst of writes, sent beside the burst's first entry, and one DELETE. The first
-write of a burst waits for the slower of two PUTs: 167 ms instead of 150 on average. Without that wait, a crash could
-leave an acknowledged delete that no sweep would ever find.
+The marker costs one PUT for each burst of writes, saved before the burst's first entry is sent, and one DELETE. The first
+write of a burst therefore waits for two PUTs in turn: by arithmetic, 300 ms instead of 150 on average.
+
+At first the two were sent side by side, which took 167 ms, and only the acknowledgment waited for both. One simulation seed in 100,000
+showed the gap: the entry landed, the marker did not, the owner was evicted, and the client gave up. No sweep knew of the entry, which
+stayed in the log until the next request. Having the evicted owner save a marker afterwards would not cover a crash, and keeping a marker
+for every open namespace would make readers pay for writes. Saving the marker beside a claim that is made for a write would hide the
+wait for cold namespaces, and is not built.
 
 A sweep runs one grace period after the cluster loses a node, and otherwise four times in each `purge-within`. A
 cluster that has never lost a node makes no listing in its first quarter of an hour.
@@ -50,7 +55,7 @@ They are gone. The options below were weighed by argument and arithmetic; only t
 | List all of `namespaces/` now and then | Finds everything, but needs each head to judge it: 60,000 reads for each pass, for idle namespaces. |
 | Fence each abandoned name with an empty object, and upload only if absent | Needs no bound on lateness, but leaves an object for ever for each failed job, and cannot serve for log entries unless none is ever deleted. |
 | Delete all garbage twice | Keeps every written namespace's marker for half an hour, and misses what the owner never knew of. |
-| Wait for every PUT's marker, the log's included | Doubles the latency of the first write of each burst. |
+| Wait for every PUT's marker, the log's included | Doubles the latency of the first write of each burst. Rejected at first, but later needed as well, [for another reason](#options). |
 | **A marker is watched for a period, and data is sent only while most of a period is known to lie ahead** | Chosen. |
 
 An indexer knows that a period lies ahead because it has just saved a marker, beside its reading of the inputs, so a job takes no

@@ -149,9 +149,12 @@ async fn append(
         let chunk = host.compute(Lane::Write, move || Chunk::new(&chunk_schema, changes)).await;
         chunk.map_err(|error| damaged(&key, error))
     };
-    let marked = tenure.context.persist(|| collector.ensure_marker());
-    let stored = collector.put_watched(|bucket| put(&tenure.context, bucket, &key, body));
-    let ((), (), chunk) = futures::try_join!(stored, marked, chunk)?;
+    // The marker goes first: if we died with only the entry stored, no sweep would ever find it.
+    let stored = async {
+        tenure.context.persist(|| collector.ensure_marker()).await?;
+        collector.put_watched(|bucket| put(&tenure.context, bucket, &key, body)).await
+    };
+    let ((), chunk) = futures::try_join!(stored, chunk)?;
     Ok(Committed { entry, schema, chunk, written_at })
 }
 

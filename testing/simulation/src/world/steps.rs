@@ -163,6 +163,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
     }
 
+    /// Fails every PUT of a marker by the process at `sender`, until the result is dropped.
+    pub fn refuse_markers(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Marker];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
+    }
+
     /// Holds back every read of a log entry by the process at `sender`, until the result is dropped.
     pub fn hold_log_reads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::LogRead];

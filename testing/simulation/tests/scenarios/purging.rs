@@ -127,6 +127,24 @@ fn a_dead_owners_entry_that_lands_after_the_sweep_is_collected() {
 }
 
 #[test]
+fn an_owner_that_dies_before_its_marker_is_saved_leaves_no_entry_behind() {
+    tell(purge_soon, async |client| {
+        let (fleet, world) = (&client.fleet, &client.fleet.world);
+        let refusals: Vec<_> = (0..INDEXER).map(|node| world.refuse_markers(node)).collect();
+        // The client gives up, and nobody asks for the namespace again.
+        let (attempt, _) = tokio::join!(
+            client.try_once(0, NAME, upsert(client, [7], 0), ms(3_000)),
+            await_request(client, Verb::Put, "chores/tenant/"),
+        );
+        assert_eq!(attempt, Attempt::Unknown);
+        fleet.kill(fleet.holders(NAME)[0]);
+        sleep(ms(1_000)).await;
+        drop(refusals);
+        expect_purge(client).await;
+    });
+}
+
+#[test]
 fn a_failed_attempt_that_lands_after_its_entry_was_collected_is_collected_too() {
     tell(purge_soon, async |client| {
         let storage = &client.fleet.world.storage;
