@@ -7,8 +7,6 @@
 //! from the length and a few signs of their residuals, as if they had the same centroid. So it errs
 //! towards caution for rows of different clusters, which are further apart than that.
 
-use std::f32::consts::{FRAC_PI_2, PI};
-
 use crate::shortlist::Entry;
 
 /// A row counts in full if its squared distance from every better row is at least this share of
@@ -19,24 +17,6 @@ const DISTINCT_SHARE: f32 = 0.35;
 const OTHER_SEGMENT_WEIGHT: f32 = 0.3;
 /// A row is compared with at most this many better ones. Its copies have estimates near its own.
 const MAX_COMPARISONS: usize = 16;
-
-/// A summary of a row's residual, from which the distance between two rows can be guessed.
-#[derive(Clone, Copy)]
-pub struct Sketch {
-    /// The signs of 64 coordinates. The share that differ between two rows estimates their angle.
-    pub signs: u64,
-    pub length: f32,
-}
-
-impl Sketch {
-    fn squared_distance(self, other: Self) -> f32 {
-        let angle = (self.signs ^ other.signs).count_ones() as f32 * (PI / 64.0);
-        // The squared chord, `2 - 2 cos(angle)`. Beyond a right angle the rows are simply unlike.
-        let square = (angle * angle).min(FRAC_PI_2 * FRAC_PI_2);
-        let chord = square * (1.0 - square / 13.0);
-        (self.length - other.length).powi(2) + self.length * other.length * chord
-    }
-}
 
 /// How many different things `answer` holds.
 pub fn distinct_rows(answer: &[Entry]) -> f32 {
@@ -66,6 +46,7 @@ mod tests {
     use super::*;
     use crate::codes::{Codes, length_per_scale};
     use crate::kernels::{Batch, CodeLayout, Width};
+    use crate::sketch::Sketch;
     use crate::tests::noise;
 
     /// The distinct rows among `residuals` of one cluster, for a query as far off as they are long.

@@ -37,6 +37,7 @@ mod rerank;
 mod rotation;
 mod scorer;
 mod shortlist;
+mod sketch;
 mod tail;
 mod target;
 #[cfg(test)]

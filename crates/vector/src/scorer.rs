@@ -6,11 +6,11 @@ use freshet_format::ReadError;
 
 use crate::candidates::list_range;
 use crate::codes::{NEGLIGIBLE_LENGTH, length_per_scale};
-use crate::copies::Sketch;
 use crate::frontier::Frontier;
 use crate::kernels::cosines::place_of_least;
 use crate::kernels::{Batch, floats, select};
 use crate::shortlist::{Entry, ROUNDING, Shortlist};
+use crate::sketch::Sketch;
 use crate::target::Target;
 use freshet_format::Round;
 

@@ -5,8 +5,8 @@
 //! last row, or within more of its first: when the answer is one row, or copies of one, a single
 //! unlucky estimate would lose all of it.
 
-use crate::copies::Sketch;
 use crate::ranking::{last_of_least, least};
+use crate::sketch::Sketch;
 use crate::top_k::TopK;
 
 /// How many times its uncertainty an estimate is raised by before it may push other rows out. The

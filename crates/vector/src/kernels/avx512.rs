@@ -299,7 +299,7 @@ pub fn limit_of_least(keys: &[f32], count: usize) -> f32 {
     let infinity = _mm512_set1_ps(f32::INFINITY);
     // SAFETY: the mask keeps the load within `rest`.
     let rest = unsafe { _mm512_mask_loadu_ps(infinity, first_lanes(rest.len()), rest.as_ptr()) };
-    super::order::bisect(keys, count, |limit| {
+    super::bisection::bisect(keys, count, |limit| {
         let within = |keys| _mm512_cmp_ps_mask::<_CMP_LE_OQ>(keys, _mm512_set1_ps(limit));
         let counts = whole.iter().map(|&keys| within(zerocopy::transmute!(keys)).count_ones());
         (within(rest).count_ones() + counts.sum::<u32>()) as usize

@@ -9,6 +9,7 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod batch;
+mod bisection;
 pub mod cosines;
 pub mod floats;
 mod layout;
