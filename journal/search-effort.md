@@ -95,7 +95,8 @@ These were tried by changing constants and a few lines while tuning, and were no
 - That rounding only costs time. Where a whole town of 2-d points is narrower than the rounding of a centroid, its clusters share one rounded centroid,
   and all their rows lie to one side of it. Their cosines agree, so the search grew sure after 30 clusters, in an order that meant nothing. We suspected the
   shortlist, but each missed row (43 of 2,069 in a test) had never been scored. Such *blurred* clusters are now all visited if they may hold the query.
-  No row was then missed in 24,828 searches, at 2, 3 and 8 dimensions and four scales.
+  No row was then missed in 24,828 searches, at 2, 3 and 8 dimensions and four scales. The benchmark's own points still lost 26 in 94,128 over 48 layouts, all
+  in clusters with a few outlying rows. Judging a cluster by its inner radius, not its outer, brought that to none.
 
 ## What it costs
 More than we wanted. The aim was at most 15% of the headline's CPU, of which search is about a third. `search --segments SIZES --samples 60`, mean µs

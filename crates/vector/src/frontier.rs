@@ -34,7 +34,8 @@ const TIGHT_SHARE: f32 = 0.1;
 /// A query that is rounded, or is a near copy of a row, may lie this much outside the row's cluster.
 const ENCLOSING_SLACK: f32 = 1.05;
 
-/// A cluster is blurred if its radius is at most this many times what rounding can move a centroid.
+/// A cluster is blurred if its inner radius is at most this many times what rounding can move a
+/// centroid. Its outer radius would not tell, since one outlying row makes that wide.
 const BLURRED_RESOLUTIONS: f32 = 3.0;
 
 /// Each segment's nearest groups are always opened, whatever the other segments hold.
@@ -244,15 +245,16 @@ impl Frontier {
 
     /// Sets `band` to the blurred clusters that remain and may hold the query, in stored order.
     pub fn take_blurred(&mut self, targets: &[Target<'_>], band: &mut Vec<u32>) {
-        let Ranked { places, distances, outer_radii, penalties, .. } = &self.clusters;
+        let Ranked { places, distances, inner_radii, penalties, .. } = &self.clusters;
         // Hardly any cluster is this small, so the others cost one comparison each.
         let widest = targets.iter().map(blur_of).fold(0.0, f32::max);
-        let small = outer_radii.iter().enumerate().filter(|(_, radius)| **radius <= widest);
+        let small = inner_radii.iter().enumerate().filter(|(_, radius)| **radius <= widest);
         band.clear();
         for (at, &radius) in small {
             let segment = &targets[places[at].target as usize];
-            let reach = ENCLOSING_SLACK * radius + segment.query.resolution();
-            let may_hold = radius <= blur_of(segment) && distances[at] <= reach * reach;
+            let blur = blur_of(segment);
+            let reach = blur + segment.query.resolution();
+            let may_hold = radius <= blur && distances[at] <= reach * reach;
             band.extend((may_hold && penalties[at] == 0.0).then_some(at as u32));
         }
         self.clusters.take(band);
@@ -367,7 +369,7 @@ impl Frontier {
     }
 }
 
-/// The radius up to which a segment's clusters near the query are blurred.
+/// The inner radius up to which a segment's clusters near the query are blurred.
 fn blur_of(segment: &Target<'_>) -> f32 {
     BLURRED_RESOLUTIONS * segment.query.resolution()
 }

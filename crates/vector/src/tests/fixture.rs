@@ -52,7 +52,8 @@ pub fn distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
 }
 
 /// Which rows match, and how many words of that have been asked for.
-struct Matches(Vec<bool>, Cell<usize>);
+#[derive(Default)]
+pub struct Matches(Vec<bool>, Cell<usize>);
 
 /// The blocks in memory, and where the others are.
 struct Source(Arc<Blocks>, Tier);
