@@ -51,7 +51,7 @@ const MIN_URGENCY: f32 = 0.3;
 /// The tolerable risk for an answer of one row. It grows as the square of an answer's distinct rows.
 const SINGLE_ROW_RISK: f32 = 0.01;
 /// The most that is tolerable for each distinct row.
-const MAX_RISK_PER_ROW: f32 = 0.05;
+const MAX_RISK_PER_ROW: f32 = 0.035;
 /// An answer with copies, and with fewer distinct rows than this, tolerates far less.
 const VARIED_ROWS: f32 = 6.0;
 
