@@ -141,11 +141,17 @@ def test_the_charts_containers_form_a_cluster_and_stop_cleanly(values, tmp_path)
     credentials = {"AWS_ENDPOINT": f"http://{bucket}", "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b"}
     with contextlib.ExitStack() as running:
         running.enter_context(process(["emulator", "--listen", bucket, "--data", tmp_path / "bucket"]))
+        # As in Kubernetes, neither waits for the other to be ready: only a node can create the cluster.
+        started = []
         for kind in ["Deployment", "StatefulSet"]:
             port = free_port()
             [workload] = [each for each in render(values | {"port": port}) if each["kind"] == kind]
             [container] = workload["spec"]["template"]["spec"]["containers"]
             running.enter_context(process(container["args"], environment_of(container, tmp_path) | credentials))
+            started.append((container, port))
+        for container, port in started:
+            get(f"{container['readinessProbe']['httpGet']['scheme'].lower()}://127.0.0.1:{port}/readyz", "none")
+        for container, port in started:
             for probe in [container["livenessProbe"]["httpGet"], container["readinessProbe"]["httpGet"]]:
                 url = f"{probe['scheme'].lower()}://127.0.0.1:{port}"
                 get(url + probe["path"], "none")

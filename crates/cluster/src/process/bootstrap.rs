@@ -58,7 +58,9 @@ pub(super) async fn find_or_create(
                 )));
             }
             // Whoever creates the cluster fixes the grace period, which only a node knows.
-            (Ok(None), Some(false)) if role == Role::Indexer => {}
+            (Ok(None), Some(false)) if role == Role::Indexer => {
+                tracing::warn!("there is no cluster yet: waiting for a node to create it");
+            }
             (Ok(None), Some(false)) => {
                 if let Some(first) = create(&host, &bucket, &membership, (lease, grace)).await {
                     break first;
