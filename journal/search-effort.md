@@ -25,7 +25,8 @@ Nothing is calibrated at build time. Each cluster stores two radii, and each que
 2. **Evidence.** Each visited cluster shows the cosine that its nearest candidate reached. Their mean and deviation give each other cluster a chance, and
    the sum is the *risk*. A cluster counts once, so copies add no false confidence, and we need no definition of a near copy.
 3. **Tolerance.** It depends on how many clusters the answer comes from. Ten rows from six clusters can afford a risk of 0.65. Ten rows from one
-   cluster may be one passage, and a miss would lose them all, so they can afford 0.00001.
+   cluster may be one passage, and a miss would lose them all, so they can afford 0.00001. (It now counts distinct rows instead:
+   [search-cost.md](search-cost.md) has that change, and later figures than this page.)
 4. **Segments** keep their own evidence, and bands go to those with the most risk for their cost. Each has at least its nearest 16 clusters visited, and
    32 unless the rest are out of reach. That cost does grow with the number of segments, about as ranking their centroids already did.
 
@@ -111,7 +112,7 @@ over the 17 classes, in three alternating turns:
 So a large namespace's search costs at least half as much again, which would be 17% or more. In `freshet bench headline --scale 0.2 --seconds 10`, nodes took 2.0, 2.3
 and 2.3 cores at db8f05e, and 2.5, 2.9 and 3.0 after; but that build lacked link-time optimisation and had other changes, so it needs repeating on a quiet machine.
 Some of the cost buys recall that was not asked for (0.975 in the headline's worst class, from 0.96), because the tolerance cannot tell an answer from a few ordinary clusters
-from an answer of copies. A direct sign of copies would let it be several times looser on distinct rows. The comparison with faiss in
+from an answer of copies. We expected a direct sign of copies to let it be several times looser, but [it gained much less](search-cost.md). The comparison with faiss in
 [vector-codes.md](vector-codes.md) is from before this change. A cold unfiltered query fetches a quarter more (11.8 MB against 9.4, on the largest of those).
 
 With ten copies of everything, a top 10 is a top 1 that must be right 99 times in 100, and it scores over half of a segment of 20,000 distinct passages.
