@@ -69,6 +69,10 @@ carry over unchanged to one walk through many segments. Recall fell to 0.84-0.88
 *These constants were varied by a patch that was not kept; change them in `probe.rs` and `frontier.rs` to repeat it.* The exponent is fitted to
 generated data alone: we have no real embeddings at this size.
 
+Groups still lose rows where half of a segment is near copies ([the figures](../docs/benchmarks-index.md#recall-on-hard-data)). Of 10,000 rows searched by their own
+vectors, 12 were missed with the first 4 groups opened, 5 with the first 8, and none with all. Also opening the 4 nearest groups that enclose the query
+changed nothing. These were patches to `first_groups` and `FIRST_GROUPS` that were not kept, and the defect is open.
+
 A walk was also a loss for a filter of 0.1%, which leaves less than a row in each cluster (3.1-4.9 ms at 16 million, against 0.8 at ten million
 before). Such matches are all scored, as they were, and that cost does grow in step with the rows.
 
