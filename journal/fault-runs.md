@@ -58,6 +58,38 @@ The runs found no bug in the system. On 69c560f they did show two slow spots:
 - A node on the losing side of a partition holds its clients' requests instead of refusing them at once, so a client
   does not learn to try another.
 
+## Nine machines, with replicas and the new cache
+
+Five nodes, two indexers, the emulator at 100-200 ms and the clients each had a machine. The builds were of the development profile, so
+assertions were on. Each run was made once. All but the first ended with a loss of power on every machine but the clients', wiped caches, and a second audit.
+
+| System | Lease | Faults | Writes acknowledged | Reads checked | Followers' answers, by asking and by probing | Recall | Violations |
+|---|---|---|---|---|---|---|---|
+| d01e9e4, before queries were routed to followers | 1 s | 135 in 5 min | 8,827 | 107,843 | none | 0.998 | none |
+| d630b89 | 1 s | 196 in 7 min | 11,101 | 123,553 | 31,233 and 563 | 0.999 | none |
+| b8716de | 0 | 138 in 5 min | 4,912 | 25,611 | 4,833 and 209 | 0.994 | none |
+| ed1cb9e, after the last fixes | 1 s | 228 in 8 min | 9,237 | 108,111 | 17,729 and 534 | 0.998 | none |
+
+Every process ran under `testing/faults/machine.py`, which kills, terminates and pauses it, empties, swaps and damages its cache disk, and makes
+the bucket misbehave. The other faults came from outside, one at a time but on top of those: partitions of 4 to 6 s among the nodes and from the bucket;
+links with 150-350 ms of delay and 10% loss; disks capped at 20 operations a second; and losses of power. The count leaves out the time of day,
+which was wrong by up to a day about half of the time on every node and indexer.
+
+    machine.py --seconds 450 --gap 15 --move-clock --disk DIR -- freshet node ... --cache-dir DIR --cache-memory 4MiB --cache-disk 6MiB \
+      --zone ZONE --backlog-limit 512KiB --grace 2s --purge-within 20s --idle-release 3s
+    freshet-faults record run.jsonl --node URL ... --seconds 465 --late-window 30000
+
+The caches had 2 to 16 MiB of memory and 6 to 256 MiB of disk, and among them used all three modes of I/O.
+
+The last run had 64 pauses, 46 kills and terminations, 50 restarts on an empty, old or damaged disk, 21 spells of errors or delay in the bucket, 35 partitions (20 of them
+one-way), 4 bad links, 5 slow disks and 3 losses of power. Nodes loaded 2.6 GB from their disks and 2.3 GB from the bucket, and found 83 files damaged or missing.
+Probes answered 188 queries beside writes in doubt, and passed 186 on because of such writes. 379 first attempts were sent after their resend, and none was applied.
+These counts of the nodes' work come from their metrics, read once a second, so they are approximate: a second reader counted 496 answers by probing.
+
+No process crashed or logged an error, and the runs found no bug. What they leave out: several vectors, keyword search, split merges, upgrades, adoption and
+the purge deadline. With `--lease 0`, 6,959 queries were hedged, about a quarter of all, and the first replica won four in five of those.
+That is within the bound, since every restart refills a node's reserve, but it is mostly wasted work.
+
 ## Can it fail?
 
 `cargo test -p freshet-faults` plants violations of each promise in small records. Bugs from
@@ -70,6 +102,18 @@ The runs found no bug in the system. On 69c560f they did show two slow spots:
 | `publish-without-receipts` | Caught: 13 namespaces were not linearizable. |
 | `no-seal` | **Missed** at first. Caught at 37 s in one run after a fault was added that cuts a node off from the roster alone, so that it writes on after its eviction. |
 | `no-quarantine` | **Missed** in both runs. It needs a node to be evicted while its lease still runs, and no local fault separates live nodes from each other. The simulation covers it. |
+
+Most of the small namespaces' reads count rows, which a probe may not do while any write is in doubt. So the clients gained two reads that a probe
+can answer, one row by its id and the two oldest rows, and readers that repeat a read four times through different nodes. Three of the followers' bugs were then
+switched on in d630b89, in one run of 180 s each. The same program passed with none of them on.
+
+| Bug | Result |
+|---|---|
+| `ignore-in-doubt` | Caught at 39 s, in one namespace, by a read of the oldest rows. |
+| `show-in-doubt` | Caught at 151 s, in four namespaces. |
+| `earlier-confirmation` | Caught at 31 s, in two namespaces. |
+
+A run of a few minutes has only some hundreds of probes, so it is a weak test of them beside the simulation.
 
 ## What was wrong with the checker
 
@@ -86,5 +130,5 @@ The runs found no bug in the system. On 69c560f they did show two slow spots:
   listing may run ahead of queries by a change that is under way.
 - **That allowance was too wide.** A review found that any change under way excused any listing: a slow upsert let a
   listing omit a namespace whose deletion was sent only afterwards. Since 85c17f6, `extend_listings` lets only a deletion
-  excuse an absence, and only a write a presence. A staged record of that case is now refused, and its correct twin is not;
-  no test in the suite holds it. Only the runs on 85c17f6 were checked with this rule.
+  excuse an absence, and only a write a presence. A staged record of that case is now refused, and its correct twin is not
+  (`only_a_deletion_under_way_excuses_a_name_missing_from_a_listing`). The runs before 85c17f6 were not checked with this rule.
