@@ -79,3 +79,13 @@ on a machine that others kept at a load of 40-50:
 
 That shows no difference, and cannot exclude one of a few percent. The p99 ranged from 1.3 to 266 ms with the machine's load, and was
 higher after the change in seven pairs of the nine, so latency needs a quiet machine to judge.
+
+## The headline, on a quiet machine
+`freshet bench headline --seconds 20 --seed 1`, alternately before (cf6a8bc) and after (60dda75). The second and third runs restarted on the first one's data.
+
+| | Nodes' cores | p99 ms | Queries refused |
+|---|---|---|---|
+| Before | 17.0, 16.1, 17.6 | 19.2, 13.2, 18.2 | 0, 342, 913 |
+| After | 16.4, 14.9, 16.7 | 25.3, 8.5, 19.2 | 0, 0, 1,314 |
+
+The builds are within noise of each other. All the refusals were 429s in the first ten seconds after a restart, on both sides. Their cause was not examined.
