@@ -60,3 +60,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A copy was cancelled with its request, and each resend started it again. | A copy that needed longer than its client waited, or than 55 s, could never finish. The segments that an attempt has built are now kept for 10 s, for its resend. | Simulation: 2 of 40,000 seeds, once indexers could be tiny | `a_copy_that_takes_longer_than_its_client_waits_is_finished_by_resends` |
 | The first entry of a burst was sent beside the owner's marker, so it could land without one. | If the owner then died or was evicted and no request followed, no sweep found the unacknowledged entry, and it was neither indexed nor collected. | Simulation, in one seed of 100,000 | `an_owner_that_dies_before_its_marker_is_saved_leaves_no_entry_behind`, in `purging.rs` |
 | The first fix for that judged a cluster by its outer radius, which one outlying row makes wide. | Two of 14 seeds still missed 2 and 3 rows of 1,961. | The same benchmark, at more seeds | `a_cluster_in_a_town_is_blurred_though_it_has_an_outlying_farm`, in `crates/vector` |
+| Once writes had stopped, split merges started on runs that other merges cut short, and took places ahead of overdue purges. | With one small indexer the same rows were rewritten several times. Deleted rows left in time, but a merge still held second copies of live rows at the purge deadline. | Simulation, in one seed of 80,000 | `once_writes_stop_a_split_merge_waits_for_running_merges_and_a_purge_does_not`, in `crates/namespace` |

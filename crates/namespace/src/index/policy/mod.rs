@@ -203,6 +203,11 @@ fn choose_split_merge(
     is_quiet: bool,
     limit_bytes: u64,
 ) -> Option<Range<usize>> {
+    // Once writes have stopped nothing piles up, so it can wait. Started now, it would hold a place
+    // that a purge may need, and its output would soon be merged again with that of the others.
+    if is_quiet && segments.iter().any(|shape| shape.merging) {
+        return None;
+    }
     let shares = |run: &[Shape]| share_count(total(run, |shape| shape.merge_bytes), limit_bytes);
     let is_possible = |run: &Range<usize>| {
         let run = &segments[run.clone()];

@@ -88,6 +88,18 @@ fn a_member_of_a_family_is_purged_alone() {
 }
 
 #[test]
+fn once_writes_stop_a_split_merge_waits_for_running_merges_and_a_purge_does_not() {
+    let families = [1, 2, 3].map(|number| family(number, &[1500, 1500])).concat();
+    let mut segments = [families, vec![megabytes(1500); 2]].concat();
+    assert_eq!(choose_merge(&segments, true), Some(0..8));
+    segments[6].merging = true;
+    assert_eq!(choose_merge(&segments, false), Some(0..6));
+    assert_eq!(choose_merge(&segments, true), None);
+    segments[7] = Shape { hidden: 1, overdue: true, ..segments[7] };
+    assert_eq!(choose_merge(&segments, true), Some(7..8));
+}
+
+#[test]
 fn a_family_that_has_lost_most_of_its_rows_is_merged_by_itself() {
     assert_eq!(choose_merge(&family(1, &[400; 9]), false), Some(0..9));
     assert_eq!(choose_merge(&family(1, &[400; 3]), false), Some(0..3));
