@@ -61,3 +61,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | The first entry of a burst was sent beside the owner's marker, so it could land without one. | If the owner then died or was evicted and no request followed, no sweep found the unacknowledged entry, and it was neither indexed nor collected. | Simulation, in one seed of 100,000 | `an_owner_that_dies_before_its_marker_is_saved_leaves_no_entry_behind`, in `purging.rs` |
 | The first fix for that judged a cluster by its outer radius, which one outlying row makes wide. | Two of 14 seeds still missed 2 and 3 rows of 1,961. | The same benchmark, at more seeds | `a_cluster_in_a_town_is_blurred_though_it_has_an_outlying_farm`, in `crates/vector` |
 | Once writes had stopped, split merges started on runs that other merges cut short, and took places ahead of overdue purges. | With one small indexer the same rows were rewritten several times. Deleted rows left in time, but a merge still held second copies of live rows at the purge deadline. | Simulation, in one seed of 80,000 | `once_writes_stop_a_split_merge_waits_for_running_merges_and_a_purge_does_not`, in `crates/namespace` |
+| A router resent a keyed write after a broken connection, and passed on the reply that it had found no namespace. That leaves no receipt, and the first attempt was still in the network. | A client that sent one request, and was told that it deleted nothing, lost two rows that were written a second later. Such a reply is now a 503, outcome unknown. | Simulation: 1 of 280,000 seeds | `a_resend_that_finds_no_namespace_does_not_vouch_for_the_attempt_before_it`, in `crates/server/tests/routing.rs` |

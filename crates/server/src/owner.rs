@@ -127,8 +127,12 @@ impl Owner {
         let total = work.attempt.waited + (self.host.now() - work.began);
         let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
         let ids: usize = kinds.into_iter().flatten().map(|affected| affected.ids.len()).sum();
+        let changed_nothing = kinds.into_iter().flatten().all(|affected| affected.rows == 0);
         let render = move || api::render_write(&outcome, total);
-        Ok(Reply::ok(sized(&self.host, ids * VALUE_BYTES, render).await))
+        Ok(Reply {
+            changed_nothing,
+            ..Reply::ok(sized(&self.host, ids * VALUE_BYTES, render).await)
+        })
     }
 
     async fn manage(&self, work: &Work<'_>) -> Result<Reply, Failure> {

@@ -21,6 +21,9 @@ pub(crate) struct Reply {
     /// For the router, if this answers a query to a namespace that has followers or just had.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) news: Option<News>,
+    /// For the router: this answers a write that affected no row.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) changed_nothing: bool,
     /// JSON. Between nodes it follows the encoded fields, so that reading it takes no copy.
     #[serde(skip)]
     pub(crate) body: Bytes,
@@ -37,7 +40,14 @@ pub(crate) struct News {
 
 impl Reply {
     pub(crate) fn ok(body: impl Into<Bytes>) -> Self {
-        Self { status: 200, retry_after: None, gzipped: false, news: None, body: body.into() }
+        Self {
+            status: 200,
+            retry_after: None,
+            gzipped: false,
+            news: None,
+            changed_nothing: false,
+            body: body.into(),
+        }
     }
 
     pub(crate) fn refusal(status: StatusCode, message: &str) -> Self {

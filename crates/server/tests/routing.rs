@@ -162,6 +162,18 @@ async fn a_refusal_after_a_lost_reply_does_not_claim_that_nothing_was_applied() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_resend_that_finds_no_namespace_does_not_vouch_for_the_attempt_before_it() {
+    let fixture = Fixture::start(Limits::default()).await;
+    let deletion = Request::delete(WRITE).body(Bytes::new()).unwrap();
+    let node = fixture.network.lock().nodes[&fixture.router].clone();
+    assert_eq!(node.handle(deletion).await.status(), 200);
+    let delete_row = json!({"deletes": [1]});
+    assert_eq!(fixture.post(WRITE, &delete_row, Some("k")).await.status(), 200);
+    fixture.network.lock().replies_to_lose = 1;
+    assert_eq!(fixture.post(WRITE, &delete_row, Some("l")).await.status(), 503);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_broken_link_is_routed_around_until_it_mends() {
     let fixture = Fixture::start(Limits::default()).await;
     for (cut, id, hops) in [(vec![(fixture.router, fixture.owner)], 1, 2), (vec![], 2, 1)] {
