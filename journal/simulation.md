@@ -227,3 +227,24 @@ Two limits on the workload (603411d) spare the checker: with over two writers, r
 They predate the pruning by stamps. With both removed at 62de183, `--seeds 500` passed in 33 s.
 
 The bugs that it found are in [bugs.md](bugs.md). None lost a write or gave a stale answer.
+
+## Runs of a hundred thousand seeds
+
+Each used the dev profile, at about 0.4 s of CPU a seed: `cargo run -p freshet-simulation -- --first FIRST --seeds N --failures 250`.
+A seed replays only on its own commit.
+
+| Commit | First seeds | Seeds | Failed |
+|---|---|--:|---|
+| eb91cae | 7,000,000 and 7,100,000 | 100,000 | 8 copies that never finished; 1 log entry without a marker |
+| f57d6d6 | 7,200,000 | 80,000 | 1 live row stored twice at the deadline (7215651) |
+| ed1cb9e | 8,000,000 | 100,000 | 1 history that was not linearizable (8094633); 2 copies (8027767, 8079595); 1 live row stored twice (8086254) |
+
+[bugs.md](bugs.md) has the fixes. The 2,000 seeds that CI runs showed none of these, so a large run belongs after every change to the protocol.
+The wrong answer needed a broken connection, a missing namespace, and its creation within the second that a request was held up.
+
+Two kinds of failure are rarer now, and **still open**. Both need an indexer of 12 KiB, which splits merges into many shares and runs one job at a time.
+
+- **A copy does not finish within two minutes.** A resend goes on from the segments that the last attempt finished. But its running jobs are cancelled, and
+  what is kept is useless once the source has been merged. The remedy is a copy that outlives its request, with one snapshot whose objects are protected from collection.
+- **A live row is in the bucket twice at the purge deadline,** because a merge is still running. The check asks for more here than the guarantees do, which speak
+  only of deleted and overwritten rows. It has not been changed. It reports only its first finding, so it could be hiding a deleted row that stayed too.
