@@ -100,7 +100,8 @@ def test_python_values(through):
         .rows
     )
     assert (row.id, row["at"], row["text"]) == (str(id), "2024-03-02T01:02:03.456000000Z", "é")
-    assert through[1].schema()["text"].full_text_search.stemming
+    # Version 1 of the SDK does not know the default tokenizer, so it leaves the options as a dict.
+    assert dict(through[1].schema()["text"].full_text_search)["stemming"] is True
 
 
 def test_managing_a_namespace(namespace, name):
