@@ -72,3 +72,16 @@ Merging sooner for namespaces that are queried most was not built. A PUT costs a
 ## Not tried
 Profile-guided optimisation suits a profile this flat, but a plain `cargo build` would need a stored profile, which goes stale with each change.
 Fat link-time optimisation was not timed.
+
+## The full headline, on a quiet machine
+`freshet bench headline --seconds 20 --seed 1 --keep DIR`, alternately at db8f05e and ed1cb9e. Runs two and three restarted on the first one's data.
+
+| | Nodes' cores | p50 ms | p99 ms | Bucket GETs a second |
+|---|---|---|---|---|
+| db8f05e | 12.2, 12.5, 13.2 | 1.14, 1.15, 1.23 | 7.4, 7.1, 13.7 | 400, 365, 452 |
+| ed1cb9e | 17.2, 17.7, 17.0 | 1.49, 1.57, 1.52 | 24.8, 1,442, 2,654 | 659, 1,012, 1,438 |
+
+That is worse than the quarter-scale runs above, and **the cause has not been found**. Two things are known. Builds from before replicas already took 15-17 cores
+([roles.md](roles.md#the-headline-on-a-quiet-machine)), so much of the CPU is not theirs. And they refused some queries after a restart, but kept a p99 under 20 ms.
+One guess is that followers start to warm, up to 1 GiB at a time on each node, while the owners' own caches are still filling. The new cache's start is another.
+To tell them apart, repeat the restart with `steady_requests_per_second` set so high that no namespace gets a follower. A long warm-up has not been tried at this scale.
