@@ -84,4 +84,6 @@ Fat link-time optimisation was not timed.
 That is worse than the quarter-scale runs above, and **the cause has not been found**. Two things are known. Builds from before replicas already took 15-17 cores
 ([roles.md](roles.md#the-headline-on-a-quiet-machine)), so much of the CPU is not theirs. And they refused some queries after a restart, but kept a p99 under 20 ms.
 One guess is that followers start to warm, up to 1 GiB at a time on each node, while the owners' own caches are still filling. The new cache's start is another.
-To tell them apart, repeat the restart with `steady_requests_per_second` set so high that no namespace gets a follower. A long warm-up has not been tried at this scale.
+We repeated the restart with the default of `steady_requests_per_second` patched to 10^9, so that only overload could add a follower. It still fell behind:
+12,921 and 5,926 queries were missed, against 18,769 and 56 without the patch. The machine was busy with other work, so this shows only that followers kept for
+failover are not the whole cause. Look next at how the cache fills after a restart. A long warm-up has not been tried at this scale.
