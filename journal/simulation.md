@@ -238,7 +238,7 @@ A seed replays only on its own commit.
 | eb91cae | 7,000,000 and 7,100,000 | 100,000 | 8 copies that never finished; 1 log entry without a marker |
 | f57d6d6 | 7,200,000 | 80,000 | 1 live row stored twice at the deadline (7215651) |
 | ed1cb9e | 8,000,000 | 100,000 | 1 history that was not linearizable (8094633); 2 copies (8027767, 8079595); 1 live row stored twice (8086254) |
-| 7e2e9ab | 10,000,000 | 100,000 | 1 copy (10099422) |
+| a6e38e2 | 10,000,000 | 100,000 | 1 copy (10099422) |
 
 [bugs.md](bugs.md) has the fixes. The 2,000 seeds that CI runs showed none of these, so a large run belongs after every change to the protocol.
 The wrong answer needed a broken connection, a missing namespace, and its creation within the second that a request was held up.
