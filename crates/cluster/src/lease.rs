@@ -82,6 +82,10 @@ impl Lease {
         }
     }
 
+    pub(crate) fn is_zero(&self) -> bool {
+        self.trusted.is_zero()
+    }
+
     pub(crate) fn next_read(&self) -> Instant {
         let silence = self.last_sent - self.silent_since;
         let spacing = if silence > self.cut_off_after() {

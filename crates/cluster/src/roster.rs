@@ -131,11 +131,6 @@ pub(crate) enum Change {
 }
 
 impl Roster {
-    /// The grace period that a reader may rely on. A cluster without a lease trusts no clock.
-    pub fn trusted_grace(&self) -> Duration {
-        if self.lease.is_zero() { Duration::ZERO } else { self.grace }
-    }
-
     /// What precedes a new cluster's first version. It is never stored.
     pub(crate) fn empty(lease: Duration, secret: Secret, location: String) -> Self {
         let (version, members) = (RosterVersion(0), Vec::new());

@@ -116,6 +116,16 @@ impl Cluster {
         Err(NoProof::TimedOut)
     }
 
+    /// Whether this process trusts its clock: neither its own lease nor the roster's is zero.
+    pub fn has_lease(&self) -> bool {
+        self.shared.has_lease
+    }
+
+    /// The grace period that a reader may rely on. Without a lease, no clock may measure one.
+    pub fn trusted_grace(&self) -> Duration {
+        if self.has_lease() { self.view().roster.grace } else { Duration::ZERO }
+    }
+
     /// In the roster, with a fresh proof.
     pub fn is_ready(&self) -> bool {
         let (state, now) = self.shared.lock();

@@ -162,8 +162,7 @@ impl Follower {
         deadline: Instant,
     ) -> Option<Applied> {
         let Context { host, cluster, .. } = &**self.replica().context();
-        let has_lease = !cluster.view().roster.lease.is_zero();
-        let patience = if has_lease { PROBE_AFTER } else { PROBE_AFTER_WITHOUT_LEASE };
+        let patience = if cluster.has_lease() { PROBE_AFTER } else { PROBE_AFTER_WITHOUT_LEASE };
         let (arrived, silent_since) = (host.now(), self.questions.unanswered_since());
         let limit = |since: Instant| deadline.min(since + patience);
         let mut answer = host.until(limit(silent_since.unwrap_or(arrived)), &mut *question).await;

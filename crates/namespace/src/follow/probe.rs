@@ -7,7 +7,7 @@
 //!
 //! In that order it assumes nothing about clocks, and takes two round trips. Nothing is collected
 //! until a grace period after the head has passed it, so the reads may also go side by side, if
-//! they end well within that period. A cluster that trusts no clock keeps the order.
+//! they end well within that period. A process that trusts no clock keeps the order.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -118,7 +118,7 @@ impl Prober {
     /// The log from `next`, and a head that would show it if any of that had been collected.
     async fn read(&self, next: Position, expected: usize) -> Result<(Onward, Arc<Head>), Error> {
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
-        let (host, limit) = (&context.host, context.cluster.view().roster.trusted_grace() / 2);
+        let (host, limit) = (&context.host, context.cluster.trusted_grace() / 2);
         let log = read_onward(host, &context.bucket, name, next, None, expected);
         if limit.is_zero() && !planted("probe-no-grace") {
             return Ok((log.await?, self.knowledge.read_head().await?));
