@@ -15,6 +15,7 @@ use futures::{StreamExt, stream};
 use crate::context::Context;
 use crate::failure::fetch_failed;
 use crate::loader::{Loader, segment_ref};
+use crate::settings::Settings;
 
 /// A cached namespace that is not open here has its head read this many times in the period within
 /// which deleted rows are purged, and at least once in the longest interval.
@@ -57,11 +58,15 @@ pub(crate) async fn load_built(
         .await
 }
 
+/// For how long a node may keep a segment that it does not know any head to name.
+pub(crate) fn audit_interval(settings: &Settings) -> Duration {
+    (settings.purge_within / AUDITS_PER_PURGE).clamp(MIN_AUDIT_INTERVAL, MAX_AUDIT_INTERVAL)
+}
+
 /// Drops cached segments that were merged away or deleted while this node was down, or while another
 /// node owned their namespace. Runs for ever.
 pub async fn audit_cache(context: Arc<Context>) {
-    let interval = context.settings.purge_within / AUDITS_PER_PURGE;
-    let interval = interval.clamp(MIN_AUDIT_INTERVAL, MAX_AUDIT_INTERVAL);
+    let interval = audit_interval(&context.settings);
     loop {
         let due = stream::iter(context.cache.unconfirmed(interval));
         due.for_each_concurrent(MAX_CONCURRENT_AUDITS, |name| audit(&context, name)).await;

@@ -5,10 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_cache::FileName;
 use freshet_namespace::Settings;
+use freshet_storage::head::Head;
+use freshet_storage::paths;
 use tokio::time::sleep;
 
 use crate::client::Client;
+use crate::fleet::Fleet;
 use crate::reference::{Answer, Batch, Operation, Query};
 use crate::wire;
 use crate::workload::Workload;
@@ -151,6 +155,16 @@ fn find_stale_row(client: &Client, objects: &Objects, live: &Marks) -> Option<St
     }
     let lost = unseen.iter().find(|(_, marks)| !marks.is_empty());
     lost.map(|(namespace, marks)| format!("no segment of `{namespace}` holds rows {marks:?}"))
+}
+
+/// The files on the cache disk at `address` whose segments no head names.
+pub fn dead_cache_files(fleet: &Fleet, address: usize) -> Vec<FileName> {
+    let is_named = |file: &FileName| {
+        let head = fleet.world.storage.read(&paths::head(&file.namespace));
+        let head = head.map(|body| Head::decode(&body).expect("heads are sound"));
+        head.iter().flat_map(Head::segments).any(|segment| segment.contents == file.segment)
+    };
+    fleet.disk(address).files().into_iter().filter(|file| !is_named(file)).collect()
 }
 
 /// Collection assumes that a PUT lands within a documented time or never. Runs break that on

@@ -21,7 +21,7 @@ mod wire;
 mod workload;
 pub mod world;
 
-pub use aftermath::purge_deadline;
+pub use aftermath::{dead_cache_files, purge_deadline};
 pub use plan::Plan;
 pub use seeds::{Failure, Summary, run_seed, run_seeds};
 pub use tally::{Tally, unreached_marks};

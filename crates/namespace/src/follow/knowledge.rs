@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
-use freshet_host::Task;
+use freshet_host::{Instant, Task};
 use freshet_model::Error;
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::head::{Head, SavedHead};
@@ -20,7 +20,7 @@ use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
 
 use crate::feed::Applied;
 use crate::replica::{Committed, Replica};
-use crate::warming::load_built;
+use crate::warming::{audit_interval, load_built};
 
 /// Entries that wait to be confirmed. Beyond either bound the oldest are left to the bucket.
 const MAX_WAITING_BYTES: u64 = 64 << 20;
@@ -28,7 +28,12 @@ const MAX_WAITING_ENTRIES: usize = 1024;
 /// Segments that are being fetched before a head names them. Some never get published.
 const MAX_ANNOUNCED_SEGMENTS: usize = 16;
 
-type Fetching = Task<Result<Arc<Segment>, Error>>;
+/// A segment that the owner has built. Holding this keeps it in the caches.
+struct Announced {
+    object: ObjectId,
+    heard_at: Instant,
+    fetching: Task<Result<Arc<Segment>, Error>>,
+}
 
 /// What a follower's tasks share.
 pub(super) struct Knowledge {
@@ -43,7 +48,7 @@ pub(super) struct Knowledge {
     /// Entries that may or may not count. A slot only ever holds one entry, so once an owner has
     /// applied that slot, this is the entry that it applied.
     pub waiting: watch::Sender<BTreeMap<Position, Committed>>,
-    announced: Mutex<VecDeque<(ObjectId, Fetching)>>,
+    announced: Mutex<VecDeque<Announced>>,
     is_ready: AtomicBool,
 }
 
@@ -148,27 +153,40 @@ impl Knowledge {
     pub fn fetch_announced(&self, info: SegmentInfo) {
         let (replica, object) = (self.replica.clone(), info.object);
         let fetch = async move { load_built(replica.context(), replica.name(), info).await };
-        let fetching = self.replica.context().host.spawn(fetch);
+        let host = &self.replica.context().host;
+        let fetching = host.spawn(fetch);
         let mut announced = self.announced.lock();
         if announced.len() >= MAX_ANNOUNCED_SEGMENTS {
             announced.pop_front();
         }
-        announced.push_back((object, fetching));
+        announced.push_back(Announced { object, heard_at: host.now(), fetching });
+    }
+
+    /// Lets go of the segments that no head has named in time. Call it now and then.
+    ///
+    /// Such a segment may never have been published, or only by a head that we skipped. It would keep
+    /// deleted rows on the cache disk. If a head names it after all, it is fetched again.
+    pub fn expire_announced(&self) {
+        let context = self.replica.context();
+        let (now, limit) = (context.host.now(), audit_interval(&context.settings));
+        self.announced.lock().retain(|it| now - it.heard_at < limit);
     }
 
     /// The announced segments that `head` names, once they are fetched. While they are held, opening
-    /// them again reads nothing. Those of earlier owners that it does not name are dropped.
+    /// them again reads nothing. The others are dropped if they were built for an earlier owner, or
+    /// before the namespace was deleted or replaced.
     pub async fn take_announced(&self, head: &Head) -> Vec<Arc<Segment>> {
         let is_named = |object| head.segments().iter().any(|info| info.object == object);
+        let is_replaced = self.replica.read(|state| state.generation < head.generation) == Ok(true);
         let named: VecDeque<_> = {
             let mut announced = self.announced.lock();
             let (named, mut others): (_, VecDeque<_>) =
-                announced.drain(..).partition(|(object, _)| is_named(*object));
-            others.retain(|(object, _)| Epoch::of(*object) >= head.epoch);
+                announced.drain(..).partition(|it| is_named(it.object));
+            others.retain(|it| Epoch::of(it.object) >= head.epoch && !is_replaced);
             *announced = others;
             named
         };
-        let fetched = futures::future::join_all(named.into_iter().map(|(_, fetching)| fetching));
+        let fetched = futures::future::join_all(named.into_iter().map(|it| it.fetching));
         fetched.await.into_iter().flatten().collect()
     }
 }

@@ -74,6 +74,7 @@ pub(super) async fn read_feed(knowledge: Arc<Knowledge>, upstream: Arc<dyn Upstr
     let (mut owners, mut cursor, mut backoff) = (knowledge.owner.subscribe(), None, BACKOFF);
     loop {
         knowledge.replica.drop_abandoned_searches();
+        knowledge.expire_announced();
         let owner = owners.borrow_and_update().1;
         let listen = async {
             match pull(&knowledge, &*upstream, owner, cursor).await {
