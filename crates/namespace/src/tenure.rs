@@ -197,7 +197,9 @@ impl Tenure {
 
     /// A revision of the head to edit and pass to [`Self::swap_head`].
     pub(crate) fn revise(&self, saved: &SavedHead) -> Head {
-        let applied = self.replica.read(State::end).ok().or(saved.head.applied);
+        // The owner of a damaged namespace has applied nothing, and must not hide what is missing.
+        let end = |state: &State| state.documents.existing().is_ok().then_some(state.end);
+        let applied = self.replica.read(end).ok().flatten().or(saved.head.applied);
         Head { age: self.age(), applied, ..saved.head.revised(self.context.host.random()) }
     }
 

@@ -157,7 +157,7 @@ async fn load_sealed(
     purpose: Purpose,
 ) -> Result<State, Error> {
     let Context { host, bucket, .. } = context;
-    let replay = Replay::read(host, bucket, name, head.position, head.epoch).await?;
+    let replay = Replay::read(host, bucket, name, head.position, head).await?;
     let log = replay.seal_all(host, bucket, name).await?;
     let indexed = State::load_segments(context, name, head, purpose).await?;
     State::replay(context, name, head, indexed, log).await
@@ -184,7 +184,7 @@ async fn swap_and_load(
     // that it needs had been collected. Sealing waits, since only a claim gives leave to write.
     let log = async {
         let from = held.as_ref().map_or(head.position, State::end);
-        let replay = Replay::read(host, bucket, name, from, head.epoch);
+        let replay = Replay::read(host, bucket, name, from, head);
         let (tag, replay) = futures::try_join!(claim, replay)?;
         Ok::<_, Error>((tag, replay.seal_all(host, bucket, name).await?))
     };

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use freshet_local::{Faults, Profile};
 
 use crate::fixture::{Cluster, until_true};
-use crate::table::Table;
+use crate::table::{Table, page_from};
 use crate::tool::tool;
 
 /// Replaces the object at `key`, which starts with the bucket's name. `None` deletes it.
@@ -87,6 +87,44 @@ async fn a_seal_ends_an_epoch_and_vouches_for_the_entries_before_it() {
     let [.., last_entry, _seal] = &first_epoch[..] else { panic!("{first_epoch:?}") };
     plant(&cluster, last_entry, None).await;
     tool(&cluster, "verify still").await.failed(last_entry.split_once('/').unwrap().1);
+}
+
+/// A copy of a live bucket can lack what was collected between the copying of the head and of the log.
+#[tokio::test]
+async fn a_log_that_ends_before_its_head_says_is_damaged_until_it_is_restored() {
+    let cluster = stilled().await;
+    let (node, client, mut table) = (cluster.node(0), cluster.client(0), Table::new("still", 16));
+    node.start().await.unwrap();
+    table.rows = table.export(&client).await;
+    table.delete(&client, [1]).await;
+    // Any swap of the head records how far the log is applied.
+    let pinning = r#"{"pinning": {"replicas": 1}}"#;
+    client.send("PATCH", "/v1/namespaces/still/metadata", pinning).await.unwrap().ok().unwrap();
+    node.kill().await;
+
+    let log = keys(&cluster, "namespaces/still/log/").await;
+    let [.., older_entry, seal, last_entry] = &log[..] else { panic!("{log:?}") };
+    for lost in [vec![last_entry], vec![older_entry, seal]] {
+        let mut bodies = Vec::new();
+        for key in &lost {
+            let path = format!("/_control/objects/{key}");
+            bodies.push(cluster.control().get(&path).await.unwrap().body.to_vec());
+            plant(&cluster, key, None).await;
+        }
+        // The first owner's seals and its release must not hide the loss from the second.
+        for _ in 0..2 {
+            tool(&cluster, "verify still").await.failed(lost[0].split_once('/').unwrap().1);
+            node.start().await.unwrap();
+            assert_eq!(client.query("still", &page_from(0)).await.unwrap().status, 500);
+            node.terminate().await;
+        }
+        for (key, body) in lost.into_iter().zip(bodies) {
+            plant(&cluster, key, Some(body)).await;
+        }
+        tool(&cluster, "verify still").await.ok();
+    }
+    node.start().await.unwrap();
+    table.check(&client).await;
 }
 
 #[tokio::test]

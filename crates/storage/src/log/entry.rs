@@ -102,6 +102,17 @@ impl Form {
 }
 
 impl Record {
+    /// The slots of its epoch before this one were filled by the time that it was sent.
+    pub fn confirms(&self) -> Position {
+        match *self {
+            Self::Entry(Entry { position, committed, .. }) => {
+                Position { slot: committed.min(position.slot), ..position }
+            }
+            // A seal goes into the first empty slot.
+            Self::Seal(position) => position,
+        }
+    }
+
     /// The stored form that every build can read.
     pub fn encode(&self) -> Bytes {
         match self {

@@ -2,6 +2,10 @@
 //!
 //! After [`Replay::seal_all`] no earlier owner can commit anything, and the replay holds every entry
 //! that any of them did commit.
+//!
+//! An empty slot is normally the end of its epoch. But if a later entry, a seal or the head shows that
+//! it was filled, the bucket has lost something. That is reported as damage, and the slot is left
+//! unsealed so that the object can be put back.
 
 use freshet_bucket::{Bucket, Created};
 use freshet_host::{Host, planted};
@@ -11,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Entry, Record, read_record};
 use crate::errors::{missing, unreachable};
+use crate::head::Head;
 use crate::paths::Part;
 use crate::position::{Epoch, Position};
 
@@ -32,22 +37,25 @@ struct EpochLog {
     entries: Vec<Logged>,
     /// The first slot not in `entries`.
     next: Position,
+    /// Every slot before this is known to have been filled, up to its epoch's seal.
+    confirmed: Position,
     sealed: bool,
 }
 
 impl Replay {
-    /// Reads from `from` up to the first empty slot or seal of each epoch before `until`.
+    /// Reads from `from` up to the first empty slot or seal of each epoch before `head`'s.
     /// It writes nothing, so it can run beside the claim.
     pub async fn read(
         host: &Host,
         bucket: &Bucket,
         name: &Name,
         from: Position,
-        until: Epoch,
+        head: &Head,
     ) -> Result<Self, Error> {
-        let starts = (from.epoch.0..until.0).map(|epoch| from.max(Epoch(epoch).start()));
+        let starts = (from.epoch.0..head.epoch.0).map(|epoch| from.max(Epoch(epoch).start()));
+        let confirmed = head.confirmed_end();
         let read = |next| async move {
-            let mut log = EpochLog { entries: Vec::new(), next, sealed: false };
+            let mut log = EpochLog { entries: Vec::new(), next, confirmed, sealed: false };
             log.read_on(host, bucket, name).await.map(|()| log)
         };
         stream::iter(starts).map(read).buffered(CONCURRENT_EPOCHS).try_collect().await.map(Self)
@@ -91,17 +99,12 @@ impl EpochLog {
             let window = 0..WINDOWS[round.min(WINDOWS.len() - 1)];
             round += 1;
             let records = join_all(window.map(|index| read(start.advance(index)))).await;
-            let committed = records.iter().filter_map(|record| match record {
-                Ok(Some(Record::Entry(entry))) => Some(entry.committed.min(entry.position.slot)),
-                _ => None,
-            });
-            let committed = committed.max().unwrap_or(start.slot);
+            let sound = records.iter().flatten().flatten();
+            self.confirmed = sound.map(Record::confirms).fold(self.confirmed, Ord::max);
             for mut record in records {
-                if matches!(record, Ok(None)) && self.next.slot < committed {
-                    // It may have landed between the two reads. If it is still absent, it is lost.
-                    let lost = || missing(&Part::Log(self.next).key(name));
-                    record =
-                        read(self.next).await.and_then(|again| again.map(Some).ok_or_else(lost));
+                if matches!(record, Ok(None)) && self.next < self.confirmed {
+                    // It may have landed between the two reads.
+                    record = read(self.next).await;
                 }
                 match record {
                     Ok(Some(Record::Entry(entry))) => self.entries.push(Ok(entry)),
@@ -109,13 +112,35 @@ impl EpochLog {
                     Err(error) => return Err(error),
                     Ok(end) => {
                         self.sealed = end.is_some();
-                        return Ok(());
+                        if !ends_too_soon(self.next, self.sealed, self.confirmed) {
+                            return Ok(());
+                        }
+                        self.skip_loss(name);
+                        break;
                     }
                 }
                 self.next = self.next.next();
             }
+            if self.sealed {
+                return Ok(());
+            }
         }
     }
+
+    /// Records that the next slot is lost. The documents cannot be served, so all that is left to do is
+    /// to find where the old owner could still write.
+    fn skip_loss(&mut self, name: &Name) {
+        self.entries.push(Err(missing(&Part::Log(self.next).key(name))));
+        // Whoever confirmed a later epoch had fenced this one.
+        self.sealed |= self.confirmed.epoch > self.next.epoch;
+        self.next = self.confirmed;
+    }
+}
+
+/// Whether an epoch that ends at `end`, with a seal or an empty slot, has lost some of the log that
+/// was applied up to `confirmed`. An owner seals all earlier epochs before it applies anything.
+pub(crate) fn ends_too_soon(end: Position, is_sealed: bool, confirmed: Position) -> bool {
+    end < confirmed && (!is_sealed || end.epoch == confirmed.epoch)
 }
 
 /// Puts a seal at `position`. False if an entry got there first.

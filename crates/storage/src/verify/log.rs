@@ -1,7 +1,7 @@
 //! Checking the log, without sealing it.
 //!
 //! Entries are PUT side by side, so an empty slot with entries beyond it is normally just the end.
-//! It is a loss if something later says that it was committed.
+//! It is a loss if something later, or the head, says that it was committed.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 
 use super::Round;
 use crate::errors::{damaged, missing};
-use crate::log::{Entry, Record, read_record};
+use crate::log::{Entry, Record, ends_too_soon, read_record};
 use crate::paths::Part;
 use crate::position::{Epoch, Position, Slot};
 
@@ -69,7 +69,7 @@ impl Round<'_> {
                 };
                 let part = Part::Log(next);
                 match found {
-                    Some(Found::Seal) => return Ok(None),
+                    Some(Found::Seal) => return self.check_end(next, true).map(|()| None),
                     Some(Found::Entry { checked, .. }) => self.note(part, checked)?,
                     None if next < verifier.read_head(name).await?.position => {
                         return Ok(Some(next));
@@ -80,7 +80,17 @@ impl Round<'_> {
                 beyond_gap.retain(|at| *at >= next);
             }
         }
+        self.check_end(next, false)?;
         Ok(Some(next))
+    }
+
+    /// The head was read before the listing, so whatever it confirms was listed, or else collected.
+    fn check_end(&mut self, end: Position, is_sealed: bool) -> Result<(), Error> {
+        if !ends_too_soon(end, is_sealed, self.head.confirmed_end()) {
+            return Ok(());
+        }
+        let part = Part::Log(end);
+        self.note(part, Err(missing(&part.key(self.name))))
     }
 
     /// Only an entry that is read `in_turn` can be held against the schema, or change it.
