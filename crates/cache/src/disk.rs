@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_host::{Backoff, Host, Instant};
+use freshet_host::{Backoff, Host, Instant, planted_cost};
 use metrics::counter;
 use parking_lot::Mutex;
 
@@ -97,6 +97,9 @@ impl DiskTier {
     /// As [`Disk::read`], but `None` if the disk as a whole gave no answer.
     pub(crate) async fn read(&self, reads: Vec<Read>) -> Option<Vec<Option<Accepted>>> {
         let disk = self.disk.as_ref().filter(|_| self.is_readable())?;
+        if planted_cost("read-disk-twice") {
+            let _ = disk.read(reads[..1].to_vec()).await;
+        }
         let count = reads.len();
         match self.host.timeout(MAX_READ_TIME, disk.read(reads)).await {
             Ok(Ok(found)) if found.len() == count => Some(found),

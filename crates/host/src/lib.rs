@@ -22,7 +22,7 @@ use futures::future::{BoxFuture, RemoteHandle};
 pub use backoff::Backoff;
 pub use instant::Instant;
 pub use machine::{Lane, Machine};
-pub use planting::planted;
+pub use planting::{planted, planted_cost};
 
 /// A running task. Dropping it cancels the task; awaiting it gives the task's output.
 pub type Task<T> = RemoteHandle<T>;

@@ -20,6 +20,12 @@ pub fn planted(name: &'static str) -> bool {
     IS_POSSIBLE && current() == Some(name)
 }
 
+/// The same for a regression that costs more and changes no answer. `testing/costs` lists those.
+#[inline(always)]
+pub fn planted_cost(name: &'static str) -> bool {
+    planted(name)
+}
+
 /// The bug that is switched on for this thread.
 pub fn current() -> Option<&'static str> {
     PLANTED.get()

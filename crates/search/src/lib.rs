@@ -42,7 +42,7 @@ pub use segment::{
     share_count,
 };
 pub use snapshot::Snapshot;
-pub use tail::Chunk;
+pub use tail::{Chunk, make_hashes_repeatable};
 
 /// Sorts `ranges`, and joins those that overlap or touch.
 fn coalesce<T: Ord>(ranges: &mut Vec<Range<T>>) {

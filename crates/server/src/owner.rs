@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_api as api;
 use freshet_cluster::Cluster;
-use freshet_host::{Host, Instant, Machine};
+use freshet_host::{Host, Instant, Machine, planted_cost};
 use freshet_model::{Answer, Error, QueryOutcome};
 use freshet_namespace::{Call, Failure, Identity};
 use freshet_ownership::{Namespaces, ReplicaSet};
@@ -102,6 +102,7 @@ impl Owner {
         } else {
             admitted.run(self.namespaces.query(&work.call, &query)).await?
         };
+        let outcome = if planted_cost("copy-each-row") { outcome.clone() } else { outcome };
         let execution = self.host.now() - work.began;
         let timing = api::Timing { execution, total: work.attempt.waited + execution };
         let size = rendered_bytes(&outcome);

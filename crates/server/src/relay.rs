@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{CallError, Cluster, Incarnation, Role, Service};
-use freshet_host::{Host, planted};
+use freshet_host::{Host, planted, planted_cost};
 use parking_lot::RwLock;
 
 use crate::forward::{Attempt, Message, Outcome, Request, Wire};
@@ -52,6 +52,10 @@ impl Relay {
         to: Incarnation,
         onward: Option<Incarnation>,
     ) -> Outcome {
+        if planted_cost("greet-before-forwarding") {
+            let _ =
+                Box::pin(self.cluster.call(to, Service::Forward, Message::Probe.encode())).await;
+        }
         let began = self.host.now();
         let message = Message::Request { request: request.clone(), attempt, onward };
         let size = request.body.len() / COPYING_IS_FASTER;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Instant, Lane};
+use freshet_host::{Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome};
 use freshet_search::{Search, Snapshot};
@@ -64,6 +64,9 @@ impl Replica {
         self.cache.note_query();
         let mut answers = Vec::new();
         for query in queries {
+            if planted_cost("search-twice") {
+                let _ = Search::new(snapshot.clone(), query.clone()).run(&loader.reader());
+            }
             answers.push(self.search(freshness, deadline, &mut loader, &snapshot, query).await?);
         }
         let missed = loader.from_bucket as f64 / (loader.fetched + TYPICAL_BLOCKS) as f64;

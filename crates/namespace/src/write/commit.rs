@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Created};
-use freshet_host::{Lane, Task, planted};
+use freshet_host::{Lane, Task, planted, planted_cost};
 use freshet_model::{Error, WriteOutcome};
 use freshet_search::Chunk;
 use freshet_storage::errors::{damaged, unavailable};
@@ -159,6 +159,9 @@ async fn append(
 }
 
 async fn put(context: &Context, bucket: Bucket, key: &str, body: Bytes) -> Result<(), Error> {
+    if planted_cost("one-more-get") {
+        let _ = bucket.get(key).await;
+    }
     context
         .persist(|| async {
             match bucket.create(key, body.clone()).await {

@@ -4,11 +4,14 @@
 //! proportion to its own rows, plus one pointer for each chunk.
 
 mod chunk;
+mod hashing;
 
 use freshet_format::Damaged;
 use freshet_model::{Document, Id, Size};
 
 pub use self::chunk::Chunk;
+use self::hashing::IdHashes;
+pub use self::hashing::make_hashes_repeatable;
 use crate::predicate::Prepared;
 use crate::{Hidden, bitmap};
 
@@ -33,12 +36,7 @@ pub(crate) struct Tail {
     chunks: Vec<LiveChunk>,
     first_sequence: u64,
     /// Shares its nodes with earlier snapshots. Never iterated, so its order cannot matter.
-    latest: imbl::GenericHashMap<
-        Id,
-        Latest,
-        foldhash::fast::RandomState,
-        imbl::shared_ptr::DefaultSharedPtr,
-    >,
+    latest: imbl::GenericHashMap<Id, Latest, IdHashes, imbl::shared_ptr::DefaultSharedPtr>,
 }
 
 impl Tail {

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_host::{Host, Instant, Lane, Machine};
+use freshet_host::{Host, Instant, Lane, Machine, planted_cost};
 use freshet_model::{Error, Name};
 use freshet_namespace::Failure;
 use futures::FutureExt;
@@ -163,6 +163,7 @@ impl Machine for Admission {
         }
         let take = |spare: usize| spare.checked_sub(1);
         if lane == Lane::Brief
+            && !planted_cost("search-on-another-thread")
             && self.queued() == 0
             && !self.machine.is_congested()
             && self.spare_threads.fetch_update(Relaxed, Relaxed, take).is_ok()

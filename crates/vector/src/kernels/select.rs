@@ -10,6 +10,8 @@ pub fn list_bits(words: &[u64], first: u32, rows: &mut Vec<u32>) {
 }
 
 pub(super) fn list_bits_on(simd: Simd, words: &[u64], first: u32, rows: &mut Vec<u32>) {
+    // As much as the widest kernel needs, so that every processor allocates alike.
+    rows.reserve(words.len() * 64);
     match simd {
         // SAFETY: the processor has AVX-512, and with it POPCNT.
         #[cfg(target_arch = "x86_64")]
@@ -38,6 +40,8 @@ pub(super) fn select_on(
     places: &mut Vec<u32>,
 ) {
     places.clear();
+    // As much as the widest kernel needs, so that every processor allocates alike.
+    places.reserve(scores.len().next_multiple_of(16));
     match simd {
         // SAFETY: the processor has AVX-512, and with it POPCNT.
         #[cfg(target_arch = "x86_64")]

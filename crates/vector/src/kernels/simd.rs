@@ -31,8 +31,18 @@ impl Simd {
         found
     }
 
+    /// The one that `FRESHET_SIMD` names, if the processor has it, and otherwise the fastest.
+    /// The variable lets one machine test and measure what others would run.
+    fn choose() -> Self {
+        let (available, wanted) = (Self::available(), std::env::var("FRESHET_SIMD"));
+        let is_wanted = |simd: &Self| {
+            wanted.as_ref().is_ok_and(|name| name.eq_ignore_ascii_case(&format!("{simd:?}")))
+        };
+        available.iter().copied().find(is_wanted).unwrap_or(available[0])
+    }
+
     pub fn fastest() -> Self {
-        static FASTEST: LazyLock<Simd> = LazyLock::new(|| Simd::available()[0]);
+        static FASTEST: LazyLock<Simd> = LazyLock::new(Simd::choose);
         #[cfg(test)]
         if let Some(forced) = FORCED.get() {
             return forced;
