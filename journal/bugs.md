@@ -65,3 +65,6 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A follower went by the roster's lease, where an owner takes the lesser of that and its own. | In a cluster that was restarted with `--lease 0`, a follower whose clock froze returned a deleted row, and healthy followers probed all the time. | Independent testing | `a_frozen_follower_is_never_stale_in_a_cluster_that_gave_its_lease_up_later`, in `followers.rs` |
 | A follower kept an announced segment until a head named it, though it might have skipped the only head that did. | Deleted rows stayed on its cache disk for as long as the namespace was quiet. | Independent testing | `deleted_rows_leave_the_disk_of_a_follower_that_skipped_heads` and the test after it, in `followers.rs` |
 | A claim and `verify` took the first empty slot for the end of the log, though the head showed that more had been applied. A claim also ignored what a seal shows. | In a copy of a live bucket, a deleted row was back and an acknowledged one was gone, and `verify` said "sound". | Independent testing | `a_log_that_ends_before_its_head_says_is_damaged_until_it_is_restored`, in `crates/freshet` |
+| A token filter without tokens matched every row that had the attribute, and a word of 40 characters gives no token. | A delete by one SHA-1 emptied the namespace. Such a filter now matches nothing, and a write refuses any text that loses a token for its length. | A trial on legal text | `a_write_cannot_be_filtered_by_a_text_that_loses_its_tokens`, in `crates/api` |
+| The key file was applied whole or not at all. | After one mistaken edit no key could be revoked, and no metric showed it. | Editing the file by hand under a running node | `an_unsound_entry_loses_its_key_and_holds_up_no_other_edit`, in `crates/server` |
+| Base64 in a reply always packed `f32`. | A client that decodes an `f16` vector as turbopuffer sends it got twice as many numbers, all wrong. | A trial by a turbopuffer user | `base64_packs_a_vectors_own_element_type`, in `crates/api` |

@@ -70,6 +70,7 @@ tests:
       - {series: 'freshet_roster_distrusted_total{job="freshet",instance="a"}', values: 0x28 1 1}
       - {series: 'freshet_damaged_namespaces_total{job="freshet",instance="a"}', values: 0x20 1x9}
       - {series: 'freshet_cache_disk_failures_total{job="freshet",instance="a",operation="open"}', values: 1x30}
+      - {series: 'freshet_key_file_problems{job="freshet",instance="a"}', values: 0x25 1x4}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -77,3 +78,4 @@ tests:
           - {labels: '{alertname="FreshetRosterDistrusted"}', value: 1}
           - {labels: '{alertname="FreshetNamespaceDamaged"}', value: 1}
           - {labels: '{alertname="FreshetCacheDiskFailing"}', value: 1}
+          - {labels: '{alertname="FreshetKeyFileUnsound"}', value: 1}

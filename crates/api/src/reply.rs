@@ -9,9 +9,10 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use freshet_model::request::format_datetime;
 use freshet_model::{
-    Answer, Metadata, NamePage, Number, QueryOutcome, Recall, Row, Scalar, Schema, Value, Vector,
-    WriteOutcome,
+    Answer, Metadata, NamePage, Number, Precision, QueryOutcome, Recall, Row, Scalar, Schema,
+    Value, Vector, WriteOutcome,
 };
+use half::f16;
 use serde::Serialize;
 use serde_json::json;
 use zerocopy::IntoBytes;
@@ -157,7 +158,7 @@ pub fn render_recall(recall: &Recall) -> Vec<u8> {
     out.member("avg_exhaustive_count").json(&recall.exact_rows);
     if let Some(ground_truth) = &recall.ground_truth {
         out.member("ground_truth").array(ground_truth, |out, truth| {
-            out.text(r#"{"query_vector":"#).vector(&truth.query, ReplyOptions::default());
+            out.text(r#"{"query_vector":"#).json(&*truth.query.0);
             out.member("nearest_neighbors").array(&truth.nearest, |out, row| {
                 out.open_row(row);
                 out.text("}");
@@ -271,7 +272,7 @@ impl Buffer {
         let document = &row.document;
         for (id, vector) in document.vectors.iter() {
             let Some(attribute) = schema.vector(id) else { continue };
-            self.member(&attribute.name).vector(vector, options);
+            self.member(&attribute.name).vector(vector, attribute.precision, options);
         }
         for (id, value) in &document.attributes {
             let Some(attribute) = schema.attributes.get(usize::from(id.0)) else { continue };
@@ -285,12 +286,18 @@ impl Buffer {
         self.text("}");
     }
 
-    fn vector(&mut self, Vector(elements): &Vector, options: ReplyOptions) {
-        if options.base64_vectors {
-            self.quoted(STANDARD.encode(elements.as_bytes()));
-        } else {
-            self.json(&**elements);
+    fn vector(&mut self, Vector(elements): &Vector, precision: Precision, options: ReplyOptions) {
+        if !options.base64_vectors {
+            return self.json(&**elements);
         }
+        let packed = match precision {
+            Precision::F32 => STANDARD.encode(elements.as_bytes()),
+            Precision::F16 => {
+                let bytes = elements.iter().flat_map(|it| f16::from_f32(*it).to_le_bytes());
+                STANDARD.encode(Vec::from_iter(bytes))
+            }
+        };
+        self.quoted(packed);
     }
 
     fn scalar(&mut self, scalar: &Scalar) {

@@ -47,7 +47,7 @@ pub fn run(Arguments { name, keys_file, access, prefix, all_namespaces }: Argume
     let grant = Grant::new(&name, access, scope)?;
     let key = format!("freshet_{}", hex::encode(rand::random::<[u8; 24]>()));
     let mut options = std::fs::OpenOptions::new();
-    // One write, so that a node never finds half an entry, and rejects the file.
+    // One write, so that a node never finds half an entry.
     let entry = format!("\n{}", grant.entry_for(&key));
     (options.append(true).create(true).mode(0o600).open(&keys_file))
         .and_then(|mut file| file.write_all(entry.as_bytes()))

@@ -9,10 +9,12 @@ use std::io::{BufWriter, Write};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use freshet_model::Name;
 use indicatif::HumanCount;
 use serde::Deserialize;
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
 use crate::progress;
@@ -65,7 +67,10 @@ async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write)
     let first = metadata().await?;
     let bar = progress::bar("exporting");
     bar.set_length(first["approx_row_count"].as_u64().unwrap_or_default());
-    let encoding = if arguments.base64 { "base64" } else { "float" };
+    // A reply packs a vector's own element type, but an import reads base64 as `f32`. So narrower
+    // vectors are asked for as numbers, and packed here.
+    let packs_here = arguments.base64 && has_narrow_vector(&first["schema"]);
+    let encoding = if arguments.base64 && !packs_here { "base64" } else { "float" };
     let mut query =
         json!({"rank_by": ["id", "asc"], "include_attributes": true, "vector_encoding": encoding});
     let (mut page_rows, mut schema) = (FIRST_PAGE_ROWS, Value::Null);
@@ -81,7 +86,11 @@ async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write)
             writeln!(output, "{}", json!({SCHEMA_KEY: schema}))?;
         }
         for row in &rows {
-            serde_json::to_writer(&mut *output, row)?;
+            if packs_here {
+                serde_json::to_writer(&mut *output, &with_packed_vectors(row, &schema)?)?;
+            } else {
+                serde_json::to_writer(&mut *output, row)?;
+            }
             writeln!(output)?;
         }
         bar.inc(rows.len() as u64);
@@ -90,4 +99,29 @@ async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write)
         query["filters"] = json!(["id", "Gt", last.get("id").context("a row has no id")?]);
         page_rows = (page_rows * PAGE_BYTES / body.len()).clamp(1, MAX_PAGE_ROWS);
     }
+}
+
+fn has_narrow_vector(schema: &Value) -> bool {
+    let mut attributes = schema.as_object().into_iter().flat_map(|attributes| attributes.values());
+    attributes.any(|it| is_vector(it) && !it["type"].as_str().is_some_and(|it| it.ends_with("f32")))
+}
+
+fn is_vector(attribute: &Value) -> bool {
+    attribute["ann"].is_object()
+}
+
+/// The row with each of its vectors as base64 of `f32`.
+fn with_packed_vectors(row: &Row, schema: &Value) -> Result<BTreeMap<String, Box<RawValue>>> {
+    let mut packed = BTreeMap::new();
+    for (name, &value) in row {
+        let value = if is_vector(&schema[name]) {
+            let elements: Vec<f32> = serde_json::from_str(value.get())?;
+            let bytes = Vec::from_iter(elements.iter().flat_map(|element| element.to_le_bytes()));
+            to_raw_value(&STANDARD.encode(bytes))?
+        } else {
+            value.to_owned()
+        };
+        packed.insert(name.clone(), value);
+    }
+    Ok(packed)
 }

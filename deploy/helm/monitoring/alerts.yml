@@ -82,6 +82,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps giving up on calls to the bucket."
+      - alert: FreshetKeyFileUnsound
+        expr: freshet_key_file_problems > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot apply all of its key file."
       - alert: FreshetCacheDiskFailing
         expr: >-
           increase(freshet_cache_disk_failures_total[30m]) > 0

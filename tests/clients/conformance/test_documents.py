@@ -1,6 +1,7 @@
 """Ids, types, vectors and the schema."""
 
 import math
+import base64
 import struct
 import uuid
 
@@ -98,7 +99,7 @@ def test_f16_vectors_are_rounded_when_written(namespace):
     schema = {"vector": {"type": "[2]f16", "ann": True}}
     namespace.write(upsert_rows=[{"id": 1, "vector": packed([0.1, 2049])}], schema=schema, **EUCLIDEAN)
     [row] = namespace.rows(rank_by=["vector", "kNN", [0.1, 2049]], vector_encoding="base64")
-    assert row["vector"] == packed(struct.unpack("<2e", struct.pack("<2e", 0.1, 2049)))
+    assert base64.b64decode(row["vector"]) == struct.pack("<2e", 0.1, 2049)
     assert row["$dist"] == pytest.approx(1)
     namespace.try_write(upsert_rows=[{"id": 2, "vector": [1, 70000]}]).refused()
 

@@ -104,7 +104,7 @@ def test_token_filters(namespace):
     assert find("ContainsAllTokens", "contracts breached") == [1, 2, 3]
     assert find("ContainsAnyToken", "clearly tort") == [3]
     assert find("ContainsAllTokens", "breach cl") == [] and find("ContainsAllTokens", "breach cl", prefix) == [3]
-    assert find("ContainsAnyToken", "of") == [] and find("ContainsAllTokens", "of") == [1, 2, 3, 4]
+    assert find("ContainsAnyToken", "of") == find("ContainsAllTokens", "of") == find("ContainsTokenSequence", "of") == []
     assert find("ContainsTokenSequence", "breach in contracts") == [1]
     assert find("ContainsTokenSequence", "breach contract") == find("ContainsTokenSequence", "contract breach") == []
     assert find("ContainsNear", ["contract", "breach"], {"within": 2}) == [1]
@@ -124,6 +124,14 @@ def test_token_filters_work_wherever_a_filter_does(namespace):
     assert namespace.write(deletes=[1, 3], delete_condition=duty)["rows_affected"] == 1
     namespace.write(delete_by_filter=["text", "ContainsTokenSequence", "of contract"])
     assert namespace.ids() == [1, 4]
+
+
+def test_a_delete_by_a_word_that_is_too_long_to_be_a_token_deletes_nothing(namespace):
+    hashes = [f"{number:040x}" for number in range(3)]
+    load(namespace, hashes)
+    namespace.try_write(delete_by_filter=["text", "ContainsAllTokens", hashes[0]]).refused()
+    assert matching(namespace, "text", "ContainsAllTokens", hashes[0]) == []
+    assert namespace.ids() == [1, 2, 3]
 
 
 def test_score_expressions(namespace):

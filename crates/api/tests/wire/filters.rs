@@ -48,6 +48,9 @@ fn operators_match_as_documented_and_not_is_their_complement() {
         2   | ["pages", "AnyGt", 5]
         12  | ["pages", "AnyGte", 5]
         1   | ["tags", "AnyGte", ""]
+            | ["body", "ContainsAnyToken", "§"]
+            | ["body", "ContainsAllTokens", "§"]
+            | ["body", "ContainsTokenSequence", "da39a3ee5e6b4b0d3255bfef95601890afd80709"]
         123 | ["And", []]
             | ["Or", []]
         1   | ["And", [["year", "Gt", 0], ["year", "Lt", 2000]]]
@@ -102,6 +105,25 @@ fn bad_filters_are_refused() {
         422 | unknown field | ["year", "Eq", {"a": 1}]"#;
     let library = Namespace::with(LIBRARY);
     assert_refusals(table, |filter| bind(&library, filter));
+}
+
+#[test]
+fn a_write_cannot_be_filtered_by_a_text_that_loses_its_tokens() {
+    let table = r#"
+        400 | `max_token_length` | ["body", "ContainsAllTokens", "da39a3ee5e6b4b0d3255bfef95601890afd80709"]
+        400 | `max_token_length` | ["body", "ContainsAllTokens", "sha da39a3ee5e6b4b0d3255bfef95601890afd80709"]
+        400 | `max_token_length` | ["body", "ContainsNear", ["a", "b da39a3ee5e6b4b0d3255bfef95601890afd80709"], {"within": 1}]
+        400 | has no tokens | ["body", "ContainsTokenSequence", "§"]
+        400 | has no tokens | ["And", [["Not", ["body", "ContainsAnyToken", ""]]]]"#;
+    let library = Namespace::with(LIBRARY);
+    for write in [
+        r#"{"delete_by_filter": FILTER}"#,
+        r#"{"patch_by_filter": {"filters": FILTER, "patch": {"year": 1}}}"#,
+        r#"{"deletes": [1], "delete_condition": FILTER}"#,
+    ] {
+        assert_refusals(table, |filter| library.bind(write.replace("FILTER", filter)));
+        library.bind(write.replace("FILTER", r#"["body", "ContainsAllTokens", "§ 1"]"#)).unwrap();
+    }
 }
 
 #[test]

@@ -55,6 +55,19 @@ fn a_multi_query_reply_has_results_in_order_and_only_finite_numbers() {
 }
 
 #[test]
+fn base64_packs_a_vectors_own_element_type() {
+    let namespace = Namespace::with(
+        r#"{"distance_metric": "cosine_distance", "upsert_rows": [{"id": 1, "vector": [1, 0.5]}],
+            "schema": {"vector": {"type": "[2]f16", "ann": true}}}"#,
+    );
+    let row = Row { document: namespace.documents[0].clone(), distance: None };
+    let outcome = namespace.outcome(vec![Answer::Rows(vec![row])]);
+    let options = ReplyOptions { base64_vectors: true, ..ReplyOptions::default() };
+    let reply = json(&render_query(&outcome, options, Timing::default()));
+    assert_eq!(reply["rows"][0]["vector"], "ADwAOA==");
+}
+
+#[test]
 fn metadata_shows_the_schema_without_its_nulls() {
     let namespace = Namespace::with(ONE_ROW);
     let vector =

@@ -11,28 +11,43 @@ use freshet_server::Keys;
 
 const READ_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Loads the file now, or fails. Later, a file that cannot be used leaves the last keys in force.
+/// Loads the file now, and fails if anything is wrong with it. Later, an unsound entry loses its
+/// key, and a file that cannot be read at all leaves the last keys in force.
 pub fn follow(path: PathBuf, keys: Keys) -> Result<()> {
     let about = || format!("cannot use the key file {}", path.display());
     let text = std::fs::read_to_string(&path).with_context(about)?;
-    keys.load(&text).with_context(about)?;
+    if let Some(problem) = keys.load(&text).with_context(about)?.into_iter().next() {
+        return Err(problem).with_context(about);
+    }
     let mut last = Ok(text);
+    let mut problems = 0;
     std::thread::Builder::new().name("keys".into()).spawn(move || {
         loop {
+            metrics::gauge!("freshet_key_file_problems").set(problems as f64);
             std::thread::sleep(READ_INTERVAL);
             let read = std::fs::read_to_string(&path).map_err(|error| error.to_string());
-            if read == last {
-                continue;
+            if read != last {
+                problems = reload(&keys, read.clone());
+                last = read;
             }
-            match read.clone().and_then(|text| keys.load(&text).map_err(|error| error.to_string()))
-            {
-                Ok(()) => tracing::info!("loaded the changed key file"),
-                Err(error) => {
-                    tracing::error!(error, "the key file is unusable; keeping the old keys")
-                }
-            }
-            last = read;
         }
     })?;
     Ok(())
+}
+
+/// Applies what was read, logs each problem with it, and counts them.
+fn reload(keys: &Keys, read: Result<String, String>) -> usize {
+    match read.and_then(|text| keys.load(&text).map_err(|error| error.to_string())) {
+        Ok(problems) => {
+            for error in &problems {
+                tracing::error!(%error, "an entry of the key file is unsound; its key is refused");
+            }
+            tracing::info!("loaded the changed key file");
+            problems.len()
+        }
+        Err(error) => {
+            tracing::error!(error, "the key file is unusable; keeping the old keys");
+            1
+        }
+    }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use freshet_local::{Client, EVERYONE, Faults};
 use futures::future::join_all;
 
-use crate::fixture::{Cluster, pause, until_true};
+use crate::fixture::{Cluster, Folder, pause, until_true};
 use crate::table::{Table, page_from};
 
 const ALERTS: &str = include_str!("../../../../deploy/helm/monitoring/alerts.yml");
@@ -93,8 +93,12 @@ async fn provoke_replicas(cluster: &Cluster, unseen: &mut Unseen) {
 
 #[tokio::test]
 async fn every_metric_in_the_dashboard_and_the_alerts_moves_in_a_troubled_cluster() {
+    let folder = Folder::new();
+    let key_file = folder.0.path().join("keys.toml");
+    std::fs::write(&key_file, "").unwrap();
+    let keys_flag = format!("--keys-file={}", key_file.display());
     // With no lease, every query waits for a proof.
-    let flags = ["--backlog-limit=100000", "--cache-disk=64MiB", "--lease=0"];
+    let flags = ["--backlog-limit=100000", "--cache-disk=64MiB", "--lease=0", &keys_flag];
     let cluster = Cluster::start(2, &flags).await;
     let (mut unseen, mut table) = (Unseen::all(), Table::new("watched", 64));
     assert!(unseen.0.len() > 20, "{:?}", unseen.0);
@@ -103,6 +107,10 @@ async fn every_metric_in_the_dashboard_and_the_alerts_moves_in_a_troubled_cluste
     table.check(&cluster.client(0)).await;
     unseen.provoke(&cluster, "freshet_cache_disk_written_bytes_total", async || {}).await;
     provoke_replicas(&cluster, &mut unseen).await;
+
+    std::fs::write(&key_file, "[[key]]").unwrap();
+    unseen.provoke(&cluster, "freshet_key_file_problems", async || {}).await;
+    std::fs::write(&key_file, "").unwrap();
 
     cluster.indexer(0).kill().await;
     let cast = cluster.cast(&table.name).await;

@@ -31,20 +31,34 @@ pub enum Operand {
     New(String),
 }
 
+/// What a filter selects rows for. One that changes them is held to stricter rules.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    Query,
+    Write,
+}
+
 impl Expression {
-    pub(super) fn bind(&self, schema: &Schema) -> Result<Filter, Error> {
+    pub(super) fn bind(&self, schema: &Schema, purpose: Purpose) -> Result<Filter, Error> {
         let all = |parts: &[Self]| -> Result<_, Error> {
-            parts.iter().map(|part| part.bind(schema)).collect()
+            parts.iter().map(|part| part.bind(schema, purpose)).collect()
         };
         Ok(match self {
             Self::And(parts) => Filter::And(all(parts)?),
             Self::Or(parts) => Filter::Or(all(parts)?),
-            Self::Not(part) => Filter::Not(Box::new(part.bind(schema)?)),
+            Self::Not(part) => Filter::Not(Box::new(part.bind(schema, purpose)?)),
             Self::Compare(name, operator, Operand::Literal(literal)) => {
                 Comparison::new(schema, name, *operator)?.with_literal(literal)?
             }
             Self::Tokens(name, request) => {
-                TextField::find(schema, name, "filter")?.bind_filter(request)?
+                let field = TextField::find(schema, name, "filter")?;
+                if purpose == Purpose::Write {
+                    request
+                        .operands()
+                        .iter()
+                        .try_for_each(|text| field.check_nothing_lost(text))?;
+                }
+                field.bind_filter(request)?
             }
             Self::Compare(name, _, Operand::New(_)) => {
                 return Err(in_key(name, "`$ref_new` is only for the conditions of a write"));
@@ -61,7 +75,7 @@ impl Expression {
             Self::Or(parts) => Condition::Or(all(parts)?),
             Self::Not(part) => Condition::Not(Box::new(part.bind_condition(schema)?)),
             Self::Compare(_, _, Operand::Literal(_)) | Self::Tokens(..) => {
-                Condition::Stored(self.bind(schema)?)
+                Condition::Stored(self.bind(schema, Purpose::Write)?)
             }
             Self::Compare(name, operator, Operand::New(source)) => {
                 Comparison::new(schema, name, *operator)?.with_reference(schema, source)?

@@ -1,6 +1,6 @@
 //! Queries as clients send them, and their binding.
 
-use super::expression::{filterable_field, find_field};
+use super::expression::{Purpose, filterable_field, find_field};
 use super::{Expression, ScoreRequest, excerpt};
 use crate::{
     Aggregate, AttributeId, Error, Metric, Output, Projection, Query, Ranking, RecallQuery,
@@ -117,7 +117,8 @@ impl RecallRequest {
                 }
                 Some(_) => refuse!("recall can only be measured for a `rank_by` with `ANN`"),
             };
-        let filter = self.filter.as_ref().map(|filter| filter.bind(schema)).transpose()?;
+        let filter =
+            self.filter.as_ref().map(|filter| filter.bind(schema, Purpose::Query)).transpose()?;
         Ok(RecallQuery { filter, own_query })
     }
 }
@@ -143,7 +144,8 @@ impl Subquery {
                     .collect::<Result<_, Error>>()?,
             ),
         };
-        let filter = self.filter.as_ref().map(|filter| filter.bind(schema)).transpose()?;
+        let filter =
+            self.filter.as_ref().map(|filter| filter.bind(schema, Purpose::Query)).transpose()?;
         Ok(Query { filter, output })
     }
 }

@@ -1,6 +1,7 @@
 //! Score expressions as clients write them, and their binding.
 
 use super::Expression;
+use super::expression::Purpose;
 use super::text::{Keywords, TextField};
 use crate::{Error, Filter, Schema, Score};
 
@@ -30,7 +31,7 @@ impl ScoreRequest {
             Self::Bm25(name, keywords) => {
                 TextField::find(schema, name, "rank_by")?.bind_score(keywords)?
             }
-            Self::Filter(filter) => Score::Filter(filter.bind(schema)?),
+            Self::Filter(filter) => Score::Filter(filter.bind(schema, Purpose::Query)?),
             Self::Constant(value) => {
                 Score::Product(*value, Box::new(Score::Filter(Filter::And(Vec::new()))))
             }

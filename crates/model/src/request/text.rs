@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::limits::{MAX_NEAR_PHRASES, MAX_NEAR_WITHIN, MAX_QUERY_TEXT_CHARS};
 use super::{Literal, excerpt};
 use crate::text::{Analysis, Phrase, Position, Proximity, TextOptions, TokenRule, TokenTest};
-use crate::{AttributeId, Bm25, Error, Field, Filter, Schema, Score, refuse};
+use crate::{AttributeId, Bm25, Error, Filter, Schema, Score, refuse};
 
 /// The operand of a keyword query or a token filter.
 #[derive(Clone, Debug, PartialEq)]
@@ -35,6 +35,17 @@ pub enum TokenRequest {
         /// Whether their order matters.
         ordered: bool,
     },
+}
+
+impl TokenRequest {
+    /// The texts that it searches for.
+    pub(super) fn operands(&self) -> &[Literal] {
+        match self {
+            Self::Any(keywords) | Self::All(keywords) => std::slice::from_ref(&keywords.text),
+            Self::Sequence(text) => std::slice::from_ref(text),
+            Self::Near { phrases, .. } => phrases,
+        }
+    }
 }
 
 type Tokens = Vec<(String, Position)>;
@@ -106,6 +117,21 @@ impl<'a> TextField<'a> {
         }
     }
 
+    /// Refuses a text that has no tokens, or that loses one for its length. A write that is filtered
+    /// by what is left of such a text would change other rows than its author meant.
+    pub fn check_nothing_lost(&self, text: &Literal) -> Result<(), Error> {
+        let analysis = self.options.analysis();
+        let kept = self.tokens(text, analysis)?.len();
+        let problem = if kept < self.tokens(text, analysis.with_any_length())?.len() {
+            "has a word longer than `max_token_length`"
+        } else if kept == 0 {
+            "has no tokens"
+        } else {
+            return Ok(());
+        };
+        refuse!("a write cannot be filtered by this text of `{}`: {text} {problem}", self.name)
+    }
+
     fn near(&self, phrases: &[Tokens], within: u32, ordered: bool) -> Filter {
         let terms = distinct(phrases.iter().flatten());
         let phrase = |tokens: &Tokens| {
@@ -118,14 +144,11 @@ impl<'a> TextField<'a> {
     }
 
     fn test(&self, terms: Vec<String>, prefix: Option<String>, rule: TokenRule) -> Filter {
-        if !terms.is_empty() || prefix.is_some() {
-            let test = TokenTest { analysis: self.options.analysis(), terms, prefix, rule };
-            Filter::Tokens(self.attribute, Arc::new(test))
-        } else if rule == TokenRule::Any {
-            Filter::Or(Vec::new())
-        } else {
-            Filter::Not(Box::new(Filter::IsNull(Field::Attribute(self.attribute))))
+        if terms.is_empty() && prefix.is_none() {
+            return Filter::Or(Vec::new());
         }
+        let test = TokenTest { analysis: self.options.analysis(), terms, prefix, rule };
+        Filter::Tokens(self.attribute, Arc::new(test))
     }
 
     /// The tokens of the finished words, and the unfinished last word if there is one.

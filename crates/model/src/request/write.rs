@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use super::expression::Purpose;
 use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
 use super::table::{check_distinct, check_value_count};
 use super::{Declaration, Expression, Literal, Table, VECTOR};
@@ -181,7 +182,7 @@ impl Operations {
 
 impl ByFilter {
     fn bind(&self, schema: &Schema, row_limit: usize) -> Result<Selection, Error> {
-        let filter = self.filter.bind(schema)?;
+        let filter = self.filter.bind(schema, Purpose::Write)?;
         Ok(Selection { filter, row_limit, allow_partial: self.allow_partial })
     }
 }

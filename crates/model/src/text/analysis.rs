@@ -118,6 +118,11 @@ impl Analysis {
         self.tokenizer == Tokenizer::PreTokenizedArray
     }
 
+    /// The same, except that no token is dropped for its length.
+    pub(crate) fn with_any_length(self) -> Self {
+        Self { max_token_length: None, ..self }
+    }
+
     /// The analysis of an unfinished word, which is only lowered and folded.
     pub(crate) fn for_prefix(self) -> Self {
         Self { max_token_length: None, stop_words: None, stemming: None, ..self }

@@ -5,6 +5,9 @@
 //! with a checksum of the rest, which notices a prefix that lost a letter, or one key's hash that
 //! ended up with its neighbour's rights. The checksum may be left out, to edit an entry by hand.
 //! It comes first so that a gap which joins parts of two entries leaves the first one's in place.
+//!
+//! Each entry stands or falls alone. Otherwise one mistake would keep every later edit from taking
+//! effect, and a key that was then revoked would go on working.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,10 +16,11 @@ use super::grant::{Access, Grant, KeyDigest, KeyError, Scope, digest};
 /// The checksum guards against accidents only: whoever can write the file can add any key.
 const CHECKSUM_BYTES: usize = 8;
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+const EXPECTED: &str = "expected [[key]] tables of `name`, `sha256`, `access` (read, write, admin \
+                        or metrics), and `prefixes` or `all_namespaces`";
+
+#[derive(Serialize)]
 struct File {
-    #[serde(default)]
     key: Vec<Entry>,
 }
 
@@ -62,18 +66,30 @@ impl Entry {
     }
 }
 
-/// Every key in a file, or an error if any of them is unsound.
-pub(super) fn parse(text: &str) -> Result<Vec<(KeyDigest, Grant)>, KeyError> {
+type ParsedEntry = Result<(KeyDigest, Grant), KeyError>;
+
+/// Each entry of a file, or what is wrong with it. The whole fails only if it is not TOML.
+pub(super) fn parse(text: &str) -> Result<Vec<ParsedEntry>, KeyError> {
     // Someone may have pasted a real key into the file, and the parser's messages quote it.
-    let file: File = toml::from_str(text).map_err(|error| {
+    let file: toml::Table = toml::from_str(text).map_err(|error| {
         let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or("");
-        KeyError(format!(
-            "line {}: expected [[key]] tables of `name`, `sha256`, `access` (read, write, admin \
-             or metrics), and `prefixes` or `all_namespaces`",
-            before.matches('\n').count() + 1
-        ))
+        KeyError(format!("line {}: {EXPECTED}", before.matches('\n').count() + 1))
     })?;
-    file.key.into_iter().map(Entry::into_grant).collect()
+    let mut parsed = Vec::new();
+    for (name, value) in file {
+        match value {
+            toml::Value::Array(entries) if name == "key" => {
+                parsed.extend(entries.into_iter().zip(1..).map(parse_entry));
+            }
+            _ => parsed.push(Err(KeyError(EXPECTED.into()))),
+        }
+    }
+    Ok(parsed)
+}
+
+fn parse_entry((entry, number): (toml::Value, usize)) -> ParsedEntry {
+    let misshapen = |_| KeyError(format!("entry {number}: {EXPECTED}"));
+    Entry::deserialize(entry).map_err(misshapen)?.into_grant()
 }
 
 impl Grant {

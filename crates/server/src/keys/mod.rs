@@ -63,14 +63,28 @@ impl Keys {
         Self { anyone: None, table: Arc::new(ArcSwap::new(fixed.clone())), fixed }
     }
 
-    /// Replaces the keys of the last key file with those of this one; on an error, keeps them.
-    pub fn load(&self, text: &str) -> Result<(), KeyError> {
+    /// Replaces the keys of the last key file with the sound entries of this one, and says what is
+    /// wrong with the others. If the text is not TOML, that is an error, and the last keys stay.
+    pub fn load(&self, text: &str) -> Result<Vec<KeyError>, KeyError> {
         let mut table = Table::clone(&self.fixed);
-        for (digest, grant) in file::parse(text)? {
-            insert(&mut table, digest, Arc::new(grant))?;
+        let mut problems = Vec::new();
+        let mut repeated = Vec::new();
+        for entry in file::parse(text)? {
+            match entry {
+                Ok((digest, grant)) => {
+                    if let Err(problem) = insert(&mut table, digest, Arc::new(grant)) {
+                        problems.push(problem);
+                        repeated.push(first_word(&digest));
+                    }
+                }
+                Err(problem) => problems.push(problem),
+            }
         }
+        // Nobody can tell which of two entries was meant, so neither counts. A setting always does.
+        table.retain(|word, _| !repeated.contains(word));
+        table.extend(Table::clone(&self.fixed));
         self.table.store(Arc::new(table));
-        Ok(())
+        Ok(problems)
     }
 
     /// What the request may do, or its refusal.

@@ -36,14 +36,35 @@ fn the_admin_key_cannot_double_as_the_metrics_key() {
 }
 
 #[test]
-fn a_broken_key_file_changes_nothing_and_is_not_quoted() {
+fn a_file_that_is_not_toml_changes_nothing_and_no_mistake_is_quoted() {
     let keys = Keys::new(None, None).unwrap();
     let writer = Grant::new("a", Access::Write, Scope::AllNamespaces).unwrap();
     keys.load(&writer.entry_for("kept")).unwrap();
-    for text in ["hunter2", "[[key]]\nhunter2 = 1", "[[key]]\naccess = 'hunter2'"] {
-        assert!(!keys.load(text).unwrap_err().to_string().contains("hunter2"));
-    }
+    assert!(!keys.load("hunter2").unwrap_err().to_string().contains("hunter2"));
     assert_eq!(access(&keys, "Bearer kept"), Some(Access::Write));
+    for text in ["hunter2 = 1", "[[key]]\nhunter2 = 1", "[[key]]\naccess = 'hunter2'"] {
+        assert!(!keys.load(text).unwrap()[0].to_string().contains("hunter2"));
+    }
+}
+
+#[test]
+fn an_unsound_entry_loses_its_key_and_holds_up_no_other_edit() {
+    let entry =
+        |key| Grant::new(key, Access::Read, prefixes(&["a-", "b-"])).unwrap().entry_for(key);
+    for unsound in [
+        entry("edited").replace("\"a-\",", ""),
+        entry("edited").replace("access", "acces"),
+        entry("edited").repeat(2),
+        entry("root"),
+    ] {
+        let keys = Keys::new(Some("root"), None).unwrap();
+        keys.load(&["edited", "leaked", "kept"].map(entry).concat()).unwrap();
+        let problems = keys.load(&[unsound, entry("kept")].concat());
+        let accesses =
+            ["edited", "leaked", "kept", "root"].map(|key| access(&keys, &format!("Bearer {key}")));
+        assert_eq!(accesses, [None, None, Some(Access::Read), Some(Access::Admin)]);
+        assert_eq!(problems.unwrap().len(), 1);
+    }
 }
 
 #[test]
