@@ -19,8 +19,8 @@ for exactly one vector index, and row numbers were that index's cluster order, s
 | Its memory to count when a merge is split | `Kind::merge_bytes` |
 | To be absent from older segments | A `Layout` has a default, and older builds skip its variant |
 
-No text index is written yet, so only the vector index has used origins. Statistics over live rows will also need a place in the snapshot,
-which this does not provide.
+The [text index](text-index.md) was written later. Only the vector index uses origins: a merge analyses its texts again. Statistics over live rows
+are worked out by each query, and have no place in the snapshot.
 
 Three shapes were considered, on paper:
 

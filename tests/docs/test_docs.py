@@ -1,12 +1,18 @@
 """Links in the Markdown files lead somewhere, and their snippets work.
 
 A `sh` or `python` block in README.md or docs/ is run if it names a port of `freshet dev`, or follows
-the line `<!-- run -->`; but not if it follows `<!-- not run -->`. It runs in an empty folder with
-the cluster's folder as `.freshet`. One file's shell blocks share a shell, and all files one cluster.
+the line `<!-- run -->`; but not if it follows `<!-- not run -->`. Each page is followed as a newcomer
+would: in order, in one shell, after the README's steps, and with nothing set that no page has set.
+The operations guide starts a cluster of its own instead, on an emulated bucket.
 """
 
+import contextlib
 import os
 import re
+import shlex
+import shutil
+import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -21,6 +27,9 @@ PAGES = [
     for page in ([top] if top.suffix == ".md" else top.rglob("*.md"))
     if not any(part.startswith(".") for part in page.relative_to(ROOT).parts)
 ]
+OPERATIONS = ROOT / "docs/operations.md"
+GUIDES = [page for page in sorted(ROOT.glob("docs/*.md")) if page != OPERATIONS]
+PROGRAMS = Path(shutil.which("freshet")).parent
 BLOCK = re.compile(r"^(?:<!-- (run|not run) -->\n+)?```(\w*)\n(.*?)^```$", re.M | re.S)
 DEV_URL = re.compile(r"http://(?:127\.0\.0\.1|localhost):808([0-2])")
 # A reply that is an error fails the snippet.
@@ -40,12 +49,13 @@ def anchors(page):
     return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-def snippets(page, language):
-    return [
-        code
-        for marker, tag, code in BLOCK.findall(page.read_text())
-        if tag == language and (marker == "run" or not marker and DEV_URL.search(code))
-    ]
+def steps(page, marks=DEV_URL):
+    """The page's runnable blocks, as one shell script."""
+    script = ""
+    for marker, tag, code in BLOCK.findall(page.read_text()):
+        if tag in ("sh", "python") and (marker == "run" or not marker and marks.search(code)):
+            script += code if tag == "sh" else f"python3 -c {shlex.quote(code)}\n"
+    return script
 
 
 @pytest.mark.parametrize("page", sorted(PAGES), ids=name)
@@ -59,23 +69,42 @@ def test_relative_links_resolve(page):
     assert [link for link in links if ":" not in link and is_broken(link)] == []
 
 
-def scripts():
-    for page in [ROOT / "README.md", *sorted(ROOT.glob("docs/*.md"))]:
-        if shell := snippets(page, "sh"):
-            yield pytest.param("bash", SHELL_PRELUDE + "".join(shell), id=f"{name(page)}-sh")
-        for code in snippets(page, "python"):
-            yield pytest.param(sys.executable, code, id=f"{name(page)}-python")
+def run(script, folder, **variables):
+    """Runs a script, and then stops what it left running. `freshet` is not on its PATH."""
+    path = os.pathsep.join([str(Path(sys.executable).parent), os.defpath])
+    environment = {"PATH": path} | variables
+    shell = subprocess.Popen(["bash", "-c", SHELL_PRELUDE + script], cwd=folder, env=environment, start_new_session=True)
+    try:
+        assert shell.wait(300) == 0
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(shell.pid, signal.SIGKILL)
 
 
-def test_the_readme_has_a_snippet_that_runs():
-    assert snippets(ROOT / "README.md", "sh")
+def free_port():
+    with socket.create_server(("", 0)) as listener:
+        return listener.getsockname()[1]
 
 
-@pytest.mark.parametrize("interpreter, code", list(scripts()))
-def test_snippets_run(interpreter, code, tmp_path):
+@pytest.mark.parametrize("page", [page for page in GUIDES if steps(page)], ids=name)
+def test_a_page_can_be_followed_after_the_readme(page, tmp_path):
     urls = os.environ["FRESHET_URLS"].split(",")
     (tmp_path / ".freshet").symlink_to(os.environ["CLUSTER_FOLDER"])
     (tmp_path / "examples").symlink_to(ROOT / "examples")
-    code = DEV_URL.sub(lambda match: urls[int(match[1])], code)
-    environment = os.environ | {"FRESHET_URL": urls[0], "FRESHET_API_KEY": os.environ["TURBOPUFFER_API_KEY"]}
-    subprocess.run([interpreter, "-c", code], cwd=tmp_path, env=environment, check=True, timeout=300)
+    (tmp_path / "target").mkdir()
+    (tmp_path / "target/release").symlink_to(PROGRAMS)
+    first_steps = steps(ROOT / "README.md")
+    assert "examples/contract.py" in first_steps
+    script = DEV_URL.sub(lambda match: urls[int(match[1])], first_steps + steps(page))
+    # This stands in for the tools' default, which is the first port of `freshet dev`.
+    run(script, tmp_path, FRESHET_URL=urls[0])
+
+
+def test_the_operations_guide_starts_a_cluster_and_watches_it(tmp_path):
+    script = steps(OPERATIONS, re.compile(r"10\.0\.0\.7"))
+    assert script.index("freshet node") < script.index("/admin/status")
+    ports = {port: free_port() for port in ["8080", "8090"]}
+    script = re.sub(r"(?:10\.0\.0\.7|0\.0\.0\.0):(\d+)", lambda match: f"127.0.0.1:{ports[match[1]]}", script)
+    bucket = f"127.0.0.1:{free_port()}"
+    setting_up = f"export PATH={shlex.quote(str(PROGRAMS))}:$PATH\nfreshet emulator --listen {bucket} --data bucket &\n"
+    run(setting_up + script, tmp_path, AWS_ENDPOINT=f"http://{bucket}", AWS_ACCESS_KEY_ID="a", AWS_SECRET_ACCESS_KEY="b")

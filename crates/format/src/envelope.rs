@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{self, lossless};
 use crate::{Damaged, DecodeError, Feature, Unsupported};
 
-/// Freshet 0.1 wrote the versions below this one.
+/// The earliest builds wrote the versions below this one.
 const VERSION: u16 = 4;
 const PREFIX_BYTES: usize = 6;
 const CHECKSUM_BYTES: usize = 4;

@@ -23,8 +23,8 @@ pub enum Unsupported {
     Newer(String),
     /// They are from before the formats were made able to change.
     #[error(
-        "written by Freshet 0.1, whose format this version does not read. Export each namespace \
-         from a 0.1 cluster with `freshet export`, and load it with `freshet import` into a new \
+        "written in Freshet's first format, which this build does not read. Export each namespace \
+         from the old cluster with `freshet export`, and load it with `freshet import` into a new \
          cluster on another prefix"
     )]
     Older,

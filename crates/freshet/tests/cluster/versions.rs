@@ -7,7 +7,7 @@ use crate::table::page_from;
 use crate::tool::tool;
 use crate::verify::{keys, plant, stilled};
 
-/// These two were written by Freshet 0.1.
+/// These two were written in the first format.
 const OLD_ROSTER: &[u8] = include_bytes!("../fixtures/roster-0.1.bin");
 const OLD_HEAD: &[u8] = include_bytes!("../fixtures/head-0.1.bin");
 
@@ -65,7 +65,7 @@ async fn a_newer_log_entry_is_refused_and_kept() {
 
 #[tokio::test]
 async fn data_from_the_first_release_is_to_be_exported_and_imported() {
-    const ADVICE: &str = "Export each namespace from a 0.1 cluster with `freshet export`";
+    const ADVICE: &str = "Export each namespace from the old cluster with `freshet export`";
     let cluster = Cluster::start(1, &[]).await;
     cluster.node(0).kill().await;
     cluster.indexer(0).kill().await;

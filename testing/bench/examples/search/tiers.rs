@@ -15,9 +15,9 @@ use freshet_search::Search;
 
 use crate::table::{Blocks, Table};
 
-/// Ranges this near to each other are read together.
-const DISK_GAP_BYTES: u64 = 4 << 10;
-const BUCKET_GAP_BYTES: u64 = 256 << 10;
+/// Ranges this near to each other are read together, as in `crates/cache/src/runs.rs`.
+const DISK_GAP_BYTES: u64 = 1 << 10;
+const BUCKET_GAP_BYTES: u64 = 128 << 10;
 
 /// What is not in memory, and where it is instead.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
