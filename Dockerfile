@@ -1,9 +1,11 @@
 FROM rust:1.95-bookworm AS build
+# This has the llvm-profdata that suits the compiler.
+RUN rustup component add llvm-tools
 WORKDIR /source
 COPY . .
 RUN --mount=type=cache,target=/usr/local/cargo/registry \
     --mount=type=cache,target=/source/target \
-    cargo build --locked --release -p freshet --no-default-features && cp target/release/freshet /freshet
+    scripts/build-profile-guided /freshet --no-default-features
 
 FROM debian:bookworm-slim
 # The roots that an HTTPS bucket's certificate is checked against.

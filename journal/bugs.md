@@ -8,6 +8,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 |---|---|---|---|
 | Every owner starts the receipts' window afresh, and one that a sweep had sent released the namespace long before its end. | After a crash, a namespace that had seen an `Idempotency-Key` was claimed and released by every sweep, for ever. | Simulation: chores never ended, in most of the first 48 seeds | `receipts_expire_though_no_owner_stays_for_their_window` |
 | The first fix for that kept the sweep's owner for the whole window, and a sweep skipped what it had no room for. | Namespaces late in the alphabet waited minutes, or for ever, to be purged. A node now remembers when it first saw the receipts, and a sweep waits for room. | Simulation: 1 of 2,000 seeds | `receipts_that_have_yet_to_expire_hold_up_no_other_namespaces_sweep` |
+| `.dockerignore` left out `testing/`, without which Cargo cannot load the workspace. | The image could not be built at all. | Running the Dockerfile's command on only the files that Docker is given | `test_docker_is_given_all_that_the_images_build_needs`, in `tests/package` |
 | A change that finds no namespace was answered without a look at the receipts. | A resent patch reported 0 rows, and a resent deletion 404, though the first attempt had been applied. | Simulation: a duplicate's answer differed, in 2 of the first 48 seeds | `a_resent_change_gets_its_first_answer_after_its_namespace_is_deleted` |
 | On a node at its limit of open namespaces, one opened by a sweep ranked last and was released within a second. | A busy node never indexed or purged what a lost node had left, and claimed it again at every sweep. | Simulation: 2 of 120 seeds ran through hundreds of epochs | `a_node_that_is_full_of_namespaces_in_use_still_sweeps` |
 | A copy whose destination was released and swept while an indexer worked found its own output gone. | A 500 that reported damage where there was none. | Simulation: 1 of 400 seeds | `a_copy_whose_output_is_collected_tries_again` |

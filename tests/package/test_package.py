@@ -1,9 +1,11 @@
-"""The wheel installs with pip alone, and the program in it runs a cluster.
+"""The wheel installs and runs a cluster, and what the image's build needs is in place.
 
 FRESHET_TEST_PROGRAM names the build to pack. The Python that runs this needs turbopuffer's SDK.
 """
 
 import os
+import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -49,3 +51,17 @@ def test_a_program_that_needs_an_unusual_library_is_not_packed(tmp_path):
     command = [ROOT / "scripts/build-wheel", "--program", program, "--out", tmp_path]
     done = subprocess.run(command, text=True, capture_output=True)
     assert done.returncode != 0 and "libunusual.so" in done.stderr
+
+
+def test_the_training_for_a_profile_guided_build_runs():
+    run(ROOT / "scripts/build-profile-guided", "--rehearse", PROGRAM)
+
+
+def test_docker_is_given_all_that_the_images_build_needs(tmp_path):
+    everything, *exceptions = (ROOT / ".dockerignore").read_text().split()
+    assert everything == "*"
+    for name in (exception.removeprefix("!") for exception in exceptions):
+        (shutil.copytree if (ROOT / name).is_dir() else shutil.copy)(ROOT / name, tmp_path / name)
+    run("cargo", "tree", "--locked", "--manifest-path", tmp_path / "Cargo.toml", "-p", "freshet")
+    [script] = re.findall(r"scripts/[\w-]+", (ROOT / "Dockerfile").read_text())
+    assert (tmp_path / script).exists()

@@ -18,9 +18,19 @@ mod verify;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
+/// How this program was compiled. Builds differ in speed, so a measurement should name its own.
+const BUILD: &str = if cfg!(profile_guided) {
+    "profile-guided"
+} else if cfg!(debug_assertions) {
+    "debug"
+} else {
+    "release"
+};
+
 /// A vector search database on object storage, always fresh.
 #[derive(Parser)]
-#[command(name = "freshet", version, args_override_self = true)]
+#[command(name = "freshet", args_override_self = true)]
+#[command(version = format!("{} ({BUILD} build)", env!("CARGO_PKG_VERSION")))]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
