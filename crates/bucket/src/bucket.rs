@@ -33,6 +33,7 @@ pub(crate) struct Kinds {
     pub conditional: Kind,
     put: Kind,
     large_put: Kind,
+    copy: Kind,
     delete: Kind,
     list: Kind,
 }
@@ -56,6 +57,7 @@ impl Bucket {
             conditional: Kind::urgent("conditional_put", 768),
             put: Kind::urgent("put", 128),
             large_put: Kind::unhedged("large_put", 8, Duration::from_secs(10)),
+            copy: Kind::unhedged("copy", 256, Duration::from_secs(10)),
             delete: Kind::unhedged("delete", 64, Duration::from_secs(2)),
             list: Kind::unhedged("list", 64, Duration::from_secs(4)),
         };
@@ -150,6 +152,12 @@ impl Bucket {
         }
         let attempt = || self.doubt.watch(self.store.put(key, body.clone(), Precondition::None));
         self.call(&self.kinds.put, &size, attempt).await.map(drop)
+    }
+
+    /// Has the store copy an immutable object of `bytes` to a fresh name. False if it is absent.
+    pub async fn copy(&self, from: &str, to: &str, bytes: u64) -> Result<bool, Unreachable> {
+        let attempt = || self.doubt.watch(self.store.copy(from, to));
+        self.call(&self.kinds.copy, &AtomicU64::new(bytes), attempt).await
     }
 
     /// Deletes the keys; absent ones are no error.

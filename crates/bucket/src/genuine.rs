@@ -32,12 +32,17 @@ pub(crate) struct Dialect {
     pub refusals: &'static [&'static str],
     /// The root element of a listing.
     pub listing: &'static str,
+    /// The header that makes a PUT a copy, and the root element of its reply.
+    pub copy_source: &'static str,
+    pub copied: &'static str,
 }
 
 pub(crate) const S3: Dialect = Dialect {
     no_such_key: "NoSuchKey",
     refusals: &["PreconditionFailed", "ConditionalRequestConflict", "OperationAborted"],
     listing: "ListBucketResult",
+    copy_source: "x-amz-copy-source",
+    copied: "CopyObjectResult",
 };
 
 /// Marks a request whose reply is to be checked. The client's requests for credentials share its
@@ -46,6 +51,7 @@ pub(crate) const S3: Dialect = Dialect {
 pub(crate) enum Call {
     Get,
     Put,
+    Copy,
     List,
 }
 
@@ -77,7 +83,9 @@ struct CheckedClient {
 #[async_trait]
 impl HttpService for CheckedClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let call = request.extensions().get::<Call>().copied();
+        // The library passes no mark on with a copy, so that is known by its header.
+        let is_copy = request.headers().contains_key(self.dialect.copy_source);
+        let call = request.extensions().get::<Call>().copied().or(is_copy.then_some(Call::Copy));
         let response = self.client.execute(request).await?;
         let Some(call) = call else { return Ok(response) };
         let status = response.status();
@@ -110,12 +118,22 @@ struct Listing {
     next_continuation_token: Option<String>,
 }
 
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Copied {
+    e_tag: String,
+}
+
 impl Dialect {
     /// Whether a reply other than an object may be passed on, to be judged by its status.
     fn accepts(&self, call: Call, status: u16, has_tag: bool, body: &[u8]) -> bool {
         let code = || parse::<ErrorDocument>("Error", body).map(|error| error.code);
         match (status, call) {
             (200, Call::Put) => has_tag && body.trim_ascii().is_empty(),
+            // S3 sends its 200 before it copies, so a failure has that status too.
+            (200, Call::Copy) => {
+                parse::<Copied>(self.copied, body).is_some_and(|it| !it.e_tag.is_empty())
+            }
             // A page that is cut short with no way to go on would pass for the last one.
             (200, Call::List) => parse::<Listing>(self.listing, body)
                 .is_some_and(|page| !page.is_truncated || page.next_continuation_token.is_some()),
@@ -154,4 +172,21 @@ fn parse<T: DeserializeOwned>(root: &str, body: &[u8]) -> Option<T> {
         }
     }
     quick_xml::de::from_str(text).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_counts_only_if_the_body_of_its_200_says_so() {
+        let accepts = |body: &str| S3.accepts(Call::Copy, 200, true, body.as_bytes());
+        let result =
+            r#"<?xml version="1.0"?> <CopyObjectResult><ETag>"1"</ETag></CopyObjectResult>"#;
+        assert!(accepts(result) && accepts(&format!(" \n {result}")));
+        let cut_short = &result[..result.len() - 20];
+        for body in ["", " ", "<html></html>", "<Error><Code>SlowDown</Code></Error>", cut_short] {
+            assert!(!accepts(body), "{body}");
+        }
+    }
 }

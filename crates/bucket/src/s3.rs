@@ -17,8 +17,8 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{
-    ClientOptions, Error, GetOptions, GetRange, MultipartId, ObjectStore, PutMode, PutOptions,
-    RetryConfig, UpdateVersion,
+    ClientOptions, CopyOptions, Error, GetOptions, GetRange, MultipartId, ObjectStore, PutMode,
+    PutOptions, RetryConfig, UpdateVersion,
 };
 
 use crate::attempts::NO_REPLY;
@@ -183,6 +183,15 @@ impl Store for S3Store {
         self.client.complete_multipart(&upload.path, &upload.id, parts).await.map_err(failed)?;
         upload.complete = true;
         self.delete_objects(&[note]).await
+    }
+
+    async fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
+        let (from, to) = (self.path(from)?, self.path(to)?);
+        match self.client.copy_opts(&from, &to, CopyOptions::default()).await {
+            Ok(()) => Ok(true),
+            Err(Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(failed(error)),
+        }
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {

@@ -87,6 +87,12 @@ pub trait Store: Send + Sync + 'static {
     async fn put_large(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
         self.put(key, body, Precondition::None).await.map(drop)
     }
+    /// Copies an object of up to 5 GiB to the key `to`, atomically. False if `from` is absent.
+    /// A store that can do so without sending the bytes to us should.
+    async fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
+        let Some(object) = self.get(from, None).await? else { return Ok(false) };
+        self.put_large(to, object.body).await.map(|()| true)
+    }
     /// Deletes up to 1,000 keys; absent ones are no error. Deleting an upload note aborts its upload.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;
     /// Up to `limit` keys with `prefix` after `after`, in byte order; fewer only at the end.

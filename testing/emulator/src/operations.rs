@@ -15,6 +15,8 @@ use crate::uploads::Uploads;
 
 /// The most keys in a page of a listing, or in one delete.
 const MAX_KEYS: usize = 1000;
+/// S3 copies no larger object in one request.
+const MAX_COPY_BYTES: u64 = 5 << 30;
 const PLAIN_PUT: Operation = Operation::Put { conditional: false };
 
 type Reply<T> = S3Result<S3Response<T>>;
@@ -99,6 +101,34 @@ impl S3 for Operations {
         };
         let e_tag = Some(call.perform_change(saving).await?);
         Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }))
+    }
+
+    /// It takes as long as one connection would to carry the object, and counts as a PUT of no bytes.
+    async fn copy_object(&self, request: S3Request<CopyObjectInput>) -> Reply<CopyObjectOutput> {
+        let input = request.input;
+        let CopySource::Bucket { bucket, key: from, .. } = &input.copy_source else {
+            return Err(s3_error!(NotImplemented, "only a bucket can be the source of a copy"));
+        };
+        let (from, key) = (full_key(bucket, from), full_key(&input.bucket, &input.key));
+        let call = self.admit(&request.extensions, PLAIN_PUT, &key).await;
+        let (shared, pacer) = (Arc::clone(&self.shared), call.clone());
+        let copying = async move {
+            let Reading { record, pieces, .. } = read(&shared.store, &from, |bytes| 0..bytes)?;
+            if record.bytes > MAX_COPY_BYTES {
+                return Err(s3_error!(InvalidRequest, "the source is larger than 5 GiB"));
+            }
+            let (start, mut intake) = (Instant::now(), shared.store.intake(false));
+            for piece in pieces {
+                let chunk = piece.load().await.map_err(internal)?;
+                intake = intake.push(chunk).await.map_err(internal)?;
+                pacer.pace(start, intake.received_bytes()).await;
+            }
+            let parts = vec![intake.finish().await.map_err(internal)?];
+            save(&shared.store, Change::Put { key, parts, condition: Condition::None }).await
+        };
+        let e_tag = Some(call.perform_change(copying).await?);
+        let copy_object_result = Some(CopyObjectResult { e_tag, ..Default::default() });
+        Ok(S3Response::new(CopyObjectOutput { copy_object_result, ..Default::default() }))
     }
 
     async fn delete_object(

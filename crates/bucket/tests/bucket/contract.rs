@@ -122,8 +122,23 @@ async fn keeps_the_contract(store: Arc<dyn Store>) {
     a_tag_repeats_only_if_the_body_does(&*store).await;
     a_race_has_one_winner(&bucket).await;
     objects_of_any_size_are_read_whole_and_by_range(&bucket).await;
+    a_copy_outlives_its_original(&bucket).await;
     listings_take_any_prefix_and_resume_after_any_key(&bucket).await;
     many_keys_are_listed_and_deleted(&bucket).await;
+}
+
+async fn a_copy_outlives_its_original(bucket: &Bucket) {
+    // The largest is stored in parts.
+    for bytes in [0, 100, 40 << 20] {
+        let body = Bytes::from_iter((0..bytes).map(|offset: u64| (offset % 251) as u8));
+        let [from, to, never] = ["from", "to", "never"].map(|it| format!("copies/{it}-{bytes}"));
+        bucket.put(&from, body.clone()).await.unwrap();
+        assert!(bucket.copy(&from, &to, bytes).await.unwrap());
+        bucket.delete(std::slice::from_ref(&from)).await.unwrap();
+        assert!(bucket.get(&to).await.unwrap().unwrap().body == body);
+        assert!(!bucket.copy(&from, &never, bytes).await.unwrap());
+        assert!(bucket.get(&never).await.unwrap().is_none());
+    }
 }
 
 async fn conditions_are_honoured(store: &dyn Store) {
