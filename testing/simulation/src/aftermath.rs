@@ -67,15 +67,24 @@ pub(crate) async fn check(workload: &Workload) {
     read_everything(workload).await;
     client.check();
     if is_thorough {
-        // A cold read of every row opens every segment that a head names.
-        let read: BTreeSet<_> =
-            world.storage.take_requests().into_iter().map(|it| it.key).collect();
-        let keys = world.storage.objects.contents().into_keys();
-        let mut segments =
-            keys.filter(|key| key.contains("/segments/") && marks.contains_key(owner(key)));
-        if let Some(orphan) = segments.find(|key| !read.contains(key) && !is_stray(client, key)) {
-            panic!("garbage: no head names {orphan}");
-        }
+        check_that_heads_and_segments_agree(client, &marks);
+    }
+}
+
+/// Call it after a cold read of every row, which opens the segments of each head at that moment.
+fn check_that_heads_and_segments_agree(client: &Client, namespaces: &Marks) {
+    let storage = &client.fleet.world.storage;
+    let read = BTreeSet::from_iter(storage.take_requests().into_iter().map(|it| it.key));
+    // A copy of a segment shares cached blocks with its original, and so may not have been read.
+    let named = BTreeSet::from_iter(namespaces.keys().flat_map(|it| storage.named_segments(it)));
+    let objects = storage.objects.contents();
+    if let Some(lost) = named.iter().find(|key| !objects.contains_key(*key)) {
+        panic!("a head names {lost}, which is not in the bucket");
+    }
+    let is_segment = |key: &&String| key.contains("/segments/");
+    for key in objects.keys().filter(is_segment).filter(|key| namespaces.contains_key(owner(key))) {
+        let is_needed = read.contains(key) || named.contains(key);
+        assert!(is_needed || is_stray(client, key), "garbage: no head names {key}");
     }
 }
 

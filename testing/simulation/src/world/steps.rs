@@ -175,6 +175,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Holds back every PUT or copy of a segment or receipts by the process at `sender`, likewise.
+    pub fn hold_uploads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Upload];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
     /// Keeps the process at `sender` from changing the roster, until the result is dropped.
     pub fn refuse_roster_swaps(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::RosterSwap];

@@ -15,8 +15,9 @@ use freshet_cluster::{Member, ROSTER_KEY, Roster};
 use freshet_format::envelope;
 use freshet_host::Host;
 use freshet_model::Name;
+use freshet_storage::head::Head;
 use freshet_storage::log::Record;
-use freshet_storage::paths::Part;
+use freshet_storage::paths::{self, Part};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -151,6 +152,14 @@ impl Storage {
             *body = plain(key, body).unwrap_or_else(|| body.clone());
         }
         objects
+    }
+
+    /// The keys of the segments that the namespace's head names at this moment.
+    pub(crate) fn named_segments(&self, namespace: &str) -> Vec<String> {
+        let name = Name::new(namespace).expect("the name is valid");
+        let Some(body) = self.read(&paths::head(&name)) else { return Vec::new() };
+        let head = Head::decode(&body).expect("heads are sound");
+        head.segments().iter().map(|info| Part::Segment(info.object).key(&name)).collect()
     }
 
     /// The roster at this moment.
@@ -307,6 +316,31 @@ impl Store for Connection {
         let tag = self.write(trip, apply).await?;
         self.world.storage.strays.lock().remove(&name);
         Ok(tag)
+    }
+
+    /// The original is read at the last moment, so it must stay for as long as the request travels.
+    async fn copy(&self, original: &str, key: &str) -> Result<bool, StoreError> {
+        let mut trip = self.send(Verb::Put, key, &[]);
+        let Self { world, address: from } = self.clone();
+        // The bytes stay within the store, so they take time but do not share the process's link.
+        if let Some(bytes_per_second) = world.storage.weather.lock().bytes_per_second {
+            let bytes = world.storage.read(original).map_or(0, |body| body.len() as u64);
+            trip.legs[0] += ms(bytes * 1_000 / bytes_per_second);
+        }
+        let (sent, original, name) = (world.now(), original.to_owned(), key.to_owned());
+        let apply = async move {
+            let is_saved = world.storage.objects.copy(&original, &name).await?;
+            tracing::debug!(from, original, key = name, is_saved, "copy");
+            if is_saved {
+                world.storage.strays.lock().insert(name, world.now() - sent);
+            }
+            Ok(is_saved)
+        };
+        let is_saved = self.write(trip, apply).await?;
+        if is_saved {
+            self.world.storage.strays.lock().remove(key);
+        }
+        Ok(is_saved)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
