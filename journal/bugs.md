@@ -69,3 +69,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A token filter without tokens matched every row that had the attribute, and a word of 40 characters gives no token. | A delete by one SHA-1 emptied the namespace. Such a filter now matches nothing, and a write refuses any text that loses a token for its length. | A trial on legal text | `a_write_cannot_be_filtered_by_a_text_that_loses_its_tokens`, in `crates/api` |
 | The key file was applied whole or not at all. | After one mistaken edit no key could be revoked, and no metric showed it. | Editing the file by hand under a running node | `an_unsound_entry_loses_its_key_and_holds_up_no_other_edit`, in `crates/server` |
 | Base64 in a reply always packed `f32`. | A client that decodes an `f16` vector as turbopuffer sends it got twice as many numbers, all wrong. | A trial by a turbopuffer user | `base64_packs_a_vectors_own_element_type`, in `crates/api` |
+| A copy rebuilt every segment on the indexers, and each resend rebuilt those that the source had merged since ([copies.md](copies.md)). | A copy of a namespace that kept changing might never finish, and nor could one with a segment that took over 55 s to build. | Simulation: 3 of 200,000 seeds; independent testing | `a_copy_keeps_its_snapshot_while_the_source_is_merged_and_purged`, in `copies.rs` |

@@ -243,9 +243,7 @@ A seed replays only on its own commit.
 [bugs.md](bugs.md) has the fixes. The 2,000 seeds that CI runs showed none of these, so a large run belongs after every change to the protocol.
 The wrong answer needed a broken connection, a missing namespace, and its creation within the second that a request was held up.
 
-Two kinds of failure are rarer now, and **still open**. Both need an indexer of 12 KiB, which splits merges into many shares and runs one job at a time.
+The copies are [understood and fixed](copies.md). One kind of failure is rarer now, and **still open**. It needs an indexer of 12 KiB, which splits merges into many shares and runs one job at a time.
 
-- **A copy does not finish within two minutes.** A resend goes on from the segments that the last attempt finished. But its running jobs are cancelled, and
-  what is kept is useless once the source has been merged. The remedy is a copy that outlives its request, with one snapshot whose objects are protected from collection.
 - **A live row is in the bucket twice at the purge deadline,** because a merge is still running. The check asks for more here than the guarantees do, which speak
   only of deleted and overwritten rows. It has not been changed. It reports only its first finding, so it could be hiding a deleted row that stayed too.

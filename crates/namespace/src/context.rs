@@ -11,6 +11,7 @@ use freshet_host::Host;
 use freshet_model::Error;
 
 use crate::Settings;
+use crate::holds::Holds;
 use crate::inherited_receipts::InheritedReceipts;
 use crate::pins::Pins;
 
@@ -34,6 +35,8 @@ pub struct Context {
     pub settings: Settings,
     /// The sum of the namespaces' backlogs.
     pub backlog_bytes: Arc<AtomicU64>,
+    /// The objects that copies of namespaces are still reading.
+    pub holds: Holds,
     pub(crate) pins: Pins,
     pub(crate) inherited_receipts: InheritedReceipts,
 }
@@ -53,7 +56,17 @@ impl Context {
         let backlog_bytes = Arc::default();
         let pins = Pins::new(cache.memory_bytes());
         let inherited_receipts = InheritedReceipts::default();
-        Self { host, bucket, cache, cluster, settings, backlog_bytes, pins, inherited_receipts }
+        Self {
+            host,
+            bucket,
+            cache,
+            cluster,
+            settings,
+            backlog_bytes,
+            holds: Holds::default(),
+            pins,
+            inherited_receipts,
+        }
     }
 
     /// Repeats `attempt` for as long as the bucket is unreachable, up to the settling limit.

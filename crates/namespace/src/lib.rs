@@ -7,17 +7,19 @@
 //! A [`Follower`] is a replica on another node, which the owner's *feed* keeps up to date.
 //!
 //! Which node gets to be the owner is decided a layer above. Within this crate, imports run down
-//! this list: `owner`, `write` and `index`, `head_change`, `collect`, `tenure`, `follow`, `feed`,
+//! this list: `owner`, `copy`, `write` and `index`, `head_change`, `collect`, `tenure`, `follow`, `feed`,
 //! `replica`, `state`, and last `warming` and `loader`, which are the only ways to the cache.
 
 mod backlog;
 mod call;
 mod collect;
 mod context;
+mod copy;
 mod failure;
 mod feed;
 mod follow;
 mod head_change;
+mod holds;
 mod index;
 mod inherited_receipts;
 mod leaving;
@@ -35,14 +37,15 @@ mod write;
 pub use call::Call;
 pub use collect::{Collector, Output};
 pub use context::Context;
+pub use copy::{Description, StagedCopy};
 pub use failure::{Failure, no_longer_owner};
 pub use feed::{Applied, News, Pull};
 pub use follow::{Follower, Upstream};
-pub use index::Product;
+pub use holds::{HOLD_TIME, Holds};
 pub use leaving::Leaving;
 pub use owner::Owner;
-pub use replica::{Activity, Freshness, LongRequest, Replica, Usage};
+pub use replica::{Activity, Freshness, Replica, Usage};
 pub use settings::Settings;
 pub use tenure::{Ending, Tenure};
 pub use warming::audit_cache;
-pub use write::{FirstBinding, Identity, NumberedAttempt, Replacement};
+pub use write::{FirstBinding, Identity, NumberedAttempt};

@@ -11,20 +11,20 @@ use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{Error, Metadata, Name, QueryOutcome, Recall, WriteOutcome};
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
-use freshet_storage::job::Work;
 use tokio::sync::oneshot;
 
 use crate::call::Call;
 use crate::collect::Collector;
+use crate::copy::{self, Description, StagedCopy};
 use crate::failure::{Failure, unsettled};
 use crate::feed::{Applied, News, Pull};
 use crate::head_change::{HeadChange, change_head};
-use crate::index::{self, Product, PublisherHandle};
+use crate::index::{self, PublisherHandle};
 use crate::leaving::Leaving;
 use crate::replica::{Freshness, Replica, Update, measure_recall};
 use crate::state::{Documents, State};
 use crate::tenure::Tenure;
-use crate::write::{FirstBinding, Identity, Replacement, Writer};
+use crate::write::{FirstBinding, Identity, Writer};
 
 /// A namespace that this node may answer for and change.
 pub struct Owner {
@@ -138,15 +138,32 @@ impl Owner {
         self.writer.delete(call, identity).await
     }
 
-    /// Replaces all the documents, if `allowed` accepts those that are there.
-    pub async fn replace(
+    /// Describes a fresh snapshot for a copy, and holds its objects for a start.
+    pub async fn describe(&self, deadline: Instant) -> Result<Description, Failure> {
+        copy::describe(&self.tenure, deadline).await
+    }
+
+    /// Makes `staged` hold the described snapshot of `source`. Its tail is folded by an indexer, or by
+    /// `fallback` if the cluster has none. After a failure, `staged` keeps the segments that it got.
+    pub async fn stage_copy(
+        &self,
+        staged: &mut StagedCopy,
+        source: &Name,
+        description: Description,
+        fallback: &Indexer,
+    ) -> Result<(), Error> {
+        staged.fill(&self.tenure, &self.collector, source, description, fallback).await
+    }
+
+    /// Swaps in a complete `staged` copy, if `allowed` accepts the documents that are there.
+    pub async fn finish_copy(
         &self,
         call: &Call,
         identity: &Identity,
         allowed: impl Fn(&Documents) -> Result<(), Error>,
-        replacement: Replacement,
+        staged: &mut StagedCopy,
     ) -> Result<WriteOutcome, Failure> {
-        self.writer.replace(call, identity, allowed, replacement).await
+        self.writer.replace(call, identity, allowed, || staged.take()).await
     }
 
     /// The outcome of an earlier change with this idempotency key, once that change is committed.
@@ -157,18 +174,6 @@ impl Owner {
         identity: &Identity,
     ) -> Result<Option<WriteOutcome>, Failure> {
         self.writer.earlier_outcome(call, identity).await
-    }
-
-    /// Has a segment built for this namespace from the objects of `source`: by an indexer, or by
-    /// `fallback` if the cluster has none.
-    pub async fn build(
-        &self,
-        source: &Name,
-        work: Work,
-        fallback: &Indexer,
-    ) -> Result<Product, Error> {
-        index::build(&self.tenure, &self.collector, source, work, index::RunOn::AnyOr(fallback))
-            .await
     }
 
     /// Makes the head say that the namespace exists, if its creator died between the first entry

@@ -6,7 +6,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshet_format::Damaged;
-use freshet_format::ObjectId;
 use freshet_host::{Instant, Lane};
 use freshet_model::{Document, Error, Id, Name, Schema};
 use freshet_search::{Checkpoint, Chunk, Purpose, Segment, SegmentInfo, Snapshot};
@@ -155,9 +154,9 @@ impl Live {
         Ok(Self { snapshot: opened.await?, created_at, updated_at })
     }
 
-    /// The same, with the help of a `checkpoint` if that can be read.
-    async fn open_from(
-        checkpoint: ObjectId,
+    /// The same, with the help of a `checkpoint`, which is fetched beside the segments.
+    pub(crate) async fn open_from(
+        checkpoint: impl Future<Output = Checkpoint>,
         context: &Context,
         name: &Name,
         contents: &Contents,
@@ -165,14 +164,8 @@ impl Live {
     ) -> Result<Self, Error> {
         let Contents { schema, segments, created_at, updated_at } = contents.clone();
         let mut loader = Loader::new(context, name);
-        let (opened, checkpoint) = futures::join!(
-            loader.open(&segments, purpose, |opened, _| Ok(opened)),
-            read_checkpoint(&context.bucket, name, checkpoint),
-        );
-        let checkpoint = checkpoint.unwrap_or_else(|error| {
-            tracing::debug!(namespace = %name, %error, "opening without the checkpoint");
-            Checkpoint::default()
-        });
+        let (opened, checkpoint) =
+            futures::join!(loader.open(&segments, purpose, |opened, _| Ok(opened)), checkpoint,);
         let opened = opened?;
         let snapshot = loader.run(Some(Lane::Write), move |reader| {
             Snapshot::open_from(&checkpoint, schema.clone(), opened.clone(), reader)
@@ -260,11 +253,16 @@ impl State {
         purpose: Purpose,
     ) -> Result<Option<Live>, Error> {
         let Some(contents) = &head.contents else { return Ok(None) };
-        match &head.checkpoint {
-            Some(info) => Live::open_from(info.object, context, name, contents, purpose).await,
-            None => Live::open(context, name, contents, purpose).await,
-        }
-        .map(Some)
+        let Some(info) = &head.checkpoint else {
+            return Live::open(context, name, contents, purpose).await.map(Some);
+        };
+        let checkpoint = async {
+            read_checkpoint(&context.bucket, name, info.object).await.unwrap_or_else(|error| {
+                tracing::debug!(namespace = %name, %error, "opening without the checkpoint");
+                Checkpoint::default()
+            })
+        };
+        Live::open_from(checkpoint, context, name, contents, purpose).await.map(Some)
     }
 
     /// The state at the start of `head`'s epoch: its segments followed by the whole log.

@@ -1,32 +1,40 @@
 //! Copying a namespace, which two different nodes may own.
 //!
-//! The source's owner describes one fresh snapshot as jobs. The destination's owner has them built
-//! under its own names, and swaps them all in at once. So a copy is of one instant, nobody sees part
-//! of it, and the two namespaces share no object.
+//! The source's owner describes one fresh snapshot. The destination's owner *stages* it: it has the
+//! objects copied under its own names, while the source's owner [holds](freshet_namespace::Holds)
+//! them. It then swaps them all in at once. So a copy is of one instant, and nobody sees part of it.
+//!
+//! Staging may take longer than any client waits, so it goes on when its request has ended. The swap
+//! does not: only a request that is still waiting makes it, so a copy that was given up never appears.
+//!
+//! A snapshot must have every write that was acknowledged before its request was first sent. Only an
+//! idempotency key shows that an attempt is a resend, which may use the snapshot of an earlier one.
+//! Any other attempt may be a new request. It takes a snapshot of its own, and copies only the
+//! segments that are new in it.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use freshet_cluster::{Incarnation, Standing};
 use freshet_host::planted;
-use freshet_model::{Affected, Error, Name, WriteOutcome};
-use freshet_namespace::state::{Documents, Live, State, TailEntry};
+use freshet_model::{Error, Name, WriteOutcome};
+use freshet_namespace::state::Documents;
 use freshet_namespace::{
-    Call, Failure, Freshness, Identity, Product, Replacement, no_longer_owner,
+    Call, Context, Description, Failure, HOLD_TIME, Identity, no_longer_owner,
 };
-use freshet_search::{Purpose, SegmentInfo};
 use freshet_storage::errors::{not_found, unavailable};
-use freshet_storage::head::Contents;
+use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
-use freshet_storage::job::Work;
-use futures::{StreamExt, TryStreamExt, stream};
+use freshet_storage::paths::Part;
+use futures::future::join_all;
 use tokio::sync::oneshot;
 
-use crate::copy_progress::{JobKey, Progress};
+use crate::incoming_copy::{Progress, Turn};
 use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
-use crate::peer::{self, Description, Message, Reply};
+use crate::peer::{self, Message, Reply};
 use crate::registry::Registry;
 
 /// How long the source's owner may take to open it.
@@ -35,15 +43,23 @@ const DESCRIBE_LIMIT: Duration = Duration::from_secs(10);
 /// From the preferred node to the owner, and perhaps back after a release.
 const MAX_REDIRECTS: usize = 3;
 
-/// Segments copied at once.
-const CONCURRENT_JOBS: usize = 8;
+/// How long past an ordinary write's deadline a request waits for staging, and then for the swap.
+/// Together they are less than the router's patience, so that the client is told what happened.
+const STAGING_OVERRUN: Duration = Duration::from_secs(20);
+const SWAP_LIMIT: Duration = Duration::from_secs(8);
 
-/// How long an attempt's segments are kept for a resend. The SDKs wait for at most 8 s.
-const MAX_RESEND_WAIT: Duration = Duration::from_secs(10);
+/// The pause between renewals of a hold, and the limit for each of a renewal's two steps.
+const RENEWAL_STEP: Duration = Duration::from_secs(2);
+const _: () = assert!(2 * 3 * RENEWAL_STEP.as_secs() < HOLD_TIME.as_secs(), "one renewal may fail");
 
 /// The source's side.
 pub(crate) async fn describe(registry: &Arc<Registry>, name: &Name, may_claim: bool) -> Reply {
-    match describe_fresh(registry, name, may_claim).await {
+    let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
+    let described = async {
+        let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
+        owned.for_request().describe(deadline).await
+    };
+    match described.await {
         Ok(description) => Reply::Described(description),
         Err(Failure::Elsewhere(owner)) => Reply::Elsewhere(owner),
         Err(Failure::Error(Error::NotFound(_))) => Reply::NotFound,
@@ -51,28 +67,7 @@ pub(crate) async fn describe(registry: &Arc<Registry>, name: &Name, may_claim: b
     }
 }
 
-async fn describe_fresh(
-    registry: &Arc<Registry>,
-    name: &Name,
-    may_claim: bool,
-) -> Result<Description, Failure> {
-    let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
-    let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
-    let owner = owned.for_request();
-    let State { documents, tail, .. } =
-        owner.tenure().read(owner.replica(), deadline, State::clone).await?;
-    let snapshot = documents.into_live(name)?.snapshot;
-    let schema = snapshot.schema().clone();
-    let merges = (0..snapshot.segments().count()).map(|index| {
-        Work::merge(schema.clone(), snapshot.merge_of(index..index + 1).share(0), false)
-    });
-    let entries = tail.iter().map(TailEntry::position_and_bytes);
-    let fold = (!tail.is_empty()).then(|| Work::fold(schema.clone(), entries, false));
-    let works = merges.chain(fold).collect();
-    Ok(Description { schema, size: snapshot.size(), works })
-}
-
-/// The destination's side. With no indexer in the cluster, `local` does the jobs.
+/// The destination's side. With no indexer in the cluster, `local` folds the source's tail.
 pub(crate) async fn copy(
     registry: &Arc<Registry>,
     local: &Indexer,
@@ -80,111 +75,163 @@ pub(crate) async fn copy(
     source: &Name,
     identity: Identity,
 ) -> Result<WriteOutcome, Failure> {
-    let (context, name) = (&registry.context, &call.name);
+    let host = &registry.context.host;
     let intent =
         Intent { may_claim: call.may_claim, creation: Creation::Always, ..Intent::default() };
-    let owned = registry.open(name, intent, call.deadline).await?;
-    let owner = &owned.owner;
-    let _in_use = owner.replica().usage().begin_long_request();
-    if let Some(outcome) = owner.earlier_outcome(call, &identity).await? {
-        return Ok(outcome);
+    let owned = registry.open(&call.name, intent, call.deadline).await?;
+    let attempt = Attempt { registry, owned, local, call, source, identity };
+    let staged = host.until(call.deadline + STAGING_OVERRUN, attempt.await_staging()).await;
+    let is_running = |_| unavailable("the copy is still running; send it again to finish it");
+    match staged.map_err(is_running)?? {
+        Staging::Repeat(outcome) => Ok(outcome),
+        Staging::Complete(turn) => attempt.swap_in(turn).await,
     }
-    let is_empty = |documents: &Documents| match documents.existing()? {
-        Some(live) if live.snapshot.size().rows > 0 => Err(Error::Invalid(format!(
-            "`copy_from_namespace`: the destination '{name}' already has documents"
-        ))),
-        _ => Ok(()),
-    };
-    let described = async {
-        let description = ask_owner(registry, source).await?;
-        is_empty(&owner.tenure().fresh_documents(call.deadline).await?)?;
-        Ok::<_, Failure>(description)
-    };
-    let description = match described.await {
-        Ok(description) => description,
-        // Another attempt at this copy may have finished meanwhile.
-        Err(failure) => return owner.earlier_outcome(call, &identity).await?.ok_or(failure),
-    };
-
-    let replacement = build(&owned, local, source, description).await?;
-    // A large copy outlasts an ordinary write's deadline; it goes on while its client waits.
-    let call =
-        Call { deadline: call.deadline.max(context.host.now() + DESCRIBE_LIMIT), ..call.clone() };
-    let allowed = |now: &Documents| if planted("copy-no-recheck") { Ok(()) } else { is_empty(now) };
-    owner.replace(&call, &identity, allowed, replacement).await
 }
 
-/// Has the segments built under the destination's names, and opens them.
-async fn build(
-    owned: &Arc<Owned>,
-    local: &Indexer,
-    source: &Name,
-    Description { schema, size, works }: Description,
-) -> Result<Replacement, Error> {
-    let (context, name) = (owned.owner.replica().context(), owned.owner.replica().name());
-    // Neither the source's owner nor our successor keeps objects for a copy that outlasts them.
-    let overtaken = |error| match error {
-        Error::Damaged(reason) => {
-            unavailable(format!("the copy lost one of its objects: {reason}"))
+/// One attempt at a copy, on the destination's owner.
+struct Attempt<'a> {
+    registry: &'a Arc<Registry>,
+    owned: Arc<Owned>,
+    local: &'a Indexer,
+    call: &'a Call,
+    source: &'a Name,
+    identity: Identity,
+}
+
+enum Staging {
+    /// An earlier attempt with this key has finished the copy.
+    Repeat(WriteOutcome),
+    /// A snapshot that this attempt may use is staged.
+    Complete(Turn),
+}
+
+impl Attempt<'_> {
+    async fn await_staging(&self) -> Result<Staging, Failure> {
+        let owner = self.owned.for_request();
+        let mut turn = self.owned.incoming_copy.take_turn().await;
+        // Asked only now, since another attempt may have finished the copy while this one waited.
+        if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), &self.identity).await? {
+            return Ok(Staging::Repeat(outcome));
         }
-        error => error,
-    };
-    let products = run_jobs(owned, local, source, works).await.map_err(overtaken)?;
-    let built = products.iter().filter_map(|product| product.segment.as_ref());
-    let segments: Vec<SegmentInfo> = built.map(|segment| segment.info().clone()).collect();
-    let now = context.host.wall_time();
-    let contents = Contents { schema, segments, created_at: now, updated_at: now };
-    let live = Live::open(context, name, &contents, Purpose::Write).await.map_err(overtaken)?;
-    let upserted = Some(Affected { rows: size.rows, ids: Vec::new() });
-    Ok(Replacement {
-        documents: Documents::Live(live),
-        outputs: products.into_iter().map(|product| product.output).collect(),
-        outcome: WriteOutcome {
-            upserted,
-            logical_bytes: size.logical_bytes,
-            ..WriteOutcome::default()
-        },
-    })
-}
+        let request = match self.identity {
+            Identity::Keyed(key) => Some((self.source.clone(), key)),
+            Identity::Anonymous | Identity::Numbered(_) => None,
+        };
+        let mut is_resend = request.is_some() && turn.taken_for == request;
+        if planted("copy-joins-any-snapshot") && request.is_none() {
+            is_resend = true;
+        }
+        if is_resend && turn.staged.is_complete() {
+            return Ok(Staging::Complete(turn));
+        }
 
-/// The product of each of `works`, in order. If this is cancelled or fails, those that are done are
-/// kept for a while, for the next attempt.
-async fn run_jobs(
-    owned: &Arc<Owned>,
-    local: &Indexer,
-    source: &Name,
-    works: Vec<Work>,
-) -> Result<Vec<Product>, Error> {
-    let keys = Vec::from_iter(works.iter().map(|work| JobKey::new(source, work)));
-    let progress = owned.copies.begin(&keys);
-    let (_running, ended) = oneshot::channel();
-    owned.owner.replica().context().host.detach(keep(owned.clone(), progress.clone(), ended));
+        let host = &self.registry.context.host;
+        let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, self.source)).await;
+        let (describer, description) =
+            asked.map_err(|_| unavailable("the source is not open"))??;
+        self.check_empty(&owner.tenure().fresh_documents(self.renewed_call().deadline).await?)?;
+        turn.taken_for = request;
+        // In its own task, which keeps the turn until it is done even if this attempt has gone.
+        let (done, finished) = oneshot::channel();
+        let (owned, local, source) = (self.owned.clone(), self.local.clone(), self.source.clone());
+        host.detach(async move {
+            let staged = stage(&owned, &mut turn, &source, describer, description, &local).await;
+            let _ = done.send(staged.map(|()| turn));
+        });
+        Ok(Staging::Complete(finished.await.map_err(|_| no_longer_owner())??))
+    }
 
-    let products = &progress.products;
-    let mut jobs = Vec::from_iter(keys.iter().cloned().zip(works));
-    jobs.retain(|(key, _)| !products.lock().contains_key(key));
-    let builds = stream::iter(jobs).map(|(key, work)| async move {
-        let product = owned.owner.build(source, work, local).await?;
-        products.lock().insert(key, product);
-        Ok::<(), Error>(())
-    });
-    builds.buffer_unordered(CONCURRENT_JOBS).try_collect::<()>().await?;
-    let mut products = products.lock();
-    Ok(keys.iter().map(|key| products.remove(key).expect("every job is done")).collect())
-}
+    async fn swap_in(&self, mut turn: Turn) -> Result<WriteOutcome, Failure> {
+        let allowed = |documents: &Documents| {
+            if planted("copy-no-recheck") {
+                return Ok(());
+            }
+            self.check_empty(documents)
+        };
+        let (owner, call) = (&self.owned.owner, self.renewed_call());
+        let result = owner.finish_copy(&call, &self.identity, allowed, &mut turn.staged).await;
+        // After a final answer the key may come again for a new request, which needs a new snapshot.
+        if matches!(result, Ok(_) | Err(Failure::Error(Error::Invalid(_)))) {
+            *turn = Progress::default();
+        }
+        result
+    }
 
-/// Holds what an attempt leaves unused, and the namespace too: a later owner could not use it.
-async fn keep(owned: Arc<Owned>, progress: Arc<Progress>, ended: oneshot::Receiver<Infallible>) {
-    let replica = owned.owner.replica();
-    let _in_use = replica.usage().begin_long_request();
-    let _ = ended.await;
-    progress.has_ended.store(true, Ordering::Release);
-    if !progress.products.lock().is_empty() {
-        let _ = replica.context().host.timeout(MAX_RESEND_WAIT, owned.owner.tenure().ended()).await;
+    fn check_empty(&self, documents: &Documents) -> Result<(), Error> {
+        if documents.existing()?.is_some_and(|live| live.snapshot.size().rows > 0) {
+            let name = &self.call.name;
+            return Err(Error::Invalid(format!("the destination '{name}' already has documents")));
+        }
+        Ok(())
+    }
+
+    /// The call, with time for one more step. A large copy outlasts an ordinary write's deadline.
+    fn renewed_call(&self) -> Call {
+        let deadline = self.call.deadline.max(self.registry.context.host.now() + SWAP_LIMIT);
+        Call { deadline, ..self.call.clone() }
     }
 }
 
-async fn ask_owner(registry: &Arc<Registry>, source: &Name) -> Result<Description, Error> {
+/// Stages a snapshot, and keeps the source's objects held for as long as that takes.
+async fn stage(
+    owned: &Owned,
+    progress: &mut Progress,
+    source: &Name,
+    describer: Incarnation,
+    description: Description,
+    local: &Indexer,
+) -> Result<(), Error> {
+    let (owner, parts) = (&owned.owner, description.parts());
+    let staged = tokio::select! {
+        biased;
+        // A later owner could publish none of it, since the names are of this epoch.
+        _ = owner.tenure().ended() => Err(no_longer_owner()),
+        staged = owner.stage_copy(&mut progress.staged, source, description, local) => staged,
+        never = renew_holds(owner.replica().context(), source, describer, parts) => match never {},
+    };
+    let outcome = if staged.is_ok() { "done" } else { "failed" };
+    metrics::counter!("freshet_copy_stagings_total", "outcome" => outcome).increment(1);
+    match staged {
+        // A hold was lost, or a successor has swept our output. Neither is damage. The next attempt
+        // takes a new snapshot.
+        Err(Error::Damaged(reason)) => {
+            Err(unavailable(format!("the copy lost one of its objects: {reason}")))
+        }
+        staged => staged,
+    }
+}
+
+/// Renews the hold on `parts` with every node that has owned `source` since it was described, since
+/// each may have some of them among its garbage. A new owner is found within its grace period.
+async fn renew_holds(
+    context: &Context,
+    source: &Name,
+    describer: Incarnation,
+    parts: Vec<Part>,
+) -> Infallible {
+    let (host, mut owners) = (&context.host, BTreeSet::from([describer]));
+    loop {
+        host.sleep(RENEWAL_STEP).await;
+        let head = host.timeout(RENEWAL_STEP, SavedHead::read(&context.bucket, source)).await;
+        if let Ok(Ok(Some(saved))) = head {
+            owners.extend(saved.head.owner);
+        }
+        let view = context.cluster.view();
+        owners.retain(|owner| !matches!(view.standing(*owner), Standing::Evicted { .. }));
+        // Harmless if this node has never owned the source.
+        context.holds.extend(source, &parts, host.now());
+        let peers = owners.iter().filter(|owner| Some(**owner) != view.me);
+        let hold = || Message::Hold(source.clone(), parts.clone());
+        let renewals = join_all(peers.map(|owner| peer::tell(context, *owner, hold())));
+        let _ = host.timeout(RENEWAL_STEP, renewals).await;
+    }
+}
+
+/// The source's owner, and its description.
+async fn ask_owner(
+    registry: &Arc<Registry>,
+    source: &Name,
+) -> Result<(Incarnation, Description), Error> {
     let context = &registry.context;
     let mut owner = None;
     for _ in 0..MAX_REDIRECTS {
@@ -198,7 +245,7 @@ async fn ask_owner(registry: &Arc<Registry>, source: &Name) -> Result<Descriptio
             peer::ask(context, node, Message::Describe { name: source.clone(), may_claim }).await?
         };
         match reply {
-            Reply::Described(description) => return Ok(description),
+            Reply::Described(description) => return Ok((node, description)),
             Reply::NotFound => return Err(not_found(source)),
             Reply::Elsewhere(other) => owner = other,
             _ => break,

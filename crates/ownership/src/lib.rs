@@ -15,11 +15,11 @@
 
 mod claim;
 mod copy;
-mod copy_progress;
 mod followers;
 mod following;
 mod handover;
 mod housekeeping;
+mod incoming_copy;
 mod intent;
 mod namespaces;
 mod owned;

@@ -32,7 +32,7 @@ use crate::shedding::Shedder;
 use crate::sweep::Sweeper;
 use crate::{copy, handover, housekeeping, replication};
 
-/// The memory for copies that a node does itself because the cluster has no indexer.
+/// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
 
 /// An open namespace, for operators.
@@ -323,6 +323,9 @@ impl Namespaces {
             Message::Room => return Ok(Reply::Room(self.shedder.offer_room())),
             Message::Describe { name, may_claim } => {
                 return Ok(copy::describe(registry, &name, may_claim).await);
+            }
+            Message::Hold(name, parts) => {
+                registry.context.holds.extend(&name, &parts, registry.context.host.now());
             }
             Message::Visit(name, markers) => {
                 match self.sweeper.visit(&name, markers, false).await {

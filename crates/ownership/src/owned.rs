@@ -9,14 +9,14 @@ use freshet_model::Name;
 use freshet_namespace::{Activity, Owner};
 use parking_lot::{Mutex, RwLock};
 
-use crate::copy_progress::CopyAttempts;
+use crate::incoming_copy::IncomingCopy;
 use crate::replicas::{Assignment, Plan, ReplicaSet, Report};
 
 pub(crate) struct Owned {
     pub owner: Owner,
     pub record: Mutex<Record>,
     pub plan: Mutex<Plan>,
-    pub copies: CopyAttempts,
+    pub incoming_copy: IncomingCopy,
     /// Taken from the plan, for every query's reply to read.
     replica_set: RwLock<Option<Arc<ReplicaSet>>>,
 }
@@ -37,6 +37,8 @@ pub(crate) struct Record {
     pub is_acting: bool,
     /// The visits by sweeps that are under way. A release would make them start again.
     pub visits: u32,
+    /// A copy into it is under way, which a change of owner would make start again.
+    pub is_receiving_copy: bool,
     /// No action starts before this, because the last one failed.
     pub next_action: Instant,
 }
@@ -55,8 +57,13 @@ impl Owned {
     pub fn new(owner: Owner, is_guest: bool, inherited: Option<Assignment>) -> Self {
         let (me, now) = (owner.tenure().incarnation, owner.replica().context().host.now());
         let record = Mutex::new(Record { is_guest, ..Record::default() });
-        let (plan, copies, replica_set) = Default::default();
-        let owned = Self { owner, record, plan, copies, replica_set };
+        let owned = Self {
+            owner,
+            record,
+            plan: Mutex::default(),
+            incoming_copy: IncomingCopy::default(),
+            replica_set: RwLock::default(),
+        };
         if let Some(last) = inherited {
             owned.change_plan(|plan| *plan = Plan::inherit(&last, me, now));
         }
@@ -114,7 +121,8 @@ impl Owned {
         let activity = self.owner.replica().usage().take_activity();
         let mut record = self.record.lock();
         record.add(activity, now);
-        if self.owner.tenure().pinned_replicas() > 0 {
+        record.is_receiving_copy = self.incoming_copy.expire_or_is_under_way(now);
+        if record.is_receiving_copy || self.owner.tenure().pinned_replicas() > 0 {
             record.last_used = Some(now);
         }
         record.clone()
@@ -124,7 +132,7 @@ impl Owned {
 impl Record {
     fn add(&mut self, activity: Activity, now: Instant) {
         self.first_seen.get_or_insert(now);
-        if activity.requests > 0 || activity.has_long_request {
+        if activity.requests > 0 {
             self.last_used = Some(now);
         }
         let elapsed = now - self.last_seen.replace(now).unwrap_or(now);

@@ -1,17 +1,15 @@
 //! What nodes say to one another about namespaces: handover, replicas, shedding, copying,
 //! sweeping and following.
 
-use std::sync::Arc;
-
 use freshet_cluster::{Incarnation, Service};
 use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
-use freshet_model::{Error, Name, Schema, Size};
-use freshet_namespace::{Applied, Context, News, Pull};
+use freshet_model::{Error, Name};
+use freshet_namespace::{Applied, Context, Description, News, Pull};
 use freshet_search::SegmentInfo;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
-use freshet_storage::job::Work;
+use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +25,8 @@ pub(crate) enum Message {
     Accept(Name, SavedHead),
     /// Say how to copy the namespace as it is now.
     Describe { name: Name, may_claim: bool },
+    /// Do not delete these objects for a while, since a copy is reading them.
+    Hold(Name, Vec<Part>),
     /// Say how full your caches are, if you will take namespaces from a node that lacks room.
     Room,
     /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
@@ -66,14 +66,6 @@ pub(crate) struct Prepare {
     /// The followers that the successor inherits.
     #[serde(default)]
     pub followers: Option<Assignment>,
-}
-
-/// A namespace at one instant, as jobs whose segments hold each live document once.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Description {
-    pub schema: Arc<Schema>,
-    pub size: Size,
-    pub works: Vec<Work>,
 }
 
 impl Stored for Message {

@@ -97,7 +97,7 @@ impl Shedder {
         for namespace in self.registry.all_serving() {
             let record = namespace.record.lock().clone();
             let is_settled = !record.is_guest || record.owned_for(now) >= SETTLING;
-            if is_settled && !namespace.owner.replica().usage().has_long_request() {
+            if is_settled && !record.is_receiving_copy {
                 movable.push((namespace.owner.replica().residency(), namespace));
             }
         }

@@ -31,6 +31,12 @@ pub struct Hidden {
 pub struct Checkpoint(pub(crate) Vec<(ObjectId, Hidden)>);
 
 impl Checkpoint {
+    /// The same for copies of its segments. Those for which `rename` gives no name are left out.
+    pub fn renamed(self, rename: impl Fn(ObjectId) -> Option<ObjectId>) -> Self {
+        let renamed = |(object, hidden)| Some((rename(object)?, hidden));
+        Self(self.0.into_iter().filter_map(renamed).collect())
+    }
+
     /// What it says of the segment named `object`, unless that does not fit its `rows`.
     pub(crate) fn get(&self, object: ObjectId, rows: u32) -> Option<&Hidden> {
         let (_, hidden) = self.0.iter().find(|(covered, _)| *covered == object)?;

@@ -2,6 +2,7 @@
 
 use freshet_format::ObjectId;
 use freshet_model::Name;
+use serde::{Deserialize, Serialize};
 
 use crate::position::{Epoch, Position, Slot};
 
@@ -32,7 +33,7 @@ pub fn prefix(name: &Name) -> String {
 }
 
 /// An immutable object of a namespace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Part {
     /// An entry or a seal.
     Log(Position),

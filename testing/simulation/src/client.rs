@@ -158,7 +158,8 @@ impl Client {
         }
     }
 
-    async fn attempt(
+    /// One attempt at one node, unrecorded.
+    pub async fn attempt(
         &self,
         node: usize,
         namespace: &str,

@@ -148,9 +148,18 @@ impl Collector {
         self.changed.notify_one();
     }
 
+    /// The garbage to delete now. What a copy still reads falls due again when its hold runs out.
     fn take_due(&self, now: Instant) -> Vec<Garbage> {
+        let Tenure { context, name, .. } = &*self.tenure;
         let garbage = &mut self.ledger.lock().garbage;
-        garbage.extract_if(.., |(due, _)| *due <= now).map(|(_, item)| item).collect()
+        let mut due = Vec::from_iter(garbage.extract_if(.., |(due, _)| *due <= now).map(|it| it.1));
+        due.retain(|item| {
+            let Garbage::Part(part) = *item else { return true };
+            let held_until = context.holds.expiry(name, part, now);
+            garbage.extend(held_until.map(|expiry| (expiry, *item)));
+            held_until.is_none()
+        });
+        due
     }
 
     /// Names an object that is about to be written.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_cluster::{Role, Service};
 use freshet_format::envelope;
 use freshet_model::{Error, Name};
-use freshet_search::Segment;
+use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::errors::unavailable;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::job::{Done, Job, JobReply, Work};
@@ -17,7 +17,7 @@ use crate::tenure::Tenure;
 use crate::warming::load_built;
 
 /// A job's segment, loaded and ready to publish. Dropping it abandons the segment.
-pub struct Product {
+pub(crate) struct Product {
     /// `None` if no row was left to store.
     pub segment: Option<Arc<Segment>>,
     /// Its name in the bucket.
@@ -35,14 +35,28 @@ pub(crate) enum RunOn<'a> {
     Turn(u64),
 }
 
-/// Has `work` done on the objects of `source`.
+/// Has `work` done on the namespace's own objects, and loads the result.
 pub(crate) async fn build(
+    tenure: &Tenure,
+    collector: &Arc<Collector>,
+    work: Work,
+    run_on: RunOn<'_>,
+) -> Result<Product, Error> {
+    let (built, output) = run_job(tenure, collector, &tenure.name, work, run_on).await?;
+    let Some(info) = built else { return Ok(Product { segment: None, output }) };
+    tenure.feed.announce(&info);
+    let segment = load_built(&tenure.context, &tenure.name, info).await?;
+    Ok(Product { segment: Some(segment), output })
+}
+
+/// Has `work` done on the objects of `source`. There is no segment if no row was left to store.
+pub(crate) async fn run_job(
     tenure: &Tenure,
     collector: &Arc<Collector>,
     source: &Name,
     work: Work,
     run_on: RunOn<'_>,
-) -> Result<Product, Error> {
+) -> Result<(Option<SegmentInfo>, Output), Error> {
     let (context, time_limit, kind) = (&tenure.context, work.time_limit(), work.kind());
     let mut output = collector.new_output(Part::Segment);
     collector.ensure_marker().await?;
@@ -59,15 +73,10 @@ pub(crate) async fn build(
     metrics::counter!("freshet_jobs_total", "work" => kind, "outcome" => outcome).increment(1);
     let Done { segment, markers } = result?;
     output.take_over(markers);
-    let segment = match segment {
-        Some(info) if info.object == output.id() => {
-            tenure.feed.announce(&info);
-            Some(load_built(context, &tenure.name, info).await?)
-        }
-        Some(_) => return Err(unavailable("the indexer built another segment")),
-        None => None,
-    };
-    Ok(Product { segment, output })
+    if segment.as_ref().is_some_and(|info| info.object != output.id()) {
+        return Err(unavailable("the indexer built another segment"));
+    }
+    Ok((segment, output))
 }
 
 async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Error> {

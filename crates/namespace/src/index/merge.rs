@@ -74,7 +74,7 @@ impl Merge {
         let Tenure { context, name, .. } = tenure;
         if self.whole.memory_bytes(0) <= self.limit_bytes {
             let work = self.work(&self.whole, 0, self.family);
-            return Ok(vec![build(tenure, collector, name, work, RunOn::Any).await?]);
+            return Ok(vec![build(tenure, collector, work, RunOn::Any).await?]);
         }
         let (whole, limit_bytes, seed) =
             (self.whole.clone(), self.limit_bytes, context.host.random());
@@ -104,7 +104,7 @@ async fn build_share(
     work: Work,
     first_turn: u64,
 ) -> Result<Product, Error> {
-    let attempt = |turn| build(tenure, collector, &tenure.name, work.clone(), RunOn::Turn(turn));
+    let attempt = |turn| build(tenure, collector, work.clone(), RunOn::Turn(turn));
     let (last_turn, mut backoff) = (first_turn + MAX_SHARE_ATTEMPTS - 1, SHARE_BACKOFF);
     for turn in first_turn..last_turn {
         match attempt(turn).await {

@@ -13,8 +13,7 @@ mod publish;
 mod publisher;
 mod schedule;
 
-pub use dispatch::Product;
-pub(crate) use dispatch::{RunOn, build};
+pub(crate) use dispatch::{RunOn, run_job};
 pub(crate) use merge::merge_limit_bytes;
 pub(crate) use policy::is_merged;
 pub(crate) use publisher::PublisherHandle;

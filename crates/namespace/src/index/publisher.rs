@@ -129,6 +129,7 @@ impl Publisher {
         let is_retiring = *self.is_retiring.borrow_and_update();
         let Plan { jobs, expired_receipts, alarm } = self.schedule.plan(&Facts {
             now,
+            generation: state.generation,
             tail: &state.tail,
             segments: &self.shapes(&state, &checkpointed),
             receipts: &receipts,
@@ -210,9 +211,8 @@ impl Publisher {
                 let work = Work { timeout_factor, ..work };
                 let (replaces, time_limit) =
                     (Replaces::Entries { first, count }, work.time_limit());
-                let fold = async move {
-                    Ok(vec![build(&tenure, &collector, &tenure.name, work, RunOn::Any).await?])
-                };
+                let fold =
+                    async move { Ok(vec![build(&tenure, &collector, work, RunOn::Any).await?]) };
                 self.folds.push(self.spawn(replaces, time_limit, fold, receipts));
             }
             NewJob::Merge { run, keep_tombstones } => {

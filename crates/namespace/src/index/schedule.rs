@@ -11,7 +11,7 @@ use std::time::Duration;
 use freshet_format::ObjectId;
 use freshet_host::{Backoff, Instant, planted};
 use freshet_storage::age::AgeClock;
-use freshet_storage::head::ReceiptsInfo;
+use freshet_storage::head::{Generation, ReceiptsInfo};
 use freshet_storage::position::Epoch;
 
 use super::policy::{self, QUIET_AFTER, Shape, Unfolded};
@@ -39,6 +39,7 @@ const MAX_TIMEOUT_FACTOR: u32 = 32;
 #[derive(Clone, Copy)]
 pub(super) struct Facts<'a> {
     pub now: Instant,
+    pub generation: Generation,
     pub tail: &'a VecDeque<TailEntry>,
     /// Oldest first. Whether each is overdue is for the schedule to say.
     pub segments: &'a [(ObjectId, Shape)],
@@ -91,8 +92,9 @@ pub(super) struct Schedule {
     inherited_expiry: Instant,
     /// When each segment's deleted rows should be purged.
     purge_times: BTreeMap<ObjectId, Instant>,
-    /// No plan has been made yet, so whatever is found was left by earlier owners.
-    is_first_plan: bool,
+    /// That of the last plan. Whatever the first plan of a generation finds was left by earlier
+    /// owners, or came with a copy.
+    generation: Option<Generation>,
     last_write: Instant,
     retry_from: Instant,
     backoff: Backoff,
@@ -113,7 +115,7 @@ impl Schedule {
             clock,
             inherited_expiry,
             purge_times: BTreeMap::new(),
-            is_first_plan: true,
+            generation: None,
             last_write: now,
             retry_from: Instant::default(),
             backoff: RETRY_BACKOFF,
@@ -137,7 +139,7 @@ impl Schedule {
                 plan.expired_receipts.push(info.object);
             }
         }
-        self.is_first_plan = false;
+        self.generation = Some(facts.generation);
         plan
     }
 
@@ -162,7 +164,7 @@ impl Schedule {
         let known = std::mem::take(&mut self.purge_times);
         let mark = |&(object, mut shape): &(ObjectId, Shape)| {
             if shape.hidden > 0 || shape.tombstones > 0 || shape.needs_text_index {
-                let first_seen = || facts.now + self.purge_delay(object);
+                let first_seen = || facts.now + self.purge_delay(object, facts.generation);
                 let mut time = known.get(&object).copied().unwrap_or_else(first_seen);
                 if shape.needs_text_index {
                     time = time.min(facts.now + TEXT_INDEX_DELAY);
@@ -176,13 +178,14 @@ impl Schedule {
     }
 
     /// How long a segment's deleted rows may wait, from when this owner first sees them.
-    fn purge_delay(&self, segment: ObjectId) -> Duration {
+    fn purge_delay(&self, segment: ObjectId, generation: Generation) -> Duration {
         // A new owner cannot know how long inherited rows have waited. It hurries, and waits not at
         // all if another heir may have waited before it, or constant moves would put the purge off.
-        match self.is_first_plan {
-            false => self.settings.purge_within / 2,
-            true if Epoch::of(segment).next() == self.epoch => self.settings.purge_within / 8,
-            true => Duration::ZERO,
+        // The same goes for the rows that a copy has brought.
+        match self.generation {
+            Some(known) if known == generation => self.settings.purge_within / 2,
+            None if Epoch::of(segment).next() == self.epoch => self.settings.purge_within / 8,
+            _ => Duration::ZERO,
         }
     }
 
@@ -282,6 +285,7 @@ mod tests {
     fn facts(second: u64, tail: &VecDeque<TailEntry>) -> Facts<'_> {
         Facts {
             now: at(second),
+            generation: Generation(1),
             tail,
             segments: &[],
             receipts: &[],

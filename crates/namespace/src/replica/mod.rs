@@ -32,7 +32,7 @@ pub use self::query::Freshness;
 pub(crate) use self::recall::measure_recall;
 use self::shared_scan::SharedScans;
 pub(crate) use self::update::{Committed, Step, Superseded, Update};
-pub use self::usage::{Activity, LongRequest, Usage};
+pub use self::usage::{Activity, Usage};
 use crate::context::Context;
 use crate::failure::no_longer_owner;
 use crate::state::{Documents, State};

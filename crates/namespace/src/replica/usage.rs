@@ -8,11 +8,9 @@ use freshet_host::Host;
 /// Counts one replica's requests and the time spent searching it.
 #[derive(Default)]
 pub struct Usage {
-    /// These three are since the activity was last taken.
+    /// Both are since the activity was last taken.
     requests: AtomicU64,
     search_nanos: AtomicU64,
-    /// Requests that may take minutes, and would have to start again after a change of owner.
-    long_requests: AtomicU64,
 }
 
 /// What a replica has done since it was last asked.
@@ -22,35 +20,12 @@ pub struct Activity {
     pub requests: u64,
     /// The time that threads spent searching.
     pub searching: Duration,
-    /// Whether a [`LongRequest`] is under way.
-    pub has_long_request: bool,
-}
-
-/// Keeps a namespace in use until it is dropped.
-pub struct LongRequest<'a>(&'a Usage);
-
-impl Drop for LongRequest<'_> {
-    fn drop(&mut self) {
-        self.0.long_requests.fetch_sub(1, Ordering::Relaxed);
-    }
 }
 
 impl Usage {
     /// Counts a client's request.
     pub fn note_request(&self) {
         self.requests.fetch_add(1, Ordering::Relaxed);
-    }
-
-    /// Counts a request during which the namespace should be neither released as idle nor shed.
-    pub fn begin_long_request(&self) -> LongRequest<'_> {
-        self.note_request();
-        self.long_requests.fetch_add(1, Ordering::Relaxed);
-        LongRequest(self)
-    }
-
-    /// Whether a [`LongRequest`] is under way.
-    pub fn has_long_request(&self) -> bool {
-        self.long_requests.load(Ordering::Relaxed) > 0
     }
 
     /// Runs `search`, and counts the time that it takes.
@@ -66,7 +41,6 @@ impl Usage {
         Activity {
             requests: self.requests.swap(0, Ordering::Relaxed),
             searching: Duration::from_nanos(self.search_nanos.swap(0, Ordering::Relaxed)),
-            has_long_request: self.has_long_request(),
         }
     }
 }

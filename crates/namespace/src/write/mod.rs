@@ -25,5 +25,5 @@ mod writer;
 pub use bind::FirstBinding;
 pub(crate) use group_commit::PausedWrites;
 pub use identity::{Identity, NumberedAttempt};
-pub use replace::Replacement;
+pub(crate) use replace::Replacement;
 pub(crate) use writer::Writer;

@@ -22,7 +22,7 @@ use crate::replica::Update;
 use crate::state::{Documents, Live};
 
 /// What takes the place of a namespace's documents.
-pub struct Replacement {
+pub(crate) struct Replacement {
     /// They have no tail.
     pub documents: Documents,
     /// Their segments.
@@ -38,7 +38,7 @@ impl Writer {
             Documents::Absent => Err(not_found(&call.name)),
             Documents::Live(_) | Documents::Damaged(_) => Ok(()),
         };
-        let nothing = Replacement {
+        let nothing = || Replacement {
             documents: Documents::Absent,
             outputs: vec![],
             outcome: WriteOutcome::default(),
@@ -46,13 +46,14 @@ impl Writer {
         self.replace(call, &identity, allowed, nothing).await.map(drop)
     }
 
-    /// Replaces everything, if `allowed` accepts what is there.
+    /// Replaces everything, if `allowed` accepts what is there. `replacement` is called only once
+    /// nothing can refuse the change, so that a refusal does not cost a copy its segments.
     pub async fn replace(
         &self,
         call: &Call,
         identity: &Identity,
         allowed: impl Fn(&Documents) -> Result<(), Error>,
-        Replacement { documents, outputs, outcome }: Replacement,
+        replacement: impl FnOnce() -> Replacement,
     ) -> Result<WriteOutcome, Failure> {
         let (tenure, context) = (&self.tenure, &self.tenure.context);
         let mut paused = self.pause(call.deadline).await?;
@@ -68,6 +69,7 @@ impl Writer {
         };
         allowed(&current)?;
         context.cluster.last_pause().check_change_held_since(call.arrived)?;
+        let Replacement { documents, outputs, outcome } = replacement();
         let receipt = paused.group_commit.sequencer.receipts.issue(attempt, &outcome, tenure.age());
         // In its own task, so that a client hanging up cannot leave the head and the replica apart.
         let (done, finished) = oneshot::channel();

@@ -62,7 +62,8 @@ fn tick(registry: &Registry, actions: &Arc<Semaphore>, is_draining: bool) {
     }
     let sweep_stay = if registry.has_room_for_sweep() { SWEEP_STAY } else { Duration::ZERO };
     for (rank, (record, owned)) in namespaces.into_iter().enumerate() {
-        if record.is_acting || now < record.next_action || record.visits > 0 && !is_draining {
+        let would_lose_work = record.visits > 0 || record.is_receiving_copy;
+        if record.is_acting || now < record.next_action || would_lose_work && !is_draining {
             continue;
         }
         let (places, idle_from) = match record.last_used {

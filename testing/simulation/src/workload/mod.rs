@@ -1,5 +1,6 @@
 //! What the clients do while the faults strike.
 
+mod backups;
 mod epilogue;
 mod followers;
 mod probes;
@@ -26,7 +27,6 @@ const SCORES: u64 = 4;
 /// Each write left in doubt doubles the checker's work; past this many in one namespace,
 /// writers resend under a key.
 const MAX_IN_DOUBT: usize = 4;
-const MAX_BACKUPS: usize = 3;
 /// With more rows than this, an approximate search may differ from the reference.
 const MAX_ROWS_FOR_EXACT_ANN: u64 = 40;
 
@@ -344,26 +344,6 @@ impl Workload {
         if self.client.fleet.world.now() - write.sent < RESEND_LIMIT / 2 {
             write.resend(&self.client).await;
         }
-    }
-
-    /// What the backup holds counts as a read of its source, made while it was being copied.
-    async fn back_up(&self, source: &str) {
-        if self.frozen.lock().len() > MAX_BACKUPS {
-            return;
-        }
-        let (client, read) = (&self.client, Operation::Read(Query::All));
-        let (began, key) = (client.moment(), client.unique());
-        let (backup, copy) =
-            (format!("backup-{key}"), Operation::Copy(source.into(), Arc::default()));
-        let contents = match client.insist(key, &backup, &copy).await {
-            (Answer::Yes, _) => client.insist(key, &backup, &read).await.0,
-            (Answer::Absent, _) => return client.record(source, read, began, Some(Answer::Absent)),
-            (other, _) => other,
-        };
-        let Answer::Rows(rows) = &contents else { panic!("`{backup}` came out as {contents:?}") };
-        self.frozen.lock().push((backup, Arc::new(rows.iter().copied().collect())));
-        client.record(source, read, began, Some(contents));
-        metrics::counter!("backups").increment(1);
     }
 
     /// A write that is sure to change its namespace.

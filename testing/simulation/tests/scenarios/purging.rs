@@ -80,12 +80,11 @@ fn an_indexer_that_uploads_an_hour_late_and_dies_leaves_nothing() {
 fn the_output_of_an_abandoned_copy_is_collected() {
     tell(purge_soon, async |client| {
         client.perform("origin", upsert(client, 0..20, 0)).await;
-        client.await_index("origin").await;
-        sleep(ms(10_000)).await;
+        // The only job of a copy is to fold its source's tail, which the source has yet to do itself.
         let copy = Operation::Copy("origin".into(), Default::default());
         tokio::join!(
             client.try_once(0, NAME, copy, ms(5_000)),
-            finish_a_job_an_hour_late(client, "origin/segments/"),
+            finish_a_job_an_hour_late(client, "origin/log/"),
         );
         expect_purge(client).await;
     });

@@ -212,7 +212,7 @@ fn a_namespace_is_not_released_as_idle_while_a_copy_into_it_runs() {
     );
 }
 
-/// A tiny indexer makes many segments and copies one at a time, which takes longer than any attempt.
+/// A tiny indexer makes many segments, and a slow bucket makes copying them outlast the first attempt.
 #[test]
 fn a_copy_that_takes_longer_than_its_client_waits_is_finished_by_resends() {
     tell(

@@ -1,0 +1,203 @@
+//! The two ends of a copy of a namespace: describing a snapshot, and storing it under another name.
+//!
+//! Segments are immutable, so the store copies them as they are, and their bytes pass through no
+//! node. Only the tail is built, into one more segment. Every copy gets a name in the destination's
+//! epoch, so the two namespaces share no object, and the destination collects what it abandons like
+//! the output of any job. Nothing is visible until all of it is swapped in at once.
+
+use std::collections::BTreeMap;
+use std::future::ready;
+use std::sync::Arc;
+
+use freshet_bucket::Bucket;
+use freshet_format::ObjectId;
+use freshet_host::{Instant, planted};
+use freshet_model::{Affected, Error, Name, Schema, Size, WriteOutcome};
+use freshet_search::{Checkpoint, Purpose, SegmentInfo};
+use freshet_storage::errors::{damaged, missing, unreachable};
+use freshet_storage::head::Contents;
+use freshet_storage::indexer::Indexer;
+use freshet_storage::job::{Inputs, Work};
+use freshet_storage::paths::{self, Part};
+use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use crate::collect::{Collector, Output};
+use crate::failure::Failure;
+use crate::index::{RunOn, run_job};
+use crate::state::{Documents, Live, State, TailEntry};
+use crate::tenure::Tenure;
+use crate::write::Replacement;
+
+/// Segments that the store copies at once, for one namespace. Most have fewer than this.
+const CONCURRENT_COPIES: usize = 32;
+
+/// A namespace at one instant.
+#[derive(Serialize, Deserialize)]
+pub struct Description {
+    schema: Arc<Schema>,
+    size: Size,
+    /// Oldest first.
+    segments: Vec<SegmentInfo>,
+    /// Their hidden rows, which spares the destination comparing all their ids.
+    hidden: Checkpoint,
+    /// `None` if there is no tail.
+    fold: Option<Work>,
+}
+
+impl Description {
+    fn of(name: &Name, State { documents, tail, .. }: State) -> Result<Self, Error> {
+        let snapshot = documents.into_live(name)?.snapshot;
+        let schema = snapshot.schema().clone();
+        let mut keep_tombstones = snapshot.segments().any(|(_, hidden)| hidden > 0);
+        if planted("copy-drops-tombstones") {
+            keep_tombstones = false;
+        }
+        let entries = tail.iter().map(TailEntry::position_and_bytes);
+        Ok(Self {
+            size: snapshot.size(),
+            segments: snapshot.segments().map(|(segment, _)| segment.info().clone()).collect(),
+            hidden: snapshot.checkpoint(),
+            fold: (!tail.is_empty()).then(|| Work::fold(schema.clone(), entries, keep_tombstones)),
+            schema,
+        })
+    }
+
+    /// The source's objects that a copy reads.
+    pub fn parts(&self) -> Vec<Part> {
+        let mut parts = Vec::from_iter(self.segments.iter().map(|info| Part::Segment(info.object)));
+        if let Some(Work { inputs: Inputs::Log { positions, .. }, .. }) = &self.fold {
+            parts.extend(positions.iter().copied().map(Part::Log));
+        }
+        parts
+    }
+}
+
+/// The source's side. Like a query's answer, the description has every acknowledged write.
+pub(crate) async fn describe(tenure: &Tenure, deadline: Instant) -> Result<Description, Failure> {
+    let Tenure { context, name, .. } = tenure;
+    let description = Description::of(name, tenure.look(deadline, State::clone).await?);
+    // Held before the proof, which may take long enough for a merge to be published and collected.
+    if let Ok(description) = &description {
+        context.holds.extend(name, &description.parts(), context.host.now());
+    }
+    tenure.prove(deadline).await?;
+    Ok(description?)
+}
+
+/// What a destination has of a copy so far. Dropping it abandons its objects.
+#[derive(Default)]
+pub struct StagedCopy {
+    /// The copy of each segment, by its name in the source.
+    segments: BTreeMap<ObjectId, Output>,
+    /// All that is needed besides them, once a whole snapshot is here.
+    rest: Option<Replacement>,
+}
+
+impl StagedCopy {
+    /// Whether nothing would be lost by dropping it.
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty() && self.rest.is_none()
+    }
+
+    /// Whether it holds a whole snapshot.
+    pub fn is_complete(&self) -> bool {
+        self.rest.is_some()
+    }
+
+    /// Completes it with the described snapshot, reusing the segments that an earlier one also had.
+    pub(crate) async fn fill(
+        &mut self,
+        tenure: &Tenure,
+        collector: &Arc<Collector>,
+        source: &Name,
+        Description { schema, size, segments, hidden, fold }: Description,
+        fallback: &Indexer,
+    ) -> Result<(), Error> {
+        let Tenure { context, name, .. } = tenure;
+        self.rest = None;
+        self.segments.retain(|object, _| segments.iter().any(|info| info.object == *object));
+        let fold =
+            fold.map(|work| run_job(tenure, collector, source, work, RunOn::AnyOr(fallback)));
+        // A fold that fails does not cancel the copying, whose results serve the next attempt too.
+        let (copied, folded) = futures::join!(
+            self.copy_segments(tenure, collector, source, &segments),
+            OptionFuture::from(fold),
+        );
+        copied?;
+        let (folded, fold_output) = folded.transpose()?.unzip();
+
+        let rename = |object| self.segments.get(&object).map(Output::id);
+        let renamed = |info: SegmentInfo| SegmentInfo {
+            object: rename(info.object).expect("every segment is copied"),
+            ..info
+        };
+        let mut segments = Vec::from_iter(segments.into_iter().map(renamed));
+        segments.extend(folded.flatten());
+        let now = context.host.wall_time();
+        let contents = Contents { schema, segments, created_at: now, updated_at: now };
+        let hidden = ready(hidden.renamed(rename));
+        let live = Live::open_from(hidden, context, name, &contents, Purpose::Write).await?;
+        if live.snapshot.size().rows != size.rows {
+            return Err(damaged(&paths::prefix(source), "its copy has another number of rows"));
+        }
+        self.rest = Some(Replacement {
+            documents: Documents::Live(live),
+            outputs: Vec::from_iter(fold_output),
+            outcome: WriteOutcome {
+                upserted: Some(Affected { rows: size.rows, ids: Vec::new() }),
+                logical_bytes: size.logical_bytes,
+                ..WriteOutcome::default()
+            },
+        });
+        Ok(())
+    }
+
+    /// Copies those of `segments` that it lacks, and keeps each one as soon as it is done.
+    async fn copy_segments(
+        &mut self,
+        tenure: &Tenure,
+        collector: &Arc<Collector>,
+        source: &Name,
+        segments: &[SegmentInfo],
+    ) -> Result<(), Error> {
+        let lacking = segments.iter().filter(|info| !self.segments.contains_key(&info.object));
+        let copies = lacking.map(|info| copy_segment(tenure, collector, source, info));
+        let mut copies = stream::iter(Vec::from_iter(copies)).buffer_unordered(CONCURRENT_COPIES);
+        while let Some((original, output)) = copies.try_next().await? {
+            self.segments.insert(original, output);
+        }
+        Ok(())
+    }
+
+    /// Empties a complete copy. Its objects can so be offered to only one head.
+    pub(crate) fn take(&mut self) -> Replacement {
+        let Self { segments, rest } = std::mem::take(self);
+        let mut replacement = rest.expect("only a complete copy is swapped in");
+        replacement.outputs.extend(segments.into_values());
+        replacement
+    }
+}
+
+/// Gives the original's name, and the copy.
+async fn copy_segment(
+    tenure: &Tenure,
+    collector: &Arc<Collector>,
+    source: &Name,
+    original: &SegmentInfo,
+) -> Result<(ObjectId, Output), Error> {
+    let output = collector.new_output(Part::Segment);
+    let from = &Part::Segment(original.object).key(source);
+    let to = &Part::Segment(output.id()).key(&tenure.name);
+    let copy = |bucket: Bucket| async move {
+        let was_there = bucket.copy(from, to, original.bytes).await.map_err(unreachable)?;
+        if was_there { Ok(()) } else { Err(missing(from)) }
+    };
+    let attempt = || async {
+        collector.ensure_marker().await?;
+        collector.put_watched(copy).await
+    };
+    tenure.context.persist(attempt).await?;
+    Ok((original.object, output))
+}

@@ -1,0 +1,77 @@
+//! Copies of a namespace that is being written. What a copy holds counts as a read of its source.
+
+use std::sync::Arc;
+
+use tokio::time::sleep;
+
+use super::Workload;
+use crate::client::{Attempt, CALM_PATIENCE, RESEND_LIMIT};
+use crate::history::Moment;
+use crate::reference::{Answer, Operation, Query};
+use crate::world::ms;
+
+const MAX_BACKUPS: usize = 3;
+/// The greatest retry count that a node tells from a lower one.
+const MAX_RETRY_COUNT: u64 = u8::MAX as u64;
+
+impl Workload {
+    pub(super) async fn back_up(&self, source: &str) {
+        if self.frozen.lock().len() > MAX_BACKUPS {
+            return;
+        }
+        let (client, read) = (&self.client, Operation::Read(Query::All));
+        let (began, key) = (client.moment(), client.unique());
+        let (backup, copy) =
+            (format!("backup-{key}"), Operation::Copy(source.into(), Arc::default()));
+        let (answer, began) = if self.dice().chance(0.3) {
+            self.copy_without_key(source, &backup, &copy).await
+        } else {
+            (client.insist(key, &backup, &copy).await.0, began)
+        };
+        let contents = match answer {
+            Answer::Yes => client.insist(key, &backup, &read).await.0,
+            Answer::Absent => return client.record(source, read, began, Some(Answer::Absent)),
+            other => other,
+        };
+        let Answer::Rows(rows) = &contents else { panic!("`{backup}` came out as {contents:?}") };
+        self.frozen.lock().push((backup, Arc::new(rows.iter().copied().collect())));
+        client.record(source, read, began, Some(contents));
+        metrics::counter!("backups").increment(1);
+    }
+
+    /// Gives the answer, and when the attempt that it stands for was sent. Any of these attempts could
+    /// be a new request, so one that succeeds must have the writes that came after the others.
+    async fn copy_without_key(
+        &self,
+        source: &str,
+        backup: &str,
+        copy: &Operation,
+    ) -> (Answer, Moment) {
+        let (client, dice) = (&self.client, self.dice());
+        let world = &client.fleet.world;
+        let (first_began, mut had_doubt) = (client.moment(), false);
+        // So impatient at first that attempts are abandoned at every step of a copy.
+        let mut patience = dice.span(ms(1_000));
+        for retry_count in 0..=MAX_RETRY_COUNT {
+            let (node, began) = (client.any_node(), client.moment());
+            match client.send_numbered(node, backup, copy, retry_count, patience).await {
+                // An earlier attempt got there first.
+                Attempt::Answered(Answer::Occupied) if had_doubt => {
+                    return (Answer::Yes, first_began);
+                }
+                Attempt::Answered(answer) => return (answer, began),
+                Attempt::Refused(_) => {}
+                Attempt::Unknown => had_doubt = true,
+            }
+            if world.now() >= first_began.time + RESEND_LIMIT {
+                break;
+            }
+            if retry_count == 0 && self.may_be_left_in_doubt(source) {
+                client.try_once(client.any_node(), source, self.upsert(), CALM_PATIENCE).await;
+            }
+            patience += dice.span(ms(4_000));
+            sleep(dice.millis(250..=750)).await;
+        }
+        panic!("stuck: `{backup}` never answered {copy:?}");
+    }
+}
