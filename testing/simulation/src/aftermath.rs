@@ -14,9 +14,9 @@ use tokio::time::sleep;
 use crate::client::Client;
 use crate::fleet::Fleet;
 use crate::reference::{Answer, Batch, Operation, Query};
-use crate::wire;
 use crate::workload::Workload;
 use crate::world::ms;
+use crate::{Plan, wire};
 
 /// How much longer than `purge_within` markers and receipts, which hold no row, may take to go.
 const CHORES_LIMIT: Duration = ms(1_200_000);
@@ -38,7 +38,7 @@ pub(crate) async fn check(workload: &Workload) {
     }
     for namespace in &workload.namespaces {
         if world.dice.chance(0.5) {
-            let batch = Batch { stamp: client.unique(), upserts: vec![0], ..Batch::default() };
+            let batch = Batch { upserts: vec![0], ..workload.empty_batch() };
             client.perform(namespace, Operation::Write(batch)).await;
         }
         if world.dice.chance(0.5) {
@@ -65,6 +65,7 @@ pub(crate) async fn check(workload: &Workload) {
     fleet.replace_all().await;
     world.storage.take_requests();
     read_everything(workload).await;
+    workload.search_every_index().await;
     client.check();
     if is_thorough {
         check_that_heads_and_segments_agree(client, &marks);
@@ -93,10 +94,17 @@ pub fn purge_deadline(settings: &Settings) -> Duration {
     settings.purge_within + settings.grace * 3 + ms(60_000)
 }
 
+/// Where processes have different settings, a row may be left to the one that takes longest.
+fn latest_purge_deadline(plan: &Plan) -> Duration {
+    let purge_within = plan.greatest(|settings| settings.purge_within);
+    let grace = plan.greatest(|settings| settings.grace);
+    purge_deadline(&Settings { purge_within, grace, ..Settings::default() })
+}
+
 /// Sends nothing until the deadline, and only then asks which rows should have been in the bucket.
 async fn check_unprompted_purge(workload: &Workload) {
     let client = &workload.client;
-    sleep(purge_deadline(&client.fleet.plan.settings)).await;
+    sleep(latest_purge_deadline(&client.fleet.plan)).await;
     let objects = client.fleet.world.storage.plain_contents();
     let live = read_everything(workload).await;
     if let Some(garbage) = find_stale_row(client, &objects, &live) {
@@ -116,19 +124,19 @@ async fn read_everything(workload: &Workload) -> Marks {
         }
     }
     let frozen = workload.frozen.lock().clone();
-    for (namespace, rows) in frozen {
+    for (namespace, contents) in frozen {
         let (answer, _) = client.insist(0, &namespace, &read).await;
-        assert_eq!(answer, read.apply(&mut Some(rows.clone())), "`{namespace}` changed");
-        marks.insert(namespace, rows.iter().map(|(id, row)| (row.born, *id)).collect());
+        assert_eq!(answer, read.apply(&mut Some(contents.clone())), "`{namespace}` changed");
+        marks.insert(namespace, contents.rows.iter().map(|(id, row)| (row.born, *id)).collect());
     }
     marks
 }
 
 /// With no further request, the rows must be right by the deadline, and stay so while chores end.
 async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> Result<(), String> {
-    let (world, settings) = (&client.fleet.world, &client.fleet.plan.settings);
-    let deadline = world.now() + purge_deadline(settings);
-    let chores_end = world.now() + settings.purge_within + CHORES_LIMIT;
+    let (world, plan) = (&client.fleet.world, &client.fleet.plan);
+    let deadline = world.now() + latest_purge_deadline(plan);
+    let chores_end = world.now() + plan.greatest(|settings| settings.purge_within) + CHORES_LIMIT;
     loop {
         let objects = world.storage.plain_contents();
         let is_chore = |key: &&String| {

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::checker;
 use crate::fleet::Fleet;
 use crate::history::{Event, History, Moment};
-use crate::reference::{Answer, Operation};
+use crate::reference::{Answer, Operation, Query, Space};
 use crate::wire::{self, Call, Header};
 use crate::world::{Place, ms};
 
@@ -243,6 +243,9 @@ impl Client {
             (_, true) => "reads answered",
         };
         metrics::counter!(what).increment(1);
+        if let Some(mark) = mark_of(&event) {
+            metrics::counter!(mark).increment(1);
+        }
         self.history.lock().entry(namespace.into()).or_default().push(event);
     }
 
@@ -251,6 +254,22 @@ impl Client {
         for (namespace, events) in &*self.history.lock() {
             checker::check(events).unwrap_or_else(|reason| panic!("`{namespace}`: {reason}"));
         }
+    }
+}
+
+/// What to count it as, if it shows that a feature was really searched.
+fn mark_of(event: &Event) -> Option<&'static str> {
+    let (Operation::Read(query), Some((_, answer))) = (&event.operation, &event.ended) else {
+        return None;
+    };
+    match (query, answer) {
+        (_, Answer::Disallowed) => Some("queries that the schema disallowed"),
+        (_, Answer::Ranked(rows)) if !rows.is_empty() => Some("rankings by keywords"),
+        (Query::Containing(_), Answer::Rows(rows)) if !rows.is_empty() => Some("matches of tokens"),
+        (Query::Nearest { space: Space::Second, .. }, Answer::Rows(_)) => {
+            Some("rankings by a second vector")
+        }
+        _ => None,
     }
 }
 

@@ -11,7 +11,8 @@ use freshet_server::{IndexerNode, Keys, Limits, Node, NodeSettings, Parts};
 use parking_lot::Mutex;
 
 use crate::Plan;
-use crate::world::{CacheDisk, Computer, Temper, World};
+use crate::plan::Setup;
+use crate::world::{CacheDisk, Computer, Temper, World, ms};
 
 const ZONES: usize = 2;
 /// Well beyond the longest back-off before rejoining.
@@ -31,6 +32,8 @@ struct Site {
     role: Role,
     disk: Arc<CacheDisk>,
     computer: Option<Arc<Computer>>,
+    /// The lease that the latest process here was started with.
+    lease: Duration,
     /// `None` until it has joined.
     program: Option<Program>,
 }
@@ -54,7 +57,8 @@ impl Fleet {
     /// A new address, at which nothing runs yet.
     pub fn add(&self, role: Role) -> usize {
         let mut sites = self.sites.lock();
-        sites.push(Site { role, disk: CacheDisk::new(&self.world), computer: None, program: None });
+        let disk = CacheDisk::new(&self.world);
+        sites.push(Site { role, disk, computer: None, lease: self.plan.lease, program: None });
         sites.len() - 1
     }
 
@@ -68,8 +72,16 @@ impl Fleet {
         let computer = Computer::new(&self.world, &address.to_string(), temper);
         let (fleet, host) = (self.clone(), computer.host());
         self.sites.lock()[address].computer = Some(computer);
+        let other_setup = self.choose_other_setup(address);
+        self.sites.lock()[address].lease =
+            other_setup.as_ref().map_or(self.plan.lease, |it| it.lease);
         host.clone().detach(async move {
-            let program = fleet.boot(address, &host).await.expect("the process joins");
+            // Whoever creates the cluster fixes its lease, and faults are timed by the plan's.
+            while other_setup.is_some() && fleet.world.storage.roster().is_none() {
+                host.sleep(ms(10)).await;
+            }
+            let setup = other_setup.unwrap_or_else(|| fleet.plan.setup());
+            let program = fleet.boot(address, &host, setup).await.expect("the process joins");
             let callee: Arc<dyn Callee> = match program.clone() {
                 Program::Node(node) => Arc::new(node),
                 Program::Indexer(indexer) => Arc::new(indexer),
@@ -79,8 +91,24 @@ impl Fleet {
         });
     }
 
-    async fn boot(&self, address: usize, host: &Host) -> Result<Program, JoinError> {
-        let (world, plan, role) = (&self.world, &self.plan, self.sites.lock()[address].role);
+    /// `None` stands for the plan's own. It is drawn anew at each start, as when flags are changed.
+    fn choose_other_setup(&self, address: usize) -> Option<Setup> {
+        let (dice, others) = (&self.world.dice, &self.plan.other_setups);
+        let is_founder = address == 0 && self.world.storage.roster().is_none();
+        if others.is_empty() || is_founder || dice.chance(0.3) {
+            return None;
+        }
+        metrics::counter!("processes with settings of their own").increment(1);
+        Some(dice.pick(others))
+    }
+
+    /// Whether the process at `address` relies on its clock to keep running.
+    pub(crate) fn trusts_clock(&self, address: usize) -> bool {
+        !self.plan.lease.min(self.sites.lock()[address].lease).is_zero()
+    }
+
+    async fn boot(&self, address: usize, host: &Host, setup: Setup) -> Result<Program, JoinError> {
+        let (world, role) = (&self.world, self.sites.lock()[address].role);
         let (host, bucket) = (host.clone(), world.bucket(address, host));
         let (name, transport) = (format!("process-{address}"), world.transport(address));
         let cluster = ClusterConfig {
@@ -90,19 +118,19 @@ impl Fleet {
             weight: 1,
             zone: Some(format!("zone-{}", address % ZONES)),
             memory_bytes: None,
-            lease: plan.lease,
-            grace: plan.settings.grace,
+            lease: setup.lease,
+            grace: setup.settings.grace,
             may_create: true,
             features: freshet_storage::features::ALL,
         };
         if role == Role::Indexer {
             let indexer =
-                IndexerNode::start(host, bucket, transport, cluster, plan.indexer_memory_bytes);
+                IndexerNode::start(host, bucket, transport, cluster, setup.indexer_memory_bytes);
             return indexer.await.map(Program::Indexer);
         }
-        let disk = plan.has_disks.then(|| self.disk(address) as Arc<dyn Disk>);
-        let cache = Cache::start(host.clone(), bucket.clone(), plan.cache_bytes, disk).await;
-        let namespaces = plan.settings.clone();
+        let disk = setup.has_disk.then(|| self.disk(address) as Arc<dyn Disk>);
+        let cache = Cache::start(host.clone(), bucket.clone(), setup.cache_bytes, disk).await;
+        let namespaces = setup.settings;
         let settings =
             NodeSettings { cluster, namespaces, keys: Keys::open(), limits: Limits::default() };
         Node::start(Parts { host, bucket, cache, transport }, settings).await.map(Program::Node)

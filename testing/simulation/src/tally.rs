@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::world::{Phase, Step};
 
 /// Rare things that a few hundred seeds must reach, besides an ambush on each side of every step.
-const MARKS: [&str; 32] = [
+const MARKS: &[&str] = &[
     "backups",
     "duplicates answered",
     "follow-ups true",
@@ -21,6 +21,14 @@ const MARKS: [&str; 32] = [
     "replies lost on a detour",
     "writes dropped after a pause",
     "waits for bandwidth",
+    "matches of tokens",
+    "processes with settings of their own",
+    "queries that the schema disallowed",
+    "rankings by a second vector",
+    "rankings by keywords",
+    "runs with two themes",
+    "freshet_checkpoints_total",
+    "freshet_split_merges_total",
     "freshet_bucket_unknown_outcomes_total",
     "freshet_cache_disk_lost_files_total",
     "freshet_claims_total handover",
@@ -52,8 +60,8 @@ pub type Tally = BTreeMap<String, u64>;
 /// the faults' reach, and runs would then pass for the wrong reason.
 pub fn unreached_marks(tally: &Tally) -> Vec<String> {
     let ambushes = |phase: Phase| Step::ALL.map(|step| format!("ambushes {phase:?} {step:?}"));
-    let marks =
-        [Phase::Before, Phase::After].into_iter().flat_map(ambushes).chain(MARKS.map(String::from));
+    let others = MARKS.iter().map(|mark| mark.to_string());
+    let marks = [Phase::Before, Phase::After].into_iter().flat_map(ambushes).chain(others);
     marks.filter(|mark| !tally.contains_key(mark)).collect()
 }
 

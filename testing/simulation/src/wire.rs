@@ -9,7 +9,10 @@ use bytes::Bytes;
 use http::{Method, Request};
 use serde_json::{Value, json};
 
-use crate::reference::{Answer, Batch, Operation, Query, Row, distance, vector};
+use crate::reference::{
+    Answer, Batch, Operation, Options, Query, Relevance, Row, Shape, Space, TextSearch,
+    TokenFilter, Vector, distance, text,
+};
 
 /// Begins every row's mark, by which the row can be found in the bucket's raw bytes.
 const MARK: &str = "<mark:";
@@ -68,8 +71,8 @@ impl Call {
     }
 }
 
-fn document(id: u64, Row { born, stamp, score }: Row) -> Value {
-    let vector = vector(born, id).map(|coordinate| coordinate as f64);
+fn document(id: u64, Row { born, stamp, score, shape }: Row) -> Value {
+    let vector = coordinates(Space::First, Space::First.vector(born, id));
     let mark = format!("{MARK}{born:06}/{id:04}");
     let mut document =
         json!({"id": id, "vector": vector, "mark": mark, "stamp": stamp, "score": score});
@@ -77,7 +80,38 @@ fn document(id: u64, Row { born, stamp, score }: Row) -> Value {
     if born.is_multiple_of(5) {
         document[format!("extra_{}", born % 7)] = born.into();
     }
+    if shape.has_second_vector {
+        document["second"] = coordinates(Space::Second, Space::Second.vector(born, id));
+    }
+    if shape.has_text {
+        // It tells a row whose text is null from one of another shape.
+        document["has_text"] = true.into();
+        if let Some(text) = text(born, id) {
+            document["text"] = text.into();
+        }
+    }
     document
+}
+
+fn coordinates(space: Space, vector: Vector) -> Value {
+    let dimensions = if space == Space::First { 4 } else { 3 };
+    vector[..dimensions].iter().map(|coordinate| *coordinate as f64).collect()
+}
+
+fn declare(schema: &mut Value, Options { text_search, is_stamp_unfilterable }: Options) {
+    let setting = text_search.map_or(json!(false), |search| {
+        let (k1, b) = search.parameters();
+        // A tokenizer that is left out would stay as it was.
+        let tokenizer = if search == TextSearch::Whitespace { "whitespace" } else { "word_v4" };
+        let case_sensitive = search == TextSearch::CaseSensitive;
+        json!({"tokenizer": tokenizer, "case_sensitive": case_sensitive, "k1": k1, "b": b})
+    });
+    schema["text"] = json!({"type": "string", "full_text_search": setting});
+    schema["stamp"] = json!({"type": "int", "filterable": !is_stamp_unfilterable});
+}
+
+fn token_filter(TokenFilter(rule, words): &TokenFilter) -> Value {
+    json!(["text", format!("{rule:?}"), words])
 }
 
 /// The `(born, id)` of every row whose mark is among the bytes.
@@ -91,9 +125,9 @@ pub fn marks(bytes: &[u8]) -> impl Iterator<Item = (u64, u64)> {
 }
 
 fn write_body(batch: &Batch) -> Value {
-    let Batch { stamp, score, .. } = *batch;
+    let Batch { stamp, score, shape, .. } = *batch;
     let mut body = json!({"return_affected_ids": true});
-    let upsert = |&id| document(id, Row { born: stamp, stamp, score });
+    let upsert = |&id| document(id, Row { born: stamp, stamp, score, shape });
     let patch = |id| json!({"id": id, "stamp": stamp, "score": score});
     let lists: [(_, _, Vec<Value>); 3] = [
         ("upsert_rows", "upsert_condition", batch.upserts.iter().map(upsert).collect()),
@@ -108,13 +142,22 @@ fn write_body(batch: &Batch) -> Value {
     }
     if !batch.upserts.is_empty() {
         body["distance_metric"] = "euclidean_squared".into();
+        if shape.has_second_vector {
+            body["schema"]["second"] = json!({"type": "[3]f16", "ann": true});
+        }
+    }
+    if let Some(options) = batch.options {
+        declare(&mut body["schema"], options);
     }
     if batch.upserts.last() >= Some(&BALLAST_ID) {
-        body["schema"] = json!({"ballast": {"type": "string", "filterable": false}});
+        body["schema"]["ballast"] = json!({"type": "string", "filterable": false});
         body["upsert_rows"][batch.upserts.len() - 1]["ballast"] = "-".repeat(BALLAST_BYTES).into();
     }
     if let Some(doomed) = batch.delete_where {
         body["delete_by_filter"] = json!(["score", "Eq", doomed]);
+    }
+    if let Some(filter) = &batch.delete_containing {
+        body["delete_by_filter"] = token_filter(filter);
     }
     if let Some(chosen) = batch.patch_where {
         let patch = json!({"stamp": stamp, "score": score});
@@ -126,27 +169,33 @@ fn write_body(batch: &Batch) -> Value {
 /// `None` if it is asked of the metadata.
 fn query_body(query: &Query) -> Option<Value> {
     let rows_where = |filter: Value| json!({"top_k": ROW_LIMIT, "exclude_attributes": ["ballast"], "filters": filter});
+    let ranked = |rank_by: Value, limit: usize, below: Option<u64>| {
+        let mut body =
+            json!({"rank_by": rank_by, "top_k": limit, "exclude_attributes": ["ballast"]});
+        if let Some(limit) = below {
+            body["filters"] = score_below(limit);
+        }
+        body
+    };
     Some(match *query {
         Query::Size => return None,
         Query::Halves(id) => {
             json!({"queries": (["Lt", "Gte"].map(|test| rows_where(json!(["id", test, id]))))})
         }
         Query::Among(ref ids) => rows_where(json!(["id", "In", ids])),
-        Query::Latest(limit) => {
-            json!({"rank_by": ["stamp", "desc"], "top_k": limit, "exclude_attributes": ["ballast"]})
+        Query::Containing(ref filter) => rows_where(token_filter(filter)),
+        Query::Latest(limit) => ranked(json!(["stamp", "desc"]), limit, None),
+        Query::Keywords { ref words, limit, below } => {
+            ranked(json!(["text", "BM25", words]), limit, below)
         }
         Query::All => json!({"top_k": ROW_LIMIT, "exclude_attributes": ["ballast"]}),
         Query::Count(limit) => {
             json!({"aggregate_by": {"n": ["Count"]}, "filters": score_below(limit)})
         }
-        Query::Nearest { to, limit, below, is_exact } => {
-            let rank_by = json!(["vector", if is_exact { "kNN" } else { "ANN" }, to]);
-            let mut body =
-                json!({"rank_by": rank_by, "top_k": limit, "exclude_attributes": ["ballast"]});
-            if let Some(limit) = below {
-                body["filters"] = score_below(limit);
-            }
-            body
+        Query::Nearest { space, to, limit, below, is_exact } => {
+            let name = if space == Space::First { "vector" } else { "second" };
+            let method = if is_exact { "kNN" } else { "ANN" };
+            ranked(json!([name, method, coordinates(space, to)]), limit, below)
         }
     })
 }
@@ -179,6 +228,11 @@ pub fn answer(
             let rows = half(0)?.iter().chain(half(1)?).map(|row| parse_row(query, row));
             Answer::Rows(rows.collect::<Option<_>>()?)
         }
+        (Operation::Read(query @ Query::Keywords { .. }), 200) => parse_ranking(query, reply)?,
+        (
+            Operation::Read(Query::Keywords { .. } | Query::Containing(_) | Query::Latest(_)),
+            400,
+        ) => Answer::Disallowed,
         (Operation::Read(query), 200) => {
             let rows = reply["rows"].as_array()?.iter().map(|row| parse_row(query, row));
             Answer::Rows(rows.collect::<Option<_>>()?)
@@ -195,12 +249,33 @@ pub fn answer(
     })
 }
 
+/// The rows must be distinct, and in order of the scores that they show, and then of id.
+fn parse_ranking(query: &Query, reply: &Value) -> Option<Answer> {
+    let mut ranked = Vec::new();
+    for value in reply["rows"].as_array()? {
+        let (id, row) = parse_row(query, value)?;
+        ranked.push((id, row, Relevance(value["$dist"].as_f64()?)));
+    }
+    let is_ordered = ranked.is_sorted_by_key(|(id, _, relevance)| (-relevance.0, *id));
+    let ids = BTreeSet::from_iter(ranked.iter().map(|(id, ..)| *id));
+    (is_ordered && ids.len() == ranked.len()).then_some(Answer::Ranked(ranked))
+}
+
 fn parse_row(query: &Query, value: &Value) -> Option<(u64, Row)> {
     let (born, id) = marks(value["mark"].as_str()?.as_bytes()).next()?;
-    let row = Row { born, stamp: value["stamp"].as_u64()?, score: value["score"].as_u64()? };
+    let shape = Shape {
+        has_text: value["has_text"] == true,
+        has_second_vector: value["second"].is_array(),
+    };
+    let row = Row { born, stamp: value["stamp"].as_u64()?, score: value["score"].as_u64()?, shape };
     let mut expected = document(id, row);
-    if let Query::Nearest { to, .. } = *query {
-        expected["$dist"] = (distance(to, vector(born, id)) as f64).into();
+    match *query {
+        Query::Nearest { space, to, .. } => {
+            expected["$dist"] = (distance(to, space.vector(born, id)) as f64).into();
+        }
+        // It depends on every other row, so the checker judges it.
+        Query::Keywords { .. } => expected["$dist"] = value["$dist"].clone(),
+        _ => {}
     }
     (*value == expected).then_some((id, row))
 }

@@ -126,8 +126,8 @@ impl Step<'_> {
 
     /// Whether going from `before` to `after` replaces a row that a read has yet to see.
     fn loses_a_row(&self, before: &Possibility, after: &Possibility) -> bool {
-        let is_kept = |id, row| after.state.as_ref().is_some_and(|rows| rows.get(id) == Some(row));
-        let rows = before.state.iter().flat_map(|rows| rows.iter());
+        let is_kept = |id, row| after.state.as_ref().is_some_and(|it| it.rows.get(id) == Some(row));
+        let rows = before.state.iter().flat_map(|contents| contents.rows.iter());
         let mut readers = rows
             .filter(|(id, row)| !is_kept(*id, *row))
             .flat_map(|(&id, &row)| self.sightings.readers(id, row));
@@ -195,7 +195,7 @@ impl Possibility {
 
     fn place_reads(&mut self, events: &[Event], is_candidate: impl Fn(usize) -> bool) {
         let fits = |Event { operation, ended, .. }: &Event| {
-            let is_given = |(_, given): &(_, _)| operation.apply(&mut self.state.clone()) == *given;
+            let is_given = |(_, given): &(_, _)| operation.allows(&self.state, given);
             operation.is_read() && ended.as_ref().is_some_and(is_given)
         };
         self.owed.retain(|&index| !(is_candidate(index) && fits(&events[index])));

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::history::{Event, Moment};
-use crate::reference::{Answer, Operation, Row, TEMPLATE_STAMP};
+use crate::reference::{Operation, Row, TEMPLATE_STAMP};
 
 #[derive(Default)]
 pub(super) struct Sightings {
@@ -26,8 +26,10 @@ impl Sightings {
             }
         }
         for (index, event) in events.iter().enumerate() {
-            let Some((ended, Answer::Rows(rows))) = &event.ended else { continue };
-            for &(id, row) in rows.iter().filter(|(_, row)| !repeatable.contains(&row.stamp)) {
+            let Some((ended, answer)) = &event.ended else { continue };
+            for &(id, row) in
+                answer.rows().iter().filter(|(_, row)| !repeatable.contains(&row.stamp))
+            {
                 sightings.readers.entry((id, row)).or_default().push(index);
                 let first = sightings.first_seen.entry(row.stamp).or_insert(*ended);
                 *first = (*first).min(*ended);

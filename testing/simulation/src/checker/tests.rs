@@ -151,7 +151,8 @@ fn an_abandoned_attempt_may_take_effect_before_its_resend_but_not_after() {
     };
     let with_resend_at = |began| {
         let upserted = Answer::Affected([[1].into(), [].into(), [].into()]);
-        let row = Answer::Rows(vec![(1, Row { born: 1, stamp: 1, score: 0 })]);
+        let row =
+            Answer::Rows(vec![(1, Row { born: 1, stamp: 1, score: 0, shape: Default::default() })]);
         check(&[
             create(1),
             numbered(0, unknown(upsert.clone(), 10)),

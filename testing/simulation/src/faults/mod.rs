@@ -241,7 +241,7 @@ impl Strike {
     async fn pause(&self, victim: usize) {
         let Some(computer) = self.fleet.computer(victim) else { return };
         let _pause =
-            if self.fleet.plan.lease.is_zero() { computer.freeze() } else { computer.pause() };
+            if self.fleet.trusts_clock(victim) { computer.pause() } else { computer.freeze() };
         self.linger().await;
     }
 

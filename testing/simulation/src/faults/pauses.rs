@@ -25,7 +25,7 @@ impl Strike {
             return;
         };
         // Under lease 0 another fault may stop the clock, and with it any knowledge of the pause.
-        if fleet.plan.lease.is_zero() {
+        if !fleet.trusts_clock(self.victim) {
             return;
         }
         let (namespace, (paused, pause)) = (self.namespace.clone(), oneshot::channel());

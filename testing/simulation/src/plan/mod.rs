@@ -2,15 +2,18 @@
 //!
 //! Each seed leaves out about half of the kinds of fault and operation and takes settings to
 //! extremes (swarm testing): a run that has everything a little has nothing often enough to matter.
-//! Most seeds also have a theme, which gathers what one family of races needs.
+//! Most seeds also have a theme or two, each of which gathers what one family of races needs.
 
+mod setup;
 mod themes;
 
 use std::time::Duration;
 
 use freshet_namespace::Settings;
 
+pub(crate) use self::setup::Setup;
 use crate::faults::Fault;
+use crate::reference::Shape;
 use crate::workload::Action;
 use crate::world::{Delays, Dice, Step, Temper, Weather, ms};
 
@@ -34,6 +37,8 @@ pub struct Plan {
     pub cache_bytes: u64,
     /// Whether nodes have a cache disk.
     pub has_disks: bool,
+    /// What a process may be started with, in place of the five fields above.
+    pub(crate) other_setups: Vec<Setup>,
     /// Every machine's temper, but for its clock.
     pub temper: Temper,
     /// Each machine's clock runs at one of these rates.
@@ -64,6 +69,7 @@ pub struct Plan {
     pub(crate) ids: u64,
     /// Whether namespaces start as copies of a template with one very large row.
     pub(crate) has_ballast: bool,
+    pub(crate) shape: Shape,
     pub(crate) actions: Vec<Action>,
     /// The chance that a deletion or a copy is carried out when it is drawn.
     pub(crate) replacement_chance: f64,
@@ -87,6 +93,7 @@ impl Default for Plan {
             settings: Settings::default(),
             cache_bytes: 64 << 20,
             has_disks: true,
+            other_setups: Vec::new(),
             temper: Temper::default(),
             clock_rates: vec![1.0],
             weather: Weather::fair(100..=200),
@@ -105,6 +112,7 @@ impl Default for Plan {
             stray_read_chance: 0.05,
             ids: 12,
             has_ballast: false,
+            shape: Shape::default(),
             actions: vec![Action::Upsert],
             replacement_chance: 0.3,
             longest_streak: Duration::ZERO,
@@ -118,7 +126,10 @@ impl Default for Plan {
 
 impl Plan {
     pub(crate) fn draw(dice: &Dice) -> Self {
-        themes::apply_any(Self::draw_without_theme(dice), dice)
+        let plan = themes::apply_any(Self::draw_without_theme(dice), dice);
+        let count = dice.pick(&[0, 0, 1, 3]);
+        let other_setups = (0..count).map(|_| plan.setup().varied(dice)).collect();
+        Self { other_setups, ..plan }
     }
 
     /// Whether a batch that touches every row fits the backlog. One that does not gets a 413, as
@@ -134,7 +145,8 @@ impl Plan {
     }
 
     fn draw_without_theme(dice: &Dice) -> Self {
-        let lease = ms(dice.pick(&[0, 300, 1_000, 1_000, 1_000, 3_000]));
+        let Setup { lease, settings, cache_bytes, has_disk, indexer_memory_bytes } =
+            Setup::draw(dice);
         let weather = draw_weather(dice);
         let mut actions = vec![Action::Upsert; 3];
         actions.extend(Action::ALL.iter().filter(|_| dice.chance(0.5)));
@@ -147,9 +159,10 @@ impl Plan {
             nodes: dice.pick(&[1, 2, 3, 3, 3, 4, 5]),
             indexers: dice.pick(&[1, 1, 2]),
             lease,
-            settings: draw_settings(dice),
-            cache_bytes: dice.pick(&[4 << 10, 64 << 10, 64 << 20, 64 << 20]),
-            has_disks: dice.chance(0.7),
+            settings,
+            cache_bytes,
+            has_disks: has_disk,
+            indexer_memory_bytes,
             temper: Temper {
                 delay_chance: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
                 longest_delay: ms(dice.pick(&[10, 100])),
@@ -170,7 +183,7 @@ impl Plan {
             writers,
             write_gap: ms(dice.pick(&[20, 200, 200, 2_000])),
             read_gap: ms(dice.pick(&[30, 30, 100, longest_read_gap])),
-            indexer_memory_bytes: dice.pick(&[12 << 10, 32 << 10, 1 << 30, 1 << 30, 1 << 30]),
+            shape: Shape { has_text: dice.chance(0.4), has_second_vector: dice.chance(0.3) },
             ..Self::default()
         }
     }
@@ -186,21 +199,5 @@ fn draw_weather(dice: &Dice) -> Weather {
         lost_reply: chance(),
         late_landing: chance(),
         bytes_per_second: dice.pick(&[None, None, Some(4 << 20), Some(20 << 20)]),
-    }
-}
-
-fn draw_settings(dice: &Dice) -> Settings {
-    let usual = Settings::default();
-    Settings {
-        backlog_limit_bytes: dice.pick(&[8 << 10, 24 << 10, usual.backlog_limit_bytes]),
-        grace: ms(dice.pick(&[0, 200, 3_000])),
-        purge_within: ms(dice.pick(&[2_000, 20_000, 60_000])),
-        idle_release: ms(dice.pick(&[100, 2_000, 900_000])),
-        max_open_namespaces: dice.pick(&[2, usual.max_open_namespaces, usual.max_open_namespaces]),
-        commit_interval: dice.pick(&[ms(1), usual.commit_interval]),
-        checkpoint_lookups: dice.pick(&[0, 2, usual.checkpoint_lookups]),
-        steady_requests_per_second: dice.pick(&[0.1, usual.steady_requests_per_second]),
-        idempotency_window: crate::client::RESEND_LIMIT * 2,
-        ..usual
     }
 }

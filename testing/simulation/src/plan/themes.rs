@@ -1,17 +1,19 @@
 //! Themes: each bends a drawn plan towards one family of races.
 //!
 //! A race needs several things at once, and also a cluster healthy enough to acknowledge writes
-//! meanwhile. So a theme adds what its family needs, and takes most other trouble away.
+//! meanwhile. So a theme adds what its family needs, and takes most other trouble away. Bugs also
+//! live where features meet, so some runs have two themes, and followers may join any.
 
 use super::Plan;
 use crate::faults::Fault;
+use crate::reference::Shape;
 use crate::workload::Action;
 use crate::world::{Dice, Step, Weather, ms};
 
 type Theme = fn(Plan, &Dice) -> Plan;
 
 /// Runs with no theme count twice, since only they mix many kinds of fault.
-const THEMES: [(&str, Theme); 10] = [
+const THEMES: [(&str, Theme); 11] = [
     ("none", |plan, _| plan),
     ("none", |plan, _| plan),
     ("moves", moves),
@@ -22,9 +24,38 @@ const THEMES: [(&str, Theme); 10] = [
     ("routing", routing),
     ("followers", followers),
     ("stragglers", stragglers),
+    ("schemas", schemas),
 ];
 
+const SECOND_THEME_CHANCE: f64 = 0.25;
+
 pub(super) fn apply_any(plan: Plan, dice: &Dice) -> Plan {
+    let mut plan = apply_one(plan, dice);
+    if dice.chance(SECOND_THEME_CHANCE) {
+        plan = mix(plan.clone(), apply_one(plan, dice));
+    }
+    if plan.follow_gap.is_some() && dice.chance(0.5) {
+        plan.faults.push(dice.pick(&[Fault::Deafen, Fault::Strand, Fault::Mislead]));
+        plan.targets.push(dice.pick(&[Step::Question, Step::Feed]));
+    }
+    plan
+}
+
+/// The `second` was made from the `first`, and gets back the trouble that it took away.
+fn mix(first: Plan, mut second: Plan) -> Plan {
+    metrics::counter!("runs with two themes").increment(1);
+    second.faults.extend(first.faults);
+    second.targets.extend(first.targets);
+    second.actions.extend(first.actions);
+    second.move_gap = second.move_gap.or(first.move_gap);
+    if !second.has_ballast {
+        // The template is then written under the plan's backlog limit, which more rows would exceed.
+        second.ids = second.ids.min(40);
+    }
+    second
+}
+
+fn apply_one(plan: Plan, dice: &Dice) -> Plan {
     let (name, theme) = dice.pick(&THEMES);
     metrics::counter!("runs with theme", "name" => name).increment(1);
     theme(plan, dice)
@@ -231,6 +262,29 @@ fn stragglers(plan: Plan, dice: &Dice) -> Plan {
         namespaces: 1,
         later_namespaces: 0,
         write_gap: ms(dice.pick(&[20, 200])),
+        ..plan
+    }
+}
+
+/// Texts and a second vector, whose schema changes while they are folded, split and followed.
+fn schemas(plan: Plan, dice: &Dice) -> Plan {
+    let steps = [Step::Append, Step::Publish, Step::Job, Step::Download, Step::Feed, Step::Seal];
+    let mut plan = aimed_at(&steps, plan, dice);
+    plan.faults.extend(some_of(&[Fault::Deafen, Fault::Crash, Fault::Pause, Fault::Depose], dice));
+    plan.actions.extend([Action::Alter, Action::Remove, Action::ByFilter]);
+    plan.settings.backlog_limit_bytes = 8 << 10;
+    plan.settings.checkpoint_lookups = dice.pick(&[0, plan.settings.checkpoint_lookups]);
+    Plan {
+        shape: Shape { has_text: true, has_second_vector: dice.chance(0.7) },
+        nodes: dice.pick(&[3, 4]),
+        indexer_memory_bytes: dice.pick(&[12 << 10, 32 << 10, 1 << 30]),
+        follow_gap: Some(ms(500)),
+        move_gap: dice.chance(0.5).then_some(ms(3_000)),
+        has_ballast: false,
+        later_namespaces: dice.pick(&[0, 2]),
+        ids: 40,
+        write_gap: ms(dice.pick(&[20, 200])),
+        read_gap: ms(50),
         ..plan
     }
 }

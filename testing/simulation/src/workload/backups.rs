@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use super::Workload;
 use crate::client::{Attempt, CALM_PATIENCE, RESEND_LIMIT};
 use crate::history::Moment;
-use crate::reference::{Answer, Operation, Query};
+use crate::reference::{Answer, Contents, Operation, Query};
 use crate::world::ms;
 
 const MAX_BACKUPS: usize = 3;
@@ -34,7 +34,8 @@ impl Workload {
             other => other,
         };
         let Answer::Rows(rows) = &contents else { panic!("`{backup}` came out as {contents:?}") };
-        self.frozen.lock().push((backup, Arc::new(rows.iter().copied().collect())));
+        let frozen = Contents { rows: rows.iter().copied().collect(), ..Contents::default() };
+        self.frozen.lock().push((backup, Arc::new(frozen)));
         client.record(source, read, began, Some(contents));
         metrics::counter!("backups").increment(1);
     }

@@ -76,7 +76,7 @@ impl Workload {
         sleep(oldest.sent + window - fleet.world.now()).await;
         fleet.addresses().for_each(|address| fleet.kill(address));
 
-        let mut patient = Plan { nodes: 1, indexers: 0, ..plan.clone() };
+        let mut patient = Plan { nodes: 1, indexers: 0, other_setups: Vec::new(), ..plan.clone() };
         patient.settings.idempotency_window *= 100;
         let client = Client::new(Fleet::launch(&fleet.world, patient));
         for write in writes {

@@ -4,6 +4,7 @@ mod backups;
 mod epilogue;
 mod followers;
 mod probes;
+mod searches;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use tokio::time::sleep;
 use crate::Plan;
 use crate::client::{Attempt, CALM_PATIENCE, Client, RESEND_LIMIT, leaves_receipt};
 use crate::fleet::Fleet;
-use crate::reference::{Answer, Batch, Operation, Query, Rows, State, TEMPLATE_STAMP, vector};
+use crate::reference::{Answer, Batch, Contents, Operation, Query, State, TEMPLATE_STAMP};
 use crate::wire::{BALLAST_ID, Call};
 use crate::world::{Dice, World};
 
@@ -27,8 +28,6 @@ const SCORES: u64 = 4;
 /// Each write left in doubt doubles the checker's work; past this many in one namespace,
 /// writers resend under a key.
 const MAX_IN_DOUBT: usize = 4;
-/// With more rows than this, an approximate search may differ from the reference.
-const MAX_ROWS_FOR_EXACT_ANN: u64 = 40;
 
 /// Something that a writer does.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +37,8 @@ pub(crate) enum Action {
     Mixed,
     Conditional,
     ByFilter,
+    /// Changes how the text is searched, or whether the stamp is filterable.
+    Alter,
     /// Sends an acknowledged write again, under its key.
     Duplicate,
     DeleteNamespace,
@@ -48,11 +49,12 @@ pub(crate) enum Action {
 }
 
 impl Action {
-    pub(crate) const ALL: [Self; 8] = [
+    pub(crate) const ALL: [Self; 9] = [
         Self::Remove,
         Self::Mixed,
         Self::Conditional,
         Self::ByFilter,
+        Self::Alter,
         Self::Duplicate,
         Self::DeleteNamespace,
         Self::Restore,
@@ -82,7 +84,7 @@ pub(crate) struct Workload {
     /// Some names are prefixes of others.
     pub(crate) namespaces: Vec<String>,
     /// The template and the backups, which must hold these rows for ever.
-    pub(crate) frozen: Mutex<Vec<(String, Arc<Rows>)>>,
+    pub(crate) frozen: Mutex<Vec<(String, Arc<Contents>)>>,
     acknowledged: Mutex<Vec<Acknowledged>>,
     /// What writers are doing, and until when.
     streak: Mutex<(Action, Duration)>,
@@ -103,6 +105,8 @@ impl Workload {
             stamp: TEMPLATE_STAMP,
             score: SCORES,
             upserts,
+            shape: plan.shape,
+            options: plan.shape.has_text.then_some(searches::USUAL_OPTIONS),
             ..Batch::default()
         });
         let mut template = State::None;
@@ -111,7 +115,8 @@ impl Workload {
         if has_ballast {
             // The plan's backlog limit may be too small for it. The founder fixes the grace period.
             let settings = Settings { grace: plan.settings.grace, ..Settings::default() };
-            let founder = Plan { nodes: 1, indexers: 0, settings, ..plan.clone() };
+            let founder =
+                Plan { nodes: 1, indexers: 0, settings, other_setups: Vec::new(), ..plan.clone() };
             let founder = Client::new(Fleet::launch(world, founder));
             founder.perform(TEMPLATE, write.clone()).await;
             founder.fleet.kill(0);
@@ -190,16 +195,14 @@ impl Workload {
         let (client, dice) = (&self.client, self.dice());
         let patience = dice.millis(500..=12_000);
         let operation = match dice.within(0..=24) {
+            _ if self.plan().shape.has_text && dice.chance(0.3) => {
+                Operation::Read(self.text_query())
+            }
             0 => Operation::Listed,
             1 => return self.hint(node, namespace, patience).await,
             2 => Operation::Exists,
             3 | 4 => Operation::Read(Query::Count(dice.within(1..=SCORES))),
-            5..=11 => Operation::Read(Query::Nearest {
-                to: vector(dice.within(0..=999), 0),
-                limit: dice.within(1..=6) as usize,
-                below: dice.chance(0.6).then(|| dice.within(1..=SCORES)),
-                is_exact: self.plan().ids > MAX_ROWS_FOR_EXACT_ANN || dice.chance(0.5),
-            }),
+            5..=11 => Operation::Read(self.vector_query()),
             12 => Operation::Read(Query::Size),
             13 => Operation::Read(Query::Halves(dice.within(0..=self.plan().ids))),
             14 => Operation::Read(Query::Among(self.ids())),
@@ -234,7 +237,7 @@ impl Workload {
         let reply = self.client.send(node, Call::metadata(namespace), None, patience).await;
         let Attempt::Answered((200, metadata)) = reply else { return };
         let backlog_bytes = metadata["index"]["unindexed_bytes"].as_u64().unwrap_or(0);
-        let limit_bytes = self.plan().settings.backlog_limit_bytes;
+        let limit_bytes = self.plan().greatest(|settings| settings.backlog_limit_bytes);
         assert!(backlog_bytes <= 2 * limit_bytes, "`{namespace}` has a backlog of {backlog_bytes}");
     }
 
@@ -243,14 +246,23 @@ impl Workload {
         let dice = self.dice();
         let plain = self.empty_batch();
         let batch = match self.choose_action() {
-            Action::Upsert => Batch { upserts: self.ids(), ..plain },
+            Action::Upsert => {
+                Batch { upserts: self.ids(), options: self.incidental_options(), ..plain }
+            }
             Action::Remove => Batch { deletes: self.ids(), ..plain },
             Action::Mixed => self.mixed(plain),
             Action::Conditional => Batch { only_below: Some(self.score()), ..self.mixed(plain) },
             Action::ByFilter if !self.plan().has_room_for_filters() => self.mixed(plain),
+            Action::ByFilter if self.plan().shape.has_text && dice.chance(0.3) => {
+                self.with_delete_by_tokens(self.mixed(plain))
+            }
             Action::ByFilter => {
                 let maybe = || dice.chance(0.6).then(|| self.score());
                 Batch { delete_where: maybe(), patch_where: maybe(), ..self.mixed(plain) }
+            }
+            Action::Alter => {
+                let batch = if dice.chance(0.5) { self.mixed(plain) } else { plain };
+                Batch { options: Some(self.any_options()), ..batch }
             }
             Action::Duplicate => return self.duplicate().await,
             // These are rarer, to leave a namespace time to grow.
@@ -260,8 +272,8 @@ impl Workload {
             Action::DeleteNamespace => return self.submit(namespace, Operation::Delete, via).await,
             Action::Restore => {
                 self.submit(namespace, Operation::Delete, via).await;
-                let (template, rows) = self.frozen.lock()[0].clone();
-                return self.submit(namespace, Operation::Copy(template, rows), via).await;
+                let (template, contents) = self.frozen.lock()[0].clone();
+                return self.submit(namespace, Operation::Copy(template, contents), via).await;
             }
             Action::BackUp => return self.back_up(namespace).await,
         };
@@ -351,8 +363,9 @@ impl Workload {
         Operation::Write(Batch { upserts: self.ids(), ..self.empty_batch() })
     }
 
-    fn empty_batch(&self) -> Batch {
-        Batch { stamp: self.client.unique(), score: self.score(), ..Batch::default() }
+    pub(crate) fn empty_batch(&self) -> Batch {
+        let shape = self.plan().shape;
+        Batch { stamp: self.client.unique(), score: self.score(), shape, ..Batch::default() }
     }
 
     fn mixed(&self, mut batch: Batch) -> Batch {

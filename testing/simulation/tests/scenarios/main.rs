@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use freshet_simulation::client::{Attempt, CALM_PATIENCE, Client};
 use freshet_simulation::fleet::Fleet;
-use freshet_simulation::reference::{Answer, Batch, Operation, Query, vector};
+use freshet_simulation::reference::{Answer, Batch, Operation, Query, Space, vector};
 use freshet_simulation::world::{self, Place, Verb, Weather, ms};
 use freshet_simulation::{BALLAST_ID, Plan};
 use futures::future::join_all;

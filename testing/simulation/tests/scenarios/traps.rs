@@ -120,7 +120,13 @@ fn superseded_rows_stay_hidden_on_either_side_of_every_fold_and_merge() {
                 // Around the moment at which a fold starts, while it runs, and after it.
                 sleep(dice.pick(&[ms(0), ms(1_900), ms(2_200), ms(6_000)])).await;
                 for (below, is_exact) in [(None, false), (Some(1), false), (Some(1), true)] {
-                    let query = Query::Nearest { to: vector(1, id), limit: 3, below, is_exact };
+                    let query = Query::Nearest {
+                        space: Space::First,
+                        to: vector(1, id),
+                        limit: 3,
+                        below,
+                        is_exact,
+                    };
                     client.perform(NAME, Operation::Read(query)).await;
                 }
             }

@@ -1,7 +1,11 @@
 //! The trivially correct namespace that the real one is compared with: a map and a full scan.
 
+mod text;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+pub use self::text::{Relevance, TextSearch, TokenFilter, TokenRule, WORDS, text};
 
 /// Vectors have small whole coordinates, so every distance is exact and ties are common.
 pub type Vector = [i64; 4];
@@ -18,9 +22,42 @@ pub struct Row {
     pub stamp: u64,
     /// What filters and conditions test.
     pub score: u64,
+    /// What else it holds.
+    pub shape: Shape,
 }
 
-/// The vector of the row that write `born` gave `id`.
+/// What rows hold beside a vector and a few numbers. All the rows of a run have one shape.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shape {
+    /// A [`text`], unless that is null.
+    pub has_text: bool,
+    /// A vector in [`Space::Second`].
+    pub has_second_vector: bool,
+}
+
+/// One of a row's vector attributes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Space {
+    /// The one that every row has.
+    First,
+    /// It has only three dimensions, so its last coordinate here is always 0.
+    Second,
+}
+
+impl Space {
+    /// This vector of the row that write `born` gave `id`.
+    pub fn vector(self, born: u64, id: u64) -> Vector {
+        match self {
+            Self::First => vector(born, id),
+            Self::Second => {
+                let [x, y, z, _] = vector(born * 7 + 3, id * 3);
+                [x, y, z, 0]
+            }
+        }
+    }
+}
+
+/// The first vector of the row that write `born` gave `id`.
 pub fn vector(born: u64, id: u64) -> Vector {
     let bits = (born * 1_000 + id).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     [60, 56, 52, 48].map(|shift| (bits >> shift & 15) as i64 - 8)
@@ -34,8 +71,26 @@ pub fn distance(one: Vector, other: Vector) -> i64 {
 /// Documents by id.
 pub type Rows = BTreeMap<u64, Row>;
 
+/// The parts of a schema that can change back and forth.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Options {
+    /// How the text is searched, if it can be.
+    pub text_search: Option<TextSearch>,
+    /// Whether queries may not order by the stamp.
+    pub is_stamp_unfilterable: bool,
+}
+
+/// What a namespace holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Contents {
+    /// Its documents.
+    pub rows: Rows,
+    /// Its schema.
+    pub options: Options,
+}
+
 /// A namespace; `None` while it does not exist.
-pub type State = Option<Arc<Rows>>;
+pub type State = Option<Arc<Contents>>;
 
 /// One write request.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,8 +99,14 @@ pub struct Batch {
     pub stamp: u64,
     /// The score given to every row that it upserts or patches.
     pub score: u64,
-    /// First, deletes the rows with this score.
+    /// The shape of the rows that it upserts.
+    pub shape: Shape,
+    /// First, changes the schema.
+    pub options: Option<Options>,
+    /// Then deletes the rows with this score,
     pub delete_where: Option<u64>,
+    /// or else those whose text passes this. Its `options` must then turn text search on.
+    pub delete_containing: Option<TokenFilter>,
     /// Then patches the rows with this score.
     pub patch_where: Option<u64>,
     /// Then, by id and with no id twice: upserts,
@@ -65,7 +126,7 @@ pub enum Query {
     All,
     /// The `limit` nearest rows with a score below `below`; `is_exact` chooses kNN over ANN.
     #[allow(missing_docs, reason = "described above")]
-    Nearest { to: Vector, limit: usize, below: Option<u64>, is_exact: bool },
+    Nearest { space: Space, to: Vector, limit: usize, below: Option<u64>, is_exact: bool },
     /// The number of rows with a score below this.
     Count(u64),
     /// The number of rows, by the namespace's metadata.
@@ -76,6 +137,11 @@ pub enum Query {
     Among(Vec<u64>),
     /// This many rows, by descending stamp.
     Latest(usize),
+    /// The `limit` rows with a score below `below` that BM25 ranks best for `words`.
+    #[allow(missing_docs, reason = "described above")]
+    Keywords { words: String, limit: usize, below: Option<u64> },
+    /// The rows whose text passes this.
+    Containing(TokenFilter),
 }
 
 /// Something that a client asks of a namespace.
@@ -85,8 +151,8 @@ pub enum Operation {
     Write(Batch),
     /// Deletes the namespace.
     Delete,
-    /// Copies another namespace, which never changes and holds these rows.
-    Copy(String, Arc<Rows>),
+    /// Copies another namespace, which never changes and holds this.
+    Copy(String, Arc<Contents>),
     /// A query.
     Read(Query),
     /// Whether the namespace exists, by its metadata.
@@ -109,8 +175,23 @@ pub enum Answer {
     Affected([BTreeSet<u64>; 3]),
     /// A query's rows, in order.
     Rows(Vec<(u64, Row)>),
+    /// A keyword query's rows, best first.
+    Ranked(Vec<(u64, Row, Relevance)>),
     /// A count.
     Count(u64),
+    /// The schema does not allow the query.
+    Disallowed,
+}
+
+impl Answer {
+    /// The rows that it shows.
+    pub(crate) fn rows(&self) -> Vec<(u64, Row)> {
+        match self {
+            Self::Rows(rows) => rows.clone(),
+            Self::Ranked(rows) => rows.iter().map(|&(id, row, _)| (id, row)).collect(),
+            _ => Vec::new(),
+        }
+    }
 }
 
 impl Operation {
@@ -126,9 +207,9 @@ impl Operation {
                 Answer::Affected(Default::default())
             }
             (Self::Write(batch), _) => batch.apply(Arc::make_mut(state.get_or_insert_default())),
-            (Self::Copy(..), Some(rows)) if !rows.is_empty() => Answer::Occupied,
-            (Self::Copy(_, rows), _) => {
-                *state = Some(rows.clone());
+            (Self::Copy(..), Some(contents)) if !contents.rows.is_empty() => Answer::Occupied,
+            (Self::Copy(_, contents), _) => {
+                *state = Some(contents.clone());
                 Answer::Yes
             }
             (_, None) => Answer::Absent,
@@ -137,16 +218,41 @@ impl Operation {
                 Answer::Yes
             }
             (Self::Exists | Self::Listed, _) => Answer::Yes,
-            (Self::Read(query), Some(rows)) => query.answer(rows),
+            (Self::Read(query), Some(contents)) => query.answer(contents),
         }
+    }
+
+    /// Whether this read may get the answer `given` in `state`.
+    pub(crate) fn allows(&self, state: &State, given: &Answer) -> bool {
+        let expected = self.apply(&mut state.clone());
+        let (Self::Read(Query::Keywords { words, below, .. }), Answer::Ranked(given)) =
+            (self, given)
+        else {
+            return expected == *given;
+        };
+        // Rounding decides the order of rows whose scores are all but equal. So each row must have
+        // its own score, and each place the score that belongs there.
+        let all =
+            Self::Read(Query::Keywords { words: words.clone(), limit: usize::MAX, below: *below });
+        let (Answer::Ranked(best), Answer::Ranked(all)) = (expected, all.apply(&mut state.clone()))
+        else {
+            return false;
+        };
+        let has_true_scores = given.iter().all(|row| all.contains(row));
+        has_true_scores && given.iter().map(|row| row.2).eq(best.iter().map(|row| row.2))
     }
 }
 
 impl Batch {
-    fn apply(&self, rows: &mut Rows) -> Answer {
-        let Self { stamp, score, .. } = *self;
+    fn apply(&self, Contents { rows, options }: &mut Contents) -> Answer {
+        let Self { stamp, score, shape, .. } = *self;
+        *options = self.options.unwrap_or(*options);
         let [mut upserted, mut patched, mut deleted] = <[BTreeSet<u64>; 3]>::default();
-        let doomed = rows.extract_if(.., |_, row| Some(row.score) == self.delete_where);
+        let doomed =
+            rows.extract_if(.., |&id, row| match (&self.delete_containing, options.text_search) {
+                (Some(filter), Some(search)) => search.matches(filter, id, row),
+                _ => Some(row.score) == self.delete_where,
+            });
         deleted.extend(doomed.map(|(id, _)| id));
         let mut patch = |id, row: &mut Row| {
             *row = Row { stamp, score, ..*row };
@@ -158,7 +264,7 @@ impl Batch {
         let allows = |row: &Row| is_below(row, self.only_below);
         for &id in &self.upserts {
             if rows.get(&id).is_none_or(allows) {
-                rows.insert(id, Row { born: stamp, stamp, score });
+                rows.insert(id, Row { born: stamp, stamp, score, shape });
                 upserted.insert(id);
             }
         }
@@ -183,7 +289,7 @@ impl Batch {
 }
 
 impl Query {
-    fn answer(&self, rows: &Rows) -> Answer {
+    fn answer(&self, Contents { rows, options }: &Contents) -> Answer {
         let matching = |below| {
             rows.iter().filter(move |(_, row)| is_below(row, below)).map(|(&id, &row)| (id, row))
         };
@@ -193,6 +299,7 @@ impl Query {
             Self::Among(ref ids) => {
                 Answer::Rows(matching(None).filter(|(id, _)| ids.contains(id)).collect())
             }
+            Self::Latest(_) if options.is_stamp_unfilterable => Answer::Disallowed,
             Self::Latest(limit) => {
                 let mut latest: Vec<_> = matching(None).collect();
                 latest.sort_by_key(|&(id, row)| (std::cmp::Reverse(row.stamp), id));
@@ -200,9 +307,23 @@ impl Query {
                 Answer::Rows(latest)
             }
             Self::Count(below) => Answer::Count(matching(Some(below)).count() as u64),
-            Self::Nearest { to, limit, below, .. } => {
+            Self::Containing(ref filter) => {
+                let Some(search) = options.text_search else { return Answer::Disallowed };
+                let passes = |(id, row): &(u64, Row)| search.matches(filter, *id, row);
+                Answer::Rows(matching(None).filter(passes).collect())
+            }
+            Self::Keywords { ref words, limit, below } => {
+                let Some(search) = options.text_search else { return Answer::Disallowed };
+                let mut ranked = search.rank(rows, words);
+                ranked.retain(|(_, row, _)| is_below(row, below));
+                ranked.truncate(limit);
+                Answer::Ranked(ranked)
+            }
+            Self::Nearest { space, to, limit, below, .. } => {
                 let mut nearest: Vec<_> = matching(below).collect();
-                nearest.sort_by_cached_key(|&(id, row)| (distance(to, vector(row.born, id)), id));
+                nearest.sort_by_cached_key(|&(id, row)| {
+                    (distance(to, space.vector(row.born, id)), id)
+                });
                 nearest.truncate(limit);
                 Answer::Rows(nearest)
             }
