@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 
 use crate::Incarnation;
 
@@ -34,6 +34,9 @@ pub(crate) struct Proof {
 impl Proof {
     /// Strictly before, so that under lease 0 a clock that stands still proves nothing.
     pub(crate) fn covers(&self, incarnation: Incarnation, asked: Instant) -> bool {
+        if planted("proof-at-expiry") && asked == self.expires {
+            return self.incarnation == incarnation;
+        }
         self.incarnation == incarnation && asked < self.expires
     }
 }

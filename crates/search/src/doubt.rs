@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use freshet_format::{Block, BlockKey, Reader};
+use freshet_host::planted;
 use freshet_model::{Answer, AttributeId, Field, Output, Query, Ranking, Row, Schema};
 
 use crate::key::Key;
@@ -59,6 +60,7 @@ impl Widened {
                 place.map(|_| *attribute)
             }
             Ranking::Field { field: Field::Id, .. } | Ranking::Nearest { .. } => None,
+            Ranking::Score(_) if planted("score-beside-doubt") => None,
             // Any row that comes or goes changes how rare a word is, and so every score.
             Ranking::Score(_) => return None,
         };

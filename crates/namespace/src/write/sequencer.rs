@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::Instant;
+use freshet_host::{Instant, planted};
 use freshet_model::{Changes, Error, Schema, WriteOutcome};
 use freshet_search::Snapshot;
 use freshet_storage::age::Age;
@@ -169,7 +169,10 @@ impl Sequencer {
 
 impl Draft {
     pub fn into_entry(self, written_at: i64) -> Entry {
-        let Self { position, committed, schema, schema_changed, writes, receipts, .. } = self;
+        let Self { position, committed, schema, mut schema_changed, writes, receipts, .. } = self;
+        if planted("schema-change-unlogged") && writes.is_empty() {
+            schema_changed = false;
+        }
         let mut changes = Changes::default();
         for (id, document) in writes.iter() {
             match document {

@@ -10,6 +10,7 @@
 use std::ops::Range;
 
 use freshet_format::{ReadError, Reader, Round};
+use freshet_host::planted;
 use freshet_vector::{WeightedPoint, divide};
 
 use super::live::LiveSegment;
@@ -183,6 +184,9 @@ impl Split {
         let mut shares = Vec::from_iter((0..count).map(|_| Vec::new()));
         for (piece, region) in pieces.into_iter().zip(divide(&items, &capacities, seed)) {
             shares[region].push(piece);
+        }
+        if planted("split-loses-a-piece") {
+            shares[count - 1].pop();
         }
         let mut numbers = 0..;
         shares.retain(|pieces| numbers.next() == Some(0) || !pieces.is_empty());

@@ -12,6 +12,7 @@ mod view;
 use std::sync::Arc;
 
 use freshet_format::{BlockRef, BlockWriter, Damaged, ObjectId, ReadError, Reader, RowTable};
+use freshet_host::planted;
 use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Document, Schema};
 
@@ -43,6 +44,9 @@ pub(crate) fn searchable(schema: &Schema) -> impl Iterator<Item = (AttributeId, 
 impl Texts {
     pub fn get(&self, attribute: AttributeId, analysis: &Analysis) -> Option<&StoredText> {
         let place = self.indexes.binary_search_by_key(&attribute, |(id, _)| *id).ok()?;
+        if planted("text-index-of-old-setting") {
+            return Some(&self.indexes[place].1);
+        }
         Some(&self.indexes[place].1).filter(|index| index.analysis == analysis.name())
     }
 }

@@ -1,6 +1,7 @@
 //! Clusters each vector attribute of a new segment, and writes its index.
 
 use freshet_format::{BlockWriter, Damaged, RowWriter};
+use freshet_host::planted;
 use freshet_model::{Document, VectorId};
 use freshet_vector::{AllVectors, Directory, IndexBuilder, invert};
 
@@ -66,6 +67,12 @@ impl Builder for VectorsBuilder<'_> {
         writer: &mut BlockWriter,
         prefetches: &mut Vec<Prefetch>,
     ) -> Result<Vec<Directory>, Damaged> {
+        let sorted;
+        let mut row_numbers = row_numbers;
+        if planted("second-vector-unmapped") {
+            sorted = Vec::from_iter(0..row_numbers.len() as u32);
+            row_numbers = &sorted;
+        }
         // What is prefetched comes before all the large codes, so that it joins into one range.
         for index in self.indexes.iter_mut().skip(1) {
             let start = writer.offset();

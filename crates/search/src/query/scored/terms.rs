@@ -2,6 +2,7 @@
 //! its live rows. So no fold, merge or delete changes a score except by changing the documents.
 
 use freshet_format::{Damaged, ReadError, Reader};
+use freshet_host::planted;
 use freshet_model::Bm25;
 
 use crate::index::text::{List, Posting, TextView, Totals};
@@ -33,6 +34,9 @@ impl Terms {
     }
 
     fn from_index(query: &Bm25, index: TextView<'_>, hidden: &Hidden) -> Result<Self, ReadError> {
+        if planted("scores-count-hidden-rows") && hidden.count() > 0 {
+            return Self::from_index(query, index, &Hidden::default());
+        }
         let totals = index.live_totals(hidden);
         let (lists, totals) = (index.lists(query.terms.iter().map(|(term, _)| term))?, totals?);
         let with_live_count = |list: List| {
