@@ -17,6 +17,7 @@ const MARKS: &[&str] = &[
     "late duplicates answered",
     "late seals under a follower",
     "calls delivered late",
+    "clocks frozen at a roster read",
     "receipts found at the end of their window",
     "replies lost on a detour",
     "writes dropped after a pause",

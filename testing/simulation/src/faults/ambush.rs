@@ -84,7 +84,8 @@ impl Strike {
         let (world, workload) = (self.world(), self.workload.clone());
         let phase = world.dice.pick(&[Phase::Before, Phase::After, Phase::After]);
         // The template and the backups take no writes, so less can go wrong with them.
-        let takes_any = world.dice.chance(0.2);
+        // A marker's key does not show its namespace.
+        let takes_any = step == Step::Marker || world.dice.chance(0.2);
         let is_wanted = move |passage: &Passage| {
             let is_written = |name| workload.namespaces.iter().any(|written| written == name);
             passage.step == step && (takes_any || passage.namespace().is_none_or(is_written))

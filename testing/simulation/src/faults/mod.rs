@@ -61,6 +61,8 @@ pub(crate) enum Fault {
     Detour,
     /// An owner is paused with a write in hand, which it must drop.
     PauseWithWrite,
+    /// An owner without a lease is frozen in the instant of a roster read, and replaced.
+    FreezeAtRead,
     /// A follower hears nothing from the owner. This and the next three need a plan with followers.
     Deafen,
     /// A follower learns nothing from anywhere, and is queried the moment that it can again.
@@ -150,6 +152,7 @@ impl Strike {
             Fault::Outcast => self.outcast().await,
             Fault::Detour => self.at_owner().force_detour().await,
             Fault::PauseWithWrite => self.at_owner().pause_with_write().await,
+            Fault::FreezeAtRead => self.at_owner().freeze_at_read().await,
             Fault::Deafen | Fault::Strand | Fault::DeafenIntoAmbush | Fault::Mislead => {
                 self.strike_follower(fault).await
             }
@@ -213,6 +216,7 @@ impl Strike {
             | Fault::DeafenIntoAmbush
             | Fault::Mislead
             | Fault::Detour
+            | Fault::FreezeAtRead
             | Fault::PauseWithWrite => {
                 unreachable!("these are aimed")
             }

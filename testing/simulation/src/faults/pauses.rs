@@ -1,22 +1,49 @@
-//! Checks that a write which a node held through a pause is dropped.
-//!
-//! The history cannot show this, since a write whose client gave up may take effect at any time. And
-//! one that was sequenced before the pause is rightly committed after it. So this fault pauses an
-//! owner in the one place where the outcome is certain: straight after it has taken the request in.
+//! Pauses that begin at one exact moment.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Strike;
 use crate::wire::Call;
+use crate::world::{Passage, Phase, Step, ms};
 
 /// The documented second, even by a slow clock.
 const MIN_PAUSE_MS: u64 = 1_120;
+const MAX_WAIT_FOR_READ: Duration = ms(5_000);
 
 impl Strike {
+    /// A clock that stands still from the instant at which a roster read was sent makes the reply
+    /// look new for ever. The queries that waited meanwhile must not take it for a proof.
+    pub(super) async fn freeze_at_read(&self) {
+        let (world, victim) = (self.world().clone(), self.victim);
+        let is_just_sent = move |it: &Passage| {
+            it.sender == victim && it.step == Step::RosterRead && it.sent == world.now()
+        };
+        let trap = timeout(MAX_WAIT_FOR_READ, self.world().trap(Phase::Before, is_just_sent));
+        let Ok(Some(read)) = trap.await else { return };
+        let computer = self.fleet.computer(victim).filter(|_| !self.fleet.trusts_clock(victim));
+        let Some(frozen) = computer.map(|computer| computer.freeze()) else { return };
+        metrics::counter!("clocks frozen at a roster read").increment(1);
+        drop(read);
+        self.probed(async {
+            // The read must still show it as a member.
+            sleep(ms(10)).await;
+            self.evict_victim();
+            sleep(self.fleet.plan.lease * 2 + ms(2_000)).await;
+            drop(frozen);
+        })
+        .await;
+    }
+
+    /// Checks that a write which a node held through a pause is dropped.
+    ///
+    /// The history cannot show this, since a write whose client gave up may take effect at any time.
+    /// And one that was sequenced before the pause is rightly committed after it. So this pauses an
+    /// owner in the one place where the outcome is certain: straight after it has taken the request in.
     /// The write is not recorded, so any effect that it has is a violation too.
     pub(super) async fn pause_with_write(&self) {
         let (fleet, dice) = (&self.fleet, &self.world().dice);

@@ -110,6 +110,9 @@ fn takeovers(plan: Plan, dice: &Dice) -> Plan {
         (plan.length, plan.max_faults_at_once) = (ms(80_000), 1);
         (plan.has_ballast, plan.later_namespaces) = (false, 5);
     }
+    if lease.is_zero() {
+        plan.faults.push(Fault::FreezeAtRead);
+    }
     Plan { lease, clock_rates: vec![0.9, 1.1], ..plan }
 }
 

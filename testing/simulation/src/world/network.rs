@@ -242,7 +242,8 @@ impl Dialer {
             },
             Service::Job => Step::Job,
         };
-        let passage = Passage { sender: self.address, step, key: String::new() };
+        let passage =
+            Passage { sender: self.address, step, key: String::new(), sent: self.world.now() };
         let passed = self.world.pass(&passage, phase).await;
         if passed { Ok(()) } else { Err(CallError::NoReply("connection reset".into())) }
     }

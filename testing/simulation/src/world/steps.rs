@@ -5,6 +5,7 @@
 //! effect, and holds it while the fault strikes. An obstruction holds or fails every such request.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::ROSTER_KEY;
@@ -82,6 +83,7 @@ pub(crate) struct Passage {
     pub(crate) step: Step,
     /// Empty for a call to a peer.
     pub(crate) key: String,
+    pub(crate) sent: Duration,
 }
 
 impl Passage {
@@ -248,7 +250,7 @@ impl World {
             (Verb::Put, Some("namespaces"), _) => Step::Upload,
             _ => Step::Marker,
         };
-        Passage { sender, step, key: key.into() }
+        Passage { sender, step, key: key.into(), sent: self.now() }
     }
 
     fn classify_swap(&self, sender: usize, key: &str, body: &[u8]) -> Step {
