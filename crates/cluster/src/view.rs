@@ -52,8 +52,10 @@ pub enum Standing {
 
 /// Covers a clock 10% slow on the old owner and one 10% fast on its successor: 1.1 / 0.9 < 1.25.
 fn quarantine(roster: &Roster) -> Duration {
-    let margin = if planted("no-clock-margin") { Duration::ZERO } else { roster.lease / 4 };
-    roster.lease.saturating_add(margin)
+    if planted("no-clock-margin") {
+        return roster.lease;
+    }
+    roster.lease.saturating_add(roster.lease / 4)
 }
 
 impl View {
@@ -84,11 +86,10 @@ impl View {
         if self.member(incarnation).is_some() {
             return Standing::Member;
         }
-        let is_remembered = |seen: &&Sighting| {
-            !planted("forget-earlier-eviction") || seen.version == self.roster.version
-        };
-        let saw_it_go = self.sightings.iter().find(|seen| seen.departed.contains(&incarnation));
-        let saw_it_go = saw_it_go.filter(is_remembered);
+        let mut saw_it_go = self.sightings.iter().find(|seen| seen.departed.contains(&incarnation));
+        if planted("forget-earlier-eviction") {
+            saw_it_go = saw_it_go.filter(|seen| seen.version == self.roster.version);
+        }
         // Otherwise it was already gone from the first roster that was new enough to show it.
         let shown = saw_it_go
             .or_else(|| self.sightings.iter().find(|seen| seen.version >= incarnation.admitted));

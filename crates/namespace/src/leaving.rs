@@ -54,15 +54,17 @@ impl<'a> Leaving<'a> {
             Some(self.tenure.incarnation),
             "the last head names another or none"
         );
-        let stops_too_late = match head.owner {
-            Some(_) => planted("handover-serves-through-swap"),
-            None => planted("release-serves-through-swap"),
-        };
-        if !stops_too_late && !self.tenure.replica.stop() {
+        if planted("handover-serves-through-swap") && head.owner.is_some()
+            || planted("release-serves-through-swap") && head.owner.is_none()
+        {
+            self.tenure.swap_head(&mut self.saved, head).await?;
+            self.tenure.replica.stop();
+            return Ok(self.saved.clone());
+        }
+        if !self.tenure.replica.stop() {
             return Err(no_longer_owner());
         }
         self.tenure.swap_head(&mut self.saved, head).await?;
-        self.tenure.replica.stop(); // Done already, unless one of those bugs is planted.
         Ok(self.saved.clone())
     }
 }

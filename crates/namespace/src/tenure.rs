@@ -123,9 +123,12 @@ impl Tenure {
 
     /// Fails while the owner must be silent. Call it *before* reading the state for a reply.
     pub(crate) fn check_not_silent(&self) -> Result<(), Error> {
+        if planted("answer-while-replacing") {
+            return self.replica.read(|_| ());
+        }
         let sent = self.sent_generation.load(Ordering::SeqCst);
         let applied = self.replica.read(|state| state.generation.0)?;
-        if applied < sent && !planted("answer-while-replacing") {
+        if applied < sent {
             return Err(unavailable("the namespace is being created, replaced or deleted"));
         }
         Ok(())

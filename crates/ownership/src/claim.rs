@@ -66,9 +66,13 @@ impl Facts {
         is_unwanted: bool,
         now: Instant,
     ) -> Self {
+        let mut me = view.me;
+        if planted("claim-while-evicted") {
+            me = view.latest_me;
+        }
         Self {
             now,
-            me: if planted("claim-while-evicted") { view.latest_me } else { view.me },
+            me,
             owner: head.owner.map(|owner| (owner, view.standing(owner))),
             quarantine: view.quarantine(),
             may_claim,
@@ -121,7 +125,7 @@ pub(crate) async fn take(
     replica: Replica,
     held: Option<State>,
     found: Option<SavedHead>,
-    Claim { me, quarantine_ends }: Claim,
+    Claim { me, mut quarantine_ends }: Claim,
     purpose: Purpose,
     preview: oneshot::Sender<Replica>,
 ) -> Result<Owner, Error> {
@@ -137,7 +141,10 @@ pub(crate) async fn take(
     if planted("early-release") {
         crate::planted::release_if_unwanted(context, name, &head, &tag, quarantine_ends).await?;
     }
-    if context.host.now() < quarantine_ends && !planted("no-quarantine") {
+    if planted("no-quarantine") {
+        quarantine_ends = context.host.now();
+    }
+    if context.host.now() < quarantine_ends {
         context.host.sleep_until(quarantine_ends).await;
     }
     let how = if found.owner.is_some() { "takeover" } else { "free" };

@@ -52,7 +52,10 @@ pub(crate) async fn hand_over(
     let released = leaving.released_head();
     let needs_seal = released.has_open_log();
     let head = released.claimed_by(successor);
-    let tail = listed_too_early.unwrap_or_else(list_tail)?;
+    let mut tail = list_tail()?;
+    if let Some(early) = listed_too_early {
+        tail = early?;
+    }
     let prepare =
         Prepare { head: head.clone(), tail, as_guest, followers: Some(owned.assignment()) };
     let prepare = Message::Prepare(name.clone(), prepare);

@@ -90,12 +90,11 @@ impl<T> Prepared<T> {
     pub fn take_confirmed(&self, name: &Name, found: Option<&SavedHead>) -> Option<(T, SavedHead)> {
         let mut all = self.0.lock();
         let waiting = all.get(name)?;
-        let is_awaited = |head: &Head| {
-            *head == waiting.head
-                || planted("adopt-by-revision") && head.revision == waiting.head.revision
-        };
-        let found_tag = found.filter(|saved| is_awaited(&saved.head)).map(|saved| &saved.tag);
-        let tag = found_tag.or(waiting.tag.as_ref())?.clone();
+        let mut awaited = found.filter(|saved| saved.head == waiting.head);
+        if planted("adopt-by-revision") {
+            awaited = found.filter(|saved| saved.head.revision == waiting.head.revision);
+        }
+        let tag = awaited.map(|saved| &saved.tag).or(waiting.tag.as_ref())?.clone();
         let Waiting { replica, head, .. } = all.remove(name)?;
         Some((replica, SavedHead { head, tag }))
     }

@@ -138,7 +138,10 @@ impl Registry {
             };
             let opened = opening.result.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
             // An opening that we merely joined may have read the head before we arrived.
-            let is_ours = is_new || waits > 0 || planted("joined-not-found");
+            let mut is_ours = is_new || waits > 0;
+            if planted("joined-not-found") {
+                is_ours = true;
+            }
             match opened {
                 Err(Failure::Error(Error::NotFound(_))) if intent.may_create().await => {
                     intent.creation = Creation::Always;
@@ -236,7 +239,8 @@ impl Registry {
         let (view, now) = (context.cluster.view(), context.host.now());
         let facts = Facts::gather(head, &view, intent.may_claim, is_unwanted, now);
         let claim = claim::decide(facts).into_claim(name)?;
-        // What was prepared for a handover is out of date once we claim.
+        // This only frees memory. A prepared head that has yet to be saved loses to our claim, or
+        // our claim to it. One that was saved and has been replaced names an evicted incarnation.
         self.prepared.cancel(name);
         let replica = Replica::new(context.clone(), name.clone());
         let held = self.followers.state_to_resume(name, head);

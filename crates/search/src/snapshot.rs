@@ -138,10 +138,12 @@ impl Snapshot {
         let changed = sorted_keys(changed.map(|(id, _)| id));
         let newer = self.0.segments[inputs.end..].iter().map(|live| &live.segment);
         let newer = newer.filter(|segment| !known.contains(&segment.info().object));
-        let newer = newer.filter(|it| it.rows() > 0 || !planted("merge-ignores-rowless-segments"));
         let mut round = Round::default();
         for output in &mut outputs {
             for segment in newer.clone() {
+                if planted("merge-ignores-rowless-segments") && segment.rows() == 0 {
+                    continue;
+                }
                 round.attempt(output.hide_under(segment, reader))?;
             }
             round.attempt(output.hide(&changed, reader))?;

@@ -170,9 +170,10 @@ impl Head {
 
     /// Names nobody. If the log, which ends at `end`, is all indexed, the epoch closes unsealed.
     pub fn released(self, end: Position) -> Self {
-        let wrote_nothing = end == self.epoch.start();
-        let is_indexed =
-            self.position == end || planted("release-skips-inherited-log") && wrote_nothing;
+        let mut is_indexed = self.position == end;
+        if planted("release-skips-inherited-log") && end == self.epoch.start() {
+            is_indexed = true;
+        }
         let position = if is_indexed { self.epoch.next().start() } else { self.position };
         Self { owner: None, position, ..self }
     }
@@ -217,8 +218,10 @@ impl Head {
         // An owner publishes only what was made for its own epoch.
         let orphaned = |id| match Epoch::of(id).cmp(&self.epoch) {
             Ordering::Less => true,
-            Ordering::Equal => self.owner.is_none() || planted("collect-work-in-progress"),
-            Ordering::Greater => planted("collect-successors-segments"),
+            Ordering::Equal if planted("collect-work-in-progress") => true,
+            Ordering::Equal => self.owner.is_none(),
+            Ordering::Greater if planted("collect-successors-segments") => true,
+            Ordering::Greater => false,
         };
         match part {
             Part::Log(position) => position < self.position,

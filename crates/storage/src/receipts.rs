@@ -75,9 +75,10 @@ pub async fn put_receipts(
     receipts: Vec<Receipt>,
 ) -> Result<ReceiptsInfo, Error> {
     let issued = receipts.iter().map(|receipt| receipt.issued);
-    let last_issued =
-        if planted("receipts-expire-by-oldest") { issued.min() } else { issued.max() };
-    let last_issued = last_issued.unwrap_or_default();
+    let mut last_issued = issued.clone().max().unwrap_or_default();
+    if planted("receipts-expire-by-oldest") {
+        last_issued = issued.min().unwrap_or_default();
+    }
     let has_resends = receipts.iter().any(|receipt| receipt.retry_count().is_some());
     let body = envelope::encode(&ReceiptFile { receipts });
     bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)?;

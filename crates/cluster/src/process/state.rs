@@ -142,7 +142,10 @@ impl Shared {
             self.advance(&mut state, roster.clone(), now);
         }
         if let Some(me) = self.view.load().me.filter(|&me| roster.member(me).is_some()) {
-            let proof = state.lease.proof(me, if planted("lease-from-reply") { now } else { sent });
+            let mut proof = state.lease.proof(me, sent);
+            if planted("lease-from-reply") {
+                proof = state.lease.proof(me, now);
+            }
             if !self.is_proved(me, proof.expires) {
                 self.proof.store(Some(Arc::new(proof)));
             }

@@ -72,13 +72,17 @@ impl Publication {
     fn plan(mut head: Head, state: &State, finished: Vec<Finished>) -> Self {
         let mut segments = head.segments().to_vec();
         let (mut steps, mut folded_entries, mut outputs) = (Vec::new(), 0, Vec::new());
-        for Finished { replaces, products, receipts } in finished {
+        for Finished { mut replaces, products, receipts } in finished {
+            if planted("publish-overtaken-fold")
+                && let Replaces::Entries { first, .. } = &mut replaces
+            {
+                *first = state.position_after(folded_entries);
+            }
             let mut built = Vec::from_iter(products.iter().filter_map(|it| it.segment.clone()));
             let infos = built.iter().map(|segment| segment.info().clone());
             match replaces {
                 Replaces::Entries { first, count }
-                    if state.position_after(folded_entries) == first
-                        || planted("publish-overtaken-fold") =>
+                    if state.position_after(folded_entries) == first =>
                 {
                     folded_entries += count;
                     segments.extend(infos);

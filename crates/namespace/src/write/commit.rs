@@ -108,8 +108,10 @@ fn reply_once_proved(tenure: &Arc<Tenure>, replies: Replies) {
     let host = tenure.context.host.clone();
     let deadline = host.now() + PROOF_LIMIT;
     host.detach(async move {
-        let proof = tenure.context.cluster.prove(tenure.incarnation, deadline);
-        let proof = if planted("skipped-write-unproved") { Ok(()) } else { proof.await };
+        if planted("skipped-write-unproved") {
+            return replies.into_iter().for_each(|(reply, result)| _ = reply.send(result));
+        }
+        let proof = tenure.context.cluster.prove(tenure.incarnation, deadline).await;
         for (reply, result) in replies {
             let _ = reply.send(proof.map_err(unavailable).and(result));
         }

@@ -82,8 +82,11 @@ impl Receipts {
                 Ok(Verdict::Repeat(outcome.clone()))
             }
             (Attempt::Numbered { retry_count, .. }, Some(&Applied::Resend(greatest)))
-                if retry_count < greatest && !planted("apply-overtaken-attempt") =>
+                if retry_count < greatest =>
             {
+                if planted("apply-overtaken-attempt") {
+                    return Ok(Verdict::Apply(attempt));
+                }
                 if self.recent_refusals.len() == MAX_RECENT_REFUSALS {
                     self.recent_refusals.pop_front();
                 }

@@ -19,11 +19,14 @@ pub(super) struct LastResend(Mutex<Option<Age>>);
 
 impl LastResend {
     pub fn inherit<'a>(head: &Head, tail: impl Iterator<Item = &'a Receipt>) -> Self {
+        if planted("successor-forgets-resends") {
+            return Self(Mutex::new(None));
+        }
         let stored = head.receipts.iter().filter(|info| info.has_resends);
         let logged = tail.filter(|receipt| receipt.retry_count().is_some());
         let issued =
             stored.map(|info| info.last_issued).chain(logged.map(|receipt| receipt.issued));
-        Self(Mutex::new(issued.max().filter(|_| !planted("successor-forgets-resends"))))
+        Self(Mutex::new(issued.max()))
     }
 
     pub fn note(&self, receipt: &Receipt) {

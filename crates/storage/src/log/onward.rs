@@ -53,10 +53,11 @@ pub async fn read_onward(
                     log.entries.push(entry);
                     log.end = slot.next();
                 }
-                Some(Record::Seal(_)) if until.is_some() || !planted("seal-is-the-end") => {
-                    log.end = slot.epoch.next().start();
+                Some(Record::Seal(_)) if planted("seal-is-the-end") && until.is_none() => {
+                    return Ok(log);
                 }
-                Some(Record::Seal(_)) | None => return Ok(log),
+                Some(Record::Seal(_)) => log.end = slot.epoch.next().start(),
+                None => return Ok(log),
             }
         }
         if Some(log.end) == until {

@@ -80,12 +80,17 @@ impl EpochLog {
         bucket: &Bucket,
         name: &Name,
     ) -> Result<Vec<Logged>, Error> {
+        if planted("no-seal") {
+            return Ok(self.entries);
+        }
         // The old owner stops appending when it meets its backlog limit or learns of its eviction.
         while !self.sealed {
-            self.sealed = planted("no-seal") || seal(bucket, name, self.next).await?;
+            self.sealed = seal(bucket, name, self.next).await?;
             if !self.sealed {
                 self.read_on(host, bucket, name).await?;
-                self.sealed |= planted("seal-tried-once");
+                if planted("seal-tried-once") {
+                    break;
+                }
             }
         }
         Ok(self.entries)
