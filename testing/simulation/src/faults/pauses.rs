@@ -23,15 +23,13 @@ impl Strike {
         let is_just_sent = move |it: &Passage| {
             it.sender == victim && it.step == Step::RosterRead && it.sent == world.now()
         };
-        let trap = timeout(MAX_WAIT_FOR_READ, self.world().trap(Phase::Before, is_just_sent));
+        let trap = timeout(MAX_WAIT_FOR_READ, self.world().trap(Phase::After, is_just_sent));
         let Ok(Some(read)) = trap.await else { return };
         let computer = self.fleet.computer(victim).filter(|_| !self.fleet.trusts_clock(victim));
         let Some(frozen) = computer.map(|computer| computer.freeze()) else { return };
         metrics::counter!("clocks frozen at a roster read").increment(1);
         drop(read);
         self.probed(async {
-            // The read must still show it as a member.
-            sleep(ms(10)).await;
             self.evict_victim();
             sleep(self.fleet.plan.lease * 2 + ms(2_000)).await;
             drop(frozen);

@@ -111,7 +111,7 @@ fn takeovers(plan: Plan, dice: &Dice) -> Plan {
         (plan.has_ballast, plan.later_namespaces) = (false, 5);
     }
     if lease.is_zero() {
-        plan.faults.push(Fault::FreezeAtRead);
+        plan.faults.extend([Fault::FreezeAtRead; 2]);
     }
     Plan { lease, clock_rates: vec![0.9, 1.1], ..plan }
 }

@@ -67,16 +67,14 @@ impl Builder for VectorsBuilder<'_> {
         writer: &mut BlockWriter,
         prefetches: &mut Vec<Prefetch>,
     ) -> Result<Vec<Directory>, Damaged> {
-        let sorted;
-        let mut row_numbers = row_numbers;
-        if planted("second-vector-unmapped") {
-            sorted = Vec::from_iter(0..row_numbers.len() as u32);
-            row_numbers = &sorted;
-        }
         // What is prefetched comes before all the large codes, so that it joins into one range.
         for index in self.indexes.iter_mut().skip(1) {
             let start = writer.offset();
-            index.write_mapping(row_numbers, writer);
+            if planted("second-vector-mismapped") {
+                index.write_mapping(&Vec::from_iter(row_numbers.iter().rev().copied()), writer);
+            } else {
+                index.write_mapping(row_numbers, writer);
+            }
             let middle = writer.offset();
             index.write_front(writer);
             let ranges = [start..middle, middle..writer.offset()];
