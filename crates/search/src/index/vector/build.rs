@@ -1,7 +1,6 @@
 //! Clusters each vector attribute of a new segment, and writes its index.
 
 use freshet_format::{BlockWriter, Damaged, RowWriter};
-use freshet_host::planted;
 use freshet_model::{Document, VectorId};
 use freshet_vector::{AllVectors, Directory, IndexBuilder, invert};
 
@@ -70,11 +69,7 @@ impl Builder for VectorsBuilder<'_> {
         // What is prefetched comes before all the large codes, so that it joins into one range.
         for index in self.indexes.iter_mut().skip(1) {
             let start = writer.offset();
-            if planted("second-vector-mismapped") {
-                index.write_mapping(&Vec::from_iter(row_numbers.iter().rev().copied()), writer);
-            } else {
-                index.write_mapping(row_numbers, writer);
-            }
+            index.write_mapping(row_numbers, writer);
             let middle = writer.offset();
             index.write_front(writer);
             let ranges = [start..middle, middle..writer.offset()];
