@@ -35,6 +35,7 @@ use std::ops::Range;
 
 pub use doubt::{Doubt, Widened};
 use freshet_format::Round;
+pub use freshet_vector::{Effort, Efforts, QueryClass};
 pub use hidden::{Checkpoint, Hidden};
 pub use query::Search;
 pub use segment::{

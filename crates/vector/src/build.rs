@@ -13,10 +13,10 @@ use crate::frame::{Frame, MAX_COORDINATE};
 use crate::groups::Groups;
 use crate::index::{Directory, VECTOR_ALIGNMENT};
 use crate::kernels::{Width, floats};
-use crate::kmeans;
 use crate::mapping::MappingPages;
 use crate::points::{Points, map_tasks};
 use crate::rotation::rotate;
+use crate::{home, kmeans};
 
 /// Codes up to this size go in the front, which saves a cold query a round trip.
 const MAX_FRONT_CODE_BYTES: u64 = 4 << 20;
@@ -45,7 +45,9 @@ fn code_width(rows: usize, dimensions: usize) -> Width {
 pub struct IndexBuilder<'a> {
     vectors: Vec<&'a [f32]>,
     order: Vec<u32>,
-    /// Then the centres of groups. Rotated; once they are written, exactly as a search will decode them.
+    /// The centroids, and then the centres of groups.
+    centroid_codes: Codes,
+    /// The centroids exactly as a search will decode them.
     centroids: Vec<Vec<f32>>,
     directory: Directory,
 }
@@ -63,6 +65,7 @@ impl<'a> IndexBuilder<'a> {
             beyond_codes: beyond_codes(&frame, vectors),
             frame,
             code_error: 0.0,
+            worst_code_error: Some(0.0),
             inner_radii: Vec::new(),
             outer_radii: Vec::new(),
             starts: vec![0],
@@ -72,18 +75,22 @@ impl<'a> IndexBuilder<'a> {
             record_offset: 0,
             mapping: None,
         };
+        drop(points);
+        let centroids = clusters.iter().map(|cluster| &cluster.centroid).chain(&centres);
+        let (mut centroid_codes, decoded) = encode_centroids(&directory, centroids);
+
+        // The centroids are final now, so each row can go where its own search will look.
+        let homes = home::gather(&directory, &centroid_codes, &clusters, vectors);
+        let kept = Vec::from_iter(homes.iter().map(|rows| !rows.is_empty()));
+        directory.groups.keep(&kept);
+        centroid_codes.keep(&kept);
         let (mut order, mut centroids) = (Vec::with_capacity(vectors.len()), Vec::new());
-        for kmeans::Cluster { centroid, rows } in clusters {
+        for (rows, centroid) in homes.into_iter().zip(decoded).filter(|it| !it.0.is_empty()) {
             order.extend(rows);
             directory.starts.push(order.len() as u32);
             centroids.push(centroid);
         }
-        centroids.extend(centres);
-        for centroid in &mut centroids {
-            centroid.resize(directory.code_shape().dimensions(), 0.0);
-            rotate(centroid);
-        }
-        Self { vectors: vectors.to_vec(), order, centroids, directory }
+        Self { vectors: vectors.to_vec(), order, centroid_codes, centroids, directory }
     }
 
     /// The code at position `p` is that of `vectors[order[p]]`. Unless a mapping is written, row `p` of
@@ -142,20 +149,13 @@ impl<'a> IndexBuilder<'a> {
         self.vectors[self.order[row as usize] as usize]
     }
 
-    /// Each centroid is replaced by its own code, so that coding it adds no error to any row.
     fn write_centroids(&mut self, writer: &mut BlockWriter) {
         self.directory.centroids_offset = writer.offset();
-        for clusters in self.directory.centroids().ranges() {
-            let mut codes = Codes::with_capacity(self.directory.centroid_shape(), clusters.len());
-            for cluster in clusters {
-                let decoded = &mut self.centroids[cluster as usize];
-                let centroid = std::mem::replace(decoded, vec![0.0; decoded.len()]);
-                codes.push(&centroid, |_, scale, odd| {
-                    floats::add_scaled(decoded, odd, scale);
-                    floats::dot(decoded, decoded)
-                });
-            }
-            writer.push(codes.rows().bytes);
+        let (codes, row_bytes) =
+            (self.centroid_codes.rows().bytes, self.directory.centroid_shape().row_bytes());
+        for numbers in self.directory.centroids().ranges() {
+            writer
+                .push(&codes[numbers.start as usize * row_bytes..numbers.end as usize * row_bytes]);
         }
     }
 
@@ -167,6 +167,8 @@ impl<'a> IndexBuilder<'a> {
         for ranges in ranges.chunks(BLOCKS_AT_ONCE) {
             for (codes, lengths) in map_tasks(numbers, ranges.to_vec(), |rows| self.encode(rows)) {
                 self.directory.code_error += codes.total_error / self.order.len() as f32;
+                let worst = self.directory.worst_code_error.get_or_insert(0.0);
+                *worst = worst.max(codes.worst_error);
                 self.directory.codes().write_block(codes.rows().bytes, writer);
                 radii.extend(lengths);
             }
@@ -202,6 +204,28 @@ impl<'a> IndexBuilder<'a> {
         }
         (codes, radii)
     }
+}
+
+/// The codes of the rotated `centroids`, and the points that those stand for. Each centroid is
+/// replaced by that point, so that coding it adds no error to any row.
+fn encode_centroids<'c>(
+    directory: &Directory,
+    centroids: impl Iterator<Item = &'c Vec<f32>>,
+) -> (Codes, Vec<Vec<f32>>) {
+    let shape = directory.centroid_shape();
+    let mut codes = Codes::with_capacity(shape, centroids.size_hint().0);
+    let decode = |centroid: &Vec<f32>| {
+        let (mut rotated, mut decoded) = (centroid.clone(), vec![0.0; shape.dimensions()]);
+        rotated.resize(shape.dimensions(), 0.0);
+        rotate(&mut rotated);
+        codes.push(&rotated, |_, scale, odd| {
+            floats::add_scaled(&mut decoded, odd, scale);
+            floats::dot(&decoded, &decoded)
+        });
+        decoded
+    };
+    let decoded = centroids.map(decode).collect();
+    (codes, decoded)
 }
 
 /// Whether more than a sliver of the points are clamped, or so short that they are coded as zero.

@@ -11,7 +11,9 @@
 
 use zerocopy::IntoBytes;
 
-use crate::kernels::{CodeLayout, CodeRows, Factors, Weights, Width, floats};
+use crate::frame::Frame;
+use crate::kernels::{Batch, CodeLayout, CodeRows, Factors, Weights, Width, floats};
+use crate::rotation::rotate;
 
 /// A vector shorter than this is coded as zero, since its squares would underflow.
 pub const NEGLIGIBLE_LENGTH: f32 = 1e-15;
@@ -50,9 +52,25 @@ impl RoundedQuery {
         self.error = error.sqrt();
     }
 
-    /// The furthest that rounding can move a point near it, such as a centroid.
-    pub fn resolution(&self) -> f32 {
-        0.5 * self.step * (self.values.len() as f32).sqrt()
+    /// Becomes the rotated point of `vector`, whose [normalizer](crate::frame::normalizer) is `scale`.
+    /// It is worked out in `point`, which has the codes' dimensions.
+    pub fn set_vector(&mut self, frame: &Frame, vector: &[f32], scale: f64, point: &mut [f32]) {
+        frame.place_scaled(vector, scale, point);
+        rotate(point);
+        self.set(point);
+    }
+
+    /// Sets `distances` to its squared distances from those of `centroids` that `numbers` lists.
+    pub fn measure(&self, centroids: CodeRows<'_>, numbers: &[u32], distances: &mut [f32]) {
+        let mut batch = Batch::new(centroids.shape);
+        batch.push(centroids, numbers);
+        distances.fill(self.squared_length);
+        batch.score(self.weights(0.0), distances);
+        // Rounding can make a distance negative, and only damage can make it infinite or NaN.
+        for distance in distances {
+            *distance =
+                if *distance < f32::MAX { distance.max(f32::MIN_POSITIVE) } else { f32::MAX };
+        }
     }
 
     /// Weights under which a row scores its estimate, less `|p - c|^2` and `margin * scale`.
@@ -102,6 +120,13 @@ impl Codes {
         self.bytes.extend_from_slice(factors.as_bytes());
     }
 
+    /// Leaves out the rows that are not `kept`. Any beyond its end are kept.
+    pub fn keep(&mut self, kept: &[bool]) {
+        let rows = self.bytes.chunks(self.shape.row_bytes()).enumerate();
+        let rows = rows.filter(|(number, _)| kept.get(*number) != Some(&false));
+        self.bytes = rows.flat_map(|(_, row)| row).copied().collect();
+    }
+
     pub fn count(&self) -> usize {
         self.bytes.len() / self.shape.row_bytes()
     }
@@ -121,15 +146,4 @@ fn unit(width: Width, residual: &[f32], squared_length: f32) -> f32 {
         Width::Four => 0.168 * deviation,
         Width::Eight => floats::largest(residual) / 255.0,
     }
-}
-
-/// The usual length of a residual whose code has a scale of 1.
-pub fn length_per_scale(layout: CodeLayout) -> f32 {
-    let scale_per_deviation = match layout.width {
-        Width::One => 1.253,
-        Width::Two => 0.564,
-        Width::Four => 0.170,
-        Width::Eight => 0.012,
-    };
-    (layout.dimensions() as f32).sqrt() / scale_per_deviation
 }

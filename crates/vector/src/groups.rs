@@ -9,7 +9,6 @@ use freshet_model::Metric;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::Frame;
-use crate::kernels::floats;
 use crate::kmeans::{self, Cluster};
 use crate::points::Points;
 
@@ -24,25 +23,6 @@ const GROUP_CLUSTERS: usize = 24;
 pub struct Groups {
     /// One more than each group's last cluster.
     ends: Vec<u32>,
-    /// For each group, the least and the greatest distance of a centroid from its centre.
-    pub inner_spreads: Vec<f32>,
-    pub outer_spreads: Vec<f32>,
-}
-
-/// A cluster whose outer radius is over this many times its inner one holds *strays*: rows that are
-/// far from every centroid, and that a search would not look for there.
-const STRAY_RATIO: f32 = 2.0;
-
-/// How far from its centroid a cluster with these radii has strays, or zero if it has none.
-pub fn stray_radius(inner: f32, outer: f32) -> f32 {
-    if outer > STRAY_RATIO * inner { outer } else { 0.0 }
-}
-
-/// For each group, the least inner radius of its clusters, and the greatest outer and stray radii.
-pub struct GroupRadii {
-    pub inner: Vec<f32>,
-    pub outer: Vec<f32>,
-    pub stray: Vec<f32>,
 }
 
 impl Groups {
@@ -60,17 +40,9 @@ impl Groups {
         for Cluster { centroid: centre, rows: members } in
             kmeans::cluster(&points, GROUP_CLUSTERS, seed)
         {
-            let (mut inner, mut outer) = (f32::MAX, 0.0f32);
-            for member in members {
-                let cluster = unplaced[member as usize].take().expect("it is in one group");
-                let spread =
-                    floats::wide_squared_distance(&cluster.centroid, &centre).sqrt() as f32;
-                (inner, outer) = (inner.min(spread), outer.max(spread));
-                clusters.push(cluster);
-            }
+            let take = |member: u32| unplaced[member as usize].take().expect("it is in one group");
+            clusters.extend(members.into_iter().map(take));
             groups.ends.push(clusters.len() as u32);
-            groups.inner_spreads.push(inner);
-            groups.outer_spreads.push(outer);
             centres.push(centre);
         }
         (groups, centres)
@@ -78,28 +50,16 @@ impl Groups {
 
     /// Whether they divide up exactly so many `clusters`, if there are any groups.
     pub fn is_sound(&self, clusters: usize) -> bool {
-        self.ends.first() != Some(&0)
-            && self.ends.last().is_none_or(|&end| end as usize == clusters)
-            && self.ends.is_sorted_by(|left, right| left < right)
-            && [&self.inner_spreads, &self.outer_spreads].iter().all(|spreads| {
-                spreads.len() == self.ends.len() && spreads.iter().all(|spread| *spread >= 0.0)
-            })
+        self.ends.last().is_none_or(|&end| end as usize == clusters) && self.ends.is_sorted()
     }
 
-    /// Sums up the radii of the clusters.
-    pub fn radii(&self, inner: &[f32], outer: &[f32]) -> GroupRadii {
-        let each = |radii: &[f32], pick: fn(f32, f32) -> f32| {
-            let of_group =
-                |group| self.clusters_of(group).map(|at| radii[at as usize]).reduce(pick);
-            (0..self.count()).filter_map(of_group).collect()
-        };
-        let stray = Vec::from_iter(
-            inner.iter().zip(outer).map(|(&inner, &outer)| stray_radius(inner, outer)),
-        );
-        GroupRadii {
-            inner: each(inner, f32::min),
-            outer: each(outer, f32::max),
-            stray: each(&stray, f32::max),
+    /// Leaves out the clusters that are not `kept`. A group stays even if it is left with none,
+    /// since the groups that a row's search opens must not change.
+    pub fn keep(&mut self, kept: &[bool]) {
+        let (mut start, mut count) = (0, 0);
+        for end in &mut self.ends {
+            count += kept[start..*end as usize].iter().filter(|kept| **kept).count() as u32;
+            start = std::mem::replace(end, count) as usize;
         }
     }
 

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 use crate::frame::Frame;
-use crate::groups::{GroupRadii, Groups};
+use crate::groups::Groups;
 use crate::kernels::MAX_DIMENSIONS;
 use crate::kernels::{CodeLayout, Width};
 use crate::mapping::{Mapping, MappingPages};
@@ -48,6 +48,10 @@ pub struct Directory {
     pub(crate) beyond_codes: bool,
     /// The typical length of a code's error, in units of its scale.
     pub(crate) code_error: f32,
+    /// The greatest such length. A segment that lacks it was built before rows had
+    /// [homes](crate::home).
+    #[serde(default)]
+    pub(crate) worst_code_error: Option<f32>,
     /// For each cluster, the distances from its centroid within which a quarter of its rows lie,
     /// and all of them. The very nearest row would say more about chance than about the cluster.
     pub(crate) inner_radii: Vec<f32>,
@@ -130,7 +134,6 @@ pub(crate) const VECTOR_ALIGNMENT: u32 = align_of::<f32>() as u32;
 pub struct Index {
     pub(crate) object: ObjectId,
     pub(crate) directory: Directory,
-    pub(crate) group_radii: GroupRadii,
     pub(crate) centroids: PagedArray,
     pub(crate) codes: PagedArray,
     pub(crate) rows: Arc<RowTable>,
@@ -147,6 +150,7 @@ impl Index {
         let is_valid = (1..=MAX_DIMENSIONS).contains(&frame.center.len())
             && frame.center.iter().all(|value| value.is_finite())
             && (0.0..f32::INFINITY).contains(code_error)
+            && directory.worst_code_error.is_none_or(|worst| (0.0..f32::INFINITY).contains(&worst))
             && starts.first() == Some(&0)
             && starts.last() == Some(&rows.rows())
             && directory.record_offset.is_multiple_of(VECTOR_ALIGNMENT)
@@ -161,19 +165,13 @@ impl Index {
             return Err(Damaged::new("inconsistent vector directory"));
         }
         let (centroids, codes) = (directory.centroids(), directory.codes());
-        let group_radii = directory.groups.radii(inner_radii, outer_radii);
-        Ok(Self { object, group_radii, centroids, codes, rows, directory })
+        Ok(Self { object, centroids, codes, rows, directory })
     }
 
     /// Its blocks, those that queries need most first.
     pub fn blocks(&self) -> Vec<BlockRef> {
         let mapping = self.directory.mapping.iter().flat_map(MappingPages::blocks);
         self.centroids.blocks().chain(mapping).chain(self.codes.blocks()).collect()
-    }
-
-    /// Checks its mapping, if it has one. `reader` holds every block.
-    pub fn check(&self, reader: &Reader) -> Result<(), ReadError> {
-        self.mapping(reader).map_or(Ok(()), Mapping::check)
     }
 
     /// How its order differs from that of the segment's rows, if it does.
@@ -212,6 +210,10 @@ impl Index {
 
     pub(crate) fn rows_of(&self, cluster: u32) -> Range<u32> {
         self.directory.starts[cluster as usize]..self.directory.starts[cluster as usize + 1]
+    }
+
+    pub(crate) fn cluster_of(&self, row: u32) -> u32 {
+        self.directory.starts[1..].partition_point(|&end| end <= row) as u32
     }
 
     /// The block of `array` that holds `row`.

@@ -15,12 +15,12 @@ use crate::rerank::Rerank;
 use crate::tail::TailScan;
 use crate::target::Target;
 use crate::top_k::TopK;
-use crate::{Candidates, Chunks, Neighbor, Part, Parts, TailVectors};
+use crate::{Candidates, Chunks, Efforts, Neighbor, Part, Parts, QueryClass, TailVectors};
 
 enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for, from this one on.
     Exact(usize, ExactScan),
-    Probe(Box<Probe>),
+    Probe(Probe),
     Rerank(Rerank),
     /// Last, so that the segments' answer lets it skip nearly every row.
     Tail,
@@ -31,6 +31,8 @@ enum Stage {
 pub struct Nearest {
     best: TopK,
     exact: bool,
+    efforts: Efforts,
+    class: Option<QueryClass>,
     stage: Stage,
 }
 
@@ -42,12 +44,24 @@ impl Nearest {
         Self {
             best: TopK::new(attribute.metric, query, count.max(1)),
             exact: exact || clamped,
+            efforts: Efforts::default(),
+            class: None,
             stage: if count == 0 {
                 Stage::Done(Ok(()))
             } else {
                 Stage::Exact(0, ExactScan::default())
             },
         }
+    }
+
+    /// Sets how hard it tries, before it is run.
+    pub fn set_efforts(&mut self, efforts: Efforts) {
+        self.efforts = efforts;
+    }
+
+    /// Its class, once it has run. It has none if no effort could have changed its answer.
+    pub fn class(&self) -> Option<QueryClass> {
+        self.class
     }
 
     /// A rough forecast of the CPU time of a warm search over so many rows.
@@ -120,12 +134,12 @@ impl Nearest {
             .map(|(segment, &(index, rows))| Target::new(segment, index, rows, &self.best, reader))
             .collect();
         // Damage shows again when the real search meets it.
-        let _ = Probe::default().run(&targets, self.best.count);
+        let _ = Probe::default().run(&targets, self.best.count, &self.efforts);
     }
 
     /// The part of [`Self::run`] that may wait for blocks.
     pub fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
-        let Self { best, stage, exact, .. } = self;
+        let Self { best, stage, exact, efforts, class } = self;
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
         }
@@ -140,7 +154,7 @@ impl Nearest {
                         }
                         Stage::Exact(*segment + 1, ExactScan::default())
                     }
-                    None => Stage::Probe(Box::default()),
+                    None => Stage::Probe(Probe::default()),
                 },
                 Stage::Probe(probe) => {
                     let reordered = reorder(parts, reader);
@@ -155,7 +169,9 @@ impl Nearest {
                             Target::new(segment, index, candidates, best, reader)
                         })
                         .collect();
-                    Stage::Rerank(Rerank::new(probe.run(&targets, best.count)?))
+                    let shortlist;
+                    (shortlist, *class) = probe.run(&targets, best.count, efforts)?;
+                    Stage::Rerank(Rerank::new(shortlist))
                 }
                 Stage::Rerank(rerank) => {
                     rerank.run(|segment| parts.segments[segment as usize].0, best, reader)?;

@@ -1,85 +1,84 @@
-//! Approximate search of the segments: which clusters to visit, and when to stop.
+//! Approximate search of the segments: it scores codes, and gives a shortlist.
 //!
-//! Each small segment has a *walk* through its clusters, and all the large segments share one, so
-//! that those far from the query cost next to nothing. The nearest clusters of each are visited
-//! first, so a row is found by its own vector whatever the other segments hold. Then the search
-//! visits *bands* of clusters in whichever walks have the most [risk](super::frontier) for their
-//! cost, until the risk that is left is tolerable.
+//! A segment with few matches has them all scored. The others share one *walk* through their
+//! clusters, which starts with the [home](crate::home) of the query in each. It then visits *bands* of
+//! the [most promising](crate::frontier) clusters until it is [confident](crate::stopping) enough
+//! for the least [effort](crate::effort). That shows the query's class, and the walk goes on for as
+//! long as that class's effort asks.
 //!
 //! Where it stops does not depend on what is in memory, so a cold search goes as far as a warm one.
 //! A band whose codes are missing waits for them, and the search then goes on from there.
-//! A segment with few matches has them all scored, and a dense filter is evaluated only on the
-//! clusters that are visited.
 
-use std::ops::Range;
+use std::cell::Cell;
 
 use freshet_format::{ReadError, Round};
 
-use crate::copies::distinct_rows;
+use crate::effort::{Density, Depth, Effort, Efforts, FIRST_DEVIATIONS, QueryClass};
 use crate::frontier::Frontier;
-use crate::groups::stray_radius;
 use crate::scorer::{Scorer, Sparse, Tally};
 use crate::shortlist::Entry;
+use crate::stopping::{Evidence, MIN_EVIDENCE};
 use crate::target::Target;
 
-/// A search of up to this many candidates, in segments of up to this many rows, is exact.
+/// A search of up to this many candidates, in segments of up to this many rows, is exact: it can
+/// afford to measure every row whose estimate is within so many deviations of the answer's.
 const FEW_CANDIDATES: usize = 1024;
 const SMALL_SEGMENT_ROWS: u32 = 4096;
+const EXACT_DEVIATIONS: f32 = 6.0;
 /// Scoring fewer matches than this costs less than choosing among their clusters would.
 const MIN_WALKED_MATCHES: usize = 2048;
 /// So it does if each cluster has this few, since a visit costs as much as a dozen rows. That stops
 /// at so many matches in all, beyond which a walk gains by leaving whole regions alone.
 const THIN_MATCHES_PER_CLUSTER: usize = 6;
 const MAX_THIN_MATCHES: usize = 8192;
-/// A walk's first band has at least this many clusters, and about this many matches.
-const MIN_FIRST_CLUSTERS: usize = 16;
-const MIN_FIRST_MATCHES: usize = 64;
-/// In each large segment, so many of the nearest clusters are added if the query lies in them, and
-/// as many as a first band has if it lies among their strays.
-const ENCLOSING_CLUSTERS: usize = 4;
-const MIN_BAND_CLUSTERS: usize = 4;
-/// A band adds between these shares to the clusters visited: more while the risk is far too high.
-const MIN_GROWTH: f32 = 0.15;
-const MAX_GROWTH: f32 = 1.0;
-/// The share for each factor of `e` by which it is too high.
-const GROWTH_RATE: f32 = 0.2;
-/// Choosing a band costs about as much as scoring this many rows.
-const BAND_OVERHEAD_ROWS: f32 = 200.0;
-/// A segment gets a band if its risk for its cost is at least this share of the greatest.
-const MIN_URGENCY: f32 = 0.3;
+/// A band adds at least one cluster for every eight that have been taken, and at most one for two.
+const MIN_GROWTH_DIVISOR: usize = 8;
+const MAX_GROWTH_DIVISOR: usize = 2;
 
-/// The tolerable risk for an answer of one row. It grows as the square of an answer's distinct rows.
-const SINGLE_ROW_RISK: f32 = 0.01;
-/// The most that is tolerable for each distinct row.
-const MAX_RISK_PER_ROW: f32 = 0.035;
-/// An answer with copies, and with fewer distinct rows than this, tolerates far less.
-const VARIED_ROWS: f32 = 6.0;
+/// The most rows of a [`Depth::Single`] answer, and of an ordinary one.
+const SINGLE_ROWS: usize = 2;
+const ORDINARY_ROWS: usize = 32;
+/// The least shares of the visited rows that match for [`Density::Most`] and [`Density::Some`].
+const MOST_SHARE: f32 = 0.35;
+const SOME_SHARE: f32 = 0.035;
 
-/// The chances of clusters were fitted to segments of about this many. Real tails are heavier, and
-/// the more clusters lie far out in them, the more that adds up to. So the risk of a walk through
-/// `n` times as many is multiplied by this power of `n` (journal/large-namespaces.md).
-const CALIBRATED_CLUSTERS: f32 = 2000.0;
-const CAUTION_EXPONENT: f32 = 0.5;
-
-/// A search that lacks codes from the bucket asks for those of this many times the square root of a
-/// segment's clusters, or of this many times the clusters that it has visited. Bytes cost less than
-/// a round there. From disk it asks for one band at a time.
+/// A search that lacks codes from the bucket asks for those of this many times the square root of
+/// the clusters, or of this many times the clusters that it has visited. Bytes cost less than a
+/// round there. From disk it asks for one band at a time.
 const READ_AHEAD_ROOTS: usize = 24;
 const READ_AHEAD_GROWTH: usize = 4;
 
+/// A thread keeps a search's buffers for the next, unless one has grown beyond so many items.
+const MAX_KEPT_ITEMS: usize = 1 << 15;
+
+thread_local! {
+    static SPARE: Cell<Option<Box<Progress>>> = const { Cell::new(None) };
+}
+
 /// An approximate search, which keeps its place while it waits for codes.
 #[derive(Default)]
-pub struct Probe(Option<Progress>);
+pub struct Probe(Option<Box<Progress>>);
 
+#[derive(Default)]
 struct Progress {
     tally: Tally,
-    /// The targets that wait to have all their candidates scored, and the most that each may have.
-    sparse: Vec<(u32, usize)>,
-    walks: Vec<Walk>,
+    walk: Walk,
+    /// The targets that wait to have all their candidates scored.
+    sparse: Vec<u32>,
+    class: Option<QueryClass>,
+}
+
+/// How a round of a search ended.
+enum Outcome {
+    Done,
+    Waiting,
+    /// Its class calls for a longer shortlist than it has been keeping.
+    StartAgain,
 }
 
 impl Probe {
     /// The rows of `targets` that are likely to be nearest: at least `count`, or all there are.
+    /// Also the query's class, unless those rows are sure to include the nearest.
     ///
     /// Call it again with the same targets after [`ReadError::Missing`]. Only if it lacked
     /// centroids does it start afresh.
@@ -87,66 +86,94 @@ impl Probe {
         &mut self,
         targets: &'a [Target<'a>],
         count: usize,
-    ) -> Result<Vec<Entry>, ReadError> {
-        let Some(first) = targets.first() else { return Ok(Vec::new()) };
-        let (mut scorer, mut sparse, mut walks);
-        if let Some(progress) = self.0.take() {
-            (scorer, sparse, walks) =
-                (Scorer::new(first, progress.tally), Vec::new(), progress.walks);
-            for (number, most) in progress.sparse {
-                match scorer.score_if_sparse(&targets[number as usize], most)? {
-                    Sparse::Scored => {}
-                    Sparse::Deferred => sparse.push((number, most)),
-                    // Its filter's blocks have come, and show that it needs a walk after all.
-                    Sparse::TooMany => return self.run(targets, count),
+        efforts: &Efforts,
+    ) -> Result<(Vec<Entry>, Option<QueryClass>), ReadError> {
+        if targets.is_empty() {
+            return Ok((Vec::new(), None));
+        }
+        let is_exact = is_exact(targets);
+        let deviations = |class: Option<QueryClass>| match class {
+            _ if is_exact => EXACT_DEVIATIONS,
+            Some(class) => efforts[class].deviations(),
+            None => FIRST_DEVIATIONS,
+        };
+        let mut is_new = self.0.is_none();
+        let mut progress = self.0.take().unwrap_or_else(|| {
+            let mut progress = SPARE.take().unwrap_or_default();
+            progress.class = None;
+            progress
+        });
+        // It starts again at most once, when it learns its class.
+        loop {
+            if is_new {
+                progress.tally.reset(count, deviations(progress.class));
+            }
+            match progress.advance(targets, efforts, is_new)? {
+                Outcome::Done => break,
+                Outcome::StartAgain => is_new = true,
+                Outcome::Waiting => {
+                    self.0 = Some(progress);
+                    return Err(ReadError::Missing);
                 }
             }
-            walks.iter_mut().try_for_each(|walk| walk.resume(targets, &mut scorer))?;
-        } else {
-            (scorer, sparse) =
-                (Scorer::new(first, Tally::new(count, deviations(targets))), Vec::new());
-            walks = start_walks(targets, &mut scorer, &mut sparse)?;
-            walks.iter_mut().try_for_each(|walk| walk.begin(targets, &mut scorer))?;
         }
-        search(targets, &mut walks, &mut scorer, count)?;
-        if scorer.round.is_complete() {
-            return Ok(scorer.tally.shortlist.finish());
+        let narrowing = deviations(progress.class) / progress.tally.deviations;
+        let found =
+            (progress.tally.shortlist.finish(narrowing), progress.class.filter(|_| !is_exact));
+        if progress.tally.capacity().max(progress.walk.frontier.capacity()) <= MAX_KEPT_ITEMS {
+            SPARE.set(Some(progress));
         }
-        for walk in walks.iter().filter(|walk| walk.is_in_bucket(targets)) {
-            let foreseen = walk.clone().read_ahead(targets, &mut scorer);
-            scorer.round.attempt(foreseen)?;
-        }
-        self.0 = Some(Progress { tally: scorer.tally, sparse, walks });
-        Err(ReadError::Missing)
+        Ok(found)
     }
 }
 
-/// Scores the segments that have fewer candidates than ranking their clusters would be worth, or
-/// adds them to `sparse` if they must wait. Gives the walks through the others.
-fn start_walks<'a>(
-    targets: &'a [Target<'a>],
-    scorer: &mut Scorer<'a>,
-    sparse: &mut Vec<(u32, usize)>,
-) -> Result<Vec<Walk>, ReadError> {
-    let is_large = |target: &Target<'_>| target.index.directory.groups.count() > 0;
-    let all_matches = estimated_matches(targets);
-    let (mut members, mut large) = (Vec::new(), Vec::new());
-    for (target, number) in targets.iter().zip(0..) {
-        let most = most_scored_outright(target, all_matches);
-        match scorer.score_if_sparse(target, most)? {
-            Sparse::Scored => {}
-            Sparse::Deferred => sparse.push((number, most)),
-            Sparse::TooMany if is_large(target) => large.push(number),
-            Sparse::TooMany => members.push(vec![number]),
+impl Progress {
+    /// Goes as far as the blocks in memory allow.
+    fn advance<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        efforts: &Efforts,
+        is_new: bool,
+    ) -> Result<Outcome, ReadError> {
+        let Self { tally, walk, sparse, class } = self;
+        let mut scorer = Scorer::new(&targets[0], tally);
+        let all_matches = estimated_matches(targets);
+        if is_new {
+            walk.begin(targets, &mut scorer, sparse)?;
+        } else {
+            walk.resume(targets, &mut scorer)?;
         }
+        // The walk's first band goes before these, since what it finds spares them most contenders.
+        for number in std::mem::take(sparse) {
+            let target = &targets[number as usize];
+            match scorer.score_if_sparse(target, most_scored_outright(target, all_matches))? {
+                Sparse::Scored => {}
+                Sparse::Deferred => sparse.push(number),
+                Sparse::TooMany => walk.join(targets, number, &mut scorer)?,
+            }
+        }
+        if class.is_none() {
+            walk.go_on(targets, &mut scorer, Effort::LEAST)?;
+            if scorer.round.is_complete() {
+                let found = *class.insert(walk.class(targets, scorer.tally));
+                if efforts[found].deviations() > scorer.tally.deviations {
+                    return Ok(Outcome::StartAgain);
+                }
+            }
+        }
+        if let Some(class) = *class {
+            walk.go_on(targets, &mut scorer, efforts[class])?;
+        }
+        if scorer.round.is_complete() {
+            return Ok(Outcome::Done);
+        }
+        if targets.iter().any(Target::has_codes_in_bucket) {
+            let needs_all = class.is_some_and(|class| efforts[class].confidence().is_infinite());
+            let foreseen = walk.read_ahead(targets, &mut scorer, needs_all);
+            scorer.round.attempt(foreseen)?;
+        }
+        Ok(Outcome::Waiting)
     }
-    // The large ones go first: what they find spares the others most of their contenders.
-    let members = [large].into_iter().chain(members).filter(|members| !members.is_empty());
-    let (mut walks, mut centroids) = (Vec::new(), Round::default());
-    for members in members {
-        walks.extend(centroids.attempt(Walk::new(targets, &members))?);
-    }
-    centroids.finish().map(|()| walks)
 }
 
 /// How many candidates a segment may have for scoring them all to cost less than a walk.
@@ -159,217 +186,186 @@ fn estimated_matches(targets: &[Target<'_>]) -> usize {
     targets.iter().map(|target| target.candidates.estimate() as usize).sum()
 }
 
-/// The deviations by which an estimate may exceed the answer's and still be checked. A search of few
-/// candidates can afford so many that its answer is exact; less so if each is a block to fetch.
-fn deviations(targets: &[Target<'_>]) -> f32 {
-    let small = targets.iter().all(|target| target.index.directory.rows() <= SMALL_SEGMENT_ROWS);
-    match estimated_matches(targets) {
-        ..=FEW_CANDIDATES if small => 6.0,
-        ..=256 => 2.4,
-        _ => 1.45,
-    }
+fn is_exact(targets: &[Target<'_>]) -> bool {
+    estimated_matches(targets) <= FEW_CANDIDATES
+        && targets.iter().all(|target| target.index.directory.rows() <= SMALL_SEGMENT_ROWS)
 }
 
-/// Visits clusters until the risk is tolerable, or a block is missing.
-fn search<'a>(
-    targets: &'a [Target<'a>],
-    walks: &mut [Walk],
-    scorer: &mut Scorer<'a>,
-    count: usize,
-) -> Result<(), ReadError> {
-    while scorer.round.is_complete() && !walks.is_empty() {
-        let shortlist = &mut scorer.tally.shortlist;
-        let (radius, mut risk) = (shortlist.likely_radius(), 0.0);
-        for walk in walks.iter_mut() {
-            walk.risk = walk.caution * walk.frontier.risk(targets, radius * radius)?;
-            risk += walk.risk;
-        }
-        let unvisited = if radius.is_finite() { unvisited_share(walks).powi(2) } else { 0.0 };
-        // Copies can only lower the tolerance, so they are not looked for until that matters.
-        let mut tolerance = unvisited * tolerance_for(count as f32, count);
-        if risk <= tolerance {
-            tolerance = unvisited * tolerance_for(distinct_rows(&shortlist.answer()), count);
-        }
-        if risk <= tolerance {
-            break;
-        }
-        let growth = (GROWTH_RATE * (risk / tolerance).ln()).clamp(MIN_GROWTH, MAX_GROWTH);
-        let threshold = MIN_URGENCY * walks.iter().map(Walk::urgency).fold(0.0, f32::max);
-        for walk in walks.iter_mut().filter(|walk| walk.urgency() >= threshold) {
-            let clusters = (growth * walk.frontier.taken() as f32) as usize;
-            walk.advance(targets, clusters.max(MIN_BAND_CLUSTERS), scorer)?;
-        }
-    }
-    Ok(())
-}
-
-/// How many clusters with a better row a search may expect to leave out, when so many of its
-/// answer's `count` rows are [`distinct`](distinct_rows).
-///
-/// The more there are, the less of the answer one missed cluster can be. If the answer is copies of
-/// one passage, to miss a better passage is to get every row wrong.
-fn tolerance_for(distinct: f32, count: usize) -> f32 {
-    let distinct = distinct.clamp(1.0, count as f32);
-    let variety = (distinct / VARIED_ROWS.min(count as f32)).min(1.0);
-    distinct * (SINGLE_ROW_RISK * distinct).min(MAX_RISK_PER_ROW) * variety.powi(6)
-}
-
-/// The share of the clusters that have not been visited. The tolerance falls with it: a search that
-/// has had to go far is one that centroids guide badly, and going on adds less to its cost.
-fn unvisited_share(walks: &[Walk]) -> f32 {
-    let rows = |clusters: fn(&Frontier) -> usize| -> f32 {
-        walks.iter().map(|walk| clusters(&walk.frontier) as f32 * walk.matches_per_cluster).sum()
-    };
-    let remaining = rows(|frontier| frontier.remaining());
-    remaining / (remaining + rows(|frontier| frontier.taken()))
-}
-
-/// The search of one small segment's clusters, or of all the large segments'.
-#[derive(Clone, Default)]
+/// The search of the clusters of all the segments that have many matches.
+#[derive(Default)]
 struct Walk {
-    /// Its segments' places among the targets.
-    members: Vec<u32>,
     frontier: Frontier,
-    /// For each large segment, the frontier's entries for its nearest clusters.
-    nearest: Vec<Range<usize>>,
-    rows_per_cluster: usize,
-    /// An estimate.
-    matches_per_cluster: f32,
-    /// How many of the clusters visited had a candidate.
+    evidence: Evidence,
+    /// How many rows the clusters visited have, and how many of those clusters had a candidate.
+    rows: usize,
     occupied: usize,
-    /// How many candidates they had.
-    matches: usize,
-    /// What the frontier's risk is multiplied by.
-    caution: f32,
-    /// The product, when it was last worked out.
-    risk: f32,
     band: Vec<u32>,
-    /// What is left of the bands that wait for blocks.
-    deferred: Vec<Vec<u32>>,
+    /// What is left of the band that waits for blocks.
+    deferred: Vec<u32>,
 }
 
 impl Walk {
-    /// A walk through the `members` of `targets`.
-    fn new(targets: &[Target<'_>], members: &[u32]) -> Result<Self, ReadError> {
-        let (mut walk, mut round) = (Self::default(), Round::default());
-        let (mut rows, mut matches) = (0, 0.0);
-        for &member in members {
-            let target = &targets[member as usize];
-            rows += target.index.directory.rows() as usize;
-            matches += target.candidates.estimate() as f32;
-            if round.is_complete() {
-                let nearest = round.attempt(walk.frontier.add(targets, member))?;
-                walk.nearest.extend(nearest.filter(|_| target.index.directory.groups.count() > 0));
-            } else {
-                target.want_centroids();
-            }
-        }
-        round.finish()?;
-        let clusters = walk.frontier.remaining();
-        Ok(Self {
-            members: members.to_vec(),
-            caution: (clusters as f32 / CALIBRATED_CLUSTERS).max(1.0).powf(CAUTION_EXPONENT),
-            rows_per_cluster: rows / clusters,
-            matches_per_cluster: matches / clusters as f32,
-            ..walk
-        })
-    }
-
-    /// Its risk, for each row that its next band is likely to cost.
-    fn urgency(&self) -> f32 {
-        self.risk / (self.frontier.taken() as f32 * self.matches_per_cluster + BAND_OVERHEAD_ROWS)
-    }
-
-    /// Visits its nearest clusters.
+    /// Visits the nearest clusters of the targets that have many matches. Lists the others in `sparse`.
     fn begin<'a>(
         &mut self,
         targets: &'a [Target<'a>],
-        scorer: &mut Scorer<'a>,
+        scorer: &mut Scorer<'a, '_>,
+        sparse: &mut Vec<u32>,
     ) -> Result<(), ReadError> {
-        let clusters = (MIN_FIRST_MATCHES as f32 / self.matches_per_cluster) as usize;
-        self.advance(targets, clusters.max(MIN_FIRST_CLUSTERS), scorer)?;
-        for entries in std::mem::take(&mut self.nearest) {
-            let outer_radius = |_, outer| outer;
-            self.frontier.take_enclosing(
-                entries.clone(),
-                outer_radius,
-                ENCLOSING_CLUSTERS,
-                &mut self.band,
-            );
-            self.visit_band(targets, scorer)?;
-            self.frontier.take_enclosing(entries, stray_radius, MIN_FIRST_CLUSTERS, &mut self.band);
-            self.visit_band(targets, scorer)?;
+        self.frontier.clear();
+        self.evidence.clear();
+        self.rows = 0;
+        self.occupied = 0;
+        self.band.clear();
+        self.deferred.clear();
+        sparse.clear();
+        let (all_matches, mut centroids) = (estimated_matches(targets), Round::default());
+        for (target, number) in targets.iter().zip(0..) {
+            if target.candidates.estimate() as usize <= most_scored_outright(target, all_matches) {
+                sparse.push(number);
+            } else {
+                centroids.attempt(self.frontier.add(targets, number, &mut self.band))?;
+            }
         }
-        self.frontier.take_blurred(targets, &mut self.band);
-        self.visit_band(targets, scorer)
+        if let Err(missing) = centroids.finish() {
+            // The sparse ones note what they lack too, so that it all comes in one round.
+            scorer.round.attempt(Err::<(), _>(missing.clone()))?;
+            for target in sparse.iter().map(|&number| &targets[number as usize]) {
+                scorer.score_if_sparse(target, most_scored_outright(target, all_matches))?;
+            }
+            return Err(missing);
+        }
+        self.advance(targets, MIN_EVIDENCE / 2, scorer)
     }
 
-    /// Visits the bands that were waiting for blocks.
+    /// Takes in a target that has turned out to have many matches after all.
+    fn join<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        target: u32,
+        scorer: &mut Scorer<'a, '_>,
+    ) -> Result<(), ReadError> {
+        self.frontier.add(targets, target, &mut self.band)?;
+        self.advance(targets, 0, scorer)
+    }
+
+    /// Visits the clusters that were waiting for blocks.
     fn resume<'a>(
         &mut self,
         targets: &'a [Target<'a>],
-        scorer: &mut Scorer<'a>,
+        scorer: &mut Scorer<'a, '_>,
     ) -> Result<(), ReadError> {
-        let counted = (self.occupied, self.matches);
-        for band in std::mem::take(&mut self.deferred) {
-            self.band = band;
-            self.visit_band(targets, scorer)?;
+        std::mem::swap(&mut self.band, &mut self.deferred);
+        self.visit_band(targets, scorer).map(drop)
+    }
+
+    /// Visits clusters until it has made `effort`, or a block is missing.
+    fn go_on<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        scorer: &mut Scorer<'a, '_>,
+        effort: Effort,
+    ) -> Result<(), ReadError> {
+        while scorer.round.is_complete() && self.frontier.remaining() > 0 {
+            self.evidence.end_band();
+            // A likelier radius would rule out tight clusters for the sake of a lucky estimate.
+            let radius = scorer.tally.shortlist.cutoff().radius;
+            let taken = self.frontier.taken();
+            let clusters = if effort.confidence().is_infinite() {
+                self.frontier.remaining()
+            } else if radius.is_infinite() {
+                taken.max(MIN_EVIDENCE)
+            } else {
+                self.frontier.order_by(radius * radius);
+                let within = self.frontier.count_within(self.evidence.reach(effort.confidence()));
+                if within == 0 {
+                    break;
+                }
+                let most = (taken / MAX_GROWTH_DIVISOR).max(MIN_EVIDENCE);
+                within.clamp(taken / MIN_GROWTH_DIVISOR, most)
+            };
+            self.advance(targets, clusters, scorer)?;
         }
-        (self.occupied, self.matches) = counted;
         Ok(())
     }
 
-    fn is_in_bucket(&self, targets: &[Target<'_>]) -> bool {
-        self.members.iter().any(|&member| targets[member as usize].has_codes_in_bucket())
+    /// The class of the query, once the walk has made the least effort.
+    fn class(&self, targets: &[Target<'_>], tally: &mut Tally) -> QueryClass {
+        let cluster_of = |entry: &Entry| {
+            let target = targets.partition_point(|target| target.segment < entry.segment);
+            targets[target].index.cluster_of(entry.row)
+        };
+        let count = tally.shortlist.count();
+        let depth = if count <= SINGLE_ROWS {
+            Depth::Single
+        } else if 2 * tally.shortlist.most_in_one_cluster(cluster_of) > count {
+            Depth::Concentrated
+        } else if count <= ORDINARY_ROWS {
+            Depth::Ordinary
+        } else {
+            Depth::Deep
+        };
+        let density = match self.evidence.matches as f32 / self.rows.max(1) as f32 {
+            MOST_SHARE.. => Density::Most,
+            SOME_SHARE.. => Density::Some,
+            _ => Density::Few,
+        };
+        QueryClass { depth, density, guidance: self.evidence.guidance() }
     }
 
-    /// Visits its next `clusters`.
+    /// Visits its next `clusters`, with any that are in its band already.
     fn advance<'a>(
         &mut self,
         targets: &'a [Target<'a>],
         clusters: usize,
-        scorer: &mut Scorer<'a>,
+        scorer: &mut Scorer<'a, '_>,
     ) -> Result<(), ReadError> {
         self.frontier.take(targets, clusters, &mut self.band)?;
-        self.visit_band(targets, scorer)
-    }
-
-    fn visit_band<'a>(
-        &mut self,
-        targets: &'a [Target<'a>],
-        scorer: &mut Scorer<'a>,
-    ) -> Result<(), ReadError> {
-        let (before, mut rest, mut deferred) = (scorer.listed, &self.band[..], Vec::new());
-        while let Some(&first) = rest.first() {
-            let target = self.frontier.place(first).target;
-            let length = rest.partition_point(|&entry| self.frontier.place(entry).target == target);
-            let entries = rest.split_off(..length).expect("it is within the band");
-            self.occupied += scorer.visit(
-                &targets[target as usize],
-                &mut self.frontier,
-                entries,
-                &mut deferred,
-            )?;
+        for place in self.band.iter().map(|&entry| self.frontier.place(entry)) {
+            self.rows += targets[place.target as usize].index.rows_of(place.number).len();
         }
-        self.matches += scorer.listed - before;
-        self.deferred.extend(Some(deferred).filter(|band| !band.is_empty()));
+        self.occupied += self.visit_band(targets, scorer)?;
         Ok(())
     }
 
-    /// Notes the missing codes of as many clusters as a search is at all likely to visit.
-    fn read_ahead<'a>(
+    /// Empties the band. Returns how many of its clusters had a candidate.
+    fn visit_band<'a>(
         &mut self,
         targets: &'a [Target<'a>],
-        scorer: &mut Scorer<'a>,
+        scorer: &mut Scorer<'a, '_>,
+    ) -> Result<usize, ReadError> {
+        let Self { frontier, evidence, band, deferred, .. } = self;
+        // In stored order. Entries of one group are so already, which this sort makes use of.
+        band.sort_by_key(|&entry| frontier.place(entry));
+        let target_of = |entry: &u32| frontier.place(*entry).target as usize;
+        let mut occupied = 0;
+        for entries in band.chunk_by(|left, right| target_of(left) == target_of(right)) {
+            let target = &targets[target_of(&entries[0])];
+            occupied += scorer.visit(target, frontier, entries, evidence, deferred)?;
+        }
+        band.clear();
+        Ok(occupied)
+    }
+
+    /// Notes the missing codes of as many clusters as the search is at all likely to visit.
+    fn read_ahead<'a>(
+        &self,
+        targets: &'a [Target<'a>],
+        scorer: &mut Scorer<'a, '_>,
+        needs_all: bool,
     ) -> Result<(), ReadError> {
         let clusters = self.frontier.taken() + self.frontier.remaining();
         // The fewer of a cluster's rows match, the more clusters a search visits.
-        let thinning = (self.occupied * self.rows_per_cluster / self.matches.max(1)).max(1);
-        let usual = READ_AHEAD_ROOTS * (clusters * thinning).isqrt();
-        let wanted = usual.max(READ_AHEAD_GROWTH * self.occupied);
-        while self.occupied < wanted && self.frontier.remaining() > 0 {
-            let clusters = (wanted - self.occupied).max(self.frontier.taken() / 4);
-            self.advance(targets, clusters, scorer)?;
+        let rows: usize = targets.iter().map(|it| it.index.directory.rows() as usize).sum();
+        let thinning = rows / estimated_matches(targets).max(1);
+        let usual = READ_AHEAD_ROOTS * (clusters * thinning.max(1)).isqrt();
+        let wanted =
+            if needs_all { clusters } else { usual.max(READ_AHEAD_GROWTH * self.occupied) };
+        let mut ahead =
+            Self { frontier: self.frontier.clone(), occupied: self.occupied, ..Self::default() };
+        while ahead.occupied < wanted && ahead.frontier.remaining() > 0 {
+            let clusters = (wanted - ahead.occupied).max(ahead.frontier.taken() / 4);
+            ahead.advance(targets, clusters, scorer)?;
         }
         Ok(())
     }

@@ -22,12 +22,6 @@ pub fn least(keys: &[f32], count: usize, places: &mut Vec<u32>) {
     }
 }
 
-/// The greatest of the least `count` finite keys, or infinity if there are fewer.
-pub fn last_of_least(keys: &[f32], count: usize) -> f32 {
-    let (found, greatest) = order::within(keys, order::limit_of_least(keys, count));
-    if found < count { f32::INFINITY } else { greatest }
-}
-
 #[cfg(test)]
 mod tests {
     use rand::rngs::Xoshiro256PlusPlus;
@@ -51,10 +45,6 @@ mod tests {
                 let (count, key) = (random.random_range(0..100), |place| keys[place as usize]);
                 let mut expected = Vec::from_iter((0..length).filter(|&at| key(at).is_finite()));
                 expected.sort_by(|&left, &right| key(left).partial_cmp(&key(right)).unwrap());
-                if count > 0 {
-                    let last = expected.get(count - 1).map_or(f32::INFINITY, |&at| key(at));
-                    assert_eq!(last_of_least(&keys, count), last, "{count} of {keys:?}");
-                }
                 expected.truncate(count);
                 expected.sort_unstable();
                 let mut places = Vec::new();

@@ -5,12 +5,12 @@ use std::ops::Range;
 use freshet_format::ReadError;
 
 use crate::candidates::list_range;
-use crate::codes::{NEGLIGIBLE_LENGTH, length_per_scale};
+use crate::codes::NEGLIGIBLE_LENGTH;
 use crate::frontier::Frontier;
 use crate::kernels::cosines::place_of_least;
 use crate::kernels::{Batch, floats, select};
 use crate::shortlist::{Entry, ROUNDING, Shortlist};
-use crate::sketch::Sketch;
+use crate::stopping::Evidence;
 use crate::target::Target;
 use freshet_format::Round;
 
@@ -18,22 +18,38 @@ use freshet_format::Round;
 /// enough for the work arrays to stay in the fastest cache.
 const BATCH_ROWS: usize = 1024;
 const FIRST_BATCH_ROWS: usize = 48;
-/// Rounding a query moves it off a row that equals it, and that row's estimate is then uncertain.
-/// It is allowed this many times its uncertainty, so that such a row is never lost.
-const ROUNDING_UNCERTAINTIES: f32 = 3.0;
 
 /// What scoring has come to, which is kept while a search waits for blocks.
+#[derive(Default)]
 pub struct Tally {
     pub shortlist: Shortlist,
     /// By how many deviations an estimate may exceed the answer's and still be shortlisted.
-    deviations: f32,
+    pub deviations: f32,
     /// How many rows have been scored.
-    scored: usize,
+    pub scored: usize,
+    /// Candidates of one segment that wait to be scored.
+    rows: Vec<u32>,
+    /// For each of those, its centroid's distance and then its score.
+    scores: Vec<f32>,
+    /// The clusters that those come from.
+    visits: Vec<Visit>,
+    places: Vec<u32>,
 }
 
 impl Tally {
-    pub fn new(count: usize, deviations: f32) -> Self {
-        Self { shortlist: Shortlist::new(count), deviations, scored: 0 }
+    /// Empties it, for an answer of `count` rows.
+    pub fn reset(&mut self, count: usize, deviations: f32) {
+        self.shortlist.reset(count);
+        self.deviations = deviations;
+        self.scored = 0;
+        self.rows.clear();
+        self.scores.clear();
+        self.visits.clear();
+    }
+
+    /// How many items its largest buffer has room for.
+    pub fn capacity(&self) -> usize {
+        self.rows.capacity().max(self.shortlist.capacity())
     }
 }
 
@@ -48,44 +64,26 @@ pub enum Sparse {
 
 /// Scores the rows of one search in one round. Once a block is missing it scores no more, and only
 /// notes what it needs, so rows are scored in the same order whatever is in memory.
-pub struct Scorer<'a> {
-    pub tally: Tally,
+pub struct Scorer<'a, 't> {
+    pub tally: &'t mut Tally,
     pub round: Round,
-    /// Candidates of one segment that wait to be scored.
-    rows: Vec<u32>,
-    /// For each of those, its centroid's distance and then its score.
-    scores: Vec<f32>,
-    /// The clusters that those come from.
-    visits: Vec<Visit>,
     batch: Batch<'a>,
-    places: Vec<u32>,
-    /// How many candidates it has found in the clusters that it has visited.
-    pub listed: usize,
 }
 
 /// The candidates of one cluster.
 struct Visit {
-    /// The cluster's entry in the frontier, and its number of rows.
+    /// The cluster's entry in the frontier.
     entry: u32,
-    cluster_rows: usize,
     /// Their places among the rows that wait.
     places: Range<usize>,
     /// The least of their estimates.
     nearest: f32,
 }
 
-impl<'a> Scorer<'a> {
-    pub fn new(first: &Target<'_>, tally: Tally) -> Self {
-        Self {
-            tally,
-            round: Round::default(),
-            rows: Vec::with_capacity(2 * BATCH_ROWS),
-            scores: Vec::with_capacity(2 * BATCH_ROWS),
-            visits: Vec::with_capacity(128),
-            batch: Batch::new(first.index.directory.code_shape()),
-            places: Vec::with_capacity(2 * BATCH_ROWS),
-            listed: 0,
-        }
+impl<'a, 't> Scorer<'a, 't> {
+    pub fn new(first: &Target<'_>, tally: &'t mut Tally) -> Self {
+        let batch = Batch::new(first.index.directory.code_shape());
+        Self { tally, round: Round::default(), batch }
     }
 
     /// Scores all of a segment's candidates, if there are no more than about `most`.
@@ -97,55 +95,57 @@ impl<'a> Scorer<'a> {
         if target.candidates.estimate() as usize > most {
             return Ok(Sparse::TooMany);
         }
-        let outcome = if self.round.attempt(target.list_all(&mut self.rows))?.is_none() {
+        let outcome = if self.round.attempt(target.list_all(&mut self.tally.rows))?.is_none() {
             Sparse::Deferred
-        } else if self.rows.len() / 4 > most {
+        } else if self.tally.rows.len() / 4 > most {
             // The estimate was far too low.
             Sparse::TooMany
         } else if self.gather_all(target)? {
-            self.round.attempt(target.measure_for_rows(&self.rows, &mut self.scores))?;
+            self.round
+                .attempt(target.measure_for_rows(&self.tally.rows, &mut self.tally.scores))?;
             if self.score_gathered(target) { Sparse::Scored } else { Sparse::Deferred }
         } else {
             target.want_centroids();
             Sparse::Deferred
         };
-        self.rows.clear();
-        self.scores.clear();
+        self.tally.rows.clear();
+        self.tally.scores.clear();
         Ok(outcome)
     }
 
-    /// Scores the candidates of the ascending clusters in `band`, and tells `frontier` the nearest
+    /// Scores the candidates of the ascending clusters in `band`, and tells `evidence` the nearest
     /// of each. Those that must wait for blocks join `deferred`. Returns how many had any candidate.
     pub fn visit(
         &mut self,
         target: &'a Target<'_>,
-        frontier: &mut Frontier,
+        frontier: &Frontier,
         band: &[u32],
+        evidence: &mut Evidence,
         deferred: &mut Vec<u32>,
     ) -> Result<usize, ReadError> {
         let (mut occupied, mut first) = (0, 0);
         for (at, &entry) in band.iter().enumerate() {
             let rows = target.index.rows_of(frontier.place(entry).number);
-            let (cluster_rows, start) = (rows.len(), self.rows.len());
-            self.round.attempt(list_range(target.candidates, rows, &mut self.rows))?;
-            self.scores.resize(self.rows.len(), frontier.distance(entry));
-            if self.rows.len() > start {
-                let places = start..self.rows.len();
-                self.visits.push(Visit { entry, cluster_rows, places, nearest: f32::INFINITY });
+            let start = self.tally.rows.len();
+            self.round.attempt(list_range(target.candidates, rows, &mut self.tally.rows))?;
+            self.tally.scores.resize(self.tally.rows.len(), frontier.distance(entry));
+            if self.tally.rows.len() > start {
+                let places = start..self.tally.rows.len();
+                self.tally.visits.push(Visit { entry, places, nearest: f32::INFINITY });
                 occupied += 1;
             }
-            if self.rows.len() >= BATCH_ROWS || at + 1 == band.len() {
+            if self.tally.rows.len() >= BATCH_ROWS || at + 1 == band.len() {
                 self.gather_all(target)?;
                 if !self.score_gathered(target) {
                     deferred.extend_from_slice(&band[first..=at]);
                 }
-                for visit in self.visits.drain(..).filter(|visit| visit.nearest.is_finite()) {
-                    let share = visit.places.len() as f32 / visit.cluster_rows as f32;
-                    frontier.observe(visit.entry, share, visit.nearest);
+                for visit in self.tally.visits.drain(..).filter(|visit| visit.nearest.is_finite()) {
+                    let cosine = frontier.cosine_reached(visit.entry, visit.nearest);
+                    evidence.observe(visit.nearest, cosine, visit.places.len());
                 }
-                (first, self.listed) = (at + 1, self.listed + self.rows.len());
-                self.rows.clear();
-                self.scores.clear();
+                first = at + 1;
+                self.tally.rows.clear();
+                self.tally.scores.clear();
             }
         }
         Ok(occupied)
@@ -153,7 +153,7 @@ impl<'a> Scorer<'a> {
 
     /// Sets the batch to the codes of all the waiting rows. Returns whether they can be scored.
     fn gather_all(&mut self, target: &'a Target<'_>) -> Result<bool, ReadError> {
-        self.round.attempt(target.gather(&self.rows, &mut self.batch))?;
+        self.round.attempt(target.gather(&self.tally.rows, &mut self.batch))?;
         Ok(self.round.is_complete())
     }
 
@@ -163,13 +163,13 @@ impl<'a> Scorer<'a> {
             return false;
         }
         let mut start = 0;
-        while start < self.rows.len() {
+        while start < self.tally.rows.len() {
             // Every row of the first batch is a contender, so batches start small.
-            let rest = self.rows.len() - start;
+            let rest = self.tally.rows.len() - start;
             let size = (2 * self.tally.scored).max(FIRST_BATCH_ROWS);
             let part = start..start + if rest < 2 * size { rest } else { size };
-            if part.len() < self.rows.len() {
-                let gathered = target.gather(&self.rows[part.clone()], &mut self.batch);
+            if part.len() < self.tally.rows.len() {
+                let gathered = target.gather(&self.tally.rows[part.clone()], &mut self.batch);
                 gathered.expect("a target keeps the codes that it has found");
             }
             (start, self.tally.scored) = (part.end, self.tally.scored + part.len());
@@ -183,7 +183,7 @@ impl<'a> Scorer<'a> {
     /// less its scale times the margin that is returned.
     fn score(&mut self, target: &Target<'_>, part: Range<usize>) -> f32 {
         let Target { segment, index, query, .. } = target;
-        let (rows, scores) = (&self.rows[part.clone()], &mut self.scores[part]);
+        let (rows, scores) = (&self.tally.rows[part.clone()], &mut self.tally.scores[part]);
 
         // An error of unit length moves an estimate by this much for each unit of distance.
         let reach =
@@ -193,23 +193,26 @@ impl<'a> Scorer<'a> {
         let cutoff = self.tally.shortlist.cutoff();
         let (radius, widening) = (cutoff.radius, cutoff.widening());
         let reserve = if radius.is_finite() { radius + query.error } else { 0.0 };
-        let margin = (widening * reserve + ROUNDING_UNCERTAINTIES * query.error) * code_uncertainty;
+        // Rounding moves the query off a row that equals it. That row's estimate is then at most
+        // `slack`, plus this for each unit of its scale, and it stays whatever else is found.
+        let own_margin = 2.0 * query.error * index.directory.worst_code_error.unwrap_or(0.0);
+        let margin = (widening * reserve * code_uncertainty).max(own_margin);
         let largest_terms = query.squared_length + floats::largest(scores) + reserve * reserve;
         let slack = (query.error + NEGLIGIBLE_LENGTH).powi(2) + ROUNDING * largest_terms;
         self.batch.score(query.weights(margin), scores);
         let limit = radius * (radius + widening * query_uncertainty) + slack;
-        select(scores, (f32::NEG_INFINITY, limit), &mut self.places);
-        let length_per_scale = length_per_scale(index.directory.code_shape());
-        self.tally.shortlist.extend(self.places.iter().map(|&place| {
+        select(scores, (f32::NEG_INFINITY, limit), &mut self.tally.places);
+        self.tally.shortlist.extend(self.tally.places.iter().map(|&place| {
             let place = place as usize;
             let scale = self.batch.factors(place).scale;
+            let estimate = scores[place] + margin * scale;
+            let may_be_own = estimate <= slack + own_margin * scale;
             Entry {
                 segment: *segment,
                 row: rows[place],
-                estimate: scores[place] + margin * scale,
+                estimate,
                 uncertainty: code_uncertainty * scale + query_uncertainty,
-                slack: slack + ROUNDING_UNCERTAINTIES * code_uncertainty * scale * query.error,
-                sketch: Sketch { signs: self.batch.signs(place), length: scale * length_per_scale },
+                slack: if may_be_own { slack.max(estimate) } else { slack },
             }
         }));
         margin
@@ -217,14 +220,14 @@ impl<'a> Scorer<'a> {
 
     /// Lowers each visit's nearest estimate to that of its best score in `part`.
     fn note_nearest(&mut self, part: Range<usize>, margin: f32) {
-        for visit in &mut self.visits {
+        for visit in &mut self.tally.visits {
             let places = visit.places.start.max(part.start)..visit.places.end.min(part.end);
             if places.is_empty() {
                 continue;
             }
-            let best = places.start + place_of_least(&self.scores[places]);
+            let best = places.start + place_of_least(&self.tally.scores[places]);
             let scale = self.batch.factors(best - part.start).scale;
-            visit.nearest = visit.nearest.min(self.scores[best] + margin * scale);
+            visit.nearest = visit.nearest.min(self.tally.scores[best] + margin * scale);
         }
     }
 }

@@ -5,15 +5,12 @@
 //! last row, or within more of its first: when the answer is one row, or copies of one, a single
 //! unlucky estimate would lose all of it.
 
-use crate::ranking::{last_of_least, least};
-use crate::sketch::Sketch;
+use crate::ranking::least;
 use crate::top_k::TopK;
 
 /// How many times its uncertainty an estimate is raised by before it may push other rows out. The
 /// least of many uncertain estimates is far too low, and must not displace a row with a good one.
 const CAUTION: f32 = 1.1;
-/// The same, when judging how far the answer's last row probably is.
-const LIKELY_CAUTION: f32 = 0.17;
 
 /// How many times its uncertainty a row is allowed against the answer's first row, when that row's
 /// distance is measured, and when it is the least of many estimates and so probably too low.
@@ -38,14 +35,13 @@ pub struct Entry {
     pub uncertainty: f32,
     /// How far it may be off besides, through rounding.
     pub slack: f32,
-    pub sketch: Sketch,
 }
 
 impl Entry {
-    /// Its estimate, raised by so many `uncertainties`.
-    fn raised(&self, uncertainties: f32) -> f32 {
+    /// Its estimate, raised so far that its true distance is probably less.
+    fn raised(&self) -> f32 {
         let estimate = self.estimate.max(f32::MIN_POSITIVE);
-        estimate + self.slack + uncertainties * self.uncertainty * estimate.sqrt()
+        estimate + self.slack + CAUTION * self.uncertainty * estimate.sqrt()
     }
 
     /// A key that orders entries by their estimates.
@@ -55,7 +51,7 @@ impl Entry {
 }
 
 /// How near a row must be to stay in the shortlist.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Cutoff {
     /// The distance of the answer's last row, and that of its first.
     pub radius: f32,
@@ -89,6 +85,7 @@ impl Cutoff {
 }
 
 /// Collects entries as clusters are probed. However many cannot be told apart, it keeps them all.
+#[derive(Default)]
 pub struct Shortlist {
     count: usize,
     /// The least `count` cautious estimates.
@@ -100,34 +97,49 @@ pub struct Shortlist {
     /// Room to rank the entries in.
     keys: Vec<f32>,
     places: Vec<u32>,
+    order: Vec<u64>,
 }
 
 impl Shortlist {
-    pub fn new(count: usize) -> Self {
-        let (least, entries) = (Vec::with_capacity(128), Vec::with_capacity(256));
-        let cutoff = Cutoff::of_estimates(f32::INFINITY, f32::INFINITY);
-        let (keys, places) = (Vec::with_capacity(256), Vec::with_capacity(256));
-        Self { count, least, cutoff, entries, prune_at: MIN_PRUNED_ENTRIES, keys, places }
+    /// Empties it, for an answer of `count` rows.
+    pub fn reset(&mut self, count: usize) {
+        self.count = count;
+        self.least.clear();
+        self.cutoff = Cutoff::of_estimates(f32::INFINITY, f32::INFINITY);
+        self.entries.clear();
+        self.prune_at = MIN_PRUNED_ENTRIES;
+    }
+
+    /// How many entries it has room for.
+    pub fn capacity(&self) -> usize {
+        self.entries.capacity()
     }
 
     pub fn cutoff(&self) -> Cutoff {
         self.cutoff
     }
 
-    /// The entries with the best estimates, best first: as many as the answer has, or all.
-    pub fn answer(&mut self) -> Vec<Entry> {
+    /// The rows that the answer has.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// The most rows of the likely answer that have the same `cluster_of`.
+    pub fn most_in_one_cluster(&mut self, cluster_of: impl Fn(&Entry) -> u32) -> usize {
         self.keys.clear();
         self.keys.extend(self.entries.iter().map(|entry| entry.estimate));
         least(&self.keys, self.count, &mut self.places);
-        self.in_order(self.places.iter().copied())
-    }
-
-    /// How far the answer's last row probably is, or infinity if there are too few rows.
-    pub fn likely_radius(&mut self) -> f32 {
-        keep_admitted(&mut self.entries, 0, self.cutoff);
-        self.keys.clear();
-        self.keys.extend(self.entries.iter().map(|entry| entry.raised(LIKELY_CAUTION)));
-        radius_of(last_of_least(&self.keys, self.count))
+        // A cluster's rows are scored one after another, so their entries lie together.
+        let cluster = |place: &u32| {
+            let entry = &self.entries[*place as usize];
+            (entry.segment, cluster_of(entry))
+        };
+        let clusters = self.places.iter().map(cluster);
+        let runs = clusters.scan((None, 0), |(last, run), cluster| {
+            *run = if last.replace(cluster) == Some(cluster) { *run + 1 } else { 1 };
+            Some(*run)
+        });
+        runs.max().unwrap_or(0)
     }
 
     /// Takes a batch of entries. Whether each stays is unpredictable, so no branch depends on it.
@@ -135,7 +147,7 @@ impl Shortlist {
         let start = self.entries.len();
         self.entries.extend(entries);
         keep_admitted(&mut self.entries, start, self.cutoff);
-        self.least.extend(self.entries[start..].iter().map(|entry| entry.raised(CAUTION)));
+        self.least.extend(self.entries[start..].iter().map(Entry::raised));
         if self.entries.len() > start && self.least.len() >= self.count {
             self.tighten_cutoff();
         }
@@ -160,19 +172,16 @@ impl Shortlist {
         }
     }
 
-    /// The entries, best first.
-    pub fn finish(mut self) -> Vec<Entry> {
+    /// The entries, best first, with their uncertainties multiplied by `narrowing`.
+    pub fn finish(&mut self, narrowing: f32) -> Vec<Entry> {
+        self.entries.iter_mut().for_each(|entry| entry.uncertainty *= narrowing);
         keep_admitted(&mut self.entries, 0, self.cutoff);
-        self.in_order(0..self.entries.len() as u32)
-    }
-
-    /// The entries at `places`, best first. Integers sort several times faster than entries do.
-    fn in_order(&self, places: impl Iterator<Item = u32>) -> Vec<Entry> {
-        let key =
-            |place: u32| u64::from(self.entries[place as usize].order()) << 32 | u64::from(place);
-        let mut keys = Vec::from_iter(places.map(key));
-        keys.sort_unstable();
-        keys.iter().map(|&key| self.entries[key as u32 as usize]).collect()
+        // Integers sort several times faster than entries do.
+        let keys = self.entries.iter().zip(0u64..);
+        self.order.clear();
+        self.order.extend(keys.map(|(entry, place)| u64::from(entry.order()) << 32 | place));
+        self.order.sort_unstable();
+        self.order.iter().map(|&key| self.entries[key as u32 as usize]).collect()
     }
 }
 

@@ -10,7 +10,6 @@ use crate::codes::RoundedQuery;
 use crate::index::Index;
 use crate::kernels::{Batch, CodeLayout, CodeRows};
 use crate::paged_array::PagedArray;
-use crate::rotation::rotate;
 use crate::top_k::TopK;
 
 /// A search would ask the bucket for most of so few codes anyway, once it had ranked the centroids.
@@ -44,11 +43,11 @@ impl<'a> Target<'a> {
         best: &TopK,
         reader: &'a Reader,
     ) -> Self {
+        let mut query = RoundedQuery::default();
         let mut point = vec![0.0; index.directory.code_shape().dimensions()];
-        index.directory.frame.place_scaled(&best.query.0, best.query_scale, &mut point);
-        rotate(&mut point);
+        query.set_vector(&index.directory.frame, &best.query.0, best.query_scale, &mut point);
         let blocks = vec![OnceCell::new(); index.codes.block_count()];
-        Self { segment, index, candidates, query: RoundedQuery::new(&point), blocks, reader }
+        Self { segment, index, candidates, query, blocks, reader }
     }
 
     /// Appends the distance of the centroid of each of `clusters`, which never descend.
@@ -57,11 +56,10 @@ impl<'a> Target<'a> {
         let mut round = Round::default();
         for run in array.runs(clusters) {
             let start = distances.len();
-            distances.resize(start + run.len(), self.query.squared_length);
+            distances.resize(start + run.len(), 0.0);
             if let Some(block) = round.attempt(self.index.block(array, run[0], self.reader))? {
-                let mut batch = Batch::new(shape);
-                batch.push(view(array, shape, run[0], &block), run);
-                batch.score(self.query.weights(0.0), &mut distances[start..]);
+                let centroids = view(array, shape, run[0], &block);
+                self.query.measure(centroids, run, &mut distances[start..]);
             }
         }
         // Which others will be needed depends on these, so all are fetched in one round.

@@ -17,6 +17,7 @@ use freshet_format::{ReadError, Reader};
 use freshet_model::{
     Aggregate, Answer, Document, Field, Output, Projection, Query, Ranking, Row, Vectors,
 };
+use freshet_vector::{Efforts, QueryClass};
 
 use self::aggregate::Aggregates;
 use self::nearest::ByDistance;
@@ -41,6 +42,7 @@ const INTERVAL_NANOS: u64 = 100;
 pub struct Search {
     scope: Scope,
     work: Work,
+    class: Option<QueryClass>,
 }
 
 enum Work {
@@ -88,7 +90,19 @@ impl Search {
                 }
             }
         };
-        Self { scope: Scope::new(snapshot, query.filter), work }
+        Self { scope: Scope::new(snapshot, query.filter), work, class: None }
+    }
+
+    /// Sets how hard an approximate search tries, before it is run.
+    pub fn set_efforts(&mut self, efforts: Efforts) {
+        if let Work::Nearest(search, _) = &mut self.work {
+            search.set_efforts(efforts);
+        }
+    }
+
+    /// The class of an approximate search that has run, unless no effort could have changed its answer.
+    pub fn class(&self) -> Option<QueryClass> {
+        self.class
     }
 
     /// A rough forecast of the CPU time that it takes when warm, to choose a thread by.
@@ -149,7 +163,7 @@ impl Search {
     /// for the processor's cache. They need not have the same snapshot.
     pub fn run_together(searches: &mut [(&mut Self, &Reader)]) -> Vec<Result<Answer, ReadError>> {
         let mut sharing = Vec::new();
-        let started = searches.iter_mut().map(|(Self { scope, work }, reader)| {
+        let started = searches.iter_mut().map(|(Self { scope, work, .. }, reader)| {
             if let Work::Nearest(search, _) = work {
                 search
                     .search_segments(scope, reader)
@@ -172,7 +186,11 @@ impl Search {
             Work::Nothing => return Ok(Answer::Rows(Vec::new())),
             Work::Aggregates(aggregates) => return aggregates.run(scope, reader),
             Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
-            Work::Nearest(search, page) => (search.run(scope, reader)?, page),
+            Work::Nearest(search, page) => {
+                let ranked = search.run(scope, reader)?;
+                self.class = search.class();
+                (ranked, page)
+            }
             Work::Scored(search, page) => (search.run(scope, reader)?, page),
             Work::Ordered(search, page)
                 if search.field() == Field::Id && page.projection == Projection::default() =>

@@ -15,7 +15,9 @@ use crate::filter::Matches;
 use crate::segment::LiveSegment;
 use crate::tail::TailMatches;
 use crate::{Round, Snapshot, bitmap};
-use freshet_vector::{Candidates, Index, Nearest, Neighbor, Parts, TailVectors};
+use freshet_vector::{
+    Candidates, Efforts, Index, Nearest, Neighbor, Parts, QueryClass, TailVectors,
+};
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
 const FEW_ROWS: u64 = 64;
@@ -41,6 +43,14 @@ impl ByDistance {
     ) -> Option<Self> {
         let nearest = Nearest::new(schema.vector(attribute)?, query.clone(), count, exact);
         Some(Self { nearest, attribute, query, count, exact, waited_for_filter: false, tail: None })
+    }
+
+    pub fn set_efforts(&mut self, efforts: Efforts) {
+        self.nearest.set_efforts(efforts);
+    }
+
+    pub fn class(&self) -> Option<QueryClass> {
+        self.nearest.class()
     }
 
     pub fn cost(&self, segment_rows: u64, tail_rows: u64) -> Duration {

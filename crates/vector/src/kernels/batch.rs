@@ -6,7 +6,7 @@
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 
-use super::layout::{CodeLayout, CodeRows, Factors, Weights, Width, prefetch, split_row};
+use super::layout::{CodeLayout, CodeRows, Factors, Weights, prefetch, split_row};
 use super::simd::{Simd, vectorised};
 
 /// The kernels take this many rows at a time.
@@ -72,24 +72,6 @@ impl<'a> Batch<'a> {
     #[inline]
     pub fn factors(&self, place: usize) -> Factors {
         split_row(self.row(place)).1
-    }
-
-    /// The signs of 64 of that row's coordinates. A code with fewer repeats them.
-    #[inline]
-    pub fn signs(&self, place: usize) -> u64 {
-        let words: &[[u8; 8]] = split_row(self.row(place)).0.as_chunks().0;
-        let word =
-            |number: usize| u64::from_le_bytes(*words.get(number).unwrap_or(&words[number % 2]));
-        // A field's highest bit is its sign.
-        let pack = |count: usize, highest_bits: u64| {
-            (0..count).fold(0, |signs, number| signs | (word(number) & highest_bits) >> number)
-        };
-        match self.shape.width {
-            Width::One => word(0),
-            Width::Two => pack(2, 0xAAAA_AAAA_AAAA_AAAA),
-            Width::Four => pack(4, 0x8888_8888_8888_8888),
-            Width::Eight => pack(8, 0x8080_8080_8080_8080),
-        }
     }
 
     #[inline(always)]

@@ -19,12 +19,12 @@ pub fn bisect(keys: &[f32], count: usize, count_within: impl Fn(f32) -> usize) -
 
 /// An integer that orders as `key` does.
 #[inline(always)]
-pub fn ordered(key: f32) -> i32 {
+fn ordered(key: f32) -> i32 {
     flip_negative(key.to_bits() as i32)
 }
 
 #[inline(always)]
-pub fn key_of(ordered: i32) -> f32 {
+fn key_of(ordered: i32) -> f32 {
     f32::from_bits(flip_negative(ordered) as u32)
 }
 

@@ -1,7 +1,6 @@
 //! The loops over every cluster of a segment with which a search judges whether to go on.
 #![allow(clippy::manual_clamp, reason = "`max` and `min` also get rid of NaN")]
 
-use super::floats::sum;
 use super::simd::{Simd, vectorised};
 
 /// Lengths are raised to this before they divide.
@@ -18,15 +17,6 @@ pub struct Shells<'a> {
     pub outer_radii: &'a [f32],
 }
 
-/// The chance of reaching a cosine: a half at the mean, and halved `linear * x + quadratic * x^2`
-/// more times at `x` above it.
-#[derive(Clone, Copy)]
-pub struct Distribution {
-    pub mean: f32,
-    pub linear: f32,
-    pub quadratic: f32,
-}
-
 /// How directly a row of a shell must point from its centroid at the query, as a cosine, for its
 /// squared distance to be `limit`. Above 1, no row can be that near.
 #[inline(always)]
@@ -38,13 +28,6 @@ pub fn needed(distance: f32, inner: f32, outer: f32, limit: f32) -> f32 {
     cosine.max(-MAX_COSINE).min(MAX_COSINE)
 }
 
-/// Two to the power of `exponent`, to within 7%, by writing it straight into a float's bits.
-#[inline(always)]
-fn rough_exp2(exponent: f32) -> f32 {
-    // Adding 256 + 127 leaves the biased exponent in the top eight bits of the fraction.
-    f32::from_bits((exponent.max(-127.0).min(30.0) + 383.0).to_bits() << 9 >> 1)
-}
-
 vectorised! {
     /// Sets `cosines` to what each shell [needs](needed), plus its penalty.
     pub fn all_needed(shells: Shells<'_>, penalties: &[f32], limit: f32, cosines: &mut [f32]) {
@@ -53,34 +36,6 @@ vectorised! {
         for (cosine, ((&distance, (&inner, &outer)), penalty)) in cosines.iter_mut().zip(inputs) {
             *cosine = needed(distance, inner, outer, limit) + penalty;
         }
-    }
-
-    /// Sets `distances` to the least squared distance of a point in each shell that points at the
-    /// query as directly as `cosine`.
-    pub fn all_nearest(shells: Shells<'_>, cosine: f32, distances: &mut [f32]) {
-        let radii = shells.inner_radii.iter().zip(shells.outer_radii);
-        let inputs = shells.distances.iter().zip(radii);
-        for (nearest, (&distance, (&inner, &outer))) in distances.iter_mut().zip(inputs) {
-            let along = distance.sqrt() * cosine;
-            let radius = along.max(inner).min(outer);
-            *nearest = (distance + radius * (radius - 2.0 * along)).max(0.0).min(f32::MAX);
-        }
-    }
-
-    /// How many of the needed `cosines` are possible at all.
-    pub fn count_possible(cosines: &[f32]) -> f32 {
-        sum(cosines, cosines, |cosine, _| if cosine <= 1.0 { 1.0 } else { 0.0 })
-    }
-
-    /// How many of them are expected to be reached. One that is far below the mean counts many
-    /// times over, since its cluster probably has many rows that near.
-    pub fn count_expected(cosines: &[f32], tail: Distribution) -> f32 {
-        sum(cosines, cosines, |cosine, _| {
-            let excess = cosine - tail.mean;
-            let halvings = excess * (tail.linear + tail.quadratic * excess.max(0.0));
-            let chance = rough_exp2(-1.0 - halvings);
-            if cosine <= 1.0 { chance } else { 0.0 }
-        })
     }
 
     /// The place of the least of `scores`, or of one very near it. There must be at least one.

@@ -12,7 +12,7 @@ const ROUNDER: f32 = 12_582_912.0;
 
 /// The sum of `term` over the pairs.
 #[inline(always)]
-pub(super) fn sum<A: Copy, B: Copy, T: Copy + Default + Add<Output = T>>(
+fn sum<A: Copy, B: Copy, T: Copy + Default + Add<Output = T>>(
     left: &[A],
     right: &[B],
     term: impl Fn(A, B) -> T,

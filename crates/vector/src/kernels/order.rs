@@ -4,7 +4,7 @@
 
 #[cfg(target_arch = "x86_64")]
 use super::avx512;
-use super::bisection::{bisect, key_of, ordered};
+use super::bisection::bisect;
 use super::simd::{Simd, vectorised};
 
 /// A finite limit that exactly `count` keys are within. If equal keys rule that out it is their
@@ -22,14 +22,5 @@ vectorised! {
     /// How many keys are at most `limit`.
     pub fn count_within(keys: &[f32], limit: f32) -> usize {
         keys.iter().map(|&key| u32::from(key <= limit)).sum::<u32>() as usize
-    }
-
-    /// The same, and the greatest of them.
-    pub fn within(keys: &[f32], limit: f32) -> (usize, f32) {
-        let (count, greatest) = keys.iter().fold((0u32, ordered(f32::MIN)), |(count, greatest), &key| {
-            let kept = if key <= limit { key } else { f32::MIN };
-            (count + u32::from(key <= limit), greatest.max(ordered(kept)))
-        });
-        (count as usize, key_of(greatest))
     }
 }

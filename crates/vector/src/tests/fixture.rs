@@ -55,6 +55,20 @@ pub fn distance(metric: Metric, left: &[f32], right: &[f32]) -> f64 {
 #[derive(Default)]
 pub struct Matches(Vec<bool>, Cell<usize>);
 
+/// All of so many rows.
+struct Everything(u32);
+
+impl Candidates for Everything {
+    fn estimate(&self) -> u32 {
+        self.0
+    }
+
+    fn fill(&self, _first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
+        words.fill(u64::MAX);
+        Ok(())
+    }
+}
+
 /// The blocks in memory, and where the others are.
 struct Source(Arc<Blocks>, Tier);
 
@@ -97,6 +111,7 @@ pub struct Fixture {
     /// Where the others are.
     pub tier: Tier,
     pub fronts: Blocks,
+    pub efforts: Efforts,
 }
 
 /// What a search found, and how many blocks and records it fetched in each round.
@@ -106,6 +121,7 @@ pub struct Found {
     pub fetched_bytes: usize,
     /// How many words of the segments' filters it evaluated.
     pub filled_words: usize,
+    pub class: Option<QueryClass>,
 }
 
 impl Fixture {
@@ -153,7 +169,27 @@ impl Fixture {
             tier: Tier::Bucket,
             blocks,
             fronts,
+            efforts: Efforts::default(),
         }
+    }
+
+    /// The vectors at `positions` that an unfiltered search for one row does not find.
+    pub fn missed_by_own_vector(&self, positions: impl Iterator<Item = usize>) -> Vec<usize> {
+        let all = |rows: &Vec<usize>| Everything(rows.len() as u32);
+        let sets = Vec::from_iter(self.segments.iter().map(|(index, rows)| (index, all(rows))));
+        let segments = Vec::from_iter(sets.iter().map(|(index, set)| (*index, set as _)));
+        let reader = Reader::new(self.blocks.clone());
+        let is_missed = |&position: &usize| {
+            let query = Vector(self.vectors[position][..].into());
+            let mut nearest = Nearest::new(&self.attribute, query, 1, false);
+            nearest.set_efforts(self.efforts);
+            let found = nearest.run(&Parts { segments: &segments, tail: &[] }, &reader).unwrap();
+            !found.iter().any(|found| match found.part {
+                Part::Segment(at) => self.segments[at as usize].1[found.row as usize] == position,
+                Part::Chunk(_) => false,
+            })
+        };
+        positions.filter(is_missed).collect()
     }
 
     pub fn search(
@@ -172,6 +208,7 @@ impl Fixture {
         let tail: Vec<_> = tail.iter().map(|(part, set)| (*part, set as _)).collect();
 
         let mut nearest = Nearest::new(&self.attribute, Vector(query.into()), count, exact);
+        nearest.set_efforts(self.efforts);
         let reader = Reader::new(Arc::new(Source(self.cached.clone(), self.tier)));
         let (mut rounds, mut fetched_bytes) = (Vec::new(), 0);
         let neighbors = loop {
@@ -191,7 +228,13 @@ impl Fixture {
             Part::Chunk(at) => (self.tail[at as usize].1[row as usize], distance),
         });
         let filled_words = sets.iter().map(|(_, set)| set.1.get()).sum();
-        Ok(Found { rows: rows.collect(), rounds, fetched_bytes, filled_words })
+        Ok(Found {
+            rows: rows.collect(),
+            rounds,
+            fetched_bytes,
+            filled_words,
+            class: nearest.class(),
+        })
     }
 
     /// What `reader` lacks. Each record is verified as it would be if it were read alone.

@@ -1,5 +1,6 @@
 //! Searches compared with brute force.
 
+mod effort;
 mod exactness;
 mod fixture;
 mod large;
@@ -7,5 +8,3 @@ mod recall;
 mod storage;
 mod tail;
 mod uneven;
-
-pub use fixture::noise;

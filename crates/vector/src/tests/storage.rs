@@ -41,13 +41,15 @@ fn a_build_on_many_threads_is_repeatable() {
 }
 
 #[test]
-fn clusters_are_balanced_even_among_duplicates() {
+fn identical_rows_share_one_cluster_and_the_others_are_balanced() {
     let mut vectors = topics(20_000, 32, 1);
     vectors[..8000].fill(vec![1.0; 32]);
     let fixture = Fixture::new(attribute(32, Metric::EuclideanSquared), vectors, &[20_000]);
     let starts = &fixture.segments[0].0.directory.starts;
-    let largest = starts.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
-    assert!(largest as usize <= 4 * 20_000 / starts.len(), "{largest} in one of {}", starts.len());
+    let mut sizes = Vec::from_iter(starts.windows(2).map(|pair| (pair[1] - pair[0]) as usize));
+    sizes.sort_unstable();
+    let [.., next, largest] = sizes[..] else { panic!("it has one cluster") };
+    assert!((8000..8200).contains(&largest) && next <= 4 * 12_000 / sizes.len(), "{sizes:?}");
 }
 
 #[test]

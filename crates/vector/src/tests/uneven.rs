@@ -2,13 +2,9 @@
 
 use std::sync::Arc;
 
-use freshet_format::Reader;
-use freshet_model::{Metric, Vector};
+use freshet_model::Metric;
 
 use super::fixture::*;
-use crate::frontier::Frontier;
-use crate::target::Target;
-use crate::top_k::TopK;
 
 /// `vector` moved by `share` of `direction`.
 fn moved(vector: &[f32], direction: &[f32], share: f32) -> Vec<f32> {
@@ -176,28 +172,5 @@ fn a_point_in_a_town_is_found_by_its_own_vector() {
         };
         let missed = Vec::from_iter((0..ROWS).step_by(29).filter(is_missed));
         assert!(missed.is_empty(), "{dimensions} dimensions: {missed:?}");
-    }
-}
-
-#[test]
-fn a_cluster_in_a_town_is_blurred_though_it_has_an_outlying_farm() {
-    const ROWS: usize = 12_000;
-    let (towns, offsets) = (noise(3, 2, 1), noise(ROWS, 2, 2));
-    let homes = towns.iter().cycle().zip(&offsets).map(|(town, at)| moved(town, at, 0.0003));
-    let mut fixture =
-        Fixture::new(attribute(2, Metric::EuclideanSquared), homes.collect(), &[ROWS]);
-    // Clustering seldom leaves a farm with a town, so every cluster gets the radius that one gives.
-    fixture.segments[0].0.directory.outer_radii.fill(0.1);
-    let (index, positions) = &fixture.segments[0];
-    let (reader, unused) = (Reader::new(fixture.blocks.clone()), Matches::default());
-    for (&position, row) in positions.iter().zip(0..) {
-        let query = Vector(fixture.vectors[position][..].into());
-        let best = TopK::new(Metric::EuclideanSquared, query, 1);
-        let targets = [Target::new(0, index, &unused, &best, &reader)];
-        let (mut frontier, mut band) = (Frontier::default(), Vec::new());
-        frontier.add(&targets, 0).unwrap();
-        frontier.take_blurred(&targets, &mut band);
-        let has_row = |&entry: &u32| index.rows_of(frontier.place(entry).number).contains(&row);
-        assert!(band.iter().any(has_row), "row {position}");
     }
 }

@@ -1,12 +1,13 @@
 //! Recall, warm time and cold reads, for each class of filter.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use freshet_bench::data::filter::{CLASSES, Class};
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Answer, Id, Query};
-use freshet_search::Search;
+use freshet_search::{Effort, Efforts, Search};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
@@ -44,6 +45,13 @@ pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
     let trials =
         CLASSES.iter().filter(wanted).map(|class| Trial::new(table, class, options, top_k));
     let mut trials: Vec<Trial> = trials.collect::<Result<_>>()?;
+    if !options.efforts.is_empty() {
+        println!(
+            "top {top_k}: recall, poor % and us at the usual efforts, then at {:?}",
+            options.efforts
+        );
+        return trials.iter().try_for_each(|trial| trial.report_efforts(table, &options.efforts));
+    }
     for _ in 0..TURNS {
         for trial in &mut trials {
             let answer_all =
@@ -97,6 +105,29 @@ impl Trial {
             poor += f64::from(2 * right < truth.len());
         }
         Ok((total / self.queries.len() as f64, poor / self.queries.len() as f64))
+    }
+
+    fn report_efforts(&self, table: &Table, steps: &[usize]) -> Result<()> {
+        let steps = steps.iter().map(|&step| Efforts::uniform(Effort::from_step(step)));
+        let mut classes = BTreeMap::new();
+        print!("{:13}", self.name);
+        for efforts in [Efforts::default()].into_iter().chain(steps) {
+            classes.clear();
+            let search = |query: &Query| {
+                let mut search = Search::new(table.snapshot.clone(), query.clone());
+                search.set_efforts(efforts);
+                let answer = search.run(&Reader::new(table.block_maps.clone()))?;
+                let class = search.class().map_or("exact".into(), |class| class.to_string());
+                *classes.entry(class).or_insert(0) += 1;
+                Ok(answer)
+            };
+            let (outcome, seconds) = timed(ClockId::ThreadCPUTime, || self.recall(search));
+            let ((recall, poor), micros) = (outcome?, 1e6 * seconds / self.queries.len() as f64);
+            print!(" | {recall:.3} {:4.1} {micros:5.0}", 100.0 * poor);
+        }
+        classes.retain(|_, count| *count * 10 >= self.queries.len());
+        println!(" {classes:?}");
+        Ok(())
     }
 
     fn report_reads(&self, table: &Table, memory: &Arc<Memory>) -> Result<()> {

@@ -1,0 +1,162 @@
+//! Why a row is always found by its own vector.
+//!
+//! Every search of a segment starts the same way, whatever its effort: it measures the centroids in
+//! the groups nearest the query, and visits the nearest of those clusters. The very nearest is the
+//! query's *home*. The last step of a build works out each row's home as if the row were a query,
+//! and moves it there.
+//!
+//! Both use [`Start`] on the stored centroids, and the kernels give the same bits on every
+//! processor, so they cannot disagree. [`Index::check`] confirms it for a stored segment.
+
+use freshet_format::{Damaged, ReadError, Reader, RowRecord};
+
+use crate::codes::{Codes, RoundedQuery};
+use crate::frame::normalizer;
+use crate::groups::Groups;
+use crate::index::{Directory, Index};
+use crate::kernels::CodeRows;
+use crate::kmeans::Cluster;
+use crate::mapping::Mapping;
+use crate::points::map_tasks;
+use crate::ranking::least;
+
+/// A search opens this many of each segment's groups at once. It is part of the stored format.
+const FIRST_GROUPS: usize = 12;
+
+/// The clusters with which the search of one segment starts.
+#[derive(Clone, Default)]
+pub struct Start {
+    /// The squared distance of each group's centre, and the groups that are opened.
+    pub centres: Vec<f32>,
+    pub groups: Vec<u32>,
+    /// Their clusters, in ascending order, and the squared distance of each one's centroid.
+    pub clusters: Vec<u32>,
+    pub distances: Vec<f32>,
+    /// Places among those.
+    places: Vec<u32>,
+}
+
+impl Start {
+    /// Works it out for a segment with so many `clusters`. `measure` appends the distances of the
+    /// centroids that it is given, which the groups' centres follow.
+    pub fn find<E>(
+        &mut self,
+        groups: &Groups,
+        clusters: u32,
+        mut measure: impl FnMut(&[u32], &mut Vec<f32>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.centres.clear();
+        self.groups.clear();
+        self.clusters.clear();
+        if groups.count() == 0 {
+            self.clusters.extend(0..clusters);
+        } else {
+            self.places.clear();
+            self.places.extend(clusters..clusters + groups.count());
+            measure(&self.places, &mut self.centres)?;
+            least(&self.centres, FIRST_GROUPS, &mut self.groups);
+            self.groups.iter().for_each(|&group| self.clusters.extend(groups.clusters_of(group)));
+        }
+        self.distances.clear();
+        measure(&self.clusters, &mut self.distances)
+    }
+
+    /// The ascending places of its nearest `count` clusters, among which is the home.
+    pub fn nearest(&mut self, count: usize) -> &[u32] {
+        least(&self.distances, count, &mut self.places);
+        &self.places
+    }
+
+    /// The nearest cluster, or the first of several. Only groups without clusters leave none.
+    fn home(&self) -> Option<u32> {
+        // Distances are positive, so their bits order as they do, and are faster to compare.
+        let nearest = self.distances.iter().map(|distance| distance.to_bits()).min()?;
+        let place = self.distances.iter().position(|distance| distance.to_bits() == nearest)?;
+        Some(self.clusters[place])
+    }
+}
+
+/// Finds the homes of many vectors in one segment.
+struct Homes<'a> {
+    directory: &'a Directory,
+    /// The centroids, and then the centres of groups.
+    centroids: CodeRows<'a>,
+    point: Vec<f32>,
+    query: RoundedQuery,
+    start: Start,
+}
+
+impl<'a> Homes<'a> {
+    fn new(directory: &'a Directory, centroids: CodeRows<'a>) -> Self {
+        let point = vec![0.0; directory.code_shape().dimensions()];
+        Self {
+            directory,
+            centroids,
+            point,
+            query: RoundedQuery::default(),
+            start: Start::default(),
+        }
+    }
+
+    fn of(&mut self, vector: &[f32]) -> Option<u32> {
+        let Self { directory: Directory { frame, groups, .. }, centroids, point, query, start } =
+            self;
+        query.set_vector(frame, vector, normalizer(frame.metric, vector), point);
+        let clusters =
+            (centroids.bytes.len() / centroids.shape.row_bytes()) as u32 - groups.count();
+        let Ok(()) = start.find(groups, clusters, |numbers, distances| {
+            distances.resize(numbers.len(), 0.0);
+            query.measure(*centroids, numbers, distances);
+            Ok::<(), std::convert::Infallible>(())
+        });
+        start.home()
+    }
+}
+
+/// For each of `clusters`, whose centroids have these `codes`, the `vectors` whose home it is.
+pub fn gather(
+    directory: &Directory,
+    codes: &Codes,
+    clusters: &[Cluster],
+    vectors: &[&[f32]],
+) -> Vec<Vec<u32>> {
+    // A cluster's rows open much the same groups, so those stay in the processor's cache.
+    let numbers = vectors.len() * directory.code_shape().dimensions();
+    let found = map_tasks(numbers, clusters.iter().collect(), |cluster: &Cluster| {
+        let mut homes = Homes::new(directory, codes.rows());
+        let home = |&row: &u32| homes.of(vectors[row as usize]).expect("no group is empty yet");
+        Vec::from_iter(cluster.rows.iter().map(home))
+    });
+    let mut gathered = vec![Vec::new(); clusters.len()];
+    for (cluster, homes) in clusters.iter().zip(found) {
+        cluster.rows.iter().zip(homes).for_each(|(&row, home)| gathered[home as usize].push(row));
+    }
+    gathered
+}
+
+impl Index {
+    /// Checks its mapping, and that each row is in its home. `reader` holds every block.
+    pub fn check(&self, reader: &Reader) -> Result<(), ReadError> {
+        self.mapping(reader).map_or(Ok(()), Mapping::check)?;
+        if self.directory.worst_code_error.is_none() {
+            return Ok(());
+        }
+        let mut bytes = Vec::new();
+        for block in self.centroids.blocks() {
+            bytes.extend_from_slice(&reader.borrow(self.object, block)?);
+        }
+        let centroids =
+            CodeRows { shape: self.directory.centroid_shape(), first_row: 0, bytes: &bytes };
+        let (mut homes, mut widened) = (Homes::new(&self.directory, centroids), Vec::new());
+        for cluster in 0..self.directory.clusters() {
+            for position in self.rows_of(cluster) {
+                let row = self.row_at(position, reader)?;
+                let record = self.rows.get(row, RowRecord::Vector, reader)?;
+                if homes.of(self.floats(&record, &mut widened)) != Some(cluster) {
+                    return Err(Damaged::new("a row is not where its own search looks").into());
+                }
+            }
+        }
+        Ok(())
+    }
+}
