@@ -6,11 +6,11 @@ use freshet_local::Latency;
 
 use crate::client::wire::Encoding;
 use crate::data::metric::Metric;
-use crate::scenarios::Scenario;
+use crate::scenarios::{Part, Scenario};
 use crate::target::Shard;
 
 /// What `freshet bench` is asked to do. A size or rate that is not given is the scenario's.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Arguments {
     pub(crate) scenario: Scenario,
     /// For `merge`: the report.json of each shard.
@@ -18,9 +18,16 @@ pub struct Arguments {
     /// Only those of the scenario's runs whose name contains this, or one of these with commas between.
     #[arg(long)]
     pub(crate) only: Option<String>,
+    /// For `scorecard`: which parts to run, with commas between [default: all but
+    /// `small-disk` and `bursts`].
+    #[arg(long, value_delimiter = ',')]
+    pub(crate) parts: Vec<Part>,
+    /// For `scorecard`: the commit of the program measured, to be kept with its figures.
+    #[arg(long, default_value = "unknown")]
+    pub(crate) commit: String,
     /// Where report.json and the plots go [default: target/bench/SCENARIO].
     #[arg(long, value_name = "DIR")]
-    out: Option<PathBuf>,
+    pub(crate) out: Option<PathBuf>,
     #[command(flatten)]
     pub(crate) data: DataArguments,
     #[command(flatten)]
@@ -29,7 +36,7 @@ pub struct Arguments {
     pub(crate) cluster: ClusterArguments,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Data")]
 pub struct DataArguments {
     /// Multiplies the scenario's namespaces, rows and rates.
@@ -74,13 +81,13 @@ pub struct DataArguments {
     pub keep: Option<PathBuf>,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Load")]
 pub struct LoadArguments {
     /// The measured length of each run.
     #[arg(long)]
     pub seconds: Option<f64>,
-    /// Seconds of load before each run, checked but not measured.
+    /// Seconds of load before each run. Its worst second and its misses are reported apart.
     #[arg(long, default_value_t = 5.0)]
     pub warm_up: f64,
     /// Queries a second, over all namespaces.
@@ -120,7 +127,7 @@ pub struct LoadArguments {
     pub start_at: Option<u64>,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct ClusterArguments {
     /// The nodes of a running cluster, with commas between [default: start a local cluster].

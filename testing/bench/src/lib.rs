@@ -12,6 +12,7 @@ mod arguments;
 mod check;
 mod client;
 mod clock;
+mod cores;
 #[doc(hidden)]
 pub mod data;
 mod drive;
@@ -25,8 +26,7 @@ mod scenarios;
 mod session;
 mod target;
 
-use anyhow::{Context, Result, anyhow};
-use tokio::signal::unix::{SignalKind, signal};
+use anyhow::{Context, Result};
 
 pub use arguments::Arguments;
 use report::Report;
@@ -39,35 +39,19 @@ const CONTROL_THREADS: usize = 4;
 /// Runs one scenario and publishes its report. It is an error if any answer was wrong.
 /// The nodes of a local cluster divide `cache_memory_bytes` among them.
 pub fn run(arguments: Arguments, cache_memory_bytes: u64) -> Result<()> {
-    let directory = arguments.output_directory();
-    let report = if arguments.scenario == Scenario::Merge {
+    let scenario = arguments.scenario;
+    if scenario == Scenario::Merge {
         let mut shards = arguments.reports.iter().map(|path| Report::read(path));
         let mut merged = shards.next().context("name the report.json of each shard")??;
         shards.try_for_each(|shard| merged.absorb(shard?))?;
-        merged
-    } else {
-        let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let runtime = runtime.worker_threads(CONTROL_THREADS).enable_all().build()?;
-        let (report, ended) = runtime.block_on(play(arguments, cache_memory_bytes))?;
-        if let Err(error) = ended {
-            // What was measured before the failure often explains it.
-            return report.publish(&directory).and(Err(error));
-        }
-        report
-    };
-    report.publish(&directory)
-}
-
-async fn play(arguments: Arguments, cache_memory_bytes: u64) -> Result<(Report, Result<()>)> {
-    let scenario = arguments.scenario;
-    let mut session =
-        Session::open(scenario.plan().adjusted(&arguments), arguments, cache_memory_bytes).await?;
-    let (mut interrupt, mut terminate) =
-        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let ended = tokio::select! {
-        ended = scenario.play(&mut session) => ended,
-        _ = interrupt.recv() => Err(anyhow!("interrupted")),
-        _ = terminate.recv() => Err(anyhow!("terminated")),
-    };
-    Ok((session.close(ended.is_ok()).await?, ended))
+        return merged.publish(&arguments.output_directory());
+    }
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime = runtime.worker_threads(CONTROL_THREADS).enable_all().build()?;
+    if scenario == Scenario::Scorecard {
+        return runtime.block_on(scenarios::scorecard::run(arguments, cache_memory_bytes));
+    }
+    let plan = scenario.plan().adjusted(&arguments);
+    let story = async |session: &mut Session| scenario.play(session).await;
+    runtime.block_on(Session::play(plan, arguments, cache_memory_bytes, story))
 }

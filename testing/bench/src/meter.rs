@@ -21,6 +21,8 @@ pub const DISK_READS_A_QUERY: &str = "device reads a query";
 pub const DEVICE_SHARE: &str = "nodes' share of the bytes read from the device";
 pub const GETS_A_QUERY: &str = "segment GETs a query";
 pub const BUCKET_KB_A_QUERY: &str = "segment KB fetched a query";
+pub const NODE_CORES: &str = "node cores";
+pub const INDEXER_CORES: &str = "indexer cores";
 pub const PEAK_NODE_MIB: &str = "peak node MiB";
 
 /// The counters at one moment.
@@ -118,8 +120,8 @@ impl Reading {
         run.note("emulator cores", cores(&now.emulator, &then.emulator));
         let (nodes, indexers) =
             (cores(&now.nodes, &then.nodes), cores(&now.indexers, &then.indexers));
-        run.note("node cores", nodes);
-        run.note("indexer cores", indexers);
+        run.note(NODE_CORES, nodes);
+        run.note(INDEXER_CORES, indexers);
         let answered = run.per_second(run.queries_in_time);
         run.note("queries/s per core", nodes.zip(indexers).map(|(a, b)| answered / (a + b)));
         run.note(PEAK_NODE_MIB, now.nodes.peak_mebibytes());

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use freshet_local::{LocalCluster, Options};
 use parking_lot::RwLock;
 use tempfile::TempDir;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::block_in_place;
 
 use crate::arguments::Arguments;
@@ -27,8 +28,9 @@ use crate::target::Target;
 use crate::{clock, progress};
 
 /// The disk cache that a local cluster's nodes divide among them. It is fixed, so that figures
-/// depend neither on the free space nor on the defaults of the program measured.
-const CACHE_DISK_BYTES: u64 = 4 << 30;
+/// depend neither on the free space nor on the defaults of the program measured. A quarter of it
+/// holds all that one of the headline's nodes owns and follows.
+const CACHE_DISK_BYTES: u64 = 24 << 30;
 
 pub struct Session {
     pub arguments: Arguments,
@@ -44,8 +46,29 @@ pub struct Session {
 }
 
 impl Session {
+    /// Tells `story` in a new session, and publishes the report. It is an error if any answer was wrong.
+    pub async fn play(
+        plan: Plan,
+        arguments: Arguments,
+        cache_memory_bytes: u64,
+        story: impl AsyncFnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let directory = arguments.output_directory();
+        let mut session = Self::open(plan, arguments, cache_memory_bytes).await?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let ended = tokio::select! {
+            ended = story(&mut session) => ended,
+            _ = interrupt.recv() => Err(anyhow!("interrupted")),
+            _ = terminate.recv() => Err(anyhow!("terminated")),
+        };
+        // What was measured before a failure often explains it.
+        let report = session.close(ended.is_ok()).await?;
+        report.publish(&directory).and(ended)
+    }
+
     /// Starts a local cluster, unless the arguments name a running one.
-    pub async fn open(plan: Plan, arguments: Arguments, cache_memory_bytes: u64) -> Result<Self> {
+    async fn open(plan: Plan, arguments: Arguments, cache_memory_bytes: u64) -> Result<Self> {
         let report = Report { plan: format!("{plan:?}"), ..Report::default() };
         let mut session = Self {
             arguments,
@@ -195,6 +218,12 @@ impl Session {
         })
     }
 
+    /// Gives the runs that follow these lengths, unless the command line names another.
+    pub fn set_lengths(&mut self, warm_up_seconds: f64, seconds: f64) {
+        self.plan.warm_up_seconds = warm_up_seconds.min(self.arguments.load.warm_up);
+        self.plan.seconds = self.arguments.load.seconds.unwrap_or(seconds);
+    }
+
     /// Offers `streams` for the plan's time, and adds the run to the report.
     pub async fn measure(
         &mut self,
@@ -241,7 +270,7 @@ impl Session {
     }
 
     /// Saves what `--keep` asks for, if the scenario ran to its end, and ends a local cluster.
-    pub async fn close(mut self, is_complete: bool) -> Result<Report> {
+    async fn close(mut self, is_complete: bool) -> Result<Report> {
         if let (Some(cluster), None) = (&self.cluster, &self.scratch) {
             cluster.stop().await;
         }

@@ -106,6 +106,11 @@ impl Process {
         self.variables.lock().insert(name.to_owned(), value.to_string());
     }
 
+    /// Takes back what [`set_variable`](Self::set_variable) has set, from its next start on.
+    pub fn unset_variable(&self, name: &str) {
+        self.variables.lock().remove(name);
+    }
+
     /// Starts it unless it is alive, without waiting for it to be ready.
     pub fn spawn(&self) -> Result<()> {
         let mut child = self.child.lock();

@@ -44,6 +44,23 @@ async fn a_second_command_carries_on_from_kept_data() {
 }
 
 #[tokio::test]
+async fn the_scorecard_ends_with_one_line_that_has_each_part() {
+    let folder = Folder::new();
+    let arguments = "scorecard --parts headline,restart,emptied,tiny --scale 0.002 --nodes 2 \
+        --indexers 1 --seconds 2 --warm-up 1 --latency 1-2 --commit abc";
+    let output = bench(folder.0.path(), arguments).await;
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    let card: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
+    assert_eq!(card["commit"], "abc");
+    assert_eq!(card["wrong"], 0);
+    assert_eq!(card["altered"], true, "a scaled run cannot be recorded");
+    assert!(card["headline"]["recall"].is_number(), "{card}");
+    assert!(card["restart"]["refused"].is_number() && card["emptied"]["refused"].is_number());
+    assert!(card["tiny"].is_object() && card["rolling"].is_null());
+}
+
+#[tokio::test]
 async fn shards_share_a_cluster_and_their_reports_add_up() {
     let (cluster, folder) = (Cluster::start(2, &[]).await, Folder::new());
     let (urls, key, folder) = (cluster.urls().join(","), cluster.api_key(), folder.0.path());

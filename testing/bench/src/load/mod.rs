@@ -55,7 +55,7 @@ struct Shared {
     threads: usize,
     /// Each stream of writes is followed by at most this many probes a second.
     probe_rate: f64,
-    /// Requests due before this are checked but not measured.
+    /// Requests due before this are the warm-up.
     measured_from: Micros,
     ends_at: AtomicU64,
     connections: Semaphore,

@@ -122,15 +122,18 @@ pub struct Observations {
     pub span: Range<Micros>,
     pub streams: Vec<(&'static str, Work)>,
     pub records: Vec<Record>,
+    /// The requests that were due before the span.
+    pub warm_up: Vec<Record>,
     pub samples: BTreeMap<Stratum, Sample>,
+    /// Both include those of the warm-up.
     pub misses: Descriptions,
-    /// Those of the warm-up too.
     pub wrong_answers: Descriptions,
 }
 
 impl Observations {
     pub(super) fn absorb(&mut self, other: Self) {
         self.records.extend(other.records.iter().filter(|record| self.span.contains(&record.due)));
+        self.warm_up.extend(other.records.iter().filter(|record| record.due < self.span.start));
         for (stratum, sample) in other.samples {
             self.samples.entry(stratum).or_default().answers.extend(sample.answers);
         }

@@ -271,9 +271,6 @@ impl Worker {
 
     fn record(&self, mut record: Record, miss: Option<Miss>) {
         self.shared.progress[usize::from(miss.is_some())].fetch_add(1, Ordering::Relaxed);
-        if record.due < self.shared.measured_from {
-            return;
-        }
         let mut observations = self.observations.lock();
         if let Some(miss) = miss {
             record.outcome = miss.outcome;

@@ -25,6 +25,9 @@ use tally::{Histogram, Tally};
 
 const PROBES: &str = "freshness probes";
 
+pub const WARM_UP_WORST_MS: &str = "query p99 ms in the warm-up's worst second";
+pub const WARM_UP_MISSES: &str = "queries missed in the warm-up";
+
 /// Named numbers, in the order they are shown. A quantile that fell among misses has no value.
 pub type Figures = Vec<(String, Option<f64>)>;
 
@@ -116,6 +119,21 @@ pub fn p99_ms_by_second(seen: &Observations, includes: impl Fn(&Record) -> bool)
     tallies.iter().map(p99).collect()
 }
 
+/// What a warm-up would otherwise hide: how the cluster took the first seconds of its load.
+fn warm_up_figures(seen: &Observations) -> Figures {
+    let mut by_second = BTreeMap::<clock::Micros, Tally>::new();
+    for record in seen.warm_up.iter().filter(|record| record.is_query()) {
+        by_second.entry((seen.span.start - record.due - 1) / SECOND).or_default().add(record);
+    }
+    if by_second.is_empty() {
+        return Vec::new();
+    }
+    let mut p99s = by_second.values().map(|tally| tally.quantile_ms(0.99));
+    let worst = p99s.try_fold(0.0, |worst, p99| Some(f64::max(worst, p99?)));
+    let missed: u64 = by_second.values().map(Tally::missed).sum();
+    vec![(WARM_UP_WORST_MS.into(), worst), (WARM_UP_MISSES.into(), Some(missed as f64))]
+}
+
 impl Series {
     pub fn new(name: &str, seen: &Observations, includes: impl Fn(&Record) -> bool) -> Self {
         // A sliver at the end joins the last whole second.
@@ -170,7 +188,7 @@ impl Run {
             lateness,
             misses: seen.misses.clone(),
             wrong_answers: seen.wrong_answers.clone(),
-            figures: Vec::new(),
+            figures: warm_up_figures(seen),
         }
     }
 
@@ -200,6 +218,14 @@ impl Run {
     pub fn queries(&self) -> Tally {
         let mut all = Tally::default();
         self.classes.iter().for_each(|class| all.absorb(&class.queries));
+        all
+    }
+
+    /// The writes of every stream.
+    pub fn writes(&self) -> Tally {
+        let mut all = Tally::default();
+        let streams = self.series.iter().filter(|series| series.name.ends_with("writes"));
+        streams.for_each(|series| all.absorb(&series.total));
         all
     }
 

@@ -123,15 +123,7 @@ pub async fn handover(session: &mut Session) -> Result<()> {
         stopped.run.note("seconds to stop", stopped.event);
     }
     if session.wants("rolling restart") {
-        let roll = async {
-            for node in cluster.nodes().iter().filter(|node| node.pid().is_some()) {
-                sleep(ROLLING_PAUSE).await;
-                stop_gracefully(node, &target).await?;
-                bring_back(node, &target).await?;
-            }
-            sleep(ROLLING_PAUSE).await;
-            Ok(())
-        };
+        let roll = restart_in_turn(&cluster, &target, ROLLING_PAUSE);
         let Measured { run, seen, .. } =
             session.measure_during("rolling restart", &target, plan.traffic(), roll).await?;
         let p99s = p99_ms_by_second(&seen, |record| record.is_query() && record.namespace == 0);
@@ -140,6 +132,21 @@ pub async fn handover(session: &mut Session) -> Result<()> {
         let worst = p99s.into_iter().fold(0.0, f64::max);
         run.note("its p99 ms in the worst second", worst.is_finite().then_some(worst));
     }
+    Ok(())
+}
+
+/// Stops each live node in good order and starts it again, as a deployment would.
+pub async fn restart_in_turn(
+    cluster: &LocalCluster,
+    target: &Target,
+    pause: Duration,
+) -> Result<()> {
+    for node in cluster.nodes().iter().filter(|node| node.pid().is_some()) {
+        sleep(pause).await;
+        stop_gracefully(node, target).await?;
+        bring_back(node, target).await?;
+    }
+    sleep(pause).await;
     Ok(())
 }
 

@@ -10,15 +10,19 @@ mod large;
 mod limits;
 mod recall;
 mod replicas;
+pub mod scorecard;
 mod skew;
 
 use anyhow::{Result, bail};
 
 use crate::plan::Plan;
 use crate::session::Session;
+pub use scorecard::Part;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Scenario {
+    /// The figures by which builds are compared, in about four minutes and on one last line.
+    Scorecard,
     /// 20,000 filtered queries a second over 1,000 namespaces, while the largest takes 4,000 batches.
     Headline,
     /// The headline at 768 dimensions, with a quarter of the rows and rates.
@@ -81,7 +85,7 @@ impl Scenario {
     pub fn plan(self) -> Plan {
         let headline = Plan::HEADLINE;
         match self {
-            Self::Headline | Self::Merge => headline,
+            Self::Headline | Self::Scorecard | Self::Merge => headline,
             Self::Headline768 => Plan { dimensions: 768, ..headline.scaled(0.25) },
             Self::Hot768 => Plan { dimensions: 768, ..Plan::one_namespace(250_000) },
             Self::Writes => Plan { query_rate: 0.0, seconds: 30.0, ..Plan::one_namespace(10_000) },
@@ -135,7 +139,7 @@ impl Scenario {
             Self::Outage => faults::outage(session).await,
             Self::ManyNamespaces => cold::many_namespaces(session).await,
             Self::ManyNodes => faults::many_nodes(session).await,
-            Self::Merge => bail!("merging needs no cluster"),
+            Self::Scorecard | Self::Merge => bail!("{self:?} is not played on one cluster"),
         }
     }
 }

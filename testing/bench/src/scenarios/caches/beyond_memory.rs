@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use tokio::task::block_in_place;
 
 use super::stage::Stage;
-use super::{DISK_SHARE, missed_writes, note_recall, traffic};
+use super::{DISK_SHARE, note_recall, traffic};
 use crate::drive::Limits;
 use crate::meter::{
     CPU_MS_A_QUERY, DEVICE_SHARE, DISK_KB_A_QUERY, DISK_READS_A_QUERY, GETS_A_QUERY, PEAK_NODE_MIB,
@@ -102,7 +102,7 @@ async fn measure(session: &mut Session, stage: &Stage, label: &str, limits: Limi
 fn key_figures(run: &Run) -> Figures {
     let queries = run.queries();
     let mut figures = vec![
-        ("missed writes", Some(missed_writes(run))),
+        ("missed writes", Some(run.writes().missed() as f64)),
         ("queries/s in the figures below", Some(run.per_second(queries.offered))),
     ];
     let costs = [

@@ -6,20 +6,20 @@
 pub mod beyond_memory;
 pub mod first_query;
 pub mod small_disk;
-mod stage;
+pub mod stage;
 pub mod turnover;
 
 use crate::check::ledger::Mix;
 use crate::load::{Popularity, Stream, Work};
 use crate::plan::Plan;
-use crate::report::{Report, Run};
+use crate::report::Report;
 
 /// Nearly all overwrites, so that the data keeps its size from one run to the next.
-const MIX: Mix = Mix { overwrites: 0.9, deletes: 0.05 };
+pub const MIX: Mix = Mix { overwrites: 0.9, deletes: 0.05 };
 
 /// The usual sizes of the caches, as shares of the stored segments.
-const MEMORY_SHARE: f64 = 0.1;
-const DISK_SHARE: f64 = 1.25;
+pub const MEMORY_SHARE: f64 = 0.1;
+pub const DISK_SHARE: f64 = 1.25;
 
 /// Here `write_rate` is of all namespaces together.
 pub const PLAN: Plan = Plan {
@@ -41,7 +41,7 @@ pub const PLAN: Plan = Plan {
 };
 
 /// Queries and writes, both spread over the plan's namespaces by Zipf's law.
-fn traffic(plan: &Plan, query_rate: f64) -> Vec<Stream> {
+pub fn traffic(plan: &Plan, query_rate: f64) -> Vec<Stream> {
     let popularity = || Popularity::zipf(0..plan.namespaces, plan.zipf);
     let work = Work::Writes { mean_rows: plan.rows_per_batch, mix: MIX };
     vec![
@@ -54,10 +54,4 @@ fn note_recall(report: &mut Report, label: &str, recalls: &[f64]) {
     let mean = (!recalls.is_empty()).then(|| recalls.iter().sum::<f64>() / recalls.len() as f64);
     report.note(format!("{label} recall, mean"), mean);
     report.note(format!("{label} recall, lowest class"), recalls.iter().copied().reduce(f64::min));
-}
-
-/// The writes of a run that were refused, failed or timed out.
-fn missed_writes(run: &Run) -> f64 {
-    let writes = run.series.iter().filter(|series| series.name.ends_with("writes"));
-    writes.map(|series| series.total.missed()).sum::<u64>() as f64
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::stage::Stage;
-use super::{MEMORY_SHARE, missed_writes, note_recall, traffic};
+use super::{MEMORY_SHARE, note_recall, traffic};
 use crate::client::nodes::resolve;
 use crate::load::observations::{Observations, Record};
 use crate::meter::{BUCKET_KB_A_QUERY, CPU_MS_A_QUERY, GETS_A_QUERY};
@@ -96,7 +96,7 @@ async fn measure(session: &mut Session, stage: &mut Stage, disk_share: f64) -> R
         others,
         fitting_rows: f64::from(fitting_rows) / f64::from(sizes.iter().sum::<u32>()),
         recalls: run.recalls().collect(),
-        missed_writes: missed_writes(run),
+        missed_writes: run.writes().missed() as f64,
         costs: [GETS_A_QUERY, BUCKET_KB_A_QUERY, CPU_MS_A_QUERY].map(|it| (it, run.figure(it))),
     })
 }

@@ -40,10 +40,7 @@ impl Stage {
     /// Loads namespaces of these sizes unless they were kept, and waits until merging is over.
     pub async fn load(session: &mut Session, label: &str, sizes: Vec<u32>) -> Result<Self> {
         let cluster = session.cluster()?;
-        ensure!(
-            DeviceReads::under(cluster.node(0).directory()).is_some(),
-            "the disk cache must be on a drive: name a folder with --cache-dir"
-        );
+        ensure_drive(&cluster)?;
         session.report.is_brief = true;
         stop_nodes(&cluster).await;
         cluster.nodes().iter().for_each(|it| it.set_variable("FRESHET_GRACE", LOADING_GRACE_MS));
@@ -56,6 +53,22 @@ impl Stage {
         Ok(Self { cluster, target, stored_bytes, evictor: None })
     }
 
+    /// Gives the nodes their caches first, and then loads the plan's namespaces. The shares are
+    /// of `data_bytes`, so that builds which store rows differently get the same caches.
+    pub async fn load_through_caches(
+        session: &mut Session,
+        data_bytes: u64,
+        memory_share: f64,
+        disk_share: f64,
+    ) -> Result<Self> {
+        let cluster = session.cluster()?;
+        ensure_drive(&cluster)?;
+        let bytes = |share: f64| (data_bytes as f64 * share) as u64;
+        let evictor = restart_with(&cluster, bytes(memory_share), bytes(disk_share)).await?;
+        let target = session.populate().await?;
+        Ok(Self { cluster, target, stored_bytes: data_bytes, evictor: Some(evictor) })
+    }
+
     /// Stops the nodes in good order, which releases their namespaces, and empties their disks.
     pub async fn wipe(&self) -> Result<()> {
         stop_nodes(&self.cluster).await;
@@ -64,20 +77,9 @@ impl Stage {
 
     /// Starts the nodes afresh, each with caches of these shares of the stored segments.
     pub async fn restart(&mut self, memory_share: f64, disk_share: f64) -> Result<()> {
-        stop_nodes(&self.cluster).await;
-        let nodes = self.cluster.nodes();
-        for node in &nodes {
-            node.set_variable("FRESHET_CACHE_MEMORY", self.bytes(memory_share));
-            node.set_variable("FRESHET_CACHE_DISK", self.bytes(disk_share));
-            node.set_variable("FRESHET_THREADS", NODE_THREADS);
-            node.set_variable("FRESHET_GRACE", USUAL_GRACE_MS);
-            // A node with a small cache makes its allocator thrifty and slow, unless any such
-            // variable is set. These nodes stand for large ones.
-            node.set_variable("MIMALLOC_VERBOSE", 0);
-        }
-        let folders = nodes.iter().map(|node| node.directory().to_owned()).collect();
-        self.evictor = Some(PageEvictor::start(folders));
-        self.cluster.start_all().await
+        let (memory_bytes, disk_bytes) = (self.bytes(memory_share), self.bytes(disk_share));
+        self.evictor = Some(restart_with(&self.cluster, memory_bytes, disk_bytes).await?);
+        Ok(())
     }
 
     pub fn bytes(&self, share: f64) -> u64 {
@@ -98,7 +100,36 @@ impl Stage {
     }
 }
 
-async fn stop_nodes(cluster: &LocalCluster) {
+async fn restart_with(
+    cluster: &LocalCluster,
+    memory_bytes: u64,
+    disk_bytes: u64,
+) -> Result<PageEvictor> {
+    stop_nodes(cluster).await;
+    let nodes = cluster.nodes();
+    for node in &nodes {
+        node.set_variable("FRESHET_CACHE_MEMORY", memory_bytes);
+        node.set_variable("FRESHET_CACHE_DISK", disk_bytes);
+        node.set_variable("FRESHET_THREADS", NODE_THREADS);
+        node.set_variable("FRESHET_GRACE", USUAL_GRACE_MS);
+        // A node with a small cache makes its allocator thrifty and slow, unless any such
+        // variable is set. These nodes stand for large ones.
+        node.set_variable("MIMALLOC_VERBOSE", 0);
+    }
+    let folders = nodes.iter().map(|node| node.directory().to_owned()).collect();
+    cluster.start_all().await?;
+    Ok(PageEvictor::start(folders))
+}
+
+fn ensure_drive(cluster: &LocalCluster) -> Result<()> {
+    ensure!(
+        DeviceReads::under(cluster.node(0).directory()).is_some(),
+        "the disk cache must be on a drive: name a folder with --cache-dir"
+    );
+    Ok(())
+}
+
+pub async fn stop_nodes(cluster: &LocalCluster) {
     join_all(cluster.nodes().iter().map(|node| node.terminate())).await;
 }
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use freshet_local::KeyKind;
 
 use super::stage::Stage;
-use super::{DISK_SHARE, MEMORY_SHARE, missed_writes, note_recall};
+use super::{DISK_SHARE, MEMORY_SHARE, note_recall};
 use crate::check::ledger::Mix;
 use crate::load::{Popularity, Stream, Work};
 use crate::plan::Plan;
@@ -43,7 +43,7 @@ pub async fn play(session: &mut Session) -> Result<()> {
         (traffic(&plan, HEAVY_BATCH_FACTOR), turn_over(&stage, stage.bytes(disk_share)));
     let turned = session.measure_during("turning over", target, streams, turning).await?;
     let (turnovers, during, missed) =
-        (turned.event, others_p99(turned.run), missed_writes(turned.run));
+        (turned.event, others_p99(turned.run), turned.run.writes().missed() as f64);
 
     let run = session.measure("after", target, traffic(&plan, 1.0)).await?;
     let (after, recalls) = (others_p99(run), run.recalls().collect::<Vec<_>>());
