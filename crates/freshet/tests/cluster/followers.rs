@@ -4,7 +4,7 @@ use freshet_local::{Client, KeyKind};
 use futures::future::join_all;
 use serde_json::json;
 
-use crate::fixture::{Cluster, pause, until_true};
+use crate::fixture::{Cluster, until_true};
 use crate::table::Table;
 
 /// Three nodes that all have a ready replica of a table.
@@ -12,14 +12,18 @@ async fn followed(flags: &[&str]) -> (Cluster, Table) {
     let (cluster, mut table) = (Cluster::start(3, flags).await, Table::new("followed", 8));
     let client = cluster.client(0);
     table.upsert(&client, 0..500, 1).await;
+    pin_to_all_three(&client, &table).await;
+    (cluster, table)
+}
+
+async fn pin_to_all_three(client: &Client, table: &Table) {
     let pinning = json!({"pinning": {"replicas": 3}}).to_string();
     let path = format!("/v1/namespaces/{}/metadata", table.name);
     client.send("PATCH", &path, pinning).await.unwrap().ok().unwrap();
     until_true("all three replicas are ready", async || {
-        table.metadata(&client).await["pinning"]["status"]["ready_replicas"] == 3
+        table.metadata(client).await["pinning"]["status"]["ready_replicas"] == 3
     })
     .await;
-    (cluster, table)
 }
 
 /// How many queries the node behind `client` has answered as a follower, by this kind of `proof`.
@@ -57,44 +61,45 @@ async fn followers_see_each_change_at_once_while_it_is_indexed_and_collected() {
     }
 }
 
+/// A busy machine can make the owner slow, and a follower then probes, which reads the log and the head.
+/// `warm_searches_on_followers_make_no_request_to_the_bucket`, in the simulation, allows no probe.
 #[tokio::test]
 async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
-    let (cluster, table) = followed(&["--lease=10000", "--grace=500"]).await;
-    let clients = cluster.clients();
+    let cluster = Cluster::start(3, &["--lease=10000", "--grace=500"]).await;
+    let (clients, mut table) = (cluster.clients(), Table::new("followed", 8));
+    table.upsert(&clients[0], 0..500, 1).await;
     table.until_indexed(&clients[0]).await;
+    // All that is then left in the bucket is one segment, its receipts and the owner's marker.
+    until_true("the garbage is collected", async || {
+        let count = async |prefix| cluster.objects(prefix).await.unwrap().len();
+        (count("namespaces/").await, count("chores/").await) == (2, 1)
+    })
+    .await;
+    pin_to_all_three(&clients[0], &table).await;
+    join_all(clients.iter().map(|client| table.check(client))).await;
+
     let total = async |wanted: &[&str]| -> u64 {
         join_all(clients.iter().map(|client| counter(client, wanted))).await.iter().sum()
     };
-    let probes = async || total(&["freshet_follower_probes_total "]).await;
-    let confirmed =
-        async || total(&["freshet_follower_queries_total{", "\"owner\"", "\"answered\""]).await;
+    let answered = ["freshet_follower_queries_total{", "\"owner\"", "\"answered\""];
+    // Those for the log and the head, and the rest.
     let requests = async || {
         let all = cluster.stats().await.unwrap().all;
-        all.total.requests() - all.of(KeyKind::Roster).requests()
+        let of_probes = all.of(KeyKind::Log).get + all.of(KeyKind::Heads).get;
+        (of_probes, all.total.requests() - all.of(KeyKind::Roster).requests() - of_probes)
     };
-    // A busy machine can make the owner slow, and a follower then probes. Such a round shows nothing.
-    until_true("a quiet cluster answers a round of queries with no probe", async || {
-        join_all(clients.iter().map(|client| table.check(client))).await;
-        let (requests_before, probes_before) = (requests().await, probes().await);
-        pause(3000).await;
-        if requests().await != requests_before {
-            return false;
-        }
-        let confirmed_before = confirmed().await;
-        for index in 0..90 {
-            let query = json!({"rank_by": ["vector", "ANN", table.vector(index, 1)], "top_k": 10,
-                "filters": ["group", "Lte", index % 10], "include_attributes": true});
-            table.query(&clients[index as usize % 3], &query).await;
-        }
-        let requests_after = requests().await;
-        if probes().await != probes_before {
-            return false;
-        }
-        assert_eq!(requests_after, requests_before);
-        assert!(confirmed().await > confirmed_before, "no follower answered");
-        true
-    })
-    .await;
+    let (before, answered_before) = (requests().await, total(&answered).await);
+    for index in 0..90 {
+        let query = json!({"rank_by": ["vector", "ANN", table.vector(index, 1)], "top_k": 10,
+            "filters": ["group", "Lte", index % 10], "include_attributes": true});
+        table.query(&clients[index as usize % 3], &query).await;
+    }
+    let after = requests().await;
+    assert_eq!(after.1, before.1, "a warm query made a request that no probe makes");
+    let probes = total(&["freshet_follower_probes_total "]).await;
+    // A probe of an empty log reads three slots and the head. Each read may be hedged once.
+    assert!(after.0 - before.0 <= 8 * probes, "{before:?} became {after:?} with {probes} probes");
+    assert!(total(&answered).await > answered_before, "no follower answered");
 }
 
 async fn a_follower_answers_while_the_owner_is_paused(flags: &[&str]) {
