@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 /// How much of a foreign reply is quoted in the error.
 const MAX_QUOTED_BYTES: usize = 300;
 /// We store nothing of these types, and they are what web servers and gateways answer with.
-const PAGE_TYPES: [&str; 3] = ["html", "json", "xml"];
+const PAGE_TYPES: [&str; 4] = ["text/", "html", "json", "xml"];
 
 /// The words that one kind of store uses. Each store's error is `<Error><Code>..</Code></Error>`.
 #[derive(Debug)]
@@ -89,7 +89,7 @@ impl HttpService for CheckedClient {
         let response = self.client.execute(request).await?;
         let Some(call) = call else { return Ok(response) };
         let status = response.status();
-        if call == Call::Get && status.is_success() && is_object(&response) {
+        if call == Call::Get && is_object(&response) {
             return Ok(response); // Its body may be large, and has checksums of its own.
         }
         let has_tag = has_strong_tag(&response);
@@ -148,7 +148,8 @@ impl Dialect {
 
 fn is_object(response: &HttpResponse) -> bool {
     let content_type = header(response, "content-type").unwrap_or_default().to_ascii_lowercase();
-    has_strong_tag(response) && !PAGE_TYPES.iter().any(|page| content_type.contains(page))
+    let is_page = PAGE_TYPES.iter().any(|page| content_type.contains(page));
+    matches!(response.status().as_u16(), 200 | 206) && has_strong_tag(response) && !is_page
 }
 
 /// Web frameworks put weak tags on their pages. A store's are strong, as `If-Match` requires.

@@ -65,6 +65,8 @@ impl S3Store {
         // `Bucket` sets time limits, by the size of the body.
         let options = ClientOptions::new()
             .with_timeout_disabled()
+            // A store that is not told may guess, and text would then pass for a proxy's page.
+            .with_default_content_type("binary/octet-stream")
             .with_pool_idle_timeout(IDLE_CONNECTION_LIMIT);
         let mut builder = AmazonS3Builder::new().with_client_options(options);
         let mut signing_chosen = false;

@@ -36,6 +36,12 @@ async fn no_forged_reply_settles_any_request() {
         MAINTENANCE_PAGE,
         weakly_tagged,
         Forgery { status: 200, headers: json_headers, body: r#"{"status":"ok"}"# },
+        Forgery {
+            status: 200,
+            headers: "content-type: text/plain\r\netag: \"1\"\r\n",
+            body: "Down",
+        },
+        Forgery { status: 204, headers: "etag: \"1\"\r\n", body: "" },
         bare(200, ""),
         bare(200, "<html></html>"),
         bare(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"),
