@@ -28,6 +28,8 @@ pub(crate) struct Record {
     pub last_seen: Option<Instant>,
     /// `None` if only a sweep has wanted it.
     pub last_used: Option<Instant>,
+    /// It is never idle or cold, however little it is used.
+    pub is_pinned: bool,
     pub report: Report,
     /// A node that lacked room shed it here, so it stays, whatever placement says, while it is in use.
     pub is_guest: bool,
@@ -122,8 +124,13 @@ impl Owned {
         let mut record = self.record.lock();
         record.add(activity, now);
         record.is_receiving_copy = self.incoming_copy.expire_or_is_under_way(now);
-        if record.is_receiving_copy || self.owner.tenure().pinned_replicas() > 0 {
+        if record.is_receiving_copy {
             record.last_used = Some(now);
+        }
+        record.is_pinned = self.owner.tenure().pinned_replicas() > 0;
+        if record.is_pinned {
+            // It is wanted even if a sweep opened it, but for a place it competes by its real use.
+            record.last_used.get_or_insert(now);
         }
         record.clone()
     }

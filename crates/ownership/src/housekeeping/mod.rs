@@ -119,7 +119,7 @@ fn gather<'a>(
         is_damaged: owner.replica().read(|state| state.documents.existing().is_err())?,
         idle_from,
         is_retiring: owner.is_retiring(),
-        is_compacted: now >= idle_from && owner.is_compacted(),
+        is_compacted: now >= idle_from && !record.is_pinned && owner.is_compacted(),
     })
 }
 

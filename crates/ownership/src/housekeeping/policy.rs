@@ -53,14 +53,14 @@ pub(super) fn choose(facts: Facts) -> Option<Action> {
     if facts.is_damaged {
         return (must_go || record.owned_for(now) >= DAMAGED_RELEASE).then_some(Action::Release);
     }
-    let is_warm = record.last_used.is_some_and(|used| now - used < COLD_AFTER);
+    let is_warm = record.is_pinned || record.last_used.is_some_and(|used| now - used < COLD_AFTER);
     let stays = record.is_guest && is_warm && !must_go;
     let home = preferred.filter(|node| *node != me && !stays);
     if let Some(successor) = home.or(record.shed_to) {
         let hand_over = Action::HandOver { successor, as_guest: Some(successor) != preferred };
         return Some(if is_warm { hand_over } else { Action::Release });
     }
-    let is_idle = now >= idle_from;
+    let is_idle = now >= idle_from && !record.is_pinned;
     if must_go || is_idle && (facts.is_compacted || now >= idle_from + COMPACTION_LIMIT) {
         return Some(Action::Release);
     }
