@@ -53,7 +53,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | The cache disk reused its oldest space, whether or not that held live data. | Writes to one namespace sent the others' queries to the bucket, for good. | Measuring beyond memory | `writes_that_turn_the_disk_over_five_times_evict_nothing_that_is_live`, in `crates/cache` |
 | A query that had queued for the bucket stayed in the queue after its rows were cached. | An empty node under heavy load answered late, or not at all, for seconds after it was warm. | Starting a node under the headline load | `queries_that_queue_for_the_bucket_leave_the_queue_once_their_rows_are_cached`, in `crates/cache` |
 | Rows that a rehearsal had read were thrown away. | The first query after a takeover took one more round trip. | Reading the code | `only_a_rehearsal_keeps_and_shares_rows_from_the_bucket`, in `crates/cache` |
-| A follower that was promoted while it still held collected segments took their loss for damage. | A sound namespace answered 500 until it was next released. | Simulation, with a tiny cache, no disk and no grace period | None staged yet |
+| A follower that was promoted while it still held collected segments took their loss for damage. | A sound namespace answered 500 until it was next released. | Simulation, with a tiny cache, no disk and no grace period | `a_follower_that_takes_over_with_collected_segments_loads_afresh`, in `followers.rs` |
 | A checkpoint could be published while entries whose effects it held were still in the log. | None seen. A follower that answered from such a head before it had those entries would have had neither version of an overwritten row. | Reading the followers' code | `a_checkpoint_waits_until_the_tail_that_it_saw_is_indexed`, in `crates/namespace`; publishing also asserts it |
 | A follower had to append entries to its old segments before it could take up new ones. | Once the old ones were collected and not cached, it forwarded every query until a later fold passed it. | Simulation, with a tiny cache, no disk and no grace period | `a_follower_whose_segments_were_collected_before_it_could_catch_up_starts_afresh`, in `followers.rs` |
 | Without a lease, every answer to a follower's question was slow enough to start a probe, and questions went one at a time. | 292 needless reads a second, and a median of 211 ms where the owner's is 141. | Measuring for [the journal](replicas.md) | `only_probing_reads_the_bucket_and_queries_share_those_reads`, in `followers.rs` |
@@ -71,3 +71,6 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | Base64 in a reply always packed `f32`. | A client that decodes an `f16` vector as turbopuffer sends it got twice as many numbers, all wrong. | A trial by a turbopuffer user | `base64_packs_a_vectors_own_element_type`, in `crates/api` |
 | A copy rebuilt every segment on the indexers, and each resend rebuilt those that the source had merged since ([copies.md](copies.md)). | A copy of a namespace that kept changing might never finish, and nor could one with a segment that took over 55 s to build. | Simulation: 3 of 200,000 seeds; independent testing | `a_copy_keeps_its_snapshot_while_the_source_is_merged_and_purged`, in `copies.rs` |
 | A large segment's centroids were grouped after its rows had been placed, so nothing tied a row to the groups that its own search opens. | About 1 row in 200 was not first for its own vector, and up to 4 in 980 beside thousands of near copies. | Independent testing | `every_row_is_found_by_its_own_vector_at_the_least_effort`, in `crates/vector` |
+| Each of up to sixteen overlapping probes downloaded, decoded and indexed every entry in doubt, even those that had been fed ([the fix](replicas.md#probes-share-the-entries-in-doubt)). | When an owner died during a bulk load, a follower took 2 GiB for 80 MiB of log. | Independent testing | `probes_do_not_download_the_entries_that_were_fed` and `probes_download_the_other_entries_once`, in `followers.rs` |
+| A pinned namespace counted as just used, also when a node had too many open. | Idle pinned namespaces had a busy neighbour released every second, and its p99 went from 6 to 686 ms. | Independent testing | `idle_pinned_namespaces_stay_open_but_do_not_push_a_busy_one_out` |
+| A plain-text page or a 204 passed for an object if it had a strong ETag. | While a proxy sent those, requests got a 500 for damage where a 503 was meant. | Independent testing | `no_forged_reply_settles_any_request`, in `crates/freshet` |

@@ -108,3 +108,18 @@ In both, three copies shared tiny indexers, and each started again whenever its 
 The last two need a seal in a collected slot, exactly where a follower stands. No seed could be expected to arrange that, so the fault `Strand` puts that seal
 there by hand, as a slow claimant's PUT would. The simulation's queries have no offset, so `crates/search/tests/search/following.rs` checks the rule for entries
 in doubt against brute force, for random queries and every number of entries that might count.
+
+## Probes share the entries in doubt
+
+Up to sixteen probes overlap, and each used to download and index every entry that no *finished* probe had found. With 80 MiB in doubt and 100 queries a
+second, a follower's memory peaked at 1.6-2.1 GiB. Only the last of these options was built.
+
+| Option | Verdict |
+|---|---|
+| One probe at a time | A query would wait for up to two round trips rather than one. |
+| Share each slot's read among probes | An *empty* slot proves something only to probes that began before it was read, so the reads that matter cannot be shared. |
+| Load under a lock, one probe after another | Beside an owner that writes but cannot be reached, each probe finds something new, and the last of sixteen waits for sixteen round trips. |
+| **Peek at each slot, and share the loading of each entry** | Chosen. A fed entry is not downloaded at all. One of over 8 KiB that was not fed costs a second round trip. |
+
+No new limit on bytes was needed. An entry is loaded only after the head has shown it to be unindexed, so the backlog's limit bounds them all.
+The peek was 32 KiB at first, but sixteen probes' peeks then came to half of what they were meant to save.

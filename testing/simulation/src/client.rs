@@ -185,6 +185,16 @@ impl Client {
         exchange(self.fleet.clone(), node, call, header, patience).await
     }
 
+    /// A request that changes no document, and so is not recorded. It must succeed at once.
+    pub async fn manage(&self, method: &str, path: String, body: Value) -> Value {
+        let method = method.parse().expect("the method is valid");
+        let call = Call { method, path, body: (!body.is_null()).then_some(body) };
+        match self.send(self.any_node(), call, None, CALM_PATIENCE).await {
+            Attempt::Answered((200, reply)) => reply,
+            attempt => panic!("a request failed: {attempt:?}"),
+        }
+    }
+
     /// Waits until `namespace` says that its index is up to date, or does not exist.
     pub async fn await_index(&self, namespace: &str) {
         let give_up = self.fleet.world.now() + INDEXING_LIMIT;

@@ -161,7 +161,7 @@ async fn read_sealed_epochs(
     let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
     let expected = knowledge.waiting.borrow().range(from.end..end).count();
     let (host, bucket) = (&context.host, &context.bucket);
-    let log = read_onward(host, bucket, name, from.end, Some(end), expected).await?;
+    let log = read_onward(host, bucket, name, from.end, end, expected).await?;
     if log.end < end {
         return Err(unavailable("the log has been collected"));
     }

@@ -8,17 +8,23 @@
 //! In that order it assumes nothing about clocks, and takes two round trips. Nothing is collected
 //! until a grace period after the head has passed it, so the reads may also go side by side, if
 //! they end well within that period. A process that trusts no clock keeps the order.
+//!
+//! Probes overlap, and the entries in doubt may be large. So a probe only peeks at each slot, and all
+//! probes share one copy of each entry: the one that was fed, or else one download. That begins only
+//! once the head has shown the entry to be unindexed, so the backlog's limit bounds those copies.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Lane, planted};
+use freshet_host::{Lane, Task, planted};
 use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
-use freshet_storage::log::{Entry, Onward, read_onward};
+use freshet_storage::log::{Onward, Peeked, Record, peek_onward, read_record};
 use freshet_storage::position::Position;
+use futures::FutureExt;
+use futures::future::{Shared, try_join_all};
 use parking_lot::Mutex;
 
 use super::knowledge::Knowledge;
@@ -38,8 +44,6 @@ pub(super) struct Probe {
     pub from: Applied,
     /// The whole log after that.
     pub in_doubt: Vec<InDoubt>,
-    /// The first empty slot.
-    end: Position,
 }
 
 /// An entry that is in the bucket.
@@ -48,25 +52,65 @@ pub(super) struct InDoubt {
     pub committed: Committed,
     /// `None` if it changes the schema, which may change any answer.
     pub doubt: Option<Doubt>,
-    /// Its owner had applied the log up to here when it sent it.
-    confirms: Position,
+    /// Its owner had applied the log up to here when it sent it. `None` if the feed has said so.
+    confirms: Option<Position>,
+}
+
+/// An entry on its way into memory. It is given up once nobody holds it.
+#[derive(Clone)]
+struct Loading {
+    position: Position,
+    result: Shared<Task<Result<InDoubt, Error>>>,
+}
+
+/// The log from a confirmed state to the first slot that a probe found empty.
+#[derive(Clone)]
+struct Stretch {
+    from: Applied,
+    entries: Vec<Loading>,
+    end: Position,
+    /// How many of the entries that probe was the first to find.
+    newly_found: usize,
 }
 
 /// Runs one follower's probes.
 pub(super) struct Prober {
     knowledge: Arc<Knowledge>,
-    /// The probe that got furthest, and how many new entries it found. What a slot holds never
-    /// changes, so the next probe need read only from where that one ended.
-    last: Mutex<Option<(Arc<Probe>, usize)>>,
+    /// What a slot holds never changes, so the next probe need read only from the end of this.
+    furthest: Mutex<Option<Stretch>>,
+}
+
+impl Stretch {
+    /// What is left of it after `from`, if it reaches that far.
+    fn after(mut self, from: Applied) -> Option<Self> {
+        let reaches = (self.from.end..=self.end).contains(&from.end);
+        self.entries.retain(|entry| entry.position >= from.end);
+        (self.from.generation == from.generation && reaches).then_some(Self { from, ..self })
+    }
+
+    fn find(&self, position: Position) -> Option<&Loading> {
+        let index = self.entries.binary_search_by_key(&position, |entry| entry.position).ok()?;
+        Some(&self.entries[index])
+    }
 }
 
 impl Prober {
     pub fn new(knowledge: Arc<Knowledge>) -> Self {
-        Self { knowledge, last: Mutex::default() }
+        Self { knowledge, furthest: Mutex::default() }
     }
 
     pub async fn run(self, rounds: Arc<Rounds<Arc<Probe>>>) {
-        rounds.run(PACE, || self.probe()).await;
+        futures::join!(rounds.run(PACE, || self.probe()), self.forget_confirmed());
+    }
+
+    /// Lets go of entries as the replica passes them, since there may never be another probe.
+    async fn forget_confirmed(&self) {
+        let replica = &self.knowledge.replica;
+        let mut updates = replica.watch();
+        while updates.changed().await.is_ok() {
+            let mut furthest = self.furthest.lock();
+            *furthest = furthest.take().and_then(|it| it.after(replica.read(Applied::of).ok()?));
+        }
     }
 
     async fn probe(&self) -> Result<Arc<Probe>, Error> {
@@ -75,57 +119,39 @@ impl Prober {
             (Applied::of(state), state.documents.snapshot().map(|it| it.schema().clone()))
         };
         let (from, schema) = self.knowledge.replica.read(look)?;
-        let (mut in_doubt, next, expected) = self.known_after(from);
-        let (log, head) = self.read(next, expected).await?;
-        let first_slot = if planted("probe-head-against-last-slot") { log.end } else { from.end };
-        let is_ours = head.generation == from.generation || planted("probe-no-generation");
-        if !(is_ours && head.position <= first_slot || planted("probe-no-head")) {
-            return Err(unavailable("the head has moved on"));
-        }
-        // Only these were read before the head was, and so are known to be of our generation.
-        self.confirm(from, &in_doubt);
-        let found = log.entries.len();
-        if in_doubt.len() + found > MAX_ENTRIES_IN_DOUBT {
+        let known = self.furthest.lock().clone().and_then(|furthest| furthest.after(from));
+        let known =
+            known.unwrap_or(Stretch { from, entries: Vec::new(), end: from.end, newly_found: 0 });
+        let (log, head) = self.read(&known).await?;
+        check_head(&head, from, log.end)?;
+        // Only these were found before the head was read, and so are known to be of our generation.
+        self.confirm(&known);
+        if known.entries.len() + log.entries.len() > MAX_ENTRIES_IN_DOUBT {
             return Err(unavailable("too many entries are in doubt"));
         }
-        let schema = in_doubt.last().map(|last| last.committed.schema.clone()).or(schema);
-        in_doubt.extend(self.prepare(log.entries, schema).await?);
-        let probe = Arc::new(Probe { from, in_doubt, end: log.end });
-        let mut last = self.last.lock();
-        let progress = |probe: &Probe| (probe.from.generation, probe.end);
-        if last.as_ref().is_none_or(|(last, _)| progress(last) <= progress(&probe)) {
-            *last = Some((probe.clone(), found));
-        }
-        Ok(probe)
+        let entries = self.extend(known, log, schema);
+        let in_doubt = try_join_all(entries.into_iter().map(|entry| entry.result)).await;
+        // Otherwise every later probe would share the failure.
+        let in_doubt = in_doubt.inspect_err(|_| *self.furthest.lock() = None)?;
+        Ok(Arc::new(Probe { from, in_doubt }))
     }
 
-    /// The entries after `from` that earlier probes found, the slot after them, and about how many
-    /// more there will be.
-    fn known_after(&self, from: Applied) -> (Vec<InDoubt>, Position, usize) {
-        let last = self.last.lock().clone().filter(|(last, _)| {
-            last.from.generation == from.generation
-                && (last.from.end..=last.end).contains(&from.end)
-        });
-        let (mut known, next, found) = match last {
-            Some((last, found)) => (last.in_doubt.clone(), last.end, found),
-            None => (Vec::new(), from.end, 0),
-        };
-        known.retain(|it| it.committed.entry.position >= from.end);
-        let fed = self.knowledge.waiting.borrow().range(next..next.epoch.next().start()).count();
-        (known, next, found.max(fed))
-    }
-
-    /// The log from `next`, and a head that would show it if any of that had been collected.
-    async fn read(&self, next: Position, expected: usize) -> Result<(Onward, Arc<Head>), Error> {
+    /// The log after `known`, and a head that would show it if any of that had been collected.
+    async fn read(&self, known: &Stretch) -> Result<(Onward<Peeked>, Arc<Head>), Error> {
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
-        let (host, limit) = (&context.host, context.cluster.trusted_grace() / 2);
-        let log = read_onward(host, &context.bucket, name, next, None, expected);
-        if limit.is_zero() && !planted("probe-no-grace") {
+        let (host, mut limit) = (&context.host, context.cluster.trusted_grace() / 2);
+        if planted("probe-no-grace") {
+            limit = Duration::MAX;
+        }
+        let rest_of_epoch = known.end..known.end.epoch.next().start();
+        let fed = self.knowledge.waiting.borrow().range(rest_of_epoch).count();
+        let log = peek_onward(&context.bucket, name, known.end, known.newly_found.max(fed));
+        if limit.is_zero() {
             return Ok((log.await?, self.knowledge.read_head().await?));
         }
         let began = host.now();
         let (log, head) = futures::try_join!(log, self.knowledge.read_head())?;
-        if host.now() - began < limit || planted("probe-no-grace") {
+        if host.now() - began < limit {
             return Ok((log, head));
         }
         metrics::counter!("freshet_follower_slow_probes_total").increment(1);
@@ -133,40 +159,122 @@ impl Prober {
     }
 
     /// Lets the replica follow an owner that writes but cannot be reached.
-    fn confirm(&self, from: Applied, entries: &[InDoubt]) {
-        let Some(end) = entries.iter().map(|entry| entry.confirms).max() else { return };
-        for InDoubt { committed, .. } in entries {
+    fn confirm(&self, known: &Stretch) {
+        let loaded = known.entries.iter().filter_map(|entry| entry.result.peek()?.as_ref().ok());
+        let Some(end) = loaded.clone().filter_map(|entry| entry.confirms).max() else { return };
+        for InDoubt { committed, .. } in loaded {
             if committed.entry.position < end {
                 self.knowledge.keep_entry(committed.clone());
             }
         }
-        self.knowledge.hear_applied(Applied { end, ..from });
+        self.knowledge.hear_applied(Applied { end, ..known.from });
     }
 
-    async fn prepare(
+    /// The entries of `known` and of `log`, which follows it. It starts loading those that no other
+    /// probe has. `schema` is that before them all.
+    fn extend(
         &self,
-        entries: Vec<Entry>,
-        mut schema: Option<Arc<Schema>>,
-    ) -> Result<Vec<InDoubt>, Error> {
-        if entries.is_empty() {
-            return Ok(Vec::new());
+        known: Stretch,
+        log: Onward<Peeked>,
+        schema: Option<Arc<Schema>>,
+    ) -> Vec<Loading> {
+        let Stretch { from, mut entries, .. } = known;
+        let newly_found = log.entries.len();
+        let mut furthest = self.furthest.lock();
+        let others = furthest.as_ref().filter(|it| it.from.generation == from.generation);
+        for peeked in log.entries {
+            let shared = others.and_then(|others| others.find(peeked.position)).cloned();
+            let start = || self.start_loading(peeked, entries.last().cloned(), schema.clone());
+            let entry = shared.unwrap_or_else(start);
+            entries.push(entry);
         }
-        let host = &self.knowledge.replica.context().host;
-        let now = host.now();
-        let prepare = move |logged: Entry| {
-            let (entry, keeps_schema) = (TailEntry::of(&logged, now), logged.schema.is_none());
-            let Entry { position, committed, written_at, changes, .. } = logged;
-            schema = logged.schema.or(schema.take());
-            let schema = schema.clone()?;
-            let chunk = Chunk::new(&schema, changes).ok()?;
-            Some(InDoubt {
-                doubt: keeps_schema.then(|| Doubt::new(schema.clone(), &chunk)),
-                confirms: Position { slot: committed.min(position.slot), ..position },
-                committed: Committed { entry, schema, chunk, written_at },
-            })
+        let stretch = Stretch { from, entries: entries.clone(), end: log.end, newly_found };
+        let progress = |stretch: &Stretch| (stretch.from.generation, stretch.end);
+        if furthest.as_ref().is_none_or(|furthest| progress(furthest) <= progress(&stretch)) {
+            // The replica may have moved on meanwhile, and may not move again.
+            let now = self.knowledge.replica.read(Applied::of);
+            *furthest = now.ok().and_then(|now| stretch.after(now));
+        }
+        entries
+    }
+
+    /// The schema before the entry is that after the `previous` one, or with none, `first_schema`.
+    fn start_loading(
+        &self,
+        peeked: Peeked,
+        previous: Option<Loading>,
+        first_schema: Option<Arc<Schema>>,
+    ) -> Loading {
+        let schema_before = async move {
+            match previous {
+                Some(previous) => Ok(Some(previous.result.await?.committed.schema)),
+                None => Ok(first_schema),
+            }
         };
-        let prepared = move || entries.into_iter().map(prepare).collect::<Option<_>>();
-        let prepared = host.compute(Lane::Write, prepared).await;
-        prepared.ok_or_else(|| unavailable("the log does not fit our schema"))
+        let (knowledge, position) = (self.knowledge.clone(), peeked.position);
+        let load = async move { load(&knowledge, peeked, schema_before).await };
+        Loading { position, result: self.knowledge.replica.context().host.spawn(load).shared() }
+    }
+}
+
+/// Fails unless `head` shows that the log after `from`, which was read up to `end`, is all that we lack.
+fn check_head(head: &Head, mut from: Applied, end: Position) -> Result<(), Error> {
+    if planted("probe-no-head") {
+        return Ok(());
+    }
+    if planted("probe-no-generation") {
+        from.generation = head.generation;
+    }
+    if planted("probe-head-against-last-slot") {
+        from.end = end;
+    }
+    if head.generation != from.generation || head.position > from.end {
+        return Err(unavailable("the head has moved on"));
+    }
+    Ok(())
+}
+
+async fn load(
+    knowledge: &Knowledge,
+    Peeked { position, body }: Peeked,
+    schema_before: impl Future<Output = Result<Option<Arc<Schema>>, Error>>,
+) -> Result<InDoubt, Error> {
+    let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
+    let (host, now) = (&context.host, context.host.now());
+    // A slot only ever holds one entry, so if one was fed for it, that is the one in the bucket.
+    let fed = knowledge.waiting.borrow().get(&position).cloned();
+    if let Some(committed) = fed {
+        let before = schema_before.await?;
+        return Ok(host.compute(Lane::Write, move || InDoubt::new(committed, before, None)).await);
+    }
+    let record = match body {
+        Some(body) => host.compute(Lane::Write, move || Record::decode(&body, position).ok()).await,
+        None => read_record(host, &context.bucket, name, position).await?,
+    };
+    let confirms = record.as_ref().map(Record::confirms);
+    let Some(Record::Entry(logged)) = record else {
+        return Err(unavailable("an entry in doubt cannot be read"));
+    };
+    let before = schema_before.await?;
+    let prepare = move || {
+        let (entry, written_at) = (TailEntry::of(&logged, now), logged.written_at);
+        let schema = logged.schema.or(before.clone())?;
+        let chunk = Chunk::new(&schema, logged.changes).ok()?;
+        Some(InDoubt::new(Committed { entry, schema, chunk, written_at }, before, confirms))
+    };
+    let prepared = host.compute(Lane::Write, prepare).await;
+    prepared.ok_or_else(|| unavailable("the log does not fit our schema"))
+}
+
+impl InDoubt {
+    fn new(
+        committed: Committed,
+        schema_before: Option<Arc<Schema>>,
+        confirms: Option<Position>,
+    ) -> Self {
+        let Committed { schema, chunk, .. } = &committed;
+        let keeps_schema = schema_before.as_ref() == Some(schema);
+        let doubt = keeps_schema.then(|| Doubt::new(schema.clone(), chunk));
+        Self { committed, doubt, confirms }
     }
 }

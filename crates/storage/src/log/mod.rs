@@ -9,6 +9,6 @@ mod onward;
 mod replay;
 
 pub use entry::{Entry, Record, SEAL_BYTES, read_entries, read_record};
-pub use onward::{Onward, read_onward};
+pub use onward::{Onward, Peeked, peek_onward, read_onward};
 pub(crate) use replay::ends_too_soon;
 pub use replay::{Logged, Replay, seal};

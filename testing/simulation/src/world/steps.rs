@@ -183,6 +183,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Likewise holds back its reads of segments.
+    pub fn hold_downloads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Download];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
     /// Keeps the process at `sender` from changing the roster, until the result is dropped.
     pub fn refuse_roster_swaps(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::RosterSwap];

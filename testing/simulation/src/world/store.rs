@@ -93,6 +93,8 @@ pub struct Storage {
     pub objects: MemoryStore,
     weather: Mutex<Weather>,
     requests: Mutex<Vec<Request>>,
+    /// By the address of the process that read them.
+    downloaded_bytes: Mutex<BTreeMap<usize, usize>>,
     /// For each key, how long the PUT that made it travelled, if its sender never saw the reply.
     strays: Mutex<BTreeMap<String, Duration>>,
 }
@@ -104,6 +106,7 @@ impl Default for Storage {
             objects: MemoryStore::new(),
             weather,
             requests: Mutex::default(),
+            downloaded_bytes: Mutex::default(),
             strays: Mutex::default(),
         }
     }
@@ -118,6 +121,11 @@ impl Storage {
     /// The requests sent since this was last called.
     pub fn take_requests(&self) -> Vec<Request> {
         std::mem::take(&mut self.requests.lock())
+    }
+
+    /// How much the processes at `address` have read from the bucket so far.
+    pub fn downloaded_bytes(&self, address: usize) -> usize {
+        self.downloaded_bytes.lock().get(&address).copied().unwrap_or(0)
     }
 
     /// Whether the object was stored by a PUT that travelled for longer than `limit`, and that
@@ -290,6 +298,8 @@ impl Store for Connection {
         let get = self.world.storage.objects.get(key, range);
         let outcome = self.round_trip(self.send(Verb::Get, key, &[]), get).await;
         if let Ok(Some(object)) = &outcome {
+            *self.world.storage.downloaded_bytes.lock().entry(self.address).or_default() +=
+                object.body.len();
             self.transfer(object.body.len()).await;
         }
         if key == ROSTER_KEY {

@@ -1,5 +1,8 @@
 //! Bugs that random seeds found, each reduced to its story. See `journal/bugs.md`.
 
+use freshet_storage::head::HeadSummary;
+use serde_json::json;
+
 use super::*;
 
 /// Waits until no key contains any of `parts`.
@@ -230,4 +233,29 @@ fn a_copy_that_takes_longer_than_its_client_waits_is_finished_by_resends() {
             client.insist(1_002, NAME, &Operation::Delete).await;
         },
     );
+}
+
+#[test]
+fn idle_pinned_namespaces_stay_open_but_do_not_push_a_busy_one_out() {
+    let adjust = |plan: &mut Plan| {
+        (plan.nodes, plan.settings.max_open_namespaces) = (1, 2);
+        plan.settings.idle_release = ms(2_000);
+    };
+    tell(adjust, async |client| {
+        let fleet = &client.fleet;
+        for name in ["a", "b"] {
+            client.perform(name, upsert(client, [0], 0)).await;
+            let path = format!("/v1/namespaces/{name}/metadata");
+            client.manage("PATCH", path, json!({"pinning": true})).await;
+        }
+        sleep(ms(20_000)).await;
+        assert_eq!([fleet.holders("a"), fleet.holders("b")], [[0], [0]]);
+        client.perform(NAME, upsert(client, [0], 0)).await;
+        for _ in 0..50 {
+            client.perform(NAME, READ).await;
+            sleep(ms(200)).await;
+        }
+        let head = fleet.world.storage.read("heads/tenant").unwrap();
+        assert_eq!(HeadSummary::decode(&head).unwrap().epoch, 1, "it was claimed again");
+    });
 }
