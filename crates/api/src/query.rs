@@ -18,7 +18,7 @@ use crate::json::{
     self, Elements, Later, Members, Object, as_text, inside_array, is_object, parse_body,
     parse_part, refuse_later,
 };
-use crate::schema::DistanceMetric;
+use crate::schema::{DistanceMetric, parse_recall_target};
 use crate::score::parse_score;
 
 const DEFAULT_RECALL_SAMPLES: u64 = 25;
@@ -51,6 +51,7 @@ struct QueryBody<'a> {
     include_attributes: Option<&'a RawValue>,
     exclude_attributes: Option<Names>,
     distance_metric: Option<DistanceMetric>,
+    recall_target: Option<&'a RawValue>,
     aggregate_by: Option<Members<Elements<String, 2>, MAX_AGGREGATES>>,
     vector_encoding: Option<VectorEncoding>,
     consistency: Option<Object<Consistency>>,
@@ -197,6 +198,7 @@ impl QueryBody<'_> {
             ("limit", self.limit.is_some()),
             ("filters", self.filters.is_some()),
             ("distance_metric", self.distance_metric.is_some()),
+            ("recall_target", self.recall_target.is_some()),
             ("aggregate_by", self.aggregate_by.is_some()),
         ]))
     }
@@ -215,13 +217,21 @@ impl QueryBody<'_> {
         }
         let filter = optional_filter("filters", self.filters)?;
         let metric = self.distance_metric.map(Metric::from);
+        let recall_target = parse_recall_target(self.recall_target)?;
         let limit = self.row_limit()?;
         let output = match (self.aggregate_by.take(), self.first_row_field()) {
             (Some(_), Some(field)) => refuse!("`aggregate_by` cannot be used with `{field}`"),
             (Some(Members(aggregates)), None) => parse_aggregates(aggregates)?,
             (None, _) => self.into_rows(limit)?,
         };
-        Ok(Subquery { filter, metric, output })
+        let is_approximate = matches!(
+            output,
+            OutputRequest::Rows { rank_by: RankBy::Nearest { exact: false, .. }, .. }
+        );
+        if recall_target.is_some() && !is_approximate {
+            refuse!("`recall_target` is only for a `rank_by` with `ANN`");
+        }
+        Ok(Subquery { filter, metric, recall_target, output })
     }
 
     fn row_limit(&self) -> Result<Option<usize>, Error> {

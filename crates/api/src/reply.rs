@@ -97,7 +97,7 @@ pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timin
 
 /// The reply to a request for metadata.
 pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
-    let Metadata { schema, size, up_to_date, created_at, updated_at, pinning } = metadata;
+    let Metadata { schema, size, up_to_date, created_at, updated_at, pinning, recall } = metadata;
     let index = if *up_to_date {
         json!({"status": "up-to-date"})
     } else {
@@ -118,6 +118,13 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
         "encryption": {"mode": "default"},
         "index": index,
     });
+    for measured in recall {
+        reply["recall"][&measured.attribute] = json!({
+            "target": measured.target.share(),
+            "measured": measured.recall,
+            "audits": measured.audits,
+        });
+    }
     if let Some(pinning) = pinning {
         let status = json!({
             "replicas": pinning.status.replicas,

@@ -2,7 +2,7 @@
 
 use freshet_model::request::limits::{MAX_ATTRIBUTES, MAX_FULL_TEXT_SEARCH_BYTES};
 use freshet_model::request::{Declaration, DeclaredType, excerpt, unsupported};
-use freshet_model::{Error, Metric, Schema, refuse};
+use freshet_model::{Error, Metric, RecallTarget, Schema, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value, json};
@@ -49,9 +49,15 @@ struct AttributeSchema<'a> {
 /// another.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Ann {
+struct Ann<'a> {
     distance_metric: Option<DistanceMetric>,
+    #[serde(borrow)]
+    recall_target: Option<&'a RawValue>,
     late_interaction: Option<bool>,
+}
+
+pub fn parse_recall_target(raw: Option<&RawValue>) -> Result<Option<RecallTarget>, Error> {
+    raw.map(|raw| RecallTarget::parse(raw.get().parse().ok())).transpose()
 }
 
 pub fn declarations(Members(entries): SchemaBody<'_>) -> Result<Vec<Declaration>, Error> {
@@ -67,21 +73,30 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
     entry.refuse_later_options()?;
     let declared_type =
         entry.type_name.map(|text| DeclaredType::parse(&name, &text)).transpose()?;
-    let (ann, metric) = match entry.ann {
+    let (ann, metric, recall_target) = match entry.ann {
         Some(raw) if is_object(raw) => {
             let ann: Ann = parse_part(&field, raw)?;
             if ann.late_interaction == Some(true) {
                 return Err(unsupported("the schema option `late_interaction`"));
             }
-            (Some(true), ann.distance_metric.map(Metric::from))
+            let metric = ann.distance_metric.map(Metric::from);
+            (Some(true), metric, parse_recall_target(ann.recall_target)?)
         }
-        Some(raw) => (Some(parse_part(&field, raw)?), None),
-        None => (None, None),
+        Some(raw) => (Some(parse_part(&field, raw)?), None, None),
+        None => (None, None, None),
     };
     let full_text_search =
         entry.full_text_search.map(|raw| full_text_setting(&field, raw)).transpose()?;
     let filterable = entry.filterable;
-    Ok(Declaration { name, declared_type, filterable, ann, metric, full_text_search })
+    Ok(Declaration {
+        name,
+        declared_type,
+        filterable,
+        ann,
+        metric,
+        recall_target,
+        full_text_search,
+    })
 }
 
 impl AttributeSchema<'_> {
@@ -122,7 +137,10 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
     entries.insert("id".into(), entry(schema.id.to_string(), None, None));
     for vector in &schema.vectors {
         let mut described = entry(DeclaredType::from(vector).to_string(), None, None);
-        described["ann"] = true.into();
+        described["ann"] = match vector.recall_target {
+            Some(target) => json!({"recall_target": target.share()}),
+            None => true.into(),
+        };
         entries.insert(vector.name.clone(), described);
     }
     for attribute in &schema.attributes {
@@ -141,7 +159,11 @@ pub fn summarise(schema: &Schema) -> Map<String, Value> {
         entry.retain(|_, value| !value.is_null());
     }
     for vector in &schema.vectors {
-        entries[&vector.name]["ann"] = json!({"distance_metric": vector.metric.name()});
+        let mut ann = json!({"distance_metric": vector.metric.name()});
+        if let Some(target) = vector.recall_target {
+            ann["recall_target"] = target.share().into();
+        }
+        entries[&vector.name]["ann"] = ann;
     }
     entries
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Document, Id, Name, Schema};
+use crate::{Document, Id, MeasuredRecall, Name, Schema};
 
 /// The rows that one kind of operation touched.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +98,8 @@ pub struct Metadata {
     pub updated_at: i64,
     /// `None` unless it is pinned.
     pub pinning: Option<Pinning>,
+    /// One for each vector attribute.
+    pub recall: Vec<MeasuredRecall>,
 }
 
 /// A change to a namespace's settings. What is `None` stays as it is.

@@ -8,6 +8,7 @@ use std::fmt;
 use freshet_format::{Unknown, lossless};
 use serde::{Deserialize, Serialize};
 
+use crate::RecallTarget;
 use crate::text::TextOptions;
 
 /// An attribute's place in [`Schema::attributes`].
@@ -165,6 +166,9 @@ pub struct VectorAttribute {
     pub precision: Precision,
     /// How distance is measured.
     pub metric: Metric,
+    /// `None` until the user sets one. It can change, with effect at once.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recall_target: Option<RecallTarget>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -178,7 +182,13 @@ impl VectorAttribute {
         precision: Precision,
         metric: Metric,
     ) -> Self {
-        Self { name: name.into(), dimensions, precision, metric, unknown: Unknown::NONE }
+        let (name, unknown) = (name.into(), Unknown::NONE);
+        Self { name, dimensions, precision, metric, recall_target: None, unknown }
+    }
+
+    /// The target for queries that have none of their own.
+    pub fn target(&self) -> RecallTarget {
+        self.recall_target.unwrap_or(RecallTarget::DEFAULT)
     }
 }
 

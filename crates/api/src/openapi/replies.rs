@@ -74,11 +74,12 @@ fn found() -> Value {
 #[rustfmt::skip]
 fn schema() -> Value {
     let setting = either(&[named("TextOptions"), null()]);
+    let ann = record([("recall_target", named("RecallTarget"), "If one was set.")]);
     map(object(&["type", "filterable", "full_text_search"], [
         ("type", named("Type"), "The attribute's type."),
         ("filterable", either(&[boolean(), null()]), "Null for the id and vectors."),
         ("full_text_search", setting, "Every option, with defaults filled in; null when off."),
-        ("ann", boolean(), "Only for a vector."),
+        ("ann", either(&[boolean(), ann]), "Only for a vector."),
     ]))
 }
 
@@ -100,6 +101,11 @@ fn metadata() -> Value {
         ("replicas", unsigned(), "The least number that was asked for."),
         ("status", status, "What it has now."),
     ]);
+    let recall = record([
+        ("target", named("RecallTarget"), "For queries that give none."),
+        ("measured", either(&[number(), null()]), "The mean for recent `ANN` queries; null until one is audited."),
+        ("audits", unsigned(), "Queries that the namespace's present owner has audited."),
+    ]);
     let required = [
         "schema", "approx_row_count", "approx_logical_bytes", "created_at", "updated_at",
         "last_write_at", "encryption", "index",
@@ -113,6 +119,7 @@ fn metadata() -> Value {
         ("last_write_at", time(), "The same as `updated_at`."),
         ("encryption", record([("mode", one_of(&["default"]), "The bucket's own.")]), "At rest."),
         ("index", index, "Queries see every write either way."),
+        ("recall", map(recall), "For each vector attribute, if there are any."),
         ("pinning", pinning, "Only if it is pinned."),
     ])
 }

@@ -21,6 +21,7 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Value", either(&[scalar.clone(), array(scalar), null()])),
         ("Vector", either(&[numbers, with(string(), "contentEncoding", "base64")])),
         ("Metric", one_of(&metrics)),
+        ("RecallTarget", with(with(number(), "minimum", 0.9), "maximum", 0.99)),
         ("Type", type_name()),
         ("Declaration", declaration()),
         ("Declarations", map(either(&[named("Type"), named("Declaration")]))),
@@ -55,7 +56,10 @@ fn type_name() -> Value {
 
 #[rustfmt::skip]
 fn declaration() -> Value {
-    let ann = object(&[], [("distance_metric", named("Metric"), "The namespace's metric.")]);
+    let ann = object(&[], [
+        ("distance_metric", named("Metric"), "The namespace's metric."),
+        ("recall_target", named("RecallTarget"), "The mean recall that `ANN` holds; at first 0.95. It can change."),
+    ]);
     let text_search = either(&[boolean(), named("TextOptions")]);
     object(&[], [
         ("type", named("Type"), "It can never change."),
@@ -172,7 +176,7 @@ fn copy() -> Value {
     record([("copy_from_namespace", source, "The destination must have no documents.")])
 }
 
-fn query_fields() -> [Property; 9] {
+fn query_fields() -> [Property; 10] {
     let rank_by = either(&[
         tuple(&[string(), one_of(&["ANN", "kNN"]), named("Vector")]),
         tuple(&[string(), one_of(&["asc", "desc"])]),
@@ -195,6 +199,7 @@ fn query_fields() -> [Property; 9] {
         ("include_attributes", either(&[boolean(), array(string())]), "True is all of them."),
         ("exclude_attributes", array(string()), "Return all attributes but these."),
         ("distance_metric", named("Metric"), "If given, it must be the namespace's."),
+        ("recall_target", named("RecallTarget"), "With `ANN`, in place of the attribute's."),
         ("aggregate_by", aggregates, "Labelled numbers to return in place of rows."),
     ]
 }

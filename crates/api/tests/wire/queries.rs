@@ -33,6 +33,22 @@ fn a_query_vector_is_numbers_or_base64() {
 }
 
 #[test]
+fn only_an_approximate_query_takes_a_recall_target() {
+    let nearest = r#""top_k": 1, "rank_by": ["vector", "ANN", [1, 0]]"#;
+    let body = format!(r#"{{{nearest}, "recall_target": 0.97}}"#);
+    let (request, _) = parse_query(body.as_bytes()).unwrap();
+    assert_eq!(request.0[0].recall_target.map(|target| target.share()), Some(0.97));
+    let table = r#"
+        400 | `recall_target` must be | {NEAREST, "recall_target": 0.991}
+        400 | `recall_target` must be | {NEAREST, "recall_target": 95}
+        400 | `recall_target` must be | {NEAREST, "recall_target": true}
+        400 | `recall_target` is only | {"top_k": 1, "recall_target": 0.9}
+        400 | `recall_target` is only | {"top_k": 1, "rank_by": ["vector", "kNN", [1, 0]], "recall_target": 0.9}
+        400 | `recall_target` cannot stand beside | {"queries": [{NEAREST}], "recall_target": 0.9}"#;
+    assert_refusals(table, |body| parse_query(body.replace("NEAREST", nearest).as_bytes()));
+}
+
+#[test]
 fn attributes_are_included_or_excluded_by_name() {
     let namespace = Namespace::with(
         r#"{"distance_metric": "cosine_distance", "upsert_rows": [{"id": 1, "vector": [1], "a": 1, "b": 2}]}"#,

@@ -6,7 +6,10 @@ use freshet_api::{
     ReplyOptions, Timing, Write, parse_write, render_error, render_list, render_metadata,
     render_query, render_write,
 };
-use freshet_model::{Affected, Answer, Id, Metadata, Name, NamePage, Number, Row, Scalar};
+use freshet_model::{
+    Affected, Answer, Id, MeasuredRecall, Metadata, Name, NamePage, Number, RecallTarget, Row,
+    Scalar,
+};
 use serde_json::json;
 
 use crate::fixture::{Namespace, json};
@@ -82,6 +85,12 @@ fn metadata_shows_the_schema_without_its_nulls() {
         created_at: 0,
         updated_at: 1500,
         pinning: None,
+        recall: vec![MeasuredRecall {
+            attribute: "vector".into(),
+            target: RecallTarget::DEFAULT,
+            recall: Some(0.961),
+            audits: 40,
+        }],
     };
     let expected = json!({
         "schema": {
@@ -95,6 +104,7 @@ fn metadata_shows_the_schema_without_its_nulls() {
         "last_write_at": "1970-01-01T00:00:01.500000000Z",
         "encryption": {"mode": "default"},
         "index": {"status": "updating", "unindexed_bytes": 200, "unindexed_rows": 2},
+        "recall": {"vector": {"target": 0.95, "measured": 0.961, "audits": 40}},
     });
     assert_eq!(json(&render_metadata(&metadata)), expected);
 }

@@ -63,6 +63,21 @@ fn options_change_in_place_and_those_left_out_stay() {
 }
 
 #[test]
+fn a_recall_target_is_rounded_up_to_a_hundredth_and_stays_until_it_is_changed() {
+    let mut namespace = Namespace::with(LIBRARY);
+    for (ann, shown) in [
+        (json!({"recall_target": 0.9}), 0.9),
+        (json!(true), 0.9),
+        (json!({"recall_target": 0.951}), 0.96),
+        (json!({"distance_metric": "cosine_distance"}), 0.96),
+        (json!({"recall_target": f64::from(0.99_f32)}), 0.99),
+    ] {
+        namespace.write(&json!({"schema": {"vector": {"ann": ann}}}).to_string());
+        assert_eq!(namespace.described()["vector"]["ann"], json!({"recall_target": shown}));
+    }
+}
+
+#[test]
 fn a_schema_update_needs_its_namespace() {
     let request = parse_schema_update(br#"{"new": "uuid"}"#).unwrap();
     let name = Name::new("test").unwrap();
@@ -83,6 +98,9 @@ fn bad_declarations_are_refused() {
         400 | "ann": true | "vector": "[2]f32"
         400 | "ann": true | "vector": {"type": "[2]f32", "ann": false}
         400 | distance_metric | "vector": {"ann": {"distance_metric": "euclidean_squared"}}
+        400 | `recall_target` | "vector": {"ann": {"recall_target": 0.899}}
+        400 | `recall_target` | "vector": {"ann": {"recall_target": 1}}
+        400 | `recall_target` | "vector": {"ann": {"recall_target": "0.95"}}
         400 | vector type | "vector": "string"
         400 | vector type | "new": {"type": "string", "ann": true}
         400 | dimensions | "new": {"type": "[0]f32", "ann": true}

@@ -4,7 +4,9 @@ use std::fmt;
 
 use super::vector::check_dimensions;
 use super::{VECTOR, check_attribute_name, excerpt, unsupported};
-use crate::{Error, Metric, Precision, ScalarType, ValueType, VectorAttribute, refuse};
+use crate::{
+    Error, Metric, Precision, RecallTarget, ScalarType, ValueType, VectorAttribute, refuse,
+};
 
 /// One entry of `schema`. What it leaves out stays as it is, or for a new attribute is the default.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +21,8 @@ pub struct Declaration {
     pub ann: Option<bool>,
     /// The metric, if `ann` was an object that gave one.
     pub metric: Option<Metric>,
+    /// The target, likewise.
+    pub recall_target: Option<RecallTarget>,
     /// The setting as JSON text, or `Some(None)` to turn it off.
     pub full_text_search: Option<Option<String>>,
 }

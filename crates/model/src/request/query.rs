@@ -4,7 +4,7 @@ use super::expression::{Purpose, filterable_field, find_field};
 use super::{Expression, ScoreRequest, excerpt};
 use crate::{
     Aggregate, AttributeId, Error, Metric, Output, Projection, Query, Ranking, RecallQuery,
-    ScalarType, Schema, ValueType, Vector, refuse,
+    RecallTarget, ScalarType, Schema, ValueType, Vector, refuse,
 };
 
 /// One query or several, not yet bound.
@@ -18,6 +18,8 @@ pub struct Subquery {
     pub filter: Option<Expression>,
     /// The metric that the client takes the namespace to have.
     pub metric: Option<Metric>,
+    /// For this query alone, in place of its vector attribute's.
+    pub recall_target: Option<RecallTarget>,
     /// What to return.
     pub output: OutputRequest,
 }
@@ -124,7 +126,8 @@ impl RecallRequest {
 }
 
 impl Subquery {
-    fn bind(&self, schema: &Schema) -> Result<Query, Error> {
+    /// Checks it against `schema`.
+    pub fn bind(&self, schema: &Schema) -> Result<Query, Error> {
         match (schema.vectors.first(), self.metric) {
             (Some(vector), metric) => vector.check_metric(metric)?,
             (None, Some(_)) => refuse!("`distance_metric`: the namespace has no vectors"),

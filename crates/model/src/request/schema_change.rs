@@ -94,11 +94,15 @@ impl Operations {
             let id_type = ValueType { element: schema.id, array: false };
             return check_same_type(declaration, DeclaredType::Value(id_type));
         }
-        if let Some((_, vector)) = schema.vector_named(name) {
+        if let Some((id, vector)) = schema.vector_named(name) {
             vector.check_metric(declaration.metric)?;
             check_same_type(declaration, vector.into())?;
             if !declaration.is_vector() {
                 refuse!("vector attribute `{name}` must be declared with `\"ann\": true`");
+            }
+            let target = declaration.recall_target.or(vector.recall_target);
+            if target != vector.recall_target {
+                Arc::make_mut(schema).vectors[usize::from(id.0)].recall_target = target;
             }
             return Ok(());
         }

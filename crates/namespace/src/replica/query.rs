@@ -91,7 +91,15 @@ impl Replica {
         let (schema, size) = (snapshot.schema().clone(), snapshot.size());
         let up_to_date =
             is_folded && !snapshot.segments().any(|(it, _)| it.needs_text_index(&schema));
-        Ok(Metadata { schema, size, up_to_date, created_at, updated_at, pinning: None })
+        Ok(Metadata {
+            schema,
+            size,
+            up_to_date,
+            created_at,
+            updated_at,
+            pinning: None,
+            recall: vec![],
+        })
     }
 
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown

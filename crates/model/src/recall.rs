@@ -1,0 +1,75 @@
+//! The recall that a user asks of approximate search, and the recall that was measured.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, refuse};
+
+/// The least share of the truly nearest rows that `ANN` is to find, as a mean over queries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub struct RecallTarget {
+    percent: u8,
+}
+
+impl RecallTarget {
+    /// Below this, answers are poor enough for users to notice.
+    pub const LOWEST: Self = Self { percent: 90 };
+    /// Above this, audits are too few to tell whether it holds. `kNN` is exact.
+    pub const HIGHEST: Self = Self { percent: 99 };
+    /// For a vector that has been given none.
+    pub const DEFAULT: Self = Self { percent: 95 };
+    /// How many targets there are.
+    pub const COUNT: usize = (Self::HIGHEST.percent - Self::LOWEST.percent + 1) as usize;
+
+    /// The option `recall_target`, rounded up to a hundredth. `None` stands for what is no number.
+    pub fn parse(share: Option<f64>) -> Result<Self, Error> {
+        // A client that holds 0.99 as an f32 sends 0.9900000095.
+        let percent = share.map_or(f64::NAN, |share| (share * 1e6).round() / 1e4);
+        let allowed = f64::from(Self::LOWEST.percent)..=f64::from(Self::HIGHEST.percent);
+        if !allowed.contains(&percent) {
+            refuse!("`recall_target` must be a number from 0.9 to 0.99");
+        }
+        Ok(Self { percent: percent.ceil() as u8 })
+    }
+
+    /// Every target, from the lowest.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (Self::LOWEST.percent..=Self::HIGHEST.percent).map(|percent| Self { percent })
+    }
+
+    /// Its place in [`Self::all`].
+    pub fn number(self) -> usize {
+        usize::from(self.percent - Self::LOWEST.percent)
+    }
+
+    /// From 0.9 to 0.99.
+    pub fn share(self) -> f64 {
+        f64::from(self.percent) / 100.0
+    }
+}
+
+/// A stored target that this build does not offer is read as the nearest one that it does.
+impl From<u8> for RecallTarget {
+    fn from(percent: u8) -> Self {
+        Self { percent }.clamp(Self::LOWEST, Self::HIGHEST)
+    }
+}
+
+impl From<RecallTarget> for u8 {
+    fn from(target: RecallTarget) -> Self {
+        target.percent
+    }
+}
+
+/// What audits of its real queries have shown of one vector attribute, on one node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MeasuredRecall {
+    /// The attribute's name.
+    pub attribute: String,
+    /// The attribute's target.
+    pub target: RecallTarget,
+    /// The mean recall of recent `ANN` queries. `None` until one has been audited.
+    pub recall: Option<f64>,
+    /// The queries that have been audited since the node opened the namespace.
+    pub audits: u64,
+}
