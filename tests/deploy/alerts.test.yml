@@ -64,6 +64,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="FreshetQueriesRefused"}', value: 1}
           - {labels: '{alertname="FreshetQueriesSlow"}', value: 1}
+  - name: recall stays low on one node, and recovers on another
+    interval: 1m
+    input_series:
+      - {series: 'freshet_lowest_recall{job="freshet",instance="a"}', values: 0.85x30}
+      - {series: 'freshet_lowest_recall{job="freshet",instance="b"}', values: 0.85x14 0.9x15}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="FreshetRecallLow"}', value: 1}
   - name: single events
     interval: 1m
     input_series:

@@ -9,8 +9,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use freshet_model::request::format_datetime;
 use freshet_model::{
-    Answer, Metadata, NamePage, Number, Precision, QueryOutcome, Recall, Row, Scalar, Schema,
-    Value, Vector, WriteOutcome,
+    Answer, MeasuredRecall, Metadata, NamePage, Number, Precision, QueryOutcome, Recall, Row,
+    Scalar, Schema, Value, Vector, WriteOutcome,
 };
 use half::f16;
 use serde::Serialize;
@@ -118,12 +118,8 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
         "encryption": {"mode": "default"},
         "index": index,
     });
-    for measured in recall {
-        reply["recall"][&measured.attribute] = json!({
-            "target": measured.target.share(),
-            "measured": measured.recall,
-            "audits": measured.audits,
-        });
+    if !recall.is_empty() {
+        reply["recall"] = describe_recall(recall);
     }
     if let Some(pinning) = pinning {
         let status = json!({
@@ -318,4 +314,12 @@ impl Buffer {
             Scalar::Datetime(milliseconds) => self.quoted(format_datetime(*milliseconds)),
         }
     }
+}
+
+/// Each vector attribute's target and measured recall, by its name.
+pub fn describe_recall(attributes: &[MeasuredRecall]) -> serde_json::Value {
+    let describe = |MeasuredRecall { attribute, target, recall, audits }: &MeasuredRecall| {
+        (attribute.clone(), json!({"target": target.share(), "measured": recall, "audits": audits}))
+    };
+    attributes.iter().map(describe).collect()
 }

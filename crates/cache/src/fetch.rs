@@ -62,6 +62,22 @@ pub(crate) async fn fetch(
     read(entry, groups, loan, fetched).await
 }
 
+/// As [`fetch`], from memory and the disk alone.
+pub(crate) async fn fetch_cached(
+    entry: &Arc<Entry>,
+    blocks: &[(ObjectId, BlockRef)],
+    records: &[(ObjectId, RecordRef)],
+) -> Result<Fetched, FetchError> {
+    let mut fetched = Fetched::default();
+    let groups = locate(entry, blocks, records, &mut fetched.blocks);
+    if groups.iter().any(|group| group.file.is_none()) {
+        return Err(FetchError::not_cached());
+    }
+    let (found, lost) = read_disk(entry, groups).await;
+    fetched.blocks.extend(found);
+    if lost.is_empty() { Ok(fetched) } else { Err(FetchError::not_cached()) }
+}
+
 /// Adds the groups to `fetched`.
 async fn read(
     entry: &Arc<Entry>,

@@ -102,6 +102,15 @@ impl NamespaceCache {
         fetch::fetch(&self.0, blocks, records).await
     }
 
+    /// As `fetch`, but it fails rather than read the bucket.
+    pub async fn fetch_cached(
+        &self,
+        blocks: &[(ObjectId, BlockRef)],
+        records: &[(ObjectId, RecordRef)],
+    ) -> Result<Fetched, FetchError> {
+        fetch::fetch_cached(&self.0, blocks, records).await
+    }
+
     /// As `fetch`, for a query that is about to be run again and will then want the same.
     pub async fn dry_run(
         &self,

@@ -14,6 +14,18 @@ pub struct Query {
     pub output: Output,
 }
 
+impl Query {
+    /// The vector attribute that it ranks by `ANN`, if it does.
+    pub fn approximated(&self) -> Option<VectorId> {
+        match self.output {
+            Output::Rows { ranking: Ranking::Nearest { attribute, exact: false, .. }, .. } => {
+                Some(attribute)
+            }
+            _ => None,
+        }
+    }
+}
+
 /// What a query returns.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Output {

@@ -68,8 +68,8 @@ pub struct MeasuredRecall {
     pub attribute: String,
     /// The attribute's target.
     pub target: RecallTarget,
-    /// The mean recall of recent `ANN` queries. `None` until one has been audited.
+    /// The mean recall of recent `ANN` queries. `None` until this node has audited one.
     pub recall: Option<f64>,
-    /// The queries that have been audited since the node opened the namespace.
+    /// The queries that have been audited, here or by the owners whose hint this node follows.
     pub audits: u64,
 }

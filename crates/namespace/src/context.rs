@@ -11,6 +11,7 @@ use freshet_host::Host;
 use freshet_model::Error;
 
 use crate::Settings;
+use crate::effort::Budget;
 use crate::holds::Holds;
 use crate::inherited_receipts::InheritedReceipts;
 use crate::pins::Pins;
@@ -38,6 +39,7 @@ pub struct Context {
     /// The objects that copies of namespaces are still reading.
     pub holds: Holds,
     pub(crate) pins: Pins,
+    pub(crate) audit_budget: Budget,
     pub(crate) inherited_receipts: InheritedReceipts,
 }
 
@@ -65,6 +67,7 @@ impl Context {
             backlog_bytes,
             holds: Holds::default(),
             pins,
+            audit_budget: Budget::default(),
             inherited_receipts,
         }
     }

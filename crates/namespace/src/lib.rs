@@ -8,13 +8,14 @@
 //!
 //! Which node gets to be the owner is decided a layer above. Within this crate, imports run down
 //! this list: `owner`, `copy`, `write` and `index`, `head_change`, `collect`, `tenure`, `follow`, `feed`,
-//! `replica`, `state`, and last `warming` and `loader`, which are the only ways to the cache.
+//! `replica`, `state`, `effort`, and last `warming` and `loader`, which are the only ways to the cache.
 
 mod backlog;
 mod call;
 mod collect;
 mod context;
 mod copy;
+mod effort;
 mod failure;
 mod feed;
 mod follow;
@@ -28,6 +29,7 @@ mod owner;
 mod pins;
 mod planted;
 mod replica;
+mod save_hint;
 mod settings;
 pub mod state;
 mod tenure;

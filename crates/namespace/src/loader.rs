@@ -21,6 +21,7 @@ const MAX_ROUNDS: usize = 1 << 20;
 enum Task {
     Query,
     DryRun,
+    Audit,
     Other,
 }
 
@@ -50,6 +51,11 @@ impl<'a> Loader<'a> {
     /// The same for a query that is about to be run again, for which it keeps the rows that it reads.
     pub fn for_dry_run(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
         Self { task: Task::DryRun, ..Self::for_query(context, name, cache) }
+    }
+
+    /// The same for an audit, which fails rather than read the bucket.
+    pub fn for_audit(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
+        Self { task: Task::Audit, ..Self::for_query(context, name, cache) }
     }
 
     /// A reader over what is in memory, for [`Self::run_rounds`].
@@ -155,6 +161,9 @@ impl<'a> Loader<'a> {
         let cache = self.cache.clone();
         match self.task {
             Task::DryRun => self.fetch_round(&mut reader, cache.dry_run(&blocks, &records)).await?,
+            Task::Audit => {
+                self.fetch_round(&mut reader, cache.fetch_cached(&blocks, &records)).await?
+            }
             _ => self.fetch_round(&mut reader, cache.fetch(&blocks, &records)).await?,
         }
         Ok(reader)

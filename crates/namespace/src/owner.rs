@@ -22,6 +22,7 @@ use crate::head_change::{HeadChange, change_head};
 use crate::index::{self, PublisherHandle};
 use crate::leaving::Leaving;
 use crate::replica::{Freshness, Replica, Update, measure_recall};
+use crate::save_hint::keep_hint_saved;
 use crate::state::{Documents, State};
 use crate::tenure::Tenure;
 use crate::write::{FirstBinding, Identity, Writer};
@@ -41,10 +42,12 @@ impl Owner {
     pub fn start(replica: Replica, saved: SavedHead) -> Self {
         let state = replica.read(State::clone).expect("a replica is loaded before it is promoted");
         let (replica, head) = (Arc::new(replica), saved.head.clone());
+        replica.follow_hint(&head);
         let tenure = Arc::new(Tenure::new(replica.clone(), &state, saved));
         let collector = Collector::start(tenure.clone());
         let writer = Writer::start(tenure.clone(), collector.clone(), &head, &state);
         let publisher = PublisherHandle::start(tenure.clone(), collector.clone(), &head);
+        tenure.run_until_ended(keep_hint_saved(tenure.clone(), collector.clone()));
         Self { replica, tenure, writer, publisher, collector }
     }
 

@@ -203,7 +203,13 @@ impl Tenure {
         // The owner of a damaged namespace has applied nothing, and must not hide what is missing.
         let end = |state: &State| state.documents.existing().is_ok().then_some(state.end);
         let applied = self.replica.read(end).ok().flatten().or(saved.head.applied);
-        Head { age: self.age(), applied, ..saved.head.revised(self.context.host.random()) }
+        let effort_hint = self.replica.tuning().hint(saved.head.generation);
+        Head {
+            age: self.age(),
+            applied,
+            effort_hint,
+            ..saved.head.revised(self.context.host.random())
+        }
     }
 
     /// Swaps the head. If that fails or cannot be settled, we no longer know the head, so

@@ -202,7 +202,9 @@ async fn swap_and_load(
         let indexed = State::load_segments(context, name, head, purpose).await;
         if let (Ok(Some(live)), true) = (&indexed, found.has_open_log()) {
             let state = State::replay(context, name, head, Some(live.clone()), vec![]).await?;
-            let _ = preview.send(Replica::new(context.clone(), name.clone()).with_state(state));
+            let replica = Replica::new(context.clone(), name.clone()).with_state(state);
+            replica.follow_hint(head);
+            let _ = preview.send(replica);
         }
         Ok(indexed)
     };

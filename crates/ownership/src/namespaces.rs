@@ -10,8 +10,8 @@ use freshet_format::envelope;
 use freshet_host::Host;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
-    Error, Metadata, MetadataUpdate, Name, NamePage, Pinning, QueryOutcome, Recall, Size,
-    WriteOutcome,
+    Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Pinning, QueryOutcome, Recall,
+    Size, WriteOutcome,
 };
 use freshet_namespace::{
     Call, Context, Failure, FirstBinding, Identity, Settings, no_longer_owner,
@@ -55,6 +55,9 @@ pub struct Status {
     /// The least number of replicas that it was pinned to, or zero.
     #[serde(default)]
     pub pinned_replicas: usize,
+    /// What this node's audits have shown of each vector attribute.
+    #[serde(default)]
+    pub recall: Vec<MeasuredRecall>,
 }
 
 /// The namespaces that this node owns. Cheap to clone.
@@ -284,6 +287,7 @@ impl Namespaces {
                 cache: owned.owner.replica().residency(),
                 followers: owned.replica_set().map_or_else(Vec::new, |set| set.followers.clone()),
                 pinned_replicas: owned.owner.tenure().pinned_replicas(),
+                recall: owned.owner.replica().measured_recall(),
             })
         };
         self.registry.all_serving().into_iter().filter_map(status).collect()

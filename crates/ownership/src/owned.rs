@@ -120,7 +120,7 @@ impl Owned {
 
     /// Brings the record up to date, and gives a copy.
     pub fn update_record(&self, now: Instant) -> Record {
-        let activity = self.owner.replica().usage().take_activity();
+        let activity = self.owner.replica().take_activity();
         let mut record = self.record.lock();
         record.add(activity, now);
         record.is_receiving_copy = self.incoming_copy.expire_or_is_under_way(now);

@@ -158,7 +158,7 @@ fn measure_followers(registry: &Registry, should_warm: bool) -> f64 {
             continue;
         };
         let replica = follower.replica();
-        accepted.report.add(replica.usage().take_activity(), ROUND);
+        accepted.report.add(replica.take_activity(), ROUND);
         accepted.report.is_ready = follower.is_ready();
         replica.drop_abandoned_searches();
         if should_warm {

@@ -130,5 +130,6 @@ fn describe_namespace(owner: &Member, status: &Status, view: &View) -> Value {
         "backlog_rows": status.size.unindexed_rows,
         "backlog_bytes": status.size.unindexed_bytes,
         "cache": status.cache,
+        "recall": freshet_api::describe_recall(&status.recall),
     })
 }

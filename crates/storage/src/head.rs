@@ -57,6 +57,10 @@ pub struct Head {
     /// The least number of replicas to keep warm, or zero if the namespace is not pinned.
     #[serde(default)]
     pub pinned_replicas: u16,
+    /// What audits have shown of the effort that approximate searches need. No answer's freshness
+    /// or validity depends on it, so a reader that does not understand it ignores it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub effort_hint: Option<Bytes>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -146,6 +150,7 @@ impl Head {
             checkpoint: None,
             age: Age::default(),
             pinned_replicas: 0,
+            effort_hint: None,
             unknown: Unknown::NONE,
         }
     }
@@ -160,6 +165,7 @@ impl Head {
         self.contents = contents;
         self.checkpoint = None;
         self.pinned_replicas = 0;
+        self.effort_hint = None;
         self.generation = Generation(self.generation.0.wrapping_add(1));
     }
 

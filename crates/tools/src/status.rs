@@ -46,6 +46,7 @@ const NAMESPACE_COLUMNS: &[Column] = &[
     ("SIZE", |line| size(&line["logical_bytes"])),
     ("SEGMENTS", |line| count(&line["segments"])),
     ("BACKLOG", |line| size(&line["backlog_bytes"])),
+    ("RECALL", |line| lowest_recall(&line["recall"])),
 ];
 
 /// Prints the status. It is an error if some node is not ready.
@@ -120,6 +121,12 @@ fn count(value: &Value) -> String {
 
 fn size(value: &Value) -> String {
     value.as_u64().map_or("-".into(), |bytes| HumanBytes(bytes).to_string())
+}
+
+fn lowest_recall(attributes: &Value) -> String {
+    let attributes = attributes.as_object().into_iter().flat_map(|by_name| by_name.values());
+    let measured = attributes.filter_map(|attribute| attribute["measured"].as_f64());
+    measured.reduce(f64::min).map_or("-".into(), |recall| format!("{recall:.3}"))
 }
 
 fn traffic(recent: &Value) -> String {

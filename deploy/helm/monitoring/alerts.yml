@@ -56,6 +56,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than 1% of queries get a 429."
+      - alert: FreshetRecallLow
+        expr: freshet_lowest_recall < 0.89
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "A namespace on {{ $labels.instance }} has a measured recall under 0.89."
       - alert: FreshetWritesRefused
         expr: rate(freshet_backlog_refusals_total[5m]) > 0
         for: 15m

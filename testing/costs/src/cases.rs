@@ -149,9 +149,13 @@ struct Stage {
 }
 
 impl Stage {
-    /// Asks other queries than those that are counted, and lets the caches act on them.
+    /// Asks other queries than those that are counted, and lets the caches act on them. The pauses
+    /// let audits run, so that the counted queries get the effort that the namespace has learned.
     fn warm_up(&self, question: Question, at: Standing) {
-        self.rig.run(self.ask(question, REQUESTS..2 * REQUESTS, at));
+        for number in REQUESTS..2 * REQUESTS {
+            self.rig.run(self.ask(question, number..number + 1, at));
+            self.rig.wait(Duration::from_millis(1));
+        }
         self.rig.settle();
     }
 

@@ -103,8 +103,8 @@ fn metadata() -> Value {
     ]);
     let recall = record([
         ("target", named("RecallTarget"), "For queries that give none."),
-        ("measured", either(&[number(), null()]), "The mean for recent `ANN` queries; null until one is audited."),
-        ("audits", unsigned(), "Queries that the namespace's present owner has audited."),
+        ("measured", either(&[number(), null()]), "The mean for recent `ANN` queries; null until the present owner has audited one."),
+        ("audits", unsigned(), "How many queries have been audited."),
     ]);
     let required = [
         "schema", "approx_row_count", "approx_logical_bytes", "created_at", "updated_at",

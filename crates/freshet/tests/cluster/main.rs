@@ -21,6 +21,7 @@ mod location;
 mod monitoring;
 mod neighbours;
 mod proxy;
+mod recall;
 mod seaweedfs;
 mod server;
 mod serving;

@@ -46,12 +46,12 @@ pub(super) async fn answer(
     let snapshot = live.ok_or_else(|| freshet_storage::errors::not_found(name))?.snapshot;
     let queries = request.bind(snapshot.schema())?;
     if doubts.is_empty() {
-        return replica.answer(probe, deadline, snapshot, queries, false).await;
+        return replica.answer(probe, deadline, snapshot, request, queries, false).await;
     }
     let widened: Option<Vec<Widened>> = queries.into_iter().map(Widened::new).collect();
     let widened = widened.ok_or_else(|| refusal("query"))?;
     let queries = widened.iter().map(|widened| widened.query().clone()).collect();
-    let mut outcome = replica.answer(probe, deadline, snapshot, queries, false).await?;
+    let mut outcome = replica.answer(probe, deadline, snapshot, request, queries, false).await?;
     let answers = std::mem::take(&mut outcome.answers);
     let judge = move || {
         let answers = widened.into_iter().zip(answers);

@@ -13,6 +13,7 @@
 //!
 //! Only the last two have a `Freshness` to give, so only they ever answer.
 
+mod audit;
 mod query;
 mod recall;
 mod shared_scan;
@@ -22,7 +23,7 @@ mod usage;
 use std::sync::Arc;
 
 use freshet_cache::{NamespaceCache, Residency};
-use freshet_model::{Error, Name};
+use freshet_model::{Error, MeasuredRecall, Name};
 use freshet_search::SegmentInfo;
 use freshet_storage::head::Head;
 use parking_lot::RwLock;
@@ -34,6 +35,7 @@ use self::shared_scan::SharedScans;
 pub(crate) use self::update::{Committed, Step, Superseded, Update};
 pub use self::usage::{Activity, Usage};
 use crate::context::Context;
+use crate::effort::Tuning;
 use crate::failure::no_longer_owner;
 use crate::state::{Documents, State};
 use crate::warming;
@@ -50,6 +52,7 @@ pub struct Replica {
     cache: NamespaceCache,
     scans: Arc<SharedScans>,
     usage: Arc<Usage>,
+    tuning: Tuning,
 }
 
 impl Replica {
@@ -63,6 +66,7 @@ impl Replica {
             cache: context.cache.namespace(&name),
             scans: Arc::new(SharedScans::new(context.host.clone(), usage.clone())),
             usage,
+            tuning: Tuning::default(),
             context,
             name,
         }
@@ -98,6 +102,34 @@ impl Replica {
     /// How much it is being used.
     pub fn usage(&self) -> &Usage {
         &self.usage
+    }
+
+    /// What it has done since it was last asked. Its searching earns the node time for audits.
+    pub fn take_activity(&self) -> Activity {
+        let activity = self.usage.take_activity();
+        self.context.audit_budget.earn(activity.searching);
+        activity
+    }
+
+    /// What it has learned of the effort that its queries need.
+    pub(crate) fn tuning(&self) -> &Tuning {
+        &self.tuning
+    }
+
+    /// Searches with the efforts that a saved `head` suggests, where it has learned none itself.
+    pub fn follow_hint(&self, head: &Head) {
+        self.tuning.follow(head);
+    }
+
+    /// What audits have shown of each vector attribute. It is not proved fresh.
+    pub fn measured_recall(&self) -> Vec<MeasuredRecall> {
+        let schema = self.read(|state| Some(state.documents.snapshot()?.schema().clone()));
+        schema.ok().flatten().map_or_else(Vec::new, |schema| self.tuning.measured(&schema))
+    }
+
+    /// The lowest of those figures that rests on enough audits to raise an alert.
+    pub fn lowest_recall(&self) -> Option<f64> {
+        self.tuning.lowest_recall()
     }
 
     /// Looks at the current state, which may be stale. To answer a client, use a [`Freshness`].
@@ -136,6 +168,7 @@ impl Replica {
         if !matches!(update, Update::Append { .. }) {
             warming::adopt(&self.cache, name, &after.segments());
         }
+        head.inspect(|head| self.follow_hint(head));
         let entries = self.change(|state| {
             if let Some(head) = head {
                 (state.generation, state.revision) = (head.generation, head.revision);

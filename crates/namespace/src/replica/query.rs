@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use freshet_host::{Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
-use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome};
+use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, RecallTarget};
 use freshet_search::{Search, Snapshot};
 use freshet_storage::errors::unavailable;
 
 use super::Replica;
+use super::audit::{self, Served};
 use super::shared_scan::is_worth_sharing;
 use crate::context::Context;
 use crate::failure::Failure;
@@ -48,26 +49,33 @@ impl Replica {
     ) -> Result<QueryOutcome, Failure> {
         let snapshot = self.fresh(freshness, deadline).await?.snapshot;
         let queries = request.bind(snapshot.schema())?;
-        self.answer(freshness, deadline, snapshot, queries, was_cold).await
+        self.answer(freshness, deadline, snapshot, request, queries, was_cold).await
     }
 
-    /// Answers `queries` from `snapshot`, which the caller vouches for.
+    /// Answers `queries`, which are bound from `request`. The caller vouches for `snapshot`.
     pub(crate) async fn answer(
         self: &Arc<Self>,
         freshness: &impl Freshness,
         deadline: Instant,
         snapshot: Snapshot,
+        request: &QueryRequest,
         queries: Vec<Query>,
         was_cold: bool,
     ) -> Result<QueryOutcome, Failure> {
         let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
         self.cache.note_query();
         let mut answers = Vec::new();
-        for query in queries {
+        for (query, asked) in queries.into_iter().zip(&request.0) {
             if planted_cost("search-twice") {
                 let _ = Search::new(snapshot.clone(), query.clone()).run(&loader.reader());
             }
-            answers.push(self.search(freshness, deadline, &mut loader, &snapshot, query).await?);
+            let target = asked.recall_target;
+            let (answer, served) =
+                self.search(freshness, deadline, &mut loader, &snapshot, query, target).await?;
+            if let Some(served) = served {
+                audit::consider(self, &snapshot, asked, served, &answer);
+            }
+            answers.push(answer);
         }
         let missed = loader.from_bucket as f64 / (loader.fetched + TYPICAL_BLOCKS) as f64;
         let cache_hit_ratio = if was_cold { 0.0 } else { 1.0 - missed };
@@ -91,15 +99,8 @@ impl Replica {
         let (schema, size) = (snapshot.schema().clone(), snapshot.size());
         let up_to_date =
             is_folded && !snapshot.segments().any(|(it, _)| it.needs_text_index(&schema));
-        Ok(Metadata {
-            schema,
-            size,
-            up_to_date,
-            created_at,
-            updated_at,
-            pinning: None,
-            recall: vec![],
-        })
+        let recall = self.tuning.measured(&schema);
+        Ok(Metadata { schema, size, up_to_date, created_at, updated_at, pinning: None, recall })
     }
 
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown
@@ -107,8 +108,8 @@ impl Replica {
     pub async fn dry_run(&self, request: &QueryRequest) -> Result<(), Error> {
         let snapshot = self.documents()?.into_live(&self.name)?.snapshot;
         let mut loader = Loader::for_dry_run(&self.context, &self.name, self.cache.clone());
-        for query in request.bind(snapshot.schema())? {
-            let mut search = plan(&self.context, snapshot.clone(), query).await;
+        for (query, asked) in request.bind(snapshot.schema())?.into_iter().zip(&request.0) {
+            let (mut search, _) = self.plan(&snapshot, query, asked.recall_target).await;
             loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
         }
         Ok(())
@@ -124,6 +125,7 @@ impl Replica {
         Ok(documents.into_live(&self.name)?)
     }
 
+    /// Answers `query`. For `ANN` it holds `target`, or else the attribute's, and says how.
     pub(super) async fn search(
         self: &Arc<Self>,
         freshness: &impl Freshness,
@@ -131,16 +133,22 @@ impl Replica {
         loader: &mut Loader<'_>,
         snapshot: &Snapshot,
         query: Query,
-    ) -> Result<Answer, Failure> {
-        let mut search = plan(&self.context, snapshot.clone(), query).await;
+        target: Option<RecallTarget>,
+    ) -> Result<(Answer, Option<Served>), Failure> {
+        let (mut search, served) = self.plan(snapshot, query, target).await;
         let answer = if is_worth_sharing(snapshot) {
-            let round = |search, reader| self.scans.run(search, reader);
+            let round = |search, reader| async {
+                let (answer, search, reader) = self.scans.run(search, reader).await;
+                (answer.map(|answer| (answer, search.class())), search, reader)
+            };
             Box::pin(loader.run_rounds(loader.reader(), search, round)).await
         } else {
             let lane = if search.cost() > BRIEF_SEARCH { Lane::Query } else { Lane::Brief };
             let replica = self.clone();
-            let step =
-                move |reader: &_| replica.usage.timed(&replica.context.host, || search.run(reader));
+            let step = move |reader: &_| {
+                let answer = replica.usage.timed(&replica.context.host, || search.run(reader))?;
+                Ok((answer, search.class()))
+            };
             loader.run(Some(lane), step).await
         };
         if matches!(answer, Err(Error::Damaged(_))) {
@@ -150,7 +158,26 @@ impl Replica {
                 return Err(unavailable("the query outlasted its snapshot").into());
             }
         }
-        Ok(answer?)
+        let (answer, class) = answer?;
+        Ok((answer, served.map(|served| Served { class, ..served })))
+    }
+
+    /// The search for `query`. For `ANN`, it has the efforts that are also returned.
+    async fn plan(
+        &self,
+        snapshot: &Snapshot,
+        query: Query,
+        target: Option<RecallTarget>,
+    ) -> (Box<Search>, Option<Served>) {
+        let served = query.approximated().and_then(|attribute| {
+            let target = target.unwrap_or(snapshot.schema().vector(attribute)?.target());
+            Some(Served { attribute, efforts: self.tuning.efforts(attribute, target), class: None })
+        });
+        let mut search = plan(&self.context, snapshot.clone(), query).await;
+        if let Some(served) = &served {
+            search.set_efforts(served.efforts);
+        }
+        (search, served)
     }
 }
 

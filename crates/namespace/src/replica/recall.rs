@@ -46,14 +46,17 @@ pub(crate) async fn measure_recall(
     let mut ground_truth = request.include_ground_truth.then(Vec::new);
     for (attribute, vector) in &vectors {
         let query = nearest(*attribute, vector, true, max_copies + request.top_k, filter.clone());
-        let mut exact =
-            rows(replica.search(freshness, deadline, &mut loader, &snapshot, query).await?);
+        let (exact, _) =
+            replica.search(freshness, deadline, &mut loader, &snapshot, query, None).await?;
+        let mut exact = rows(exact);
         let copies = count_copies(&distances(&exact), request.top_k);
         let others = without(filter.clone(), exact.drain(..copies));
         exact.truncate(request.top_k);
 
         let query = nearest(*attribute, vector, false, request.top_k, others);
-        let found = rows(replica.search(freshness, deadline, &mut loader, &snapshot, query).await?);
+        let (found, _) =
+            replica.search(freshness, deadline, &mut loader, &snapshot, query, None).await?;
+        let found = rows(found);
         recall += share_found(&distances(&found), &distances(&exact));
         ann_rows += found.len();
         exact_rows += exact.len();
@@ -102,14 +105,14 @@ fn nearest(
     Query { filter, output }
 }
 
-fn rows(answer: Answer) -> Vec<Row> {
+pub(super) fn rows(answer: Answer) -> Vec<Row> {
     match answer {
         Answer::Rows(rows) => rows,
         Answer::Aggregates(_) => Vec::new(),
     }
 }
 
-fn distances(rows: &[Row]) -> Vec<f32> {
+pub(super) fn distances(rows: &[Row]) -> Vec<f32> {
     rows.iter().filter_map(|row| row.distance).collect()
 }
 
@@ -133,7 +136,7 @@ fn count_copies(distances: &[f32], top_k: usize) -> usize {
 
 /// The share of the `exact` distances, which ascend, that are among those `found`. Any row that ties
 /// for last place may stand in for another such row, but not for a nearer one that was missed.
-fn share_found(found: &[f32], exact: &[f32]) -> f64 {
+pub(super) fn share_found(found: &[f32], exact: &[f32]) -> f64 {
     let Some(&last) = exact.last() else { return 1.0 };
     let nearer = found.iter().filter(|&&distance| distance < last).count();
     let ties = |distances: &[f32]| distances.iter().filter(|&&distance| distance == last).count();

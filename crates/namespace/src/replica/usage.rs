@@ -37,7 +37,7 @@ impl Usage {
     }
 
     /// Reads the counters and sets them back to zero.
-    pub fn take_activity(&self) -> Activity {
+    pub(super) fn take_activity(&self) -> Activity {
         Activity {
             requests: self.requests.swap(0, Ordering::Relaxed),
             searching: Duration::from_nanos(self.search_nanos.swap(0, Ordering::Relaxed)),

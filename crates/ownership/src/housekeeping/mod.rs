@@ -94,6 +94,8 @@ fn take_stock(registry: &Registry, now: Instant) -> Vec<(Record, Arc<Owned>)> {
     let mut namespaces: Vec<_> = registry.all_serving().into_iter().map(with_record).collect();
     namespaces.sort_by_key(|(record, _)| (std::cmp::Reverse(record.last_used), record.first_seen));
     namespaces.iter().for_each(|(_, owned)| owned.owner.replica().drop_abandoned_searches());
+    let recalls = namespaces.iter().filter_map(|(_, owned)| owned.owner.replica().lowest_recall());
+    metrics::gauge!("freshet_lowest_recall").set(recalls.fold(1.0, f64::min));
     metrics::gauge!("freshet_open_namespaces").set(namespaces.len() as f64);
     metrics::gauge!("freshet_backlog_bytes")
         .set(registry.context.backlog_bytes.load(Ordering::Relaxed) as f64);

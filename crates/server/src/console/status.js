@@ -110,6 +110,15 @@ function showNodes(nodes) {
   ], nodes.toSorted((left, right) => left.name.localeCompare(right.name, "en", { numeric: true })));
 }
 
+// Of several vector attributes, the cell shows the worst, and its tooltip shows all.
+function measuredRecall({ recall }) {
+  const audited = Object.entries(recall).filter(([, { measured }]) => measured !== null);
+  if (audited.length === 0) return NONE;
+  const [, worst] = audited.toSorted(([, left], [, right]) => left.measured - right.measured)[0];
+  const describe = ([name, { measured, target, audits }]) => `${name}: ${measured} from ${count(audits)} audits; the target is ${target}`;
+  return element("span", { title: audited.map(describe).join("\n") }, `${worst.measured.toFixed(3)} (${count(worst.audits)} audits)`);
+}
+
 function showNamespaces() {
   const [{ namespaces, loads }, wanted] = [samples.at(-1), byId("filter").value];
   const shown = namespaces
@@ -129,6 +138,7 @@ function showNamespaces() {
     ["Size", sized, "number"],
     ["Segments", (line) => count(line.segments), "number"],
     ["Backlog", (line) => (line.backlog_bytes ? size(line.backlog_bytes) : NONE), "number"],
+    ["Recall", measuredRecall, "number"],
   ], shown);
   const open = count(sum(loads, (load) => load.open_namespaces));
   byId("shown").textContent = `${shown.length} of ${open} shown. An idle namespace has no owner, and is not listed.`;

@@ -1,0 +1,117 @@
+//! A namespace audits its own queries, holds its target, and passes on what it has learned.
+//!
+//! The rows are noise, which no clustering helps with, so the starting effort is far from right.
+
+use std::collections::BTreeSet;
+
+use freshet_local::Client;
+use serde_json::{Value, json};
+
+use crate::fixture::{Cluster, until_true};
+use crate::table::Table;
+
+const ROWS: u64 = 20_000;
+const TOP_K: usize = 10;
+const MEASURED_QUERIES: u64 = 300;
+
+/// The `number`th of an endless series of queries.
+pub fn nearest(table: &Table, number: u64) -> Value {
+    json!({"rank_by": ["vector", "ANN", table.vector(number, 0)], "top_k": TOP_K})
+}
+
+async fn noise(cluster: &Cluster) -> Table {
+    let mut table = Table::new("noise", 64);
+    table.upsert(&cluster.client(0), 0..ROWS, 1).await;
+    table.until_indexed(&cluster.client(0)).await;
+    table
+}
+
+async fn reported(table: &Table, client: &Client) -> Value {
+    table.metadata(client).await["recall"]["vector"].take()
+}
+
+async fn query_until_audited(table: &Table, client: &Client, audits: u64) {
+    let mut numbers = MEASURED_QUERIES..;
+    until_true("enough queries are audited", async || {
+        for number in numbers.by_ref().take(50) {
+            table.query(client, &nearest(table, number)).await;
+        }
+        reported(table, client).await["audits"].as_u64().unwrap() >= audits
+    })
+    .await;
+}
+
+/// The mean recall of queries with their own `target`, if it is not null.
+async fn true_recall(table: &Table, client: &Client, target: Value) -> f64 {
+    let ids = async |query: &Value| -> BTreeSet<u64> {
+        let reply = table.query(client, query).await;
+        reply["rows"].as_array().unwrap().iter().map(|row| row["id"].as_u64().unwrap()).collect()
+    };
+    let mut found = 0;
+    for number in 0..MEASURED_QUERIES {
+        let (mut approximate, mut exact) = (nearest(table, number), nearest(table, number));
+        (approximate["recall_target"], exact["rank_by"][1]) = (target.clone(), "kNN".into());
+        found += ids(&approximate).await.intersection(&ids(&exact).await).count();
+    }
+    found as f64 / TOP_K as f64 / MEASURED_QUERIES as f64
+}
+
+#[tokio::test]
+async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (table, client) = (noise(&cluster).await, &cluster.client(0));
+    let unaudited = json!({"target": 0.95, "measured": null, "audits": 0});
+    assert_eq!(reported(&table, client).await, unaudited);
+
+    query_until_audited(&table, client, 200).await;
+    let usual = true_recall(&table, client, Value::Null).await;
+    let measured = reported(&table, client).await["measured"].as_f64().unwrap();
+    assert!(usual >= 0.93 && (measured - usual).abs() <= 0.03, "{usual}, reported as {measured}");
+
+    let low = true_recall(&table, client, json!(0.9)).await;
+    assert!(low >= 0.88, "{low}");
+    let schema = json!({"vector": {"ann": {"recall_target": 0.99}}});
+    table.write(client, &json!({"schema": schema})).await;
+    assert_eq!(reported(&table, client).await["target"], 0.99);
+    let high = true_recall(&table, client, Value::Null).await;
+    assert!(high >= 0.975 && high > low, "{high}, and {low} for the lowest target");
+}
+
+#[tokio::test]
+async fn evidence_outlives_a_stop_and_a_crash_but_not_the_rows() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (mut table, client) = (noise(&cluster).await, &cluster.client(0));
+    let audits = async |table: &Table| reported(table, client).await["audits"].as_u64().unwrap();
+
+    // Nothing is written from here on, so only the hint's own swap can save it.
+    query_until_audited(&table, client, 100).await;
+    let key = format!("Bearer {}", cluster.api_key());
+    let scraper = Client::new(&cluster.node(0).url()).with_header("authorization", &key);
+    until_true("the hint is saved", async || {
+        let metrics = scraper.get("/metrics").await.unwrap().body;
+        String::from_utf8_lossy(&metrics).contains("freshet_effort_hints_saved_total")
+    })
+    .await;
+    cluster.restart_nodes(|_| {}).await;
+    let inherited = audits(&table).await;
+    assert!(inherited > 0 && reported(&table, client).await["measured"].is_null());
+
+    query_until_audited(&table, client, inherited + 10).await;
+    cluster.node(0).terminate().await;
+    cluster.start_all().await.unwrap();
+    assert!(audits(&table).await >= inherited + 10);
+
+    table.delete_namespace(client).await;
+    table.upsert(client, 0..10, 1).await;
+    assert_eq!(audits(&table).await, 0);
+}
+
+#[tokio::test]
+async fn a_namespace_that_is_not_cached_is_not_audited() {
+    let cluster = Cluster::start(1, &["--cache-memory=1MiB", "--cache-disk=0"]).await;
+    let (table, client) = (noise(&cluster).await, &cluster.client(0));
+    for number in 0..10 {
+        table.query(client, &nearest(&table, number)).await;
+    }
+    assert_eq!(reported(&table, client).await["audits"], 0);
+}

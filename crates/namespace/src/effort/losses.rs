@@ -1,0 +1,69 @@
+//! Running sums of what audited queries would have lost at each step of effort.
+
+use freshet_search::Effort;
+use serde::{Deserialize, Serialize};
+
+/// A number for each step of effort.
+pub(crate) type ByStep = [f32; Effort::STEPS];
+
+/// Weighted sums over audits, in which older audits count for less.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Losses {
+    /// How many audits the sums stand for.
+    pub weight: f32,
+    steps: [Sums; Effort::STEPS],
+    /// The sum of the recall of the answers that the queries' clients were really given.
+    pub served: f32,
+}
+
+/// The sum of the losses at one step, and of their squares.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Sums {
+    losses: f32,
+    squares: f32,
+}
+
+impl Losses {
+    /// Adds one audit. The weight never exceeds `memory`.
+    pub fn add(&mut self, losses: &ByStep, served_recall: f32, memory: f32) {
+        self.discount(memory - 1.0);
+        self.weight += 1.0;
+        self.served += served_recall;
+        for (sums, loss) in self.steps.iter_mut().zip(losses) {
+            sums.losses += loss;
+            sums.squares += loss * loss;
+        }
+    }
+
+    /// Brings the weight down to `weight`, if it is more, and keeps the means.
+    pub fn discount(&mut self, weight: f32) {
+        let kept = (weight / self.weight).min(1.0);
+        (self.weight, self.served) = (self.weight.min(weight), kept * self.served);
+        for sums in &mut self.steps {
+            *sums = Sums { losses: kept * sums.losses, squares: kept * sums.squares };
+        }
+    }
+
+    /// Whether sums that were read from a hint are numbers that audits could have given.
+    pub fn is_sound(&self) -> bool {
+        let sums = self.steps.iter().flat_map(|sums| [sums.losses, sums.squares]);
+        sums.chain([self.weight, self.served]).all(|sum| (0.0..1e6).contains(&sum))
+    }
+
+    pub fn mean(&self, step: usize) -> f32 {
+        self.steps[step].losses / self.weight.max(1.0)
+    }
+
+    /// The sum of the losses at `step`, plus so many of that sum's standard errors.
+    pub fn upper_sum(&self, step: usize, standard_errors: f32) -> f32 {
+        let Sums { losses, squares } = self.steps[step];
+        let variance = (squares - losses * self.mean(step)).max(0.0);
+        losses + standard_errors * variance.sqrt()
+    }
+}
+
+/// The lowest step at which, and above which, `is_enough` holds. Full effort is always enough.
+pub(super) fn least_step(is_enough: impl Fn(usize) -> bool) -> u8 {
+    let too_low = (0..Effort::FULL.step()).rfind(|&step| !is_enough(step));
+    too_low.map_or(0, |step| step as u8 + 1)
+}

@@ -1,0 +1,286 @@
+//! The controller and the budget, on made-up queries whose recall at each effort is known.
+
+use std::time::Duration;
+
+use freshet_host::{Host, Instant};
+use freshet_model::{
+    Metric, Precision, RecallTarget, ScalarType, Schema, VectorAttribute, VectorId,
+};
+use freshet_search::{Effort, Efforts, QueryClass};
+use freshet_storage::head::{Generation, Head};
+
+use super::{Audit, Budget, Subject, Tuning};
+
+const DEFAULT: RecallTarget = RecallTarget::DEFAULT;
+const COST: Duration = Duration::from_millis(2);
+
+/// A kind of query.
+#[derive(Clone, Copy, Debug)]
+struct Queries {
+    depth: usize,
+    /// The chance that the least effort misses a row. Each step takes a quarter off it.
+    missed: f32,
+    /// Whether an answer's rows are all found together or not at all.
+    are_copies: bool,
+    /// Their last rows lie within a fifth of this.
+    distance: f32,
+}
+
+const EASY: Queries = Queries { depth: 10, missed: 0.01, are_copies: false, distance: 0.3 };
+const HARD: Queries = Queries { missed: 0.4, ..EASY };
+
+impl Queries {
+    fn missed_at(self, effort: Effort) -> f32 {
+        if effort == Effort::FULL { 0.0 } else { self.missed * 0.75_f32.powi(effort.step() as i32) }
+    }
+}
+
+/// A replica's tuning, and the queries that are sent to it.
+struct Trial {
+    tuning: Tuning,
+    host: Host,
+    class: QueryClass,
+}
+
+impl Trial {
+    fn new(seed: u64) -> Self {
+        let usual = Efforts::usual(0.95);
+        let class = QueryClass::all().min_by_key(|&class| usual[class]).unwrap();
+        Self { tuning: Tuning::default(), host: Host::virtual_time(seed), class }
+    }
+
+    fn effort(&self, target: RecallTarget) -> Effort {
+        self.tuning.efforts(VectorId::FIRST, target)[self.class]
+    }
+
+    /// From 0 to 1.
+    fn draw(&self) -> f32 {
+        (self.host.random() % 1_000_000) as f32 / 1e6
+    }
+
+    fn audit(&self, queries: Queries) {
+        let draws = if queries.are_copies { 1 } else { queries.depth };
+        let rows: Vec<f32> = (0..draws).map(|_| self.draw()).collect();
+        let recalls = std::array::from_fn(|step| {
+            let missed = queries.missed_at(Effort::from_step(step));
+            rows.iter().filter(|&&row| row >= missed).count() as f32 / draws as f32
+        });
+        let audit = Audit { depth: queries.depth, recalls, served: self.effort(DEFAULT) };
+        let generation = self.tuning.generation();
+        let subject = Subject { generation, attribute: VectorId::FIRST, class: self.class };
+        self.tuning.add(subject, &audit, COST);
+    }
+
+    /// The efforts in force for `target` after each of so many audits.
+    fn audits(&self, queries: Queries, count: usize, target: RecallTarget) -> Vec<Effort> {
+        let audit = |_| {
+            self.audit(queries);
+            self.effort(target)
+        };
+        (0..count).map(audit).collect()
+    }
+
+    /// Serves queries on a node whose audits are free, and gives their mean recall.
+    fn serve(&self, queries: Queries, count: usize) -> f32 {
+        let serve = |_| {
+            let effort = self.effort(DEFAULT);
+            let distance = queries.distance * (0.8 + 0.4 * self.draw());
+            if self.tuning.count_query(VectorId::FIRST, self.class, distance).is_some() {
+                self.audit(queries);
+            }
+            effort
+        };
+        mean_recall(queries, &Vec::from_iter((0..count).map(serve)))
+    }
+
+    fn head(&self) -> Head {
+        Head { effort_hint: self.tuning.hint(Generation(0)), ..Head::unwritten() }
+    }
+}
+
+fn mean_recall(queries: Queries, efforts: &[Effort]) -> f32 {
+    1.0 - efforts.iter().map(|&it| queries.missed_at(it)).sum::<f32>() / efforts.len() as f32
+}
+
+#[tokio::test]
+async fn every_target_is_held_without_much_to_spare() {
+    for (depth, missed) in [(1, 0.15), (1, 0.25), (10, 0.15), (10, 0.25), (100, 0.2)] {
+        let queries = Queries { depth, missed, ..EASY };
+        for target in RecallTarget::all() {
+            let efforts = Trial::new(target.number() as u64).audits(queries, 4000, target);
+            let missed = 1.0 - mean_recall(queries, &efforts[500..]);
+            let allowed = 1.0 - target.share() as f32;
+            assert!(missed <= allowed, "{queries:?} missed {missed} for {target:?}");
+            // For the highest target, these queries need nearly all of the ladder.
+            let is_thrifty = missed >= allowed / 4.0 || target == RecallTarget::HIGHEST;
+            assert!(is_thrifty, "{queries:?} missed only {missed} for {target:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn fewer_than_one_answer_in_a_hundred_is_poor_among_copies() {
+    for seed in 0..10 {
+        let queries = Queries { missed: 0.05, are_copies: true, ..EASY };
+        let efforts = Trial::new(seed).audits(queries, 3000, DEFAULT);
+        assert!(mean_recall(queries, &efforts[200..]) > 0.99, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn a_few_easy_audits_give_every_class_its_usual_effort_and_many_give_their_own_the_least() {
+    let (trial, flawless) = (Trial::new(0), Queries { missed: 0.0, ..EASY });
+    let efforts = || trial.tuning.efforts(VectorId::FIRST, DEFAULT);
+    trial.audits(flawless, 5, DEFAULT);
+    assert_eq!(efforts(), Efforts::start(0.95));
+    trial.audit(flawless);
+    let mut expected = Efforts::usual(0.95);
+    assert_eq!(efforts(), expected);
+
+    let later = trial.audits(EASY, 2000, DEFAULT);
+    assert!(later[100..].iter().all(|&effort| effort == Effort::LEAST));
+    expected[trial.class] = Effort::LEAST;
+    assert_eq!(efforts(), expected);
+    assert_eq!(trial.tuning.efforts(VectorId(1), DEFAULT), Efforts::start(0.95));
+}
+
+#[tokio::test]
+async fn a_steady_effort_seldom_changes() {
+    let efforts = Trial::new(0).audits(Queries { missed: 0.12, ..EASY }, 5000, DEFAULT);
+    let changes = efforts[500..].windows(2).filter(|pair| pair[0] != pair[1]).count();
+    assert!(changes <= 25, "{changes} changes");
+}
+
+#[tokio::test]
+async fn a_few_hard_audits_outweigh_ten_thousand_easy_ones() {
+    for (depth, audits) in [(1, 40), (10, 10), (100, 6)] {
+        for seed in 0..10 {
+            let (trial, hard) = (Trial::new(seed), Queries { depth, ..HARD });
+            trial.audits(Queries { depth, ..EASY }, 10_000, DEFAULT);
+            let efforts = trial.audits(hard, 2 * audits, DEFAULT);
+            let recall = mean_recall(hard, &efforts[audits..]);
+            assert!(recall > 0.9, "{recall} at depth {depth}, with seed {seed}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_measured_recall_counts_each_class_by_its_traffic_and_exact_answers_too() {
+    let mut trial = Trial::new(0);
+    let classes = [trial.class, QueryClass::all().last().unwrap()];
+    for (class, recall, audits) in [(classes[0], 0.9, 5), (classes[1], 0.6, 50)] {
+        trial.class = class;
+        let subject = Subject { generation: Generation(0), attribute: VectorId::FIRST, class };
+        let audit = Audit { depth: 10, recalls: [recall; _], served: Effort::LEAST };
+        (0..audits).for_each(|_| _ = trial.tuning.add(subject, &audit, COST));
+    }
+    for (class, queries) in [(classes[0], 700), (classes[1], 100)] {
+        (0..queries).for_each(|_| _ = trial.tuning.count_query(VectorId::FIRST, class, 1.0));
+    }
+    (0..200).for_each(|_| trial.tuning.count_exact_query(VectorId::FIRST));
+    let vector = VectorAttribute::new("vector", 2, Precision::F32, Metric::Cosine);
+    let measured = trial.tuning.measured(&Schema::new(ScalarType::Uint, vec![vector], vec![]));
+    assert_eq!((measured[0].recall, measured[0].audits), (Some(0.89), 55));
+}
+
+#[tokio::test]
+async fn easy_queries_do_not_hide_a_rare_class_of_hard_ones() {
+    let mut trial = Trial::new(0);
+    let (common, rare) = (trial.class, QueryClass::all().find(|&it| it != trial.class).unwrap());
+    let round = |_| {
+        trial.class = common;
+        trial.serve(EASY, 19);
+        trial.class = rare;
+        trial.serve(HARD, 1)
+    };
+    let recall = (0..200).map(round).sum::<f32>() / 200.0;
+    assert!(recall > 0.93, "{recall}");
+}
+
+#[tokio::test]
+async fn queries_at_a_new_distance_get_the_starting_effort_before_any_is_audited() {
+    for (distance, is_noticed) in [(0.3, false), (0.4, true), (0.2, true)] {
+        let trial = Trial::new(0);
+        trial.serve(EASY, 50_000);
+        assert_eq!(trial.effort(DEFAULT), Effort::LEAST);
+        for _ in 0..25 {
+            trial.tuning.count_query(VectorId::FIRST, trial.class, distance);
+        }
+        assert_eq!(trial.effort(DEFAULT) == Efforts::start(0.95)[trial.class], is_noticed);
+        trial.audits(Queries { missed: 0.0, ..EASY }, 30, DEFAULT);
+        assert_eq!(trial.effort(DEFAULT), Effort::LEAST, "a false alarm is soon over");
+    }
+}
+
+#[tokio::test]
+async fn a_hint_carries_the_efforts_and_their_evidence_until_the_rows_are_replaced() {
+    let (first, next) = (Trial::new(0), Trial::new(1));
+    let start = first.effort(DEFAULT);
+    first.serve(HARD, 5000);
+    assert!(first.tuning.has_outgrown(&Head::unwritten()));
+    let mut head = first.head();
+    assert!(!first.tuning.has_outgrown(&head));
+
+    next.tuning.follow(&head);
+    assert!(RecallTarget::all().all(|target| next.effort(target) == first.effort(target)));
+    let inherited = next.effort(DEFAULT).step();
+    assert!(next.audits(HARD, 30, DEFAULT).iter().all(|it| it.step().abs_diff(inherited) <= 1));
+
+    head.replace_contents(None);
+    next.tuning.follow(&head);
+    next.tuning.follow(&first.head());
+    assert_eq!(next.effort(DEFAULT), start);
+}
+
+#[tokio::test]
+async fn a_hint_never_overrules_the_nodes_own_audits() {
+    let (owner, follower) = (Trial::new(0), Trial::new(1));
+    owner.serve(EASY, 5000);
+    follower.serve(HARD, 100);
+    let learned = follower.effort(DEFAULT);
+    follower.tuning.follow(&owner.head());
+    assert_eq!(follower.effort(DEFAULT), learned);
+}
+
+#[tokio::test]
+async fn no_damage_to_a_hint_causes_a_panic() {
+    let trial = Trial::new(0);
+    trial.serve(HARD, 100);
+    let hint = trial.head().effort_hint.unwrap();
+    for (at, byte) in (0..hint.len()).flat_map(|at| [(at, 0), (at, 255)]) {
+        let mut damaged = hint.to_vec();
+        damaged[at] = byte;
+        for damaged in [damaged[..at].to_vec(), damaged] {
+            let next = Trial::new(0);
+            next.tuning.follow(&Head { effort_hint: Some(damaged.into()), ..Head::unwritten() });
+            next.audits(EASY, 12, DEFAULT);
+        }
+    }
+}
+
+/// The seconds of audits that a node makes in a minute of queries, which offer what `offer` gives.
+fn audit_for_a_minute(budget: &Budget, start: Instant, offer: impl Fn(u32) -> f32) -> f32 {
+    let mut spent = Duration::ZERO;
+    for count in 0..60_000 {
+        let now = start + Duration::from_millis(count.into());
+        if budget.accepts(offer(count), now) && budget.begin() {
+            assert!(!budget.accepts(f32::MAX, now) && !budget.begin(), "one audit at a time");
+            budget.finish(now, COST);
+            spent += COST;
+        }
+    }
+    spent.as_secs_f32()
+}
+
+#[test]
+fn audits_settle_at_their_allowance_and_leave_a_reserve_for_an_eager_class() {
+    let (budget, minute) =
+        (Budget::default(), |n: u64| Instant::default() + Duration::from_secs(60 * n));
+    let routine = |count| 0.25 / super::budget::ticket(count);
+    assert!(audit_for_a_minute(&budget, minute(0), routine) < 3.5);
+    assert!((2.2..2.6).contains(&audit_for_a_minute(&budget, minute(1), routine)));
+    assert!(!budget.accepts(2.0, minute(2)) && budget.accepts(64.0, minute(2)));
+
+    budget.earn(Duration::from_secs(200));
+    assert!(budget.accepts(1.0, minute(2)));
+}

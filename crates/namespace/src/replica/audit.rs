@@ -1,0 +1,155 @@
+//! Audits: repeating a real query in the background, to see what its recall is at every effort.
+//!
+//! An audit treats the search as a black box. On the query's own snapshot it searches at full effort,
+//! which it takes for the truth, and then from the least effort upwards until the answer is whole.
+//!
+//! It never reads the bucket, does not count as use of the caches, and keeps the query only in memory
+//! and only while it runs. A node runs one at a time, and under overload only urgent ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_cache::State as Cached;
+use freshet_host::{Instant, Lane};
+use freshet_model::request::Subquery;
+use freshet_model::{Answer, Error, Output, Projection, Query, VectorId};
+use freshet_search::{Effort, Efforts, QueryClass, Search, Snapshot};
+use freshet_storage::errors::unavailable;
+use parking_lot::Mutex;
+
+use super::Replica;
+use super::recall::{distances, rows, share_found};
+use crate::effort::{Audit, Subject};
+use crate::loader::Loader;
+
+/// A node whose searches wait this long for a thread is about to refuse queries.
+const OVERLOADED_DELAY: Duration = Duration::from_millis(20);
+/// It then takes a query's offer to be this many times less. That all but stops routine audits. Those
+/// that end the costly starting effort go on, since that effort may be the cause of the overload.
+const OVERLOADED_DISCOUNT: f32 = 32.0;
+/// What the budget is charged for work that is not timed: waking a thread for each search, and each
+/// read of the cache disk.
+const SEARCH_OVERHEAD: Duration = Duration::from_micros(50);
+const READ_OVERHEAD: Duration = Duration::from_micros(10);
+
+/// How an `ANN` query was answered.
+pub(super) struct Served {
+    pub attribute: VectorId,
+    pub efforts: Efforts,
+    /// `None` if the answer was exact.
+    pub class: Option<QueryClass>,
+}
+
+/// The audit that a node is running. However it ends, the budget is charged and is free for the next.
+struct Running {
+    replica: Arc<Replica>,
+    snapshot: Snapshot,
+    began: Instant,
+    cost: Duration,
+}
+
+/// Counts a query that has been answered from `snapshot`, and audits it if it wins the lottery.
+pub(super) fn consider(
+    replica: &Arc<Replica>,
+    snapshot: &Snapshot,
+    query: &Subquery,
+    served: Served,
+    answer: &Answer,
+) {
+    let Served { attribute, efforts, class } = served;
+    let (host, budget) = (&replica.context.host, &replica.context.audit_budget);
+    let Some((class, distance)) = class.zip(last_distance(answer)) else {
+        return replica.tuning.count_exact_query(attribute);
+    };
+    let Some(offer) = replica.tuning.count_query(attribute, class, distance) else { return };
+    let is_overloaded = host.search_delay() >= OVERLOADED_DELAY;
+    let offer = if is_overloaded { offer / OVERLOADED_DISCOUNT } else { offer };
+    let began = host.now();
+    if !budget.accepts(offer, began) || !can_audit(replica) || !budget.begin() {
+        return;
+    }
+    let (replica, snapshot) = (replica.clone(), snapshot.clone());
+    let subject = Subject { generation: replica.tuning.generation(), attribute, class };
+    let running = Running { replica, snapshot, began, cost: Duration::ZERO };
+    // The search has consumed the bound query. Binding again spares all other queries a copy.
+    if let Ok(query) = query.bind(running.snapshot.schema()) {
+        host.detach(running.run(subject, only_distances(query), efforts[class]));
+    }
+}
+
+fn last_distance(answer: &Answer) -> Option<f32> {
+    let Answer::Rows(rows) = answer else { return None };
+    rows.last()?.distance
+}
+
+fn can_audit(replica: &Replica) -> bool {
+    replica.is_serving() && replica.residency().state >= Cached::Disk
+}
+
+/// The query, with the rows that its offset skips, and without attributes.
+fn only_distances(mut query: Query) -> Query {
+    if let Output::Rows { offset, limit, projection, .. } = &mut query.output {
+        *limit += std::mem::take(offset);
+        *projection = Projection::default();
+    }
+    query
+}
+
+impl Running {
+    async fn run(mut self, subject: Subject, query: Query, served: Effort) {
+        let outcome = match self.audit(&query, served).await {
+            Ok(audit) if self.replica.tuning.add(subject, &audit, self.cost) => "surprise",
+            Ok(_) => "as_expected",
+            Err(_) => "abandoned",
+        };
+        metrics::counter!("freshet_recall_audits_total", "outcome" => outcome).increment(1);
+    }
+
+    async fn audit(&mut self, query: &Query, served: Effort) -> Result<Audit, Error> {
+        let truth = self.search(query, Effort::FULL).await?;
+        let mut recalls = [1.0; Effort::STEPS];
+        for effort in Effort::ladder().filter(|&effort| effort < Effort::FULL) {
+            let recall = share_found(&self.search(query, effort).await?, &truth) as f32;
+            if recall >= 1.0 {
+                break;
+            }
+            recalls[effort.step()] = recall;
+        }
+        Ok(Audit { depth: truth.len(), recalls, served })
+    }
+
+    /// The distances of the rows that `query` finds with `effort`.
+    async fn search(&mut self, query: &Query, effort: Effort) -> Result<Vec<f32>, Error> {
+        let Replica { context, name, cache, .. } = &*self.replica;
+        if !can_audit(&self.replica) {
+            return Err(unavailable("the namespace has left the caches"));
+        }
+        let (snapshot, query, host) = (self.snapshot.clone(), query.clone(), context.host.clone());
+        let (spent, mut search) = (Arc::new(Mutex::new(SEARCH_OVERHEAD)), None);
+        let spending = spent.clone();
+        let step = move |reader: &_| {
+            let began = host.now();
+            // Planned here, since a long filter would hold up an async thread.
+            let search = search.get_or_insert_with(|| {
+                let mut search = Box::new(Search::new(snapshot.clone(), query.clone()));
+                search.set_efforts(Efforts::uniform(effort));
+                search
+            });
+            let answer = search.run(reader);
+            *spending.lock() += host.now() - began;
+            answer
+        };
+        let mut loader = Loader::for_audit(context, name, cache.clone());
+        let answer = loader.run(Some(Lane::Background), step).await;
+        self.cost += *spent.lock() + READ_OVERHEAD * loader.fetched as u32;
+        Ok(distances(&rows(answer?)))
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.replica.context.audit_budget.finish(self.began, self.cost);
+        metrics::counter!("freshet_recall_audit_microseconds_total")
+            .increment(self.cost.as_micros() as u64);
+    }
+}
