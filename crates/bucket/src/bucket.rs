@@ -21,9 +21,9 @@ pub const PART_BYTES: u64 = 2 << 20;
 /// Parts of one range in flight: enough to fill a network card, and to leave turns for others.
 const PARTS_IN_FLIGHT: usize = 64;
 /// An upload in parts takes two more round trips, in which one connection carries about this much.
-const LARGE_PUT_BYTES: usize = 32 << 20;
+pub(crate) const LARGE_PUT_BYTES: usize = 32 << 20;
 /// S3's limit on the keys in one deletion or one page of a listing.
-const KEYS_PER_REQUEST: usize = 1000;
+pub(crate) const KEYS_PER_REQUEST: usize = 1000;
 const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Kinds {

@@ -5,6 +5,7 @@
 
 mod attempts;
 mod bucket;
+pub mod doctor;
 mod doubt;
 mod genuine;
 mod memory_store;

@@ -24,10 +24,12 @@ pub enum ProbeError {
 impl Bucket {
     /// Proves that the store honours conditional writes.
     pub async fn probe(&self) -> Result<(), ProbeError> {
-        let token = self.host.token();
+        self.probe_under(&format!("probes/{:032x}-", self.host.token())).await
+    }
+
+    pub(crate) async fn probe_under(&self, prefix: &str) -> Result<(), ProbeError> {
         // One key for each check: some stores allow a key only one write a second.
-        let keys =
-            ["taken", "stale", "current"].map(|check| format!("probes/{token:032x}-{check}"));
+        let keys = ["taken", "stale", "current"].map(|check| format!("{prefix}{check}"));
         let verdict = self.check_conditions(&keys).await;
         let bucket = self.clone();
         let clean_up = async move {

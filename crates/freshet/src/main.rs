@@ -7,6 +7,7 @@ mod allocator;
 mod config_file;
 #[cfg(feature = "dev")]
 mod dev;
+mod doctor;
 #[cfg(feature = "dev")]
 mod emulator;
 mod features;
@@ -55,6 +56,8 @@ enum Command {
     Status(freshet_tools::status::Arguments),
     /// Check namespaces' objects in the bucket, without disturbing their owners.
     Verify(verify::Arguments),
+    /// Test whether a store is safe to keep a cluster in, and measure its latency.
+    Doctor(doctor::Arguments),
     /// Make a copy of a cluster's bucket, such as a restored backup, into a cluster of its own.
     Adopt(adopt::Arguments),
     /// List the features of the stored formats, or turn one on after an upgrade.
@@ -86,6 +89,7 @@ fn main() -> anyhow::Result<()> {
         Command::Export(arguments) => freshet_tools::export::run(arguments),
         Command::Status(arguments) => freshet_tools::status::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
+        Command::Doctor(arguments) => doctor::run(arguments),
         Command::Adopt(arguments) => adopt::run(arguments),
         Command::Features(arguments) => features::run(arguments),
         Command::Key(arguments) => key::run(arguments),

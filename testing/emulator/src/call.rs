@@ -8,7 +8,7 @@ use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::faults::{Fate, Faults, Latency, Mishap, Operation};
+use crate::faults::{Defect, Fate, Faults, Latency, Mishap, Operation};
 use crate::stats::{Counters, Counts};
 use crate::store::Store;
 
@@ -46,6 +46,10 @@ impl Call {
         shared.counters.lock().count_request(&client.0, call, key);
         let fate = shared.faults.borrow().draw(shared.latency, &client.0, call, key);
         Self { shared: Arc::clone(shared), client, key: key.into(), fate }
+    }
+
+    pub fn meets(&self, defect: Defect) -> bool {
+        self.fate.defect == Some(defect)
     }
 
     pub fn count(&self, add: impl Fn(&mut Counts)) {

@@ -117,6 +117,25 @@ pub struct Profile {
     pub late_put_share: f64,
     /// 200-3000 by default.
     pub late_put_ms: Option<Latency>,
+    /// A defect, and the share of requests that meet it.
+    pub defect: Option<(Defect, f64)>,
+}
+
+/// A way in which some stores break S3's guarantees. No cluster is safe under one: they are here to
+/// test `freshet doctor`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Defect {
+    /// A conditional PUT is applied whatever the key holds.
+    IgnoresCondition,
+    /// A PUT's condition is checked when it arrives, and not again when it is applied.
+    ChecksThenWrites,
+    /// A PUT is acknowledged, but not applied.
+    LosesWrite,
+    /// A GET finds no object, as if from before the key was written.
+    StaleRead,
+    /// A listing is empty, in the same way.
+    StaleListing,
 }
 
 /// The classes of request that faults and counters distinguish.
@@ -144,6 +163,7 @@ pub(crate) struct Fate {
     pub reply_after: Duration,
     pub bandwidth_mib_s: u32,
     pub mishap: Option<Mishap>,
+    pub defect: Option<Defect>,
 }
 
 impl Faults {
@@ -187,7 +207,8 @@ impl Profile {
         };
         let usual_bandwidth = if latency == Latency::NONE { 0 } else { BANDWIDTH_MIB_S };
         let bandwidth_mib_s = self.bandwidth_mib_s.unwrap_or(usual_bandwidth);
-        Fate { effect_after, reply_after, bandwidth_mib_s, mishap }
+        let defect = self.defect.and_then(|(defect, share)| happens(share).then_some(defect));
+        Fate { effect_after, reply_after, bandwidth_mib_s, mishap, defect }
     }
 
     fn draw_mishap(&self, operation: Operation) -> Option<Mishap> {

@@ -28,6 +28,6 @@ mod store;
 mod uploads;
 
 pub use access::SECRET_VARIABLE;
-pub use faults::{EVERYONE, Faults, Latency, Profile};
+pub use faults::{Defect, EVERYONE, Faults, Latency, Profile};
 pub use server::{Config, Emulator};
 pub use stats::{Counts, KeyKind, Stats, Stored, Traffic};

@@ -9,7 +9,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::Instant;
 
 use crate::call::{Call, Client, Shared, internal};
-use crate::faults::Operation;
+use crate::faults::{Defect, Operation};
 use crate::store::{Change, Condition, Intake, Piece, Reading, Record, Store, Verdict};
 use crate::uploads::Uploads;
 
@@ -57,6 +57,9 @@ impl S3 for Operations {
             |bytes| input.range.map_or(0..bytes, |range| range.check(bytes).unwrap_or(0..0));
         let reading = async { read(&self.shared.store, &key, choose) };
         let Reading { record, range, pieces } = call.perform(reading).await?;
+        if call.meets(Defect::StaleRead) {
+            return Err(s3_error!(NoSuchKey));
+        }
         check_read(&record, input.if_match, input.if_none_match)?;
         if input.range.is_some() && range.is_empty() {
             return Err(s3_error!(InvalidRange));
@@ -94,10 +97,16 @@ impl S3 for Operations {
         let (condition, operation) = write_condition(input.if_match, input.if_none_match)?;
         let call = self.admit(&request.extensions, operation, &key).await;
         let part = receive(&call, self.shared.store.intake(false), input.body).await?.finish();
-        let shared = Arc::clone(&self.shared);
+        let is_unchecked = call.meets(Defect::IgnoresCondition)
+            || call.meets(Defect::ChecksThenWrites) && holds(&self.shared.store, &key, &condition);
+        let condition = if is_unchecked { Condition::None } else { condition };
+        let (shared, is_lost) = (Arc::clone(&self.shared), call.meets(Defect::LosesWrite));
         let saving = async move {
-            let parts = vec![part.await.map_err(internal)?];
-            save(&shared.store, Change::Put { key, parts, condition }).await
+            let part = part.await.map_err(internal)?;
+            if is_lost {
+                return Ok(ETag::Strong(part.tag()));
+            }
+            save(&shared.store, Change::Put { key, parts: vec![part], condition }).await
         };
         let e_tag = Some(call.perform_change(saving).await?);
         Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }))
@@ -166,7 +175,11 @@ impl S3 for Operations {
         let input = request.input;
         let prefix = full_key(&input.bucket, input.prefix.as_deref().unwrap_or(""));
         let call = self.admit(&request.extensions, Operation::List, &prefix).await;
-        call.perform(async { list(&self.shared.store, &prefix, input) }).await.map(S3Response::new)
+        let mut page = call.perform(async { list(&self.shared.store, &prefix, input) }).await?;
+        if call.meets(Defect::StaleListing) {
+            page.contents = None;
+        }
+        Ok(S3Response::new(page))
     }
 
     async fn create_multipart_upload(
@@ -279,6 +292,17 @@ fn write_condition(
         _ => return Err(s3_error!(NotImplemented, "S3 has no such condition on a write")),
     };
     Ok((condition, Operation::Put { conditional: true }))
+}
+
+/// Whether `condition` holds just now. A sound write leaves that to the store, as it commits.
+fn holds(store: &Store, key: &str, condition: &Condition) -> bool {
+    let tag = read(store, key, |_| 0..0).ok().map(|reading| reading.record.tag());
+    match condition {
+        Condition::None => true,
+        Condition::Absent => tag.is_none(),
+        Condition::Present => tag.is_some(),
+        Condition::Matches(expected) => tag.as_ref() == Some(expected),
+    }
 }
 
 async fn save(store: &Store, put: Change) -> S3Result<ETag> {

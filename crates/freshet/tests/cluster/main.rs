@@ -9,6 +9,7 @@ mod bench;
 mod caches;
 mod collection;
 mod dev_command;
+mod doctor;
 mod durability;
 mod emulator;
 mod failover;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_bucket::{S3Store, Store};
-use freshet_emulator::{Config, Emulator};
+use freshet_emulator::{Config, Emulator, Faults};
 use freshet_local::ExternalBucket;
 
 use crate::fixture::Folder;
@@ -17,6 +17,10 @@ impl Server {
     pub async fn start() -> Self {
         let data = Folder::new();
         Self { emulator: Emulator::start(Config::new(data.0.path())).await.unwrap(), _data: data }
+    }
+
+    pub fn set_faults(&self, faults: Faults) {
+        self.emulator.set_faults(faults);
     }
 
     pub fn at(&self, location: &str) -> ExternalBucket {

@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use freshet_local::BUCKET_NAME;
+use freshet_local::{BUCKET_NAME, ExternalBucket};
 use tokio::io::AsyncWriteExt;
 
 use crate::fixture::{BINARY, Cluster};
@@ -48,8 +48,18 @@ pub async fn tool_of_build(binary: &str, cluster: &Cluster, line: &str, input: &
         ("AWS_ACCESS_KEY_ID", "tool".into()),
         ("AWS_SECRET_ACCESS_KEY", cluster.bucket_secret().into()),
     ];
+    run(binary, line, &variables, input).await
+}
+
+/// Runs `freshet` with the words of `line`, pointed at a bucket that has no cluster.
+pub async fn tool_on_bucket(bucket: &ExternalBucket, line: &str) -> Ran {
+    let variables = crate::server::variables(bucket).map(|(name, value)| (name, value.into()));
+    run(BINARY, &format!("{line} --bucket {}", bucket.location), &variables, "").await
+}
+
+async fn run(binary: &str, line: &str, variables: &[(&str, String)], input: &str) -> Ran {
     let mut command = tokio::process::Command::new(binary);
-    command.args(line.split(' ')).env_clear().envs(variables).kill_on_drop(true);
+    command.args(line.split(' ')).env_clear().envs(variables.to_vec()).kill_on_drop(true);
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn().unwrap();
     let mut stdin = child.stdin.take().unwrap();
