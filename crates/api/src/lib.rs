@@ -25,8 +25,8 @@ pub use metadata::parse_metadata_update;
 pub use openapi::openapi;
 pub use query::{ReplyOptions, parse_query, parse_recall};
 pub use reply::{
-    Timing, describe_recall, render_delete, render_error, render_list, render_metadata,
-    render_query, render_recall, render_schema, render_warm, render_write,
+    Timing, describe_recall, render_branch, render_delete, render_error, render_list,
+    render_metadata, render_query, render_recall, render_schema, render_warm, render_write,
 };
 pub use status::{retry_after, status};
 pub use write::{Write, parse_schema_update, parse_write};

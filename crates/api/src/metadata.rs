@@ -4,7 +4,7 @@ use freshet_model::{Error, MetadataUpdate, refuse};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use crate::json::{Later, Object, parse_body, parse_part, refuse_later};
+use crate::json::{Object, parse_body, parse_part};
 
 /// The most replicas that pinning can ask for.
 pub(crate) const MAX_PINNED_REPLICAS: u16 = 256;
@@ -14,7 +14,7 @@ pub(crate) const MAX_PINNED_REPLICAS: u16 = 256;
 struct MetadataBody<'a> {
     #[serde(default, deserialize_with = "even_if_null")]
     pinning: Option<&'a RawValue>,
-    read_only: Later,
+    read_only: Option<bool>,
 }
 
 #[derive(Deserialize)]
@@ -31,8 +31,7 @@ fn even_if_null<'de, D: Deserializer<'de>>(input: D) -> Result<Option<&'de RawVa
 /// Parses the body of an update to a namespace's metadata.
 pub fn parse_metadata_update(body: &[u8]) -> Result<MetadataUpdate, Error> {
     let MetadataBody { pinning, read_only } = parse_body(body)?;
-    refuse_later([("read_only", read_only)])?;
-    Ok(MetadataUpdate { pinned_replicas: pinning.map(parse_pinning).transpose()? })
+    Ok(MetadataUpdate { pinned_replicas: pinning.map(parse_pinning).transpose()?, read_only })
 }
 
 fn parse_pinning(pinning: &RawValue) -> Result<u16, Error> {
@@ -64,6 +63,5 @@ mod tests {
         for value in ["3", "[3]", r#"{"replicas":0}"#, r#"{"replicas":65537}"#, r#"{"copies":1}"#] {
             assert!(pinning(value).is_err(), "{value}");
         }
-        assert!(parse(r#"{"read_only":true}"#).is_err());
     }
 }

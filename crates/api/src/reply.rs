@@ -36,13 +36,22 @@ pub struct Timing {
 
 /// The reply to a write or a copy.
 pub fn render_write(outcome: &WriteOutcome, total: Duration) -> Vec<u8> {
+    render_change("documents committed successfully", outcome, total)
+}
+
+/// The reply to a request for a branch.
+pub fn render_branch(outcome: &WriteOutcome, total: Duration) -> Vec<u8> {
+    render_change("namespace branch successful", outcome, total)
+}
+
+fn render_change(message: &str, outcome: &WriteOutcome, total: Duration) -> Vec<u8> {
     let kinds = [
         ("rows_upserted", "upserted_ids", &outcome.upserted),
         ("rows_patched", "patched_ids", &outcome.patched),
         ("rows_deleted", "deleted_ids", &outcome.deleted),
     ];
     let mut out = Buffer(Vec::with_capacity(FIXED_BYTES));
-    out.text(r#"{"status":"OK","message":"documents committed successfully""#);
+    out.text(r#"{"status":"OK","message":"#).json(message);
     let mut rows_affected = 0;
     for (count_name, ids_name, affected) in kinds {
         let Some(affected) = affected else { continue };
@@ -97,7 +106,8 @@ pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timin
 
 /// The reply to a request for metadata.
 pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
-    let Metadata { schema, size, up_to_date, created_at, updated_at, pinning, recall } = metadata;
+    let Metadata { schema, size, up_to_date, created_at, updated_at, pinning, recall, properties } =
+        metadata;
     let index = if *up_to_date {
         json!({"status": "up-to-date"})
     } else {
@@ -120,6 +130,15 @@ pub fn render_metadata(metadata: &Metadata) -> Vec<u8> {
     });
     if !recall.is_empty() {
         reply["recall"] = describe_recall(recall);
+    }
+    if properties.read_only {
+        reply["read_only"] = true.into();
+    }
+    if let Some(branching) = &properties.branching {
+        reply["branching"] = json!({"parent": branching.parent, "depth": branching.depth});
+    }
+    if let Some(shards) = schema.shards {
+        reply["sharding"] = json!({"num_shards": shards});
     }
     if let Some(pinning) = pinning {
         let status = json!({

@@ -1,9 +1,9 @@
-//! The bodies of writes, copies and schema updates.
+//! The bodies of writes, copies, branches and schema updates.
 
 use std::sync::Arc;
 
-use freshet_model::request::{ByFilter, Operations, Table, WriteRequest};
-use freshet_model::{Error, Metric, Name, refuse};
+use freshet_model::request::{ByFilter, Operations, Table, WriteRequest, unsupported};
+use freshet_model::{CopyRequest, Error, Metric, Name, refuse};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
@@ -16,13 +16,16 @@ use crate::schema::{DistanceMetric, SchemaBody, declarations};
 /// More than a write has.
 const MAX_FIELDS: usize = 32;
 
+/// The most shards that turbopuffer allows.
+pub(crate) const MAX_SHARDS: u16 = 256;
+
 /// What a body sent to the write endpoint asks for.
 #[derive(Clone, Debug)]
 pub enum Write {
     /// A batch of changes.
     Batch(Arc<WriteRequest>),
-    /// A copy of this namespace.
-    Copy(Name),
+    /// A copy or a branch of another namespace.
+    Copy(CopyRequest),
 }
 
 #[derive(Deserialize)]
@@ -48,9 +51,25 @@ struct WriteBody<'a> {
     /// The backlog limit always holds.
     #[serde(rename = "disable_backpressure")]
     _disable_backpressure: Option<bool>,
-    branch_from_namespace: Later,
-    encryption: Later,
-    sharding: Later,
+    branch_from_namespace: Option<&'a RawValue>,
+    encryption: Option<Object<Encryption>>,
+    sharding: Option<Object<Sharding>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Encryption {
+    mode: Option<String>,
+    key_name: Later,
+    encryption_context: Later,
+    /// The older SDKs' form of a customer's key.
+    cmek: Later,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Sharding {
+    num_shards: u64,
 }
 
 #[derive(Deserialize)]
@@ -67,20 +86,25 @@ struct CopySource {
     source_namespace: String,
     source_region: Later,
     source_api_key: Later,
+    dest_encryption: Option<Object<Encryption>>,
 }
 
-/// Parses the body of a write or a copy.
+/// Parses the body of a write, a copy or a branch.
 pub fn parse_write(body: &[u8]) -> Result<Write, Error> {
     let write: WriteBody = parse_body(body)?;
-    refuse_later([
-        ("branch_from_namespace", write.branch_from_namespace),
-        ("encryption", write.encryption),
-        ("sharding", write.sharding),
-    ])?;
-    match write.copy_from_namespace {
-        Some(source) => parse_copy(body, source).map(Write::Copy),
-        None => Ok(Write::Batch(Arc::new(WriteRequest::new(write.into_operations()?)?))),
+    check_encryption(&write.encryption)?;
+    let shards = write.sharding.as_ref().map(|Object(sharding)| sharding.checked()).transpose()?;
+    if let Some(source) = write.branch_from_namespace {
+        let source = parse_source(body, "branch_from_namespace", source, &[])?;
+        return Ok(Write::Copy(CopyRequest { source, is_branch: true, shards: None }));
     }
+    if let Some(source) = write.copy_from_namespace {
+        let source =
+            parse_source(body, "copy_from_namespace", source, &["encryption", "sharding"])?;
+        return Ok(Write::Copy(CopyRequest { source, is_branch: false, shards }));
+    }
+    let operations = Operations { shards, ..write.into_operations()? };
+    Ok(Write::Batch(Arc::new(WriteRequest::new(operations)?)))
 }
 
 /// Parses a bare schema map into a write that needs the namespace to exist.
@@ -92,24 +116,52 @@ pub fn parse_schema_update(body: &[u8]) -> Result<WriteRequest, Error> {
     })
 }
 
-fn parse_copy(body: &[u8], source: &RawValue) -> Result<Name, Error> {
-    const FIELD: &str = "copy_from_namespace";
+/// The namespace that `field` names. The write may have no other fields than the `allowed` ones.
+fn parse_source(
+    body: &[u8],
+    field: &'static str,
+    source: &RawValue,
+    allowed: &[&str],
+) -> Result<Name, Error> {
     let source = match as_text(source) {
         Some(name) => name.into_owned(),
         None => {
-            let Object::<CopySource>(source) = parse_part(FIELD, source)?;
+            let Object::<CopySource>(source) = parse_part(field, source)?;
             refuse_later([
                 ("source_region", source.source_region),
                 ("source_api_key", source.source_api_key),
             ])?;
+            check_encryption(&source.dest_encryption)?;
             source.source_namespace
         }
     };
     let Members::<Option<IgnoredAny>, MAX_FIELDS>(fields) = parse_body(body)?;
-    if let Some((other, _)) = fields.iter().find(|(name, value)| name != FIELD && value.is_some()) {
-        refuse!("`{FIELD}` must be the only field of its write, but `{other}` is given too");
+    let mut given = fields.iter().filter(|(_, value)| value.is_some()).map(|(name, _)| &**name);
+    if let Some(other) = given.find(|name| *name != field && !allowed.contains(name)) {
+        refuse!("`{field}` must be the only field of its write, but `{other}` is given too");
     }
-    Name::new(&source).map_err(|error| Error::Invalid(format!("{FIELD}: {error}")))
+    Name::new(&source).map_err(|error| Error::Invalid(format!("{field}: {error}")))
+}
+
+/// Only the bucket's own encryption is accepted: a key that was ignored would mislead its owner.
+fn check_encryption(encryption: &Option<Object<Encryption>>) -> Result<(), Error> {
+    let Some(Object(Encryption { mode, key_name, encryption_context, cmek })) = encryption else {
+        return Ok(());
+    };
+    let names_key = key_name.is_some() || encryption_context.is_some() || cmek.is_some();
+    if names_key || mode.as_deref() != Some("default") {
+        return Err(unsupported(r#"`encryption` other than {"mode": "default"}"#));
+    }
+    Ok(())
+}
+
+impl Sharding {
+    fn checked(&self) -> Result<u16, Error> {
+        match u16::try_from(self.num_shards) {
+            Ok(shards @ 1..=MAX_SHARDS) => Ok(shards),
+            _ => refuse!("`sharding.num_shards` must be from 1 to {MAX_SHARDS}"),
+        }
+    }
 }
 
 impl WriteBody<'_> {
@@ -129,6 +181,7 @@ impl WriteBody<'_> {
         Ok(Operations {
             schema: self.schema.map(declarations).transpose()?,
             metric: self.distance_metric.map(Metric::from),
+            shards: None,
             create_namespace: self.create_namespace,
             delete_by_filter: delete_by_filter.transpose()?,
             patch_by_filter: patch_by_filter.transpose()?,

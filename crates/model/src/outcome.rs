@@ -100,6 +100,8 @@ pub struct Metadata {
     pub pinning: Option<Pinning>,
     /// One for each vector attribute.
     pub recall: Vec<MeasuredRecall>,
+    /// Whether it is read-only, and where it came from.
+    pub properties: crate::Properties,
 }
 
 /// A change to a namespace's settings. What is `None` stays as it is.
@@ -107,6 +109,8 @@ pub struct Metadata {
 pub struct MetadataUpdate {
     /// The least number of replicas to keep warm. Zero removes the pinning.
     pub pinned_replicas: Option<u16>,
+    /// Whether writes and deletion are refused.
+    pub read_only: Option<bool>,
 }
 
 /// What was asked for a pinned namespace, and what it has.

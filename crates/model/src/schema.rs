@@ -203,6 +203,9 @@ pub struct Schema {
     /// Indexed by [`AttributeId`].
     #[serde(deserialize_with = "lossless")]
     pub attributes: Vec<Attribute>,
+    /// The number of shards that the first write asked for. It is only echoed: nothing depends on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shards: Option<u16>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -211,7 +214,7 @@ pub struct Schema {
 impl Schema {
     /// A schema that no newer version has added to.
     pub fn new(id: ScalarType, vectors: Vec<VectorAttribute>, attributes: Vec<Attribute>) -> Self {
-        Self { id, vectors, attributes, unknown: Unknown::NONE }
+        Self { id, vectors, attributes, shards: None, unknown: Unknown::NONE }
     }
 
     /// The attribute of that name, other than the id and the vectors.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
-use freshet_model::{Affected, Error, Name, Schema, Size, WriteOutcome};
+use freshet_model::{Affected, CopyRequest, Error, Name, Properties, Schema, Size, WriteOutcome};
 use freshet_search::{Checkpoint, Purpose, SegmentInfo};
 use freshet_storage::errors::{damaged, missing, unreachable};
 use freshet_storage::head::Contents;
@@ -37,6 +37,7 @@ const CONCURRENT_COPIES: usize = 32;
 #[derive(Serialize, Deserialize)]
 pub struct Description {
     schema: Arc<Schema>,
+    properties: Properties,
     size: Size,
     /// Oldest first.
     segments: Vec<SegmentInfo>,
@@ -47,7 +48,7 @@ pub struct Description {
 }
 
 impl Description {
-    fn of(name: &Name, State { documents, tail, .. }: State) -> Result<Self, Error> {
+    fn of(name: &Name, State { documents, tail, properties, .. }: State) -> Result<Self, Error> {
         let snapshot = documents.into_live(name)?.snapshot;
         let schema = snapshot.schema().clone();
         let mut keep_tombstones = snapshot.segments().any(|(_, hidden)| hidden > 0);
@@ -61,6 +62,7 @@ impl Description {
             hidden: snapshot.checkpoint(),
             fold: (!tail.is_empty()).then(|| Work::fold(schema.clone(), entries, keep_tombstones)),
             schema,
+            properties,
         })
     }
 
@@ -111,11 +113,12 @@ impl StagedCopy {
         &mut self,
         tenure: &Tenure,
         collector: &Arc<Collector>,
-        source: &Name,
-        Description { schema, size, segments, hidden, fold }: Description,
+        request: &CopyRequest,
+        Description { mut schema, properties, size, segments, hidden, fold }: Description,
         fallback: &Indexer,
     ) -> Result<(), Error> {
         let Tenure { context, name, .. } = tenure;
+        let source = &request.source;
         self.rest = None;
         self.segments.retain(|object, _| segments.iter().any(|info| info.object == *object));
         let fold =
@@ -135,6 +138,9 @@ impl StagedCopy {
         };
         let mut segments = Vec::from_iter(segments.into_iter().map(renamed));
         segments.extend(folded.flatten());
+        if request.shards.is_some() {
+            Arc::make_mut(&mut schema).shards = request.shards;
+        }
         let now = context.host.wall_time();
         let contents = Contents { schema, segments, created_at: now, updated_at: now };
         let hidden = ready(hidden.renamed(rename));
@@ -145,11 +151,8 @@ impl StagedCopy {
         self.rest = Some(Replacement {
             documents: Documents::Live(live),
             outputs: Vec::from_iter(fold_output),
-            outcome: WriteOutcome {
-                upserted: Some(Affected { rows: size.rows, ids: Vec::new() }),
-                logical_bytes: size.logical_bytes,
-                ..WriteOutcome::default()
-            },
+            properties: properties.of_copy(request),
+            outcome: outcome(request, size),
         });
         Ok(())
     }
@@ -178,6 +181,15 @@ impl StagedCopy {
         replacement.outputs.extend(segments.into_values());
         replacement
     }
+}
+
+/// As in turbopuffer's API, a copy counts as writing every row, and a branch as writing none.
+fn outcome(request: &CopyRequest, Size { rows, logical_bytes, .. }: Size) -> WriteOutcome {
+    if request.is_branch {
+        return WriteOutcome::default();
+    }
+    let upserted = Some(Affected { rows, ids: Vec::new() });
+    WriteOutcome { upserted, logical_bytes, ..WriteOutcome::default() }
 }
 
 /// Gives the original's name, and the copy.

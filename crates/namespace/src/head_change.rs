@@ -1,6 +1,7 @@
 //! Changing what a head holds: swap the head, then update the replica, then discard what is replaced.
 //!
-//! Creation, publishing, deletion and the end of a copy all go through here, and the order matters.
+//! Creation, publishing, deletion, the end of a copy and updates of metadata all go through here,
+//! and the order matters.
 //!
 //! 1. New objects are marked as kept *before* the swap is sent. Its outcome may never be known, and
 //!    deleting an object that a saved head names would lose data.
@@ -52,7 +53,7 @@ pub(crate) async fn change_head(
     // Commits may have gone on during the swap. From here they wait, but queries do not.
     let applied = tenure.replica.apply(update, Some(&saved.head)).await;
     let Superseded { documents, entries } = applied.inspect_err(|_| tenure.end(Ending::Untidy))?;
-    if let Ok(current) = tenure.replica.documents() {
+    if let Ok(current @ (Documents::Absent | Documents::Live(_))) = tenure.replica.documents() {
         let segments = current.segments();
         let infos = segments.iter().map(|segment| segment.info());
         assert!(infos.eq(saved.head.segments()), "the replica follows the head");

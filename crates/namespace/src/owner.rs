@@ -8,15 +8,16 @@ use std::sync::Arc;
 use freshet_cluster::Incarnation;
 use freshet_host::{Instant, planted};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
-use freshet_model::{Error, Metadata, Name, QueryOutcome, Recall, WriteOutcome};
+use freshet_model::{
+    CopyRequest, Error, Metadata, MetadataUpdate, QueryOutcome, Recall, WriteOutcome,
+};
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
-use tokio::sync::oneshot;
 
 use crate::call::Call;
 use crate::collect::Collector;
 use crate::copy::{self, Description, StagedCopy};
-use crate::failure::{Failure, unsettled};
+use crate::failure::Failure;
 use crate::feed::{Applied, News, Pull};
 use crate::head_change::{HeadChange, change_head};
 use crate::index::{self, PublisherHandle};
@@ -99,18 +100,14 @@ impl Owner {
         self.replica.metadata(&*self.tenure, call.deadline).await
     }
 
-    /// Sets the least number of replicas to keep warm. Zero removes the pinning.
-    pub async fn pin(&self, call: &Call, replicas: u16) -> Result<(), Failure> {
-        self.replica.fresh(&*self.tenure, call.deadline).await?;
-        let (tenure, host, arrived) =
-            (self.tenure.clone(), &self.tenure.context.host, call.arrived);
-        // In its own task, so that a client hanging up cannot abandon the swap.
-        let (done, finished) = oneshot::channel();
-        host.detach(async move { drop(done.send(tenure.pin(replicas, arrived).await)) });
-        match host.until(call.deadline, finished).await {
-            Ok(Ok(pinned)) => Ok(pinned?),
-            _ => Err(unsettled().into()),
-        }
+    /// Changes the namespace's settings. Once it is read-only, no write commits.
+    pub async fn update_metadata(
+        &self,
+        call: &Call,
+        identity: &Identity,
+        update: MetadataUpdate,
+    ) -> Result<(), Failure> {
+        self.writer.update_metadata(call, identity, update).await
     }
 
     /// Compares approximate with exact search, on one snapshot.
@@ -146,16 +143,16 @@ impl Owner {
         copy::describe(&self.tenure, deadline).await
     }
 
-    /// Makes `staged` hold the described snapshot of `source`. Its tail is folded by an indexer, or by
+    /// Makes `staged` hold the described snapshot of the source. Its tail is folded by an indexer, or by
     /// `fallback` if the cluster has none. After a failure, `staged` keeps the segments that it got.
     pub async fn stage_copy(
         &self,
         staged: &mut StagedCopy,
-        source: &Name,
+        request: &CopyRequest,
         description: Description,
         fallback: &Indexer,
     ) -> Result<(), Error> {
-        staged.fill(&self.tenure, &self.collector, source, description, fallback).await
+        staged.fill(&self.tenure, &self.collector, request, description, fallback).await
     }
 
     /// Swaps in a complete `staged` copy, if `allowed` accepts the documents that are there.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use freshet_format::Damaged;
 use freshet_host::{Instant, Lane};
-use freshet_model::{Document, Error, Id, Name, Schema};
+use freshet_model::{Document, Error, Id, Name, Properties, Schema};
 use freshet_search::{Checkpoint, Chunk, Purpose, Segment, SegmentInfo, Snapshot};
 use freshet_storage::checkpoint::read_checkpoint;
 use freshet_storage::errors::{damaged, not_found};
@@ -74,6 +74,8 @@ pub struct State {
     pub documents: Documents,
     /// One for each of the snapshot's chunks.
     pub tail: VecDeque<TailEntry>,
+    /// Those of the last head that it followed. They change only with the generation.
+    pub properties: Properties,
     /// The first slot of the current epoch that is not applied.
     pub(crate) end: Position,
     /// The generation and the revision of the last head that it followed.
@@ -237,7 +239,8 @@ impl State {
     /// The state at the start of `head`'s epoch.
     pub(crate) fn under(head: &Head, documents: Documents, tail: VecDeque<TailEntry>) -> Self {
         let Head { generation, revision, epoch, .. } = *head;
-        Self { documents, tail, end: epoch.start(), generation, revision }
+        let properties = head.properties.clone();
+        Self { documents, tail, properties, end: epoch.start(), generation, revision }
     }
 
     /// The first slot that is not applied.

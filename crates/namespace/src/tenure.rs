@@ -30,7 +30,7 @@ use tokio::sync::{Mutex as AsyncMutex, watch};
 
 use crate::backlog::Backlog;
 use crate::context::Context;
-use crate::failure::{Failure, no_longer_owner, unsettled};
+use crate::failure::{Failure, unsettled};
 use crate::feed::Feed;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State};
@@ -177,21 +177,6 @@ impl Tenure {
     /// The least number of replicas to keep warm, or zero if the namespace is not pinned.
     pub fn pinned_replicas(&self) -> usize {
         self.pinned_replicas.load(Ordering::SeqCst).into()
-    }
-
-    /// Saves that number in the head.
-    pub(crate) async fn pin(&self, replicas: u16, arrived: Instant) -> Result<(), Error> {
-        let mut saved = self.head.lock().await;
-        // It was given up or deleted while we waited, so the router must try again.
-        if !self.replica.is_serving() || saved.head.contents.is_none() {
-            return Err(no_longer_owner());
-        }
-        if saved.head.pinned_replicas == replicas {
-            return Ok(());
-        }
-        self.context.cluster.last_pause().check_change_held_since(arrived)?;
-        let head = Head { pinned_replicas: replicas, ..self.revise(&saved) };
-        self.swap_head(&mut saved, head).await
     }
 
     pub(crate) fn age(&self) -> Age {

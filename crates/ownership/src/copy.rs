@@ -19,10 +19,10 @@ use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing};
 use freshet_host::planted;
-use freshet_model::{Error, Name, WriteOutcome};
-use freshet_namespace::state::Documents;
+use freshet_model::{CopyRequest, Error, Name, WriteOutcome};
+use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
-    Call, Context, Description, Failure, HOLD_TIME, Identity, no_longer_owner,
+    Call, Context, Description, Failure, Freshness, HOLD_TIME, Identity, no_longer_owner,
 };
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::SavedHead;
@@ -72,14 +72,14 @@ pub(crate) async fn copy(
     registry: &Arc<Registry>,
     local: &Indexer,
     call: &Call,
-    source: &Name,
+    request: &CopyRequest,
     identity: Identity,
 ) -> Result<WriteOutcome, Failure> {
     let host = &registry.context.host;
     let intent =
         Intent { may_claim: call.may_claim, creation: Creation::Always, ..Intent::default() };
     let owned = registry.open(&call.name, intent, call.deadline).await?;
-    let attempt = Attempt { registry, owned, local, call, source, identity };
+    let attempt = Attempt { registry, owned, local, call, request, identity };
     let staged = host.until(call.deadline + STAGING_OVERRUN, attempt.await_staging()).await;
     let is_running = |_| unavailable("the copy is still running; send it again to finish it");
     match staged.map_err(is_running)?? {
@@ -94,7 +94,7 @@ struct Attempt<'a> {
     owned: Arc<Owned>,
     local: &'a Indexer,
     call: &'a Call,
-    source: &'a Name,
+    request: &'a CopyRequest,
     identity: Identity,
 }
 
@@ -113,12 +113,12 @@ impl Attempt<'_> {
         if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), &self.identity).await? {
             return Ok(Staging::Repeat(outcome));
         }
-        let request = match self.identity {
-            Identity::Keyed(key) => Some((self.source.clone(), key)),
+        let keyed = match self.identity {
+            Identity::Keyed(key) => Some((self.request.clone(), key)),
             Identity::Anonymous | Identity::Numbered(_) => None,
         };
-        let mut is_resend = request.is_some() && turn.taken_for == request;
-        if planted("copy-joins-any-snapshot") && request.is_none() {
+        let mut is_resend = keyed.is_some() && turn.taken_for == keyed;
+        if planted("copy-joins-any-snapshot") && keyed.is_none() {
             is_resend = true;
         }
         if is_resend && turn.staged.is_complete() {
@@ -126,16 +126,22 @@ impl Attempt<'_> {
         }
 
         let host = &self.registry.context.host;
-        let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, self.source)).await;
+        let asked =
+            host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &self.request.source)).await;
         let (describer, description) =
             asked.map_err(|_| unavailable("the source is not open"))??;
-        self.check_empty(&owner.tenure().fresh_documents(self.renewed_call().deadline).await?)?;
-        turn.taken_for = request;
+        // The swap checks this too, but by then the work would be wasted.
+        let look =
+            |state: &State| state.properties.check_writable().map(|()| state.documents.clone());
+        let deadline = self.renewed_call().deadline;
+        self.check_empty(&owner.tenure().read(owner.replica(), deadline, look).await??)?;
+        turn.taken_for = keyed;
         // In its own task, which keeps the turn until it is done even if this attempt has gone.
         let (done, finished) = oneshot::channel();
-        let (owned, local, source) = (self.owned.clone(), self.local.clone(), self.source.clone());
+        let (owned, local) = (self.owned.clone(), self.local.clone());
+        let request = self.request.clone();
         host.detach(async move {
-            let staged = stage(&owned, &mut turn, &source, describer, description, &local).await;
+            let staged = stage(&owned, &mut turn, &request, describer, description, &local).await;
             let _ = done.send(staged.map(|()| turn));
         });
         Ok(Staging::Complete(finished.await.map_err(|_| no_longer_owner())??))
@@ -176,17 +182,18 @@ impl Attempt<'_> {
 async fn stage(
     owned: &Owned,
     progress: &mut Progress,
-    source: &Name,
+    request: &CopyRequest,
     describer: Incarnation,
     description: Description,
     local: &Indexer,
 ) -> Result<(), Error> {
-    let (owner, parts) = (&owned.owner, description.parts());
+    let (owner, source) = (&owned.owner, &request.source);
+    let parts = description.parts();
     let staged = tokio::select! {
         biased;
         // A later owner could publish none of it, since the names are of this epoch.
         _ = owner.tenure().ended() => Err(no_longer_owner()),
-        staged = owner.stage_copy(&mut progress.staged, source, description, local) => staged,
+        staged = owner.stage_copy(&mut progress.staged, request, description, local) => staged,
         never = renew_holds(owner.replica().context(), source, describer, parts) => match never {},
     };
     let outcome = if staged.is_ok() { "done" } else { "failed" };

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_host::Instant;
-use freshet_model::Name;
+use freshet_model::CopyRequest;
 use freshet_namespace::StagedCopy;
 use freshet_storage::receipts::RequestHash;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
@@ -25,8 +25,8 @@ pub(crate) type Turn = OwnedMutexGuard<Progress>;
 #[derive(Default)]
 pub(crate) struct Progress {
     pub staged: StagedCopy,
-    /// The source and the idempotency key of the request that its snapshot was taken for.
-    pub taken_for: Option<(Name, RequestHash)>,
+    /// The request that its snapshot was taken for, if that has an idempotency key.
+    pub taken_for: Option<(CopyRequest, RequestHash)>,
     /// When it was first found with nobody at work on it.
     idle_since: Option<Instant>,
 }

@@ -10,8 +10,8 @@ use freshet_format::envelope;
 use freshet_host::Host;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
-    Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Pinning, QueryOutcome, Recall,
-    Size, WriteOutcome,
+    CopyRequest, Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Pinning,
+    QueryOutcome, Recall, Size, WriteOutcome,
 };
 use freshet_namespace::{
     Call, Context, Failure, FirstBinding, Identity, Settings, no_longer_owner,
@@ -215,14 +215,14 @@ impl Namespaces {
         }
     }
 
-    /// Copies `source` into the call's namespace.
+    /// Fills the call's namespace with a copy or a branch of another.
     pub async fn copy(
         &self,
         call: &Call,
-        source: &Name,
+        request: &CopyRequest,
         identity: Identity,
     ) -> Result<WriteOutcome, Failure> {
-        Box::pin(copy::copy(&self.registry, &self.local_indexer, call, source, identity)).await
+        Box::pin(copy::copy(&self.registry, &self.local_indexer, call, request, identity)).await
     }
 
     /// Deletes the namespace.
@@ -245,9 +245,12 @@ impl Namespaces {
         &self,
         call: &Call,
         update: MetadataUpdate,
+        identity: Identity,
     ) -> Result<Metadata, Failure> {
-        let Some(replicas) = update.pinned_replicas else { return self.metadata(call).await };
-        self.open(call).await?.for_request().pin(call, replicas).await?;
+        if update == MetadataUpdate::default() {
+            return self.metadata(call).await;
+        }
+        self.open(call).await?.for_request().update_metadata(call, &identity, update).await?;
         // The update is done, so no failure from here on may say that nothing was.
         let unread = |_| Error::Unsettled("the new metadata could not be read back".into()).into();
         self.metadata(call).await.map_err(unread)

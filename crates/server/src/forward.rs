@@ -30,7 +30,7 @@ pub(crate) struct Request {
     pub(crate) name: Name,
     pub(crate) operation: Operation,
     pub(crate) tenant: Tenant,
-    /// For a write, which may turn out to be a copy whose source has to be checked too.
+    /// For a request whose body may ask for more: the source of a copy, or the end of `read_only`.
     pub(crate) grant: Option<Arc<Grant>>,
     pub(crate) idempotency_key: Option<RequestHash>,
     pub(crate) retry_count: Option<u8>,

@@ -332,7 +332,8 @@ fn describe(
         name: name.clone(),
         operation,
         tenant: grant.tenant,
-        grant: (operation == Operation::Write).then(|| grant.clone()),
+        grant: matches!(operation, Operation::Write | Operation::UpdateMetadata)
+            .then(|| grant.clone()),
         idempotency_key: identity::idempotency_key(&head.headers),
         retry_count: identity::retry_count(&head.headers),
         gzipped: gzip::is_used(&head.headers)? && !body.is_empty(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_api as api;
 use freshet_cluster::Cluster;
 use freshet_host::{Host, Instant, Machine, planted_cost};
-use freshet_model::{Answer, Error, QueryOutcome};
+use freshet_model::{Answer, CopyRequest, Error, QueryOutcome};
 use freshet_namespace::{Call, Failure, Identity};
 use freshet_ownership::{Namespaces, ReplicaSet};
 use futures::FutureExt;
@@ -13,6 +13,7 @@ use futures::FutureExt;
 use crate::admission::{Admission, Admitted};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
+use crate::keys::Access;
 use crate::limits::{BodyMemory, Reservation, SMALL_BODY_BYTES, sized};
 use crate::reply::{News, Reply};
 use crate::{gzip, identity};
@@ -113,18 +114,12 @@ impl Owner {
     async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         let (write, mut memory) = self.parse(work, api::parse_write).await?;
         self.check_writable(work)?;
-        let outcome = match write {
-            api::Write::Batch(batch) => {
-                memory.cover_parsed(batch.memory_bytes()).map_err(Failure::Error)?;
-                self.namespaces.write(&work.call, batch, self.identity(work)).await?
-            }
-            api::Write::Copy(source) => {
-                if !work.request.grant.as_ref().is_some_and(|grant| grant.covers(&source)) {
-                    return Ok(Reply::forbidden());
-                }
-                self.namespaces.copy(&work.call, &source, self.identity(work)).boxed().await?
-            }
+        let batch = match write {
+            api::Write::Batch(batch) => batch,
+            api::Write::Copy(request) => return self.copy(work, &request).boxed().await,
         };
+        memory.cover_parsed(batch.memory_bytes()).map_err(Failure::Error)?;
+        let outcome = self.namespaces.write(&work.call, batch, self.identity(work)).await?;
         let total = work.attempt.waited + (self.host.now() - work.began);
         let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
         let ids: usize = kinds.into_iter().flatten().map(|affected| affected.ids.len()).sum();
@@ -134,6 +129,16 @@ impl Owner {
             changed_nothing,
             ..Reply::ok(sized(&self.host, ids * VALUE_BYTES, render).await)
         })
+    }
+
+    async fn copy(&self, work: &Work<'_>, request: &CopyRequest) -> Result<Reply, Failure> {
+        if !work.request.grant.as_ref().is_some_and(|grant| grant.covers(&request.source)) {
+            return Ok(Reply::forbidden());
+        }
+        let outcome = self.namespaces.copy(&work.call, request, self.identity(work)).await?;
+        let total = work.attempt.waited + (self.host.now() - work.began);
+        let render = if request.is_branch { api::render_branch } else { api::render_write };
+        Ok(Reply::ok(render(&outcome, total)))
     }
 
     async fn manage(&self, work: &Work<'_>) -> Result<Reply, Failure> {
@@ -155,8 +160,16 @@ impl Owner {
             }
             Operation::UpdateMetadata => {
                 let (update, _memory) = self.parse(work, api::parse_metadata_update).await?;
+                // A legal hold must stand against the keys that it keeps from writing.
+                let is_admin =
+                    work.request.grant.as_ref().is_some_and(|it| it.access == Access::Admin);
+                if update.read_only == Some(false) && !is_admin {
+                    return Ok(Reply::forbidden());
+                }
                 self.check_writable(work)?;
-                api::render_metadata(&namespaces.update_metadata(call, update).await?)
+                let metadata =
+                    namespaces.update_metadata(call, update, self.identity(work)).await?;
+                api::render_metadata(&metadata)
             }
             Operation::Schema => api::render_schema(&namespaces.metadata(call).await?.schema),
             Operation::Metadata => api::render_metadata(&namespaces.metadata(call).await?),

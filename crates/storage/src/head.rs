@@ -12,7 +12,7 @@ use freshet_cluster::Incarnation;
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{Damaged, DecodeError, ObjectId, Unknown, lossless};
 use freshet_host::planted;
-use freshet_model::{Error, Name, Schema};
+use freshet_model::{Error, MetadataUpdate, Name, Properties, Schema};
 use freshet_search::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ pub struct Head {
     /// The epoch of the latest claim.
     pub epoch: Epoch,
     /// Counts the changes that a request can observe but that are not in the log: creation,
-    /// deletion and copying. A reader that follows the log must reload when it changes.
+    /// deletion, copying and `read_only`. A reader that follows the log must reload when it changes.
     pub generation: Generation,
     /// The log before this is in `contents`.
     pub position: Position,
@@ -61,6 +61,9 @@ pub struct Head {
     /// or validity depends on it, so a reader that does not understand it ignores it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub effort_hint: Option<Bytes>,
+    /// Whether the namespace is read-only, and where it came from.
+    #[serde(default, skip_serializing_if = "Properties::is_default")]
+    pub properties: Properties,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -151,6 +154,7 @@ impl Head {
             age: Age::default(),
             pinned_replicas: 0,
             effort_hint: None,
+            properties: Properties::default(),
             unknown: Unknown::NONE,
         }
     }
@@ -166,6 +170,22 @@ impl Head {
         self.checkpoint = None;
         self.pinned_replicas = 0;
         self.effort_hint = None;
+        self.properties = Properties::default();
+        self.raise_generation();
+    }
+
+    /// Says whether that changed anything.
+    pub fn update_metadata(&mut self, update: MetadataUpdate) -> bool {
+        let before = self.clone();
+        self.pinned_replicas = update.pinned_replicas.unwrap_or(self.pinned_replicas);
+        self.properties.read_only = update.read_only.unwrap_or(self.properties.read_only);
+        if self.properties != before.properties {
+            self.raise_generation();
+        }
+        *self != before
+    }
+
+    fn raise_generation(&mut self) {
         self.generation = Generation(self.generation.0.wrapping_add(1));
     }
 

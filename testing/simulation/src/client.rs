@@ -269,6 +269,9 @@ impl Client {
 
 /// What to count it as, if it shows that a feature was really searched.
 fn mark_of(event: &Event) -> Option<&'static str> {
+    if let (Operation::Write(_), Some((_, Answer::ReadOnly))) = (&event.operation, &event.ended) {
+        return Some("writes refused as read-only");
+    }
     let (Operation::Read(query), Some((_, answer))) = (&event.operation, &event.ended) else {
         return None;
     };

@@ -21,6 +21,7 @@ const MARKS: &[&str] = &[
     "receipts found at the end of their window",
     "replies lost on a detour",
     "writes dropped after a pause",
+    "writes refused as read-only",
     "waits for bandwidth",
     "matches of tokens",
     "processes with settings of their own",

@@ -61,6 +61,10 @@ impl Call {
             Operation::Write(batch) => Self::post(path, write_body(batch)),
             Operation::Delete => Self { method: Method::DELETE, path, body: None },
             Operation::Copy(source, _) => Self::post(path, json!({"copy_from_namespace": source})),
+            Operation::SetReadOnly(value) => {
+                let body = Some(json!({"read_only": value}));
+                Self { method: Method::PATCH, body, ..Self::metadata(namespace) }
+            }
             Operation::Read(query) => match query_body(query) {
                 Some(body) => Self::post(path + "/query", body),
                 None => Self::metadata(namespace),
@@ -242,7 +246,9 @@ pub fn answer(
                 reply["namespaces"].as_array()?.iter().any(|line| line["id"] == namespace);
             if is_listed { Answer::Yes } else { Answer::Absent }
         }
+        (Operation::Exists, 200) if reply["read_only"] == true => Answer::ReadOnly,
         (_, 200) => Answer::Yes,
+        (_, 400) if reply["error"].as_str()?.contains("is read-only") => Answer::ReadOnly,
         (Operation::Copy(..), 400) => Answer::Occupied,
         (_, 404) => Answer::Absent,
         _ => return None,

@@ -15,6 +15,7 @@ ENDPOINTS = [
     ("GET", "/v2/namespaces/{}/metadata", None),
     ("GET", "/v1/namespaces/{}/schema", None),
     ("POST", "/v1/namespaces/{}/schema", {"a": "int"}),
+    ("PATCH", "/v1/namespaces/{}/metadata", {"read_only": True}),
     ("GET", "/v1/namespaces/{}/hint_cache_warm", None),
     ("POST", "/v1/namespaces/{}/_debug/recall", {}),
 ]
@@ -22,7 +23,6 @@ WRITE = ("POST", "/v2/namespaces/{}", {"upsert_rows": [{"id": 1}]})
 NOT_BUILT = [
     ("GET", "/v1/namespaces/{}/_debug/warm_cache", None),
     ("GET", "/v1/namespaces/{}/_debug/purge_cache", None),
-    ("PATCH", "/v1/namespaces/{}/metadata", {"read_only": True}),
     ("POST", "/v2/namespaces/{}/explain_query", {"top_k": 1}),
     ("POST", "/v2/namespaces/{}/async", {"copy_from_namespace": "a"}),
     ("GET", "/v1/namespaces/{}/operations/token", None),

@@ -121,6 +121,65 @@ def test_managing_a_namespace(namespace, name):
     assert not namespace.exists()
 
 
+needs_3 = pytest.mark.skipif(turbopuffer.__version__.startswith("1."), reason="1.x has no such call")
+
+
+@needs_3
+def test_a_legal_hold_is_a_branch_made_read_only(namespace, name):
+    client = Turbopuffer(base_url=URLS[-1], max_retries=0)
+    hold, deeper, copy = (client.namespace(f"{name}-{each}") for each in ["hold", "deeper", "copy"])
+    ids = lambda each: [row.id for row in each.query(rank_by=("id", "asc"), top_k=10).rows]
+    reply = hold.branch_from(source_namespace=name)
+    assert (reply.rows_affected, reply.message) == (0, "namespace branch successful")
+    metadata = hold.update_metadata(read_only=True)
+    assert metadata.read_only and metadata.branching == {"parent": name, "depth": 1}
+    for change in [
+        lambda: hold.write(deletes=[1]),
+        lambda: hold.update_schema(schema={"judge": "string"}),
+        hold.delete_all,
+    ]:
+        with pytest.raises(turbopuffer.BadRequestError, match="Writes not permitted. This namespace is read-only."):
+            change()
+
+    namespace.write(deletes=[1])
+    assert (ids(namespace), ids(hold)) == ([2, 3], [1, 2, 3])
+    namespace.delete_all()
+    assert ids(hold) == [1, 2, 3]
+
+    # Copies and branches inherit `read_only`, but not pinning.
+    metadata = hold.update_metadata(pinning=True)
+    assert metadata.read_only and metadata.pinning.replicas == 1
+    deeper.write(branch_from_namespace=f"{name}-hold")
+    copy.copy_from(source_namespace=f"{name}-hold", dest_encryption={"mode": "default"})
+    assert deeper.metadata().branching == {"parent": f"{name}-hold", "depth": 2}
+    assert "branching" not in copy.metadata().model_extra
+    for each in [deeper, copy]:
+        assert each.metadata().read_only and each.metadata().pinning is None
+
+    assert hold.update_metadata(read_only=False, pinning=False).read_only is None
+    hold.write(deletes=[2])
+    with pytest.raises(turbopuffer.BadRequestError, match="already has documents"):
+        hold.branch_from(source_namespace=f"{name}-copy")
+    hold.delete_all()
+    assert ids(deeper) == [1, 2, 3]
+
+
+@needs_3
+def test_sharding_is_echoed_and_only_the_default_encryption_is_accepted(name):
+    client = Turbopuffer(base_url=URLS[0], max_retries=0)
+    namespace, same, other = (client.namespace(f"{name}{each}") for each in ["", "-same", "-other"])
+    for _ in range(2):
+        namespace.write(upsert_rows=[{"id": 1}], sharding={"num_shards": 4}, encryption={"mode": "default"})
+    with pytest.raises(turbopuffer.BadRequestError, match="cannot be changed"):
+        namespace.write(upsert_rows=[{"id": 2}], sharding={"num_shards": 5})
+    with pytest.raises(turbopuffer.BadRequestError, match="not supported"):
+        namespace.write(upsert_rows=[{"id": 2}], encryption={"mode": "customer-managed", "key_name": "key"})
+    same.write(copy_from_namespace=name)
+    other.write(copy_from_namespace=name, sharding={"num_shards": 8})
+    assert [each.metadata().sharding.num_shards for each in [namespace, same, other]] == [4, 4, 8]
+    assert namespace.metadata().approx_row_count == 1
+
+
 def test_several_vectors(name):
     namespace = Turbopuffer(base_url=URLS[0], max_retries=0).namespace(name)
     namespace.write(

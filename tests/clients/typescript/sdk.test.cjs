@@ -66,6 +66,16 @@ test("managing a namespace", async () => {
   assert.equal(await namespace.exists(), false);
 });
 
+test("a legal hold is a branch made read-only", async () => {
+  const { name, namespace } = await filled();
+  const hold = clients[0].namespace(`${name}-hold`);
+  assert.equal((await hold.branchFrom({ source_namespace: name })).rows_affected, 0);
+  assert.equal((await hold.updateMetadata({ read_only: true })).read_only, true);
+  await namespace.deleteAll();
+  await assert.rejects(hold.deleteAll(), /This namespace is read-only/);
+  assert.equal((await hold.metadata()).approx_row_count, 3);
+});
+
 test("errors become the right exceptions", async () => {
   const { name, namespace } = await filled();
   const stranger = new Turbopuffer({ baseURL: urls[0], apiKey: "wrong" });

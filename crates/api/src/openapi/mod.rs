@@ -57,14 +57,14 @@ fn paths() -> Value {
     let change = |id, summary, body, reply| {
         operation(id, summary, body, reply, &["namespace", "Idempotency-Key"])
     };
-    let pin = |id| read(id, "Pin a namespace, or unpin it.", Some("MetadataUpdate"), "Metadata");
+    let pin = |id| read(id, "Set pinning or read_only.", Some("MetadataUpdate"), "Metadata");
     let page = ["prefix", "page_size", "cursor"];
     json!({
         "/v1/namespaces": {
             "get": operation("list", "List namespaces in byte order.", None, "Page", &page),
         },
         "/v2/namespaces/{namespace}": {
-            "post": change("write", "Write one atomic batch, or copy.", Some("Write"), "Written"),
+            "post": change("write", "Write a batch, copy or branch.", Some("Write"), "Written"),
             "delete": change("delete", "Delete a namespace.", None, "Deleted"),
         },
         "/v2/namespaces/{namespace}/query": {

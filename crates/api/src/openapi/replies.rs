@@ -106,6 +106,10 @@ fn metadata() -> Value {
         ("measured", either(&[number(), null()]), "The mean for recent `ANN` queries; null until the present owner has audited one."),
         ("audits", unsigned(), "How many queries have been audited."),
     ]);
+    let branching = record([
+        ("parent", named("Name"), "The namespace that it was branched from."),
+        ("depth", unsigned(), "1 if that was no branch itself."),
+    ]);
     let required = [
         "schema", "approx_row_count", "approx_logical_bytes", "created_at", "updated_at",
         "last_write_at", "encryption", "index",
@@ -117,10 +121,13 @@ fn metadata() -> Value {
         ("created_at", time(), "When it was created."),
         ("updated_at", time(), "When its documents or schema last changed."),
         ("last_write_at", time(), "The same as `updated_at`."),
-        ("encryption", record([("mode", one_of(&["default"]), "The bucket's own.")]), "At rest."),
+        ("encryption", named("Encryption"), "At rest."),
         ("index", index, "Queries see every write either way."),
         ("recall", map(recall), "For each vector attribute, if there are any."),
         ("pinning", pinning, "Only if it is pinned."),
+        ("read_only", boolean(), "Only if it is true."),
+        ("branching", branching, "Only if it was made as a branch."),
+        ("sharding", named("Sharding"), "Only if that was asked for."),
     ])
 }
 

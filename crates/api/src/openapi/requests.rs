@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use super::shapes::*;
 use crate::metadata::MAX_PINNED_REPLICAS;
+use crate::write::MAX_SHARDS;
 
 pub fn schemas() -> Vec<(String, Value)> {
     let metrics = [Metric::Cosine, Metric::EuclideanSquared].map(Metric::name);
@@ -32,7 +33,10 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Columns", columns()),
         ("Batch", batch()),
         ("Copy", copy()),
-        ("Write", either(&[named("Batch"), named("Copy")])),
+        ("Branch", branch()),
+        ("Encryption", record([("mode", one_of(&["default"]), "The bucket's own.")])),
+        ("Sharding", sharding()),
+        ("Write", either(&[named("Batch"), named("Copy"), named("Branch")])),
         ("Query", object(&[], query_fields().into_iter().chain(request_fields()))),
         ("MultiQuery", multi_query()),
         ("Search", either(&[named("Query"), named("MultiQuery")])),
@@ -46,7 +50,9 @@ fn metadata_update() -> Value {
     let replicas = integer_up_to(MAX_PINNED_REPLICAS.into());
     let pinning = object(&[], [("replicas", replicas, "The least number to keep warm.")]);
     let pinning = either(&[boolean(), null(), pinning]);
-    object(&[], [("pinning", pinning, "`true` means one replica, and `false` or null unpins.")])
+    let pinning = ("pinning", pinning, "`true` means one replica, and `false` or null unpins.");
+    let read_only = "Refuses writes and deletion. Only an admin key can turn it off.";
+    object(&[], [pinning, ("read_only", boolean(), read_only)])
 }
 
 fn type_name() -> Value {
@@ -165,15 +171,34 @@ fn batch() -> Value {
         ("delete_by_filter_allow_partial", boolean(), "Over the row limit, do a part."),
         ("patch_by_filter_allow_partial", boolean(), "Over the row limit, do a part."),
         ("disable_backpressure", boolean(), "Has no effect: the backlog limit always holds."),
+        ("encryption", named("Encryption"), "At rest."),
+        ("sharding", named("Sharding"), "The first write fixes it."),
     ]);
     let rows = json!([{"id": 1, "vector": [0.6, 0.8], "court": "appeals", "year": 2024}]);
     with(batch, "examples", [json!({"upsert_rows": rows, "distance_metric": "cosine_distance"})])
 }
 
+#[rustfmt::skip]
 fn copy() -> Value {
-    let source = record([("source_namespace", named("Name"), "The namespace to copy.")]);
+    let source = object(&["source_namespace"], [
+        ("source_namespace", named("Name"), "The namespace to copy."),
+        ("dest_encryption", named("Encryption"), "At rest."),
+    ]);
+    object(&["copy_from_namespace"], [
+        ("copy_from_namespace", either(&[named("Name"), source]), "Into one with no documents."),
+        ("encryption", named("Encryption"), "At rest."),
+        ("sharding", named("Sharding"), "By default, the source's."),
+    ])
+}
+
+fn branch() -> Value {
+    let source = record([("source_namespace", named("Name"), "The namespace to branch.")]);
     let source = either(&[named("Name"), source]);
-    record([("copy_from_namespace", source, "The destination must have no documents.")])
+    record([("branch_from_namespace", source, "A copy whose metadata names its parent.")])
+}
+
+fn sharding() -> Value {
+    record([("num_shards", integer_up_to(MAX_SHARDS.into()), "A hint, which has no effect.")])
 }
 
 fn query_fields() -> [Property; 10] {

@@ -8,7 +8,7 @@ use freshet_model::Error;
 use crate::fixture::json;
 
 /// Known to the parser only so that it can name them when it refuses.
-const NOT_BUILT: &str = "branch_from_namespace encryption sharding group_by compute_attributes \
+const NOT_BUILT: &str = "group_by compute_attributes \
     regex glob fuzzy embed sparse_knn drop";
 
 /// The names that serde lists when it refuses an unknown one.
@@ -27,7 +27,7 @@ fn each_request_is_described_with_exactly_the_fields_that_the_parser_takes() {
         names.iter().flat_map(properties).cloned().collect()
     };
     let unknown = br#"{"unknown": {"unknown": 1}}"#;
-    assert_eq!(described(&["Batch", "Copy"]), listed(parse_write(unknown)));
+    assert_eq!(described(&["Batch", "Copy", "Branch"]), listed(parse_write(unknown)));
     assert_eq!(described(&["Query", "MultiQuery"]), listed(parse_query(unknown)));
     assert_eq!(described(&["Declaration"]), listed(parse_schema_update(unknown)));
     assert_eq!(described(&["RecallTest"]), listed(parse_recall(unknown)));

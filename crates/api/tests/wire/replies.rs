@@ -91,6 +91,7 @@ fn metadata_shows_the_schema_without_its_nulls() {
             recall: Some(0.961),
             audits: 40,
         }],
+        properties: Default::default(),
     };
     let expected = json!({
         "schema": {

@@ -116,9 +116,15 @@ fn a_bad_write_is_refused_with_the_field_named() {
         400 | only field | {"copy_from_namespace": "source", "deletes": []}
         400 | invalid namespace name | {"copy_from_namespace": "a/b"}
         400 | `source_region` is not supported | {"copy_from_namespace": {"source_namespace": "a", "source_region": "r"}}
-        400 | `branch_from_namespace` is not supported | {"branch_from_namespace": "a"}
-        400 | `encryption` is not supported | {"deletes": [1], "encryption": {"mode": "default"}}
-        400 | `sharding` is not supported | {"deletes": [1], "sharding": {}}"#;
+        400 | `sharding` is given too | {"branch_from_namespace": "a", "sharding": {"num_shards": 2}}
+        400 | only field | {"branch_from_namespace": "a", "copy_from_namespace": "a"}
+        400 | `encryption` other than | {"deletes": [1], "encryption": {"mode": "customer-managed", "key_name": "k"}}
+        400 | `encryption` other than | {"deletes": [1], "encryption": {"mode": "default", "key_name": "k"}}
+        400 | `encryption` other than | {"deletes": [1], "encryption": {"cmek": {"key_name": "k"}}}
+        400 | `encryption` other than | {"copy_from_namespace": {"source_namespace": "a", "dest_encryption": {}}}
+        400 | from 1 to 256 | {"deletes": [1], "sharding": {"num_shards": 257}}
+        400 | from 1 to 256 | {"deletes": [1], "sharding": {"num_shards": 0}}
+        400 | cannot be changed | {"deletes": [1], "sharding": {"num_shards": 2}}"#;
     let library = Namespace::with(LIBRARY);
     assert_refusals(table, |body| library.bind(body));
 }
@@ -127,7 +133,7 @@ fn a_bad_write_is_refused_with_the_field_named() {
 fn a_copy_names_its_source_in_either_form() {
     for source in [r#""from""#, r#"{"source_namespace": "from"}"#] {
         let write = parse_write(format!(r#"{{"copy_from_namespace": {source}}}"#).as_bytes());
-        assert!(matches!(write, Ok(Write::Copy(name)) if name.as_str() == "from"));
+        assert!(matches!(write, Ok(Write::Copy(request)) if request.source.as_str() == "from"));
     }
 }
 

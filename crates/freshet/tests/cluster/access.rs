@@ -296,3 +296,24 @@ async fn nodes_serve_clients_and_each_other_over_tls() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn any_key_that_writes_can_place_a_hold_and_only_an_admin_can_lift_it() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix a-").await;
+    tenants.create(&["a-1", "b-1"]).await;
+    // One of the two nodes forwards the request, and must send on what its key allows.
+    for node in 0..2 {
+        let (writer, admin) = (tenants.client(node, &key), tenants.cluster.client(node));
+        let set = async |client, read_only: bool| {
+            let body = json!({"read_only": read_only}).to_string();
+            send(client, "PATCH", "/v1/namespaces/a-1/metadata", &body).await.status
+        };
+        assert_eq!(set(&writer, true).await, 200);
+        assert_eq!(set(&writer, false).await, 403);
+        assert_eq!(send(&admin, "DELETE", "/v2/namespaces/a-1", "").await.status, 400);
+        assert_eq!(set(&admin, false).await, 200);
+        let branch = json!({"branch_from_namespace": "b-1"}).to_string();
+        assert_eq!(send(&writer, "POST", "/v2/namespaces/a-2", &branch).await.status, 403);
+    }
+}

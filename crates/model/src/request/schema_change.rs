@@ -26,7 +26,10 @@ impl Operations {
             }
             _ => ScalarType::Uint,
         };
-        Ok(Schema::new(id, self.first_vectors(create)?, Vec::new()))
+        Ok(Schema {
+            shards: self.shards,
+            ..Schema::new(id, self.first_vectors(create)?, Vec::new())
+        })
     }
 
     /// The vectors that are declared, and the attribute `vector` if rows have it. That one comes
@@ -67,6 +70,9 @@ impl Operations {
     pub(super) fn extend_schema(&self, mut schema: Arc<Schema>) -> Result<Arc<Schema>, Error> {
         if let Some(vector) = schema.vectors.first() {
             vector.check_metric(self.metric)?;
+        }
+        if self.shards.is_some() && self.shards != schema.shards {
+            refuse!("`sharding` is fixed by a namespace's first write, and cannot be changed");
         }
         for declaration in self.declarations() {
             self.declare(&mut schema, declaration)?;

@@ -19,6 +19,8 @@ pub struct Operations {
     pub schema: Option<Vec<Declaration>>,
     /// `distance_metric`
     pub metric: Option<Metric>,
+    /// `sharding.num_shards`
+    pub shards: Option<u16>,
     /// Whether a missing namespace is created (`true`) or an error (`false`). Left out, it is
     /// created by upserts.
     pub create_namespace: Option<bool>,

@@ -172,6 +172,7 @@ impl Replica {
         let entries = self.change(|state| {
             if let Some(head) = head {
                 (state.generation, state.revision) = (head.generation, head.revision);
+                state.properties.clone_from(&head.properties);
             }
             update.install(state, after)
         })?;

@@ -93,14 +93,25 @@ impl Replica {
         freshness: &impl Freshness,
         deadline: Instant,
     ) -> Result<Metadata, Failure> {
-        let look = |state: &State| (state.documents.clone(), state.tail.is_empty());
-        let (documents, is_folded) = freshness.read(self, deadline, look).await?;
+        let look = |state: &State| {
+            (state.documents.clone(), state.tail.is_empty(), state.properties.clone())
+        };
+        let (documents, is_folded, properties) = freshness.read(self, deadline, look).await?;
         let Live { snapshot, created_at, updated_at } = documents.into_live(&self.name)?;
         let (schema, size) = (snapshot.schema().clone(), snapshot.size());
         let up_to_date =
             is_folded && !snapshot.segments().any(|(it, _)| it.needs_text_index(&schema));
         let recall = self.tuning.measured(&schema);
-        Ok(Metadata { schema, size, up_to_date, created_at, updated_at, pinning: None, recall })
+        Ok(Metadata {
+            schema,
+            size,
+            up_to_date,
+            created_at,
+            updated_at,
+            pinning: None,
+            recall,
+            properties,
+        })
     }
 
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown

@@ -20,7 +20,7 @@ use crate::state::{Documents, Live, State, TailEntry};
 pub(crate) enum Update {
     /// The next entry of the log was committed.
     Append(Committed),
-    /// A saved head names new segments. No query's answer changes.
+    /// A saved head names new segments, if any. No query's answer changes.
     Publish(Vec<Step>),
     /// A saved head has replaced everything with these documents, which have no tail.
     Replace(Documents),

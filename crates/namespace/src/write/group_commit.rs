@@ -155,6 +155,10 @@ impl GroupCommit {
         };
         let Self { tenure, sequencer, last_resend, .. } = self;
         let context = &tenure.context;
+        // Only a holder of our lock changes this, so it still stands when the batch gets its place.
+        if !planted("write-while-read-only") {
+            tenure.replica.read(|state| state.properties.check_writable())??;
+        }
         let batch = if sequencer.has_schema(bound_to.as_ref()) {
             Some(submission.batch.clone())
         } else {

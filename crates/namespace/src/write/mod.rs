@@ -16,14 +16,14 @@ mod duplicates;
 mod group_commit;
 mod identity;
 mod queue;
-mod replace;
 mod resends;
 mod resolve;
 mod sequencer;
+mod unlogged;
 mod writer;
 
 pub use bind::FirstBinding;
 pub(crate) use group_commit::PausedWrites;
 pub use identity::{Identity, NumberedAttempt};
-pub(crate) use replace::Replacement;
+pub(crate) use unlogged::Replacement;
 pub(crate) use writer::Writer;

@@ -172,7 +172,8 @@ impl Possibility {
         if is_foretold && state != self.state {
             return None;
         }
-        let has_no_receipt = answer == Answer::Occupied || self.state.is_none() && state.is_none();
+        let is_refused = matches!(answer, Answer::Occupied | Answer::ReadOnly);
+        let has_no_receipt = is_refused || self.state.is_none() && state.is_none();
         let mut next = Self { state, is_foretold, ..self.clone() };
         next.owed.remove(&index);
         next.optional.remove(&index);

@@ -87,6 +87,8 @@ pub struct Contents {
     pub rows: Rows,
     /// Its schema.
     pub options: Options,
+    /// Whether it refuses every other change.
+    pub is_read_only: bool,
 }
 
 /// A namespace; `None` while it does not exist.
@@ -153,9 +155,11 @@ pub enum Operation {
     Delete,
     /// Copies another namespace, which never changes and holds this.
     Copy(String, Arc<Contents>),
+    /// Makes it read-only, or writable again.
+    SetReadOnly(bool),
     /// A query.
     Read(Query),
-    /// Whether the namespace exists, by its metadata.
+    /// Whether the namespace exists and is read-only, by its metadata.
     Exists,
     /// Whether a listing shows it.
     Listed,
@@ -168,6 +172,8 @@ pub enum Answer {
     Absent,
     /// A copy's destination has documents.
     Occupied,
+    /// The namespace is read-only.
+    ReadOnly,
     /// Done; or, it exists.
     Yes,
     /// The ids upserted, patched and deleted. Deletes by id with no condition are left out, since
@@ -203,6 +209,11 @@ impl Operation {
     /// Carries the operation out.
     pub fn apply(&self, state: &mut State) -> Answer {
         match (self, &*state) {
+            (Self::Write(_) | Self::Delete | Self::Copy(..) | Self::Exists, Some(contents))
+                if contents.is_read_only =>
+            {
+                Answer::ReadOnly
+            }
             (Self::Write(batch), None) if batch.upserts.is_empty() => {
                 Answer::Affected(Default::default())
             }
@@ -215,6 +226,10 @@ impl Operation {
             (_, None) => Answer::Absent,
             (Self::Delete, _) => {
                 *state = None;
+                Answer::Yes
+            }
+            (Self::SetReadOnly(is_read_only), _) => {
+                Arc::make_mut(state.get_or_insert_default()).is_read_only = *is_read_only;
                 Answer::Yes
             }
             (Self::Exists | Self::Listed, _) => Answer::Yes,
@@ -244,7 +259,7 @@ impl Operation {
 }
 
 impl Batch {
-    fn apply(&self, Contents { rows, options }: &mut Contents) -> Answer {
+    fn apply(&self, Contents { rows, options, .. }: &mut Contents) -> Answer {
         let Self { stamp, score, shape, .. } = *self;
         *options = self.options.unwrap_or(*options);
         let [mut upserted, mut patched, mut deleted] = <[BTreeSet<u64>; 3]>::default();
@@ -289,7 +304,7 @@ impl Batch {
 }
 
 impl Query {
-    fn answer(&self, Contents { rows, options }: &Contents) -> Answer {
+    fn answer(&self, Contents { rows, options, .. }: &Contents) -> Answer {
         let matching = |below| {
             rows.iter().filter(move |(_, row)| is_below(row, below)).map(|(&id, &row)| (id, row))
         };

@@ -57,7 +57,7 @@ impl Workload {
             let (node, began) = (client.any_node(), client.moment());
             match client.send_numbered(node, backup, copy, retry_count, patience).await {
                 // An earlier attempt got there first.
-                Attempt::Answered(Answer::Occupied) if had_doubt => {
+                Attempt::Answered(Answer::Occupied | Answer::ReadOnly) if had_doubt => {
                     return (Answer::Yes, first_began);
                 }
                 Attempt::Answered(answer) => return (answer, began),

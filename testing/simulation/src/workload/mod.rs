@@ -4,6 +4,7 @@ mod backups;
 mod epilogue;
 mod followers;
 mod probes;
+mod read_only;
 mod searches;
 
 use std::collections::BTreeMap;
@@ -46,10 +47,12 @@ pub(crate) enum Action {
     Restore,
     /// Copies the namespace to a new one.
     BackUp,
+    /// Makes the namespace read-only, and soon writable again.
+    MakeReadOnly,
 }
 
 impl Action {
-    pub(crate) const ALL: [Self; 9] = [
+    pub(crate) const ALL: [Self; 10] = [
         Self::Remove,
         Self::Mixed,
         Self::Conditional,
@@ -59,6 +62,7 @@ impl Action {
         Self::DeleteNamespace,
         Self::Restore,
         Self::BackUp,
+        Self::MakeReadOnly,
     ];
 }
 
@@ -276,6 +280,7 @@ impl Workload {
                 return self.submit(namespace, Operation::Copy(template, contents), via).await;
             }
             Action::BackUp => return self.back_up(namespace).await,
+            Action::MakeReadOnly => return self.make_read_only_for_a_while(namespace).await,
         };
         self.submit(namespace, Operation::Write(batch), via).await;
     }

@@ -6,6 +6,7 @@ mod copies;
 mod followers;
 mod moves;
 mod purging;
+mod read_only;
 mod receipts;
 mod regressions;
 mod resends;

@@ -1,11 +1,14 @@
-//! Changes of a whole namespace at once: deletion, and the end of a copy.
+//! Changes that are not written to the log: deletion, the end of a copy, and updates of metadata.
 //!
-//! Neither is written to the log. Each pauses writes and swaps the head, within the owner's epoch.
-//! Like a publish, the swap moves the head's position past the log that it replaces, so seals and
-//! collection need no special case.
+//! Each pauses writes and swaps the head, within the owner's epoch. So every write is either committed
+//! before it, or judged after it. Each also leaves a receipt as a write does, or a late duplicate could
+//! delete a new namespace, or lift a legal hold that was placed since.
+//!
+//! A deletion or a copy moves the head's position past the log that it replaces, like a publish, so
+//! seals and collection need no special case.
 
 use freshet_host::planted;
-use freshet_model::{Error, WriteOutcome};
+use freshet_model::{Error, MetadataUpdate, Properties, WriteOutcome};
 use freshet_storage::errors::not_found;
 use freshet_storage::receipts::Receipt;
 use tokio::sync::oneshot;
@@ -19,16 +22,22 @@ use crate::collect::Output;
 use crate::failure::{Failure, unsettled};
 use crate::head_change::{HeadChange, change_head};
 use crate::replica::Update;
-use crate::state::{Documents, Live};
+use crate::state::{Documents, Live, State};
 
 /// What takes the place of a namespace's documents.
 pub(crate) struct Replacement {
     /// They have no tail.
     pub documents: Documents,
+    pub properties: Properties,
     /// Their segments.
     pub outputs: Vec<Output>,
     /// What the client is told.
     pub outcome: WriteOutcome,
+}
+
+enum Change {
+    Replace(Box<Replacement>),
+    Metadata(MetadataUpdate),
 }
 
 impl Writer {
@@ -40,6 +49,7 @@ impl Writer {
         };
         let nothing = || Replacement {
             documents: Documents::Absent,
+            properties: Properties::default(),
             outputs: vec![],
             outcome: WriteOutcome::default(),
         };
@@ -55,11 +65,40 @@ impl Writer {
         allowed: impl Fn(&Documents) -> Result<(), Error>,
         replacement: impl FnOnce() -> Replacement,
     ) -> Result<WriteOutcome, Failure> {
+        let allowed = |state: &State| {
+            state.properties.check_writable()?;
+            allowed(&state.documents)
+        };
+        self.change(call, identity, allowed, || Change::Replace(Box::new(replacement()))).await
+    }
+
+    /// Changes the namespace's settings, all in one step.
+    pub async fn update_metadata(
+        &self,
+        call: &Call,
+        identity: &Identity,
+        update: MetadataUpdate,
+    ) -> Result<(), Failure> {
+        let allowed = |state: &State| match &state.documents {
+            // Otherwise a read-only namespace that is damaged could never be deleted.
+            Documents::Damaged(_) if update.read_only == Some(false) => Ok(()),
+            documents => documents.clone().into_live(&call.name).map(drop),
+        };
+        self.change(call, identity, allowed, || Change::Metadata(update)).await.map(drop)
+    }
+
+    async fn change(
+        &self,
+        call: &Call,
+        identity: &Identity,
+        allowed: impl Fn(&State) -> Result<(), Error>,
+        change: impl FnOnce() -> Change,
+    ) -> Result<WriteOutcome, Failure> {
         let (tenure, context) = (&self.tenure, &self.tenure.context);
         let mut paused = self.pause(call.deadline).await?;
         let verdict = paused.group_commit.judge(identity, call.arrived).await?;
         // A repeat or a refusal swaps nothing, so only a proof shows that it was judged on fresh state.
-        let current = tenure.replica.documents()?;
+        let permission = tenure.replica.read(allowed)?;
         if !planted("delete-unproved") {
             tenure.prove(call.deadline).await?;
         }
@@ -67,14 +106,18 @@ impl Writer {
             Verdict::Repeat(outcome) => return Ok(outcome),
             Verdict::Apply(attempt) => attempt,
         };
-        allowed(&current)?;
+        permission?;
         context.cluster.last_pause().check_change_held_since(call.arrived)?;
-        let Replacement { documents, outputs, outcome } = replacement();
+        let change = change();
+        let outcome = match &change {
+            Change::Replace(replacement) => replacement.outcome.clone(),
+            Change::Metadata(_) => WriteOutcome::default(),
+        };
         let receipt = paused.group_commit.sequencer.receipts.issue(attempt, &outcome, tenure.age());
         // In its own task, so that a client hanging up cannot leave the head and the replica apart.
         let (done, finished) = oneshot::channel();
         context.host.detach(async move {
-            let _ = done.send(swap_contents(paused, documents, outputs, receipt).await);
+            let _ = done.send(swap(paused, change, receipt).await);
         });
         match context.host.until(call.deadline, finished).await {
             Ok(Ok(swapped)) => Ok(swapped.map(|()| outcome)?),
@@ -83,37 +126,56 @@ impl Writer {
     }
 }
 
-async fn swap_contents(
+async fn swap(
     mut paused: PausedWrites,
-    documents: Documents,
-    mut outputs: Vec<Output>,
+    change: Change,
     receipt: Option<Receipt>,
 ) -> Result<(), Error> {
     let GroupCommit { tenure, collector, sequencer, last_resend, .. } = &mut *paused.group_commit;
     let mut saved = tenure.head.lock().await;
-    collector.ensure_marker().await?;
-    let mut receipts: Vec<_> =
-        tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;
-    receipts.retain(|_| !planted("delete-drops-tail-receipts"));
-    receipts.extend(receipt.clone());
-
     let mut head = tenure.revise(&saved);
-    head.position = paused.end;
-    head.replace_contents(documents.existing()?.map(Live::contents));
-    // Receipts outlive the documents, or a late duplicate would create the namespace again.
+    let mut receipts = Vec::new();
+    let (update, mut outputs) = match change {
+        Change::Replace(replacement) => {
+            let Replacement { documents, properties, outputs, .. } = *replacement;
+            // Receipts outlive the documents, or a late duplicate would create the namespace again.
+            receipts = tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;
+            if planted("delete-drops-tail-receipts") {
+                receipts.clear();
+            }
+            head.position = paused.end;
+            head.replace_contents(documents.existing()?.map(Live::contents));
+            head.properties = properties;
+            (Update::Replace(documents), outputs)
+        }
+        Change::Metadata(update) => {
+            if !head.update_metadata(update) && receipt.is_none() {
+                return Ok(());
+            }
+            (Update::Publish(Vec::new()), Vec::new())
+        }
+    };
+    let is_replacement = matches!(update, Update::Replace(_));
+    collector.ensure_marker().await?;
+    receipts.extend(receipt.clone());
+    if planted("metadata-leaves-no-receipt") && !is_replacement {
+        receipts.clear();
+    }
     if !receipts.is_empty() {
         let (info, output) = collector.store_receipts(receipts).await?;
         head.receipts.push(info);
         outputs.push(output);
     }
     let (revision, schema) = (head.revision, head.contents.as_ref().map(|it| it.schema.clone()));
-    let change = HeadChange { head, outputs, update: Update::Replace(documents) };
+    let change = HeadChange { head, outputs, update };
     let changed = change_head(tenure, collector, &mut saved, change).await;
     // Once the swap is saved the change stands, even if the tenure has ended meanwhile.
     if saved.head.revision != revision {
         return changed;
     }
-    sequencer.restart(schema);
+    if is_replacement {
+        sequencer.restart(schema);
+    }
     if let Some(receipt) = receipt {
         last_resend.note(&receipt);
         sequencer.receipts.remember(receipt);
