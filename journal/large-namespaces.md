@@ -69,7 +69,7 @@ carry over unchanged to one walk through many segments. Recall fell to 0.84-0.88
 *These constants were varied by a patch that was not kept; change them in `probe.rs` and `frontier.rs` to repeat it.* The exponent is fitted to
 generated data alone: we have no real embeddings at this size.
 
-Groups still lose rows where half of a segment is near copies ([the figures](../docs/benchmarks-index.md#recall-on-hard-data)). Of 10,000 rows searched by their own
+Groups still lose rows where half of a segment is near copies ([the figures](benchmarks-index.md#recall-on-hard-data)). Of 10,000 rows searched by their own
 vectors, 12 were missed with the first 4 groups opened, 5 with the first 8, and none with all. Also opening the 4 nearest groups that enclose the query
 changed nothing. These were patches to `first_groups` and `FIRST_GROUPS` that were not kept, and the defect is open.
 
@@ -88,7 +88,7 @@ node accepted a hint for that namespace after 0.5 s.
 
 ## What still grows with the rows
 
-Search time [grew](../docs/benchmarks-scale.md#one-large-namespace) about fourfold from one million rows to ten, and ninefold from there to a hundred. So at
+Search time [grew](benchmarks-scale.md#one-large-namespace) about fourfold from one million rows to ten, and ninefold from there to a hundred. So at
 that size we have **not** shown that it grows less than the rows. That run read rows from the bucket and had a greater share of freshness probes, and we did not profile it.
 
 - **Filters that exclude the query's surroundings.** Centroids guide such a search badly, and it scores a large share of the matches.

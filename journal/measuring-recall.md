@@ -2,7 +2,7 @@
 
 **The problem.** Every recall figure that we had was 0.945 or better, and `_debug/recall` said 1.00. Independent testing then got
 0.67 on passages with drafts. Both instruments had the same blind spot: their queries looked like their rows, and their rows were
-all distinct. The figures are in [benchmarks-index.md](../docs/benchmarks-index.md).
+all distinct. The figures are in [benchmarks-index.md](benchmarks-index.md).
 
 ## The endpoint
 

@@ -54,4 +54,4 @@ Thrift costs a tenth to a third more CPU here, so only a node whose cache is und
 `MIMALLOC_` variable turns that choice off. The process keeps a few huge pages when the options are set late; it made no difference to the peak.
 A small cache's buffers have floors that exceeded the quarter set aside, so three eighths are now.
 Setting aside half did not lower the peak (495 MiB, in a run that also refused 0.5% of its queries), and was dropped.
-The resulting figures are in [benchmarks-index.md](../docs/benchmarks-index.md).
+The resulting figures are in [benchmarks-index.md](benchmarks-index.md).

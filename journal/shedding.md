@@ -27,7 +27,7 @@ On an 8-core virtual machine:
 | Most moves of one namespace, in each period | 0, 0 | 1, 1 | 1, 2 |
 | Namespaces on each node at the end | 0, 29, 0, 0 | 7, 7, 7, 8 | 11, 6, 7, 5 |
 
-![Query p99 of each second as the skew begins](../docs/plots/skew.svg)
+![Query p99 of each second as the skew begins](plots/skew.svg)
 
 It worked at its first trial. In the second run the refusals ended after 12 s, but for one second's worth at 19 s. A round has one receiver, which takes
 half of the load and must then wait out the minute before it passes some on: those are the later moves. A move back and forth would need a minute

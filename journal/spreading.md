@@ -79,11 +79,11 @@ A follower received 0.93 of the owner's log bytes over the network, downloaded t
 | Even | 88,000 | 9.7% | miss |
 
 So Zipf traffic reaches 36,000, three times what it did, and 46% of the 79,000 that even traffic was served at saturation, or 56% of 64,000. **Even traffic reached 96,000
-[before](../docs/benchmarks-scale.md#separate-machines)**, on other machines and in a build with LTO. Whether followers are part of that loss is not known. Each step up in rate also brought 10-15 s of refusals.
+[before](benchmarks-scale.md#separate-machines)**, on other machines and in a build with LTO. Whether followers are part of that loss is not known. Each step up in rate also brought 10-15 s of refusals.
 The last few refusals are probably one replica's, while others have room: a router does not yet try a second replica after a 429.
 
 ### The owner fails
-A quarter of the headline's rates, with the whole cluster on one 8-core machine. `LOAD` is as in the [benchmarks](../docs/benchmarks-scale.md#failover).
+A quarter of the headline's rates, with the whole cluster on one 8-core machine. `LOAD` is as in the [benchmarks](benchmarks-scale.md#failover).
 
     freshet bench failover $LOAD --node-flags "--cache-memory 6GiB"
 

@@ -1,10 +1,12 @@
 # Benchmarks: cold namespaces, failures and scale
 
+This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+
 Measured on virtual machines (AMD EPYC, 4 GiB a core), with the emulated bucket at 100-200 ms and 95 MiB/s a connection, and every answer
 checked. **No answer was wrong in any run.** Unless it says otherwise, one 8-core machine ran the nodes, indexers, emulator and generator together.
 A figure is one run, on commits between f5fe518 and 40d187e; where there were repeats, all are given. [How to read them](../benchmarks/README.md).
 
-These figures are from before [replicas](replicas.md). Failover, rolling restarts, a hot namespace and uneven traffic were [measured again](../journal/spreading.md#measured) with them.
+These figures are from before [replicas](../docs/replicas.md). Failover, rolling restarts, a hot namespace and uneven traffic were [measured again](spreading.md#measured) with them.
 
 | | Target | Measured | |
 |---|---|---|---|
@@ -30,7 +32,7 @@ These figures are from before [replicas](replicas.md). Failover, rolling restart
 | `cold-mix` | 1,000 | 496, 496 | 606, 721 | [plot](plots/cold-mix.svg) |
 
 The miss: three of the four round trips are many reads at once, and wait for the slowest, which takes nearly 200 ms. That is 750 ms before
-transfer and computing. [The rounds, one by one](../journal/cold-opens.md). The emulator added no stragglers in these runs.
+transfer and computing. [The rounds, one by one](cold-opens.md). The emulator added no stragglers in these runs.
 
 ## Failover
 The headline's data and **a quarter of its rates**, which is what eight cores carry. The next two sections use the same `LOAD`.
@@ -61,7 +63,7 @@ no idempotency key, so the router may not resend them.
 | Rolling restart of four nodes, in 40 s | 0 | 123, 98, 80, 78 | 737, 614, 623, 606 | [plot](plots/handover-rolling-restart.svg) |
 
 A moving namespace's queries are held for one round trip, so the hot one alone had a p99 of 58-215 ms over a rolling restart.
-[What it took to get there](../journal/handover.md).
+[What it took to get there](handover.md).
 
 ## Outage
     freshet bench outage $LOAD --node-flags "--cache-memory 6GiB"
@@ -71,7 +73,7 @@ Service was full 0.13 s after the bucket's return, and the roster was not writte
 
 ## Skew
 `freshet bench skew` overloads one node of four. Without shedding it refuses 26% of queries for as long as the load lasts. With it, refusals end
-in the first half minute, and p99 is then 3-9 ms. [Followers](replicas.md) have since replaced that [shedding](../journal/shedding.md). With them, 15% are refused in the first
+in the first half minute, and p99 is then 3-9 ms. [Followers](../docs/replicas.md) have since replaced that [shedding](shedding.md). With them, 15% are refused in the first
 half minute and none afterwards, when p99 is 16 ms.
 
 ## Many namespaces
@@ -112,7 +114,7 @@ metrics during a run that was stopped before its report, and the plot joins thes
 While 100 million rows loaded, no indexer took more than 4.1 GiB. An indexer given 2 GiB peaked at 1.7 GiB on 1.5 million rows of 768 dimensions.
 
 **The target for 100 million rows is missed.** They take 33 GB, which fitted neither the node's memory nor its disk, so every query read its rows from the
-bucket. That is not the only cause: at this cost, 1,000 queries a second need more than 8 cores. [The journal](../journal/large-namespaces.md) says what still grows.
+bucket. That is not the only cause: at this cost, 1,000 queries a second need more than 8 cores. [The journal](large-namespaces.md) says what still grows.
 
 ## Many nodes
 `freshet bench many-nodes` started 64 nodes in 4.9 and 4.4 s. With 16 killed at once under 4,000 queries a second, their namespaces answered after 1.8 s and took

@@ -1,5 +1,7 @@
 # The index: recall, backpressure, memory and space
 
+This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+
 Real processes, with the bucket at 100-200 ms unless a command says otherwise. No answer was wrong in any run. All ran on 14 to 18 cores shared with other
 work, at a load average of 20 to 100, so latencies are pessimistic.
 
@@ -74,13 +76,13 @@ file, are within one standard error of the target.
 
 **Beside groups of 2,000 near copies, more rows are missed than the target allows:** 3 and 4 of 980 in the two layouts of `file-near-2000`
 (`--seed 615690556`), and 0 and 4 in `topics-near-2000` (`--seed 2662978791`). The count varies between runs of one seed, and an earlier build missed 9 of the
-file's rows. The row's cluster is usually the nearest of all, but its [group of centroids](../journal/large-namespaces.md#groups) is not opened.
+file's rows. The row's cluster is usually the nearest of all, but its [group of centroids](large-namespaces.md#groups) is not opened.
 This is not fixed. Among generated near copies, two segments with groups missed 12 rows of 10,000, and none once every group was opened. Segments
 without groups missed none of 10,000, and those with groups but no copies none of 15,000.
 
 One seed can hide a defect. `unequal-clusters` missed at four of six seeds until `4d5f1f2`, with 0.78 at top 1. `dimensions-2` missed more than 1 row in 1,000 at four of 21
 seeds, and 73 of 1,961 at worst, until `1d58765`. At `ed1cb9e` it misses none at those four, nor at the two that a first fix had left.
-[The journal](../journal/search-effort.md) has both causes.
+[The journal](search-effort.md) has both causes.
 
 The same benchmark, given the program of `db8f05e` with `--binary`, shows what the search used to get wrong:
 
@@ -120,7 +122,7 @@ a core, the backlog stopped moving for 300 s and the run failed. The suspected c
 That limit now doubles after each timeout; the stall has not been reproduced, with or without the change.
 
 The tail's equality with brute force, and random histories against a plain map, are tests: `cargo test -p freshet-search --test search`.
-[traps.md](traps.md) names the test for each known trap.
+[traps.md](../docs/traps.md) names the test for each known trap.
 
 ## Backpressure
 
@@ -149,7 +151,7 @@ freshet bench headline --nodes 1 --indexers 1 --namespaces 4 --rows 2200000 --la
     --backlog-limit 32MiB --node-backlog-limit 32MiB --body-memory 32MiB --threads 4 --grace 3000"
 ```
 
-These figures are of the first cache, which has been [replaced](caches.md). With the present one, `freshet bench beyond-memory --scale 0.5` peaked at
+These figures are of the first cache, which has been [replaced](../docs/caches.md). With the present one, `freshet bench beyond-memory --scale 0.5` peaked at
 1.0-1.3 GiB for a cache of 208-416 MiB, with the allocator's defaults.
 
 One node with 1.1 GB of vectors (1.6 GB of segments) and a 256 MiB memory cache. Its limits add up to 384 MiB: that cache, 64 for
@@ -164,7 +166,7 @@ running queries, 32 of backlog and 32 of request bodies. The peak covers its who
 
 A further run with slightly less memory for blocks, on busier cores, peaked at 495 MiB, read much from the bucket and had a p99 of 6 s.
 About 20 MiB of each is the program itself. Caches of 2 GiB and more keep the allocator's defaults, and were not measured with
-four times their size in data. See [the journal](../journal/memory.md).
+four times their size in data. See [the journal](memory.md).
 
 ## Space
 

@@ -1,5 +1,7 @@
 # Freshet and LanceDB on the same bucket
 
+This page is history: "now" means the commit named, or `998813d` at the latest. The present figures are in [docs/benchmarks.md](../docs/benchmarks.md).
+
 ```sh
 cargo build --release
 pip install lancedb==0.42.1 aiohttp numpy
