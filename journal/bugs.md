@@ -74,3 +74,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | Each of up to sixteen overlapping probes downloaded, decoded and indexed every entry in doubt, even those that had been fed ([the fix](replicas.md#probes-share-the-entries-in-doubt)). | When an owner died during a bulk load, a follower took 2 GiB for 80 MiB of log. | Independent testing | `probes_do_not_download_the_entries_that_were_fed` and `probes_download_the_other_entries_once`, in `followers.rs` |
 | A pinned namespace counted as just used, also when a node had too many open. | Idle pinned namespaces had a busy neighbour released every second, and its p99 went from 6 to 686 ms. | Independent testing | `idle_pinned_namespaces_stay_open_but_do_not_push_a_busy_one_out` |
 | A plain-text page or a 204 passed for an object if it had a strong ETag. | While a proxy sent those, requests got a 500 for damage where a 503 was meant. | Independent testing | `no_forged_reply_settles_any_request`, in `crates/freshet` |
+| A node's allocator asked for huge pages, and any thread could be the first to touch one ([memory.md](memory.md#huge-pages)). | Threads that serve connections stalled for 3-38 ms whenever memory grew. | A profile of the slow seconds | `a_node_with_a_large_cache_does_without_huge_pages`, in `crates/freshet` |

@@ -55,3 +55,10 @@ Thrift costs a tenth to a third more CPU here, so only a node whose cache is und
 A small cache's buffers have floors that exceeded the quarter set aside, so three eighths are now.
 Setting aside half did not lower the peak (495 MiB, in a run that also refused 0.5% of its queries), and was dropped.
 The resulting figures are in [benchmarks-index.md](benchmarks-index.md).
+
+## Huge pages
+The headline's slow seconds were those in which memory grew. In 17 s of `perf`, network threads spent 8.3 s in 1,279 page faults of 3-38 ms, mostly inside the
+allocator. The next cause of such stalls came to 0.13 s. On that virtual machine the first touch of a huge page took 4.2 ms, against 0.19 ms once the host had backed it.
+
+A node now turns transparent huge pages off for its whole process, unless `MIMALLOC_ALLOW_THP` is set. Alone, that took the p99 at half the headline's rates
+from 17.2 and 13.3 ms to 5.9 and 9.6. Indexers keep them, since nobody waits on their threads.

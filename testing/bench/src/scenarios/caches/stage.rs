@@ -16,6 +16,7 @@ use crate::target::Target;
 
 /// Each node's threads for searching. It is fixed so that figures do not depend on the machine.
 const NODE_THREADS: usize = 8;
+const DEFAULT_PURGE_DELAY_MS: u64 = 1_000;
 
 /// While loading, merged segments are collected early, so that the live ones can soon be counted.
 const LOADING_GRACE_MS: u64 = 3_000;
@@ -112,9 +113,9 @@ async fn restart_with(
         node.set_variable("FRESHET_CACHE_DISK", disk_bytes);
         node.set_variable("FRESHET_THREADS", NODE_THREADS);
         node.set_variable("FRESHET_GRACE", USUAL_GRACE_MS);
-        // A node with a small cache makes its allocator thrifty and slow, unless any such
-        // variable is set. These nodes stand for large ones.
-        node.set_variable("MIMALLOC_VERBOSE", 0);
+        // A node with a small cache makes its allocator thrifty and slow, unless this is set. These
+        // nodes stand for large ones, so they get the allocator's own default.
+        node.set_variable("MIMALLOC_PURGE_DELAY", DEFAULT_PURGE_DELAY_MS);
     }
     let folders = nodes.iter().map(|node| node.directory().to_owned()).collect();
     cluster.start_all().await?;
