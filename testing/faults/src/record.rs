@@ -61,6 +61,8 @@ pub enum Event {
         kind: Spreading,
         queries: usize,
     },
+    /// A node has counted this many more merges that it split into shares.
+    SplitMerges(usize),
 }
 
 /// A way in which a query involves a node other than the owner.

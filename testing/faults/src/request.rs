@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::documents::Document;
+use crate::documents::{DIMENSIONS, Document, Space, TextSearch, Vector, spell};
 
 /// A ledger's contended rows have ids below this, and stamps begin here.
 pub const LEDGER_ROWS: u64 = 6;
@@ -94,6 +94,9 @@ pub struct Load {
     pub deletes: Range<u64>,
     /// Further bytes in each row.
     pub padding: usize,
+    /// If given, rows also have a text and a second vector, and this is the text's setting from now on.
+    #[serde(default)]
+    pub text_search: Option<TextSearch>,
 }
 
 /// A query of a corpus.
@@ -102,6 +105,8 @@ pub struct Search {
     pub ranking: Ranking,
     /// The id and stamp of the row that the query vector lies near.
     pub aim: (u64, u64),
+    #[serde(default)]
+    pub space: Space,
     pub filter: Filter,
     /// Also counts and sums the whole corpus in the same snapshot, which exposes a partial batch.
     pub totals: bool,
@@ -113,6 +118,8 @@ pub enum Ranking {
     Approximate,
     Exact,
     ById,
+    /// By BM25 for these words.
+    Keywords([u8; 3]),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,6 +130,10 @@ pub enum Filter {
     Group(u64),
     NotGroup(u64),
     Ids(Range<u64>),
+    /// The text has both words.
+    Words([u8; 2]),
+    /// It has them side by side.
+    Phrase([u8; 2]),
 }
 
 impl Request {
@@ -241,15 +252,29 @@ impl Read {
 impl Load {
     fn render(&self) -> Value {
         let row = |id| {
-            let Document { stamp, group, vector } = Document::new(id, self.stamp);
+            let document = Document::new(id, self.stamp);
+            let Document { stamp, group, vector, .. } = document;
             let padding = "x".repeat(self.padding);
-            json!({"id": id, "vector": vector, "stamp": stamp, "group": group, "padding": padding})
+            let mut row = json!({"id": id, "vector": vector, "stamp": stamp, "group": group});
+            row["padding"] = padding.into();
+            if self.text_search.is_some() {
+                row["second"] = json!(document.vector_in(Space::Second));
+                row["text"] = json!(document.text().map(|words| spell(&words)));
+            }
+            row
         };
         let mut body = json!({
             "distance_metric": "euclidean_squared",
             "schema": {"padding": {"type": "string", "filterable": false}},
             "upsert_rows": self.upserts.clone().map(row).collect::<Value>(),
         });
+        if let Some(search) = self.text_search {
+            let (k1, b) = search.parameters();
+            let setting =
+                json!({"case_sensitive": search == TextSearch::CaseSensitive, "k1": k1, "b": b});
+            body["schema"]["text"] = json!({"type": "string", "full_text_search": setting});
+            body["schema"]["second"] = json!({"type": format!("[{DIMENSIONS}]f32"), "ann": true});
+        }
         if !self.deletes.is_empty() {
             body["deletes"] = self.deletes.clone().collect();
         }
@@ -262,12 +287,17 @@ impl Search {
         if self.ranking == Ranking::ById { LIMIT } else { TOP_K }
     }
 
+    pub fn vector(&self) -> Vector {
+        Document::new(self.aim.0, self.aim.1).query(self.space)
+    }
+
     fn render(&self) -> Value {
-        let vector = Document::new(self.aim.0, self.aim.1).query();
+        let name = if self.space == Space::First { "vector" } else { "second" };
         let rank_by = match self.ranking {
-            Ranking::Approximate => json!(["vector", "ANN", vector]),
-            Ranking::Exact => json!(["vector", "kNN", vector]),
+            Ranking::Approximate => json!([name, "ANN", self.vector()]),
+            Ranking::Exact => json!([name, "kNN", self.vector()]),
             Ranking::ById => json!(["id", "asc"]),
+            Ranking::Keywords(words) => json!(["text", "BM25", spell(&words)]),
         };
         let mut query =
             json!({"rank_by": rank_by, "limit": self.limit(), "include_attributes": ["stamp"]});
@@ -287,6 +317,8 @@ impl Filter {
             Self::Group(group) => json!(["group", "Eq", group]),
             Self::NotGroup(group) => json!(["Not", ["group", "In", [group]]]),
             Self::Ids(ids) => json!(["And", [["id", "Gte", ids.start], ["id", "Lt", ids.end]]]),
+            Self::Words(words) => json!(["text", "ContainsAllTokens", spell(words)]),
+            Self::Phrase(words) => json!(["text", "ContainsTokenSequence", spell(words)]),
         })
     }
 }

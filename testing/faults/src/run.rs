@@ -23,7 +23,8 @@ const LATE_WINDOW_MS: u64 = 3000;
 /// so that the disk is read.
 const NODE_FLAGS: &str = "--grace 2000 --purge-within 20000 --idle-release 3000 \
     --cache-memory 16MiB --cache-disk 256MiB --threads 4";
-const INDEXER_FLAGS: &str = "--threads 2 --memory 1GiB";
+/// Too little memory to merge the largest corpus in one job.
+const INDEXER_FLAGS: &str = "--threads 2 --memory 24MiB";
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -8,9 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 
-use super::report::{EXACT_SEARCHES, INDEXED_SEARCHES, TAIL_ROWS};
-use super::{Answer, AnswerRow, Promise, Report, attempts, close};
-use crate::documents::Document;
+use super::report::{
+    EXACT_SEARCHES, INDEXED_SEARCHES, KEYWORD_SEARCHES, SCHEMA_CHANGES, SECOND_VECTOR_SEARCHES,
+    TAIL_ROWS, TOKEN_FILTERS,
+};
+use super::{Answer, AnswerRow, Promise, Report, attempts, close, keywords};
+use crate::documents::{Document, Space, TextSearch};
 use crate::record::{Exchange, Micros, Record};
 use crate::request::{Filter, Load, Ranking, Request, Search};
 
@@ -24,21 +27,26 @@ struct Version<'a> {
     known: Micros,
 }
 
-/// Rows by id.
+/// The state after some batches.
 #[derive(Clone, Default)]
-pub struct Corpus(Vec<Option<Document>>);
+pub struct Corpus {
+    by_id: Vec<Option<Document>>,
+    pub text_search: TextSearch,
+}
 
 impl Corpus {
     pub fn apply(&mut self, load: &Load) {
-        self.0.resize(self.0.len().max(load.upserts.end.max(load.deletes.end) as usize), None);
+        self.text_search = load.text_search.unwrap_or_default();
+        self.by_id
+            .resize(self.by_id.len().max(load.upserts.end.max(load.deletes.end) as usize), None);
         load.upserts
             .clone()
-            .for_each(|id| self.0[id as usize] = Some(Document::new(id, load.stamp)));
-        load.deletes.clone().for_each(|id| self.0[id as usize] = None);
+            .for_each(|id| self.by_id[id as usize] = Some(Document::new(id, load.stamp)));
+        load.deletes.clone().for_each(|id| self.by_id[id as usize] = None);
     }
 
-    fn rows(&self) -> impl Iterator<Item = (u64, &Document)> {
-        (0..).zip(&self.0).filter_map(|(id, row)| Some((id, row.as_ref()?)))
+    pub fn rows(&self) -> impl Iterator<Item = (u64, &Document)> {
+        (0..).zip(&self.by_id).filter_map(|(id, row)| Some((id, row.as_ref()?)))
     }
 
     /// The number of rows, and the sum of their stamps.
@@ -48,12 +56,12 @@ impl Corpus {
 
     /// The distance, id and stamp of each row of the exact answer. Ranked by id, distances are 0.
     pub fn best(&self, search: &Search) -> Vec<(f64, u64, u64)> {
-        let query = Document::new(search.aim.0, search.aim.1).query();
+        let query = search.vector();
         let distance = |row: &Document| match search.ranking {
             Ranking::ById => 0.0,
-            _ => row.distance(&query),
+            _ => row.distance(search.space, &query),
         };
-        let matching = self.rows().filter(|(id, row)| matches(&search.filter, *id, row));
+        let matching = self.rows().filter(|(id, row)| self.matches(&search.filter, *id, row));
         let mut best: Vec<_> = matching.map(|(id, row)| (distance(row), id, row.stamp)).collect();
         let order =
             |a: &(f64, u64, u64), b: &(f64, u64, u64)| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1));
@@ -68,7 +76,7 @@ impl Corpus {
     /// Whether the answer's rows and totals are those of this state.
     fn holds(&self, search: &Search, answer: &Answer) -> Result<()> {
         for row in answer.rows()? {
-            let stamp = self.0.get(row.id as usize).and_then(|row| row.map(|row| row.stamp));
+            let stamp = self.by_id.get(row.id as usize).and_then(|row| row.map(|row| row.stamp));
             let AnswerRow { id, stamp: seen, .. } = row;
             ensure!(
                 stamp.is_some() && stamp == *seen,
@@ -81,15 +89,32 @@ impl Corpus {
         }
         Ok(())
     }
-}
 
-fn matches(filter: &Filter, id: u64, row: &Document) -> bool {
-    match filter {
-        Filter::None => true,
-        Filter::GroupBelow(bound) => row.group < *bound,
-        Filter::Group(group) => row.group == *group,
-        Filter::NotGroup(group) => row.group != *group,
-        Filter::Ids(ids) => ids.contains(&id),
+    /// How an answer whose rows this state holds compares with the exact one.
+    fn judge(&self, search: &Search, answer: &Answer, newest: Option<u64>) -> Result<Quality> {
+        for AnswerRow { id, .. } in answer.rows()? {
+            let row = self.by_id[*id as usize].as_ref().expect("this state holds the row");
+            ensure!(self.matches(&search.filter, *id, row), "row {id} does not match the filter");
+        }
+        if let Ranking::Keywords(words) = search.ranking {
+            keywords::compare(&keywords::best(self, &words, &search.filter), answer.rows()?)?;
+            return Ok(Quality { recall: 1.0, tail_rows: 0 });
+        }
+        compare(&self.best(search), search, answer, newest)
+    }
+
+    pub fn matches(&self, filter: &Filter, id: u64, row: &Document) -> bool {
+        let tokens = || keywords::tokens(self.text_search, row).unwrap_or_default();
+        let wanted = |words: &[u8; 2]| words.map(|word| self.text_search.token(word));
+        match filter {
+            Filter::None => true,
+            Filter::GroupBelow(bound) => row.group < *bound,
+            Filter::Group(group) => row.group == *group,
+            Filter::NotGroup(group) => row.group != *group,
+            Filter::Ids(ids) => ids.contains(&id),
+            Filter::Words(words) => wanted(words).iter().all(|token| tokens().contains(token)),
+            Filter::Phrase(words) => tokens().windows(2).any(|pair| pair == wanted(words)),
+        }
     }
 }
 
@@ -121,6 +146,9 @@ pub fn check(record: &Record, exchanges: &[&Exchange], copied: &[Exchange]) -> R
         }
     }
     checker.report.count("corpus batches", checker.versions.len());
+    let settings =
+        checker.versions.chunk_by(|old, new| old.load.text_search == new.load.text_search);
+    checker.report.count(SCHEMA_CHANGES, settings.count().saturating_sub(1));
     let mut reads: Vec<&Exchange> = exchanges.iter().copied().chain(copied).collect();
     reads.sort_by_key(|read| read.sent);
     let audited = record.audits().first().copied().unwrap_or(Micros::MAX);
@@ -171,12 +199,26 @@ impl Checker<'_> {
         let unindexed = answer.performance.exhaustive_search_count;
         if search.ranking != Ranking::Approximate {
             self.report.count(EXACT_SEARCHES, 1);
-        } else if unindexed * 2 < self.corpus.0.len() {
+        } else if unindexed * 2 < self.corpus.by_id.len() {
             self.report.count(INDEXED_SEARCHES, 1);
             self.recalls.entry(kind(&search.filter)).or_default().push(quality.recall);
         }
         self.report.count(TAIL_ROWS, quality.tail_rows);
+        if !answer.rows.unwrap_or_default().is_empty() {
+            self.count_features(search);
+        }
         Ok(())
+    }
+
+    fn count_features(&mut self, search: &Search) {
+        match (search.ranking, search.space) {
+            (Ranking::Keywords(_), _) => self.report.count(KEYWORD_SEARCHES, 1),
+            (_, Space::Second) => self.report.count(SECOND_VECTOR_SEARCHES, 1),
+            (_, Space::First) => {}
+        }
+        if matches!(search.filter, Filter::Words(_) | Filter::Phrase(_)) {
+            self.report.count(TOKEN_FILTERS, 1);
+        }
     }
 
     /// The earliest state that the search may have seen and that explains its answer.
@@ -193,7 +235,7 @@ impl Checker<'_> {
             let newest = version.checked_sub(1).map(|last| self.versions[last].load.stamp);
             let violation = match corpus.holds(search, answer) {
                 Err(error) => inexact.take().unwrap_or((if_stale, error)),
-                Ok(()) => match compare(&corpus.best(search), search, answer, newest) {
+                Ok(()) => match corpus.judge(search, answer, newest) {
                     Ok(quality) => return Ok((version, quality)),
                     Err(error) => (Promise::Exact, error),
                 },
@@ -214,22 +256,25 @@ fn kind(filter: &Filter) -> String {
         Filter::Group(_) => "equality on 1% of rows".into(),
         Filter::NotGroup(_) => "a negation".into(),
         Filter::Ids(_) => "a range of ids".into(),
+        Filter::Words(_) | Filter::Phrase(_) => "a token filter".into(),
     }
 }
 
 /// What must hold of an answer whichever state it came from.
 fn check_rows(search: &Search, answer: &Answer) -> Result<()> {
     let rows = answer.rows()?;
-    let query = Document::new(search.aim.0, search.aim.1).query();
+    let query = search.vector();
+    let is_by_vector = matches!(search.ranking, Ranking::Approximate | Ranking::Exact);
     let mut ids = BTreeSet::new();
     for AnswerRow { id, stamp, distance, .. } in rows {
         let row = Document::new(*id, stamp.context("a row lacks its stamp")?);
         ensure!(ids.insert(id), "row {id} is listed twice");
-        ensure!(matches(&search.filter, *id, &row), "row {id} does not match the filter");
-        let right = distance.is_some_and(|said| close(said, row.distance(&query)));
-        ensure!(right || search.ranking == Ranking::ById, "row {id} has a wrong distance");
+        let right = distance.is_some_and(|said| close(said, row.distance(search.space, &query)));
+        ensure!(right || !is_by_vector, "row {id} has a wrong distance");
     }
-    ensure!(rows.is_sorted_by_key(|row| (row.distance, row.id)), "rows out of order");
+    let sign = if matches!(search.ranking, Ranking::Keywords(_)) { -1.0 } else { 1.0 };
+    let place = |row: &AnswerRow| (row.distance.map(|distance| sign * distance), row.id);
+    ensure!(rows.iter().is_sorted_by_key(place), "rows out of order");
     Ok(())
 }
 

@@ -4,6 +4,7 @@
 
 mod copies;
 mod corpus;
+mod keywords;
 mod ledger;
 mod model;
 mod report;

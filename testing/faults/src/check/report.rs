@@ -20,8 +20,13 @@ pub const AUDITS: &str = "audits";
 pub const CONFIRMED: &str = "queries answered by a follower that asked the owner";
 pub const PROBED: &str = "queries answered by a follower that probed the bucket";
 pub const HEDGED: &str = "hedged queries";
+pub const KEYWORD_SEARCHES: &str = "keyword searches checked";
+pub const TOKEN_FILTERS: &str = "searches under a token filter checked";
+pub const SECOND_VECTOR_SEARCHES: &str = "searches of a second vector checked";
+pub const SCHEMA_CHANGES: &str = "changes of a text's setting";
+pub const SPLIT_MERGES: &str = "split merges";
 /// A run in which one of these is zero has not tested what it claims to.
-const REQUIRED: [&str; 9] = [
+const REQUIRED: [&str; 14] = [
     ACKNOWLEDGED,
     LEDGER_READS,
     EXACT_SEARCHES,
@@ -31,6 +36,11 @@ const REQUIRED: [&str; 9] = [
     AUDITS,
     CONFIRMED,
     HEDGED,
+    KEYWORD_SEARCHES,
+    TOKEN_FILTERS,
+    SECOND_VECTOR_SEARCHES,
+    SCHEMA_CHANGES,
+    SPLIT_MERGES,
 ];
 
 #[derive(Default)]

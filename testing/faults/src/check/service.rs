@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 
-use super::report::{AUDITS, BACKLOG_REFUSALS, CONFIRMED, HEDGED, PROBED};
+use super::report::{AUDITS, BACKLOG_REFUSALS, CONFIRMED, HEDGED, PROBED, SPLIT_MERGES};
 use super::{Promise, Report};
 use crate::record::{Event, Exchange, Micros, Record, SECOND, Spreading};
 use crate::request::{BACKLOG_LIMIT, Request};
@@ -93,6 +93,7 @@ pub fn check_progress(record: &Record, report: &mut Report) {
             }
             Event::Spread { kind: Spreading::Probed, queries } => report.count(PROBED, *queries),
             Event::Spread { kind: Spreading::Hedged, queries } => report.count(HEDGED, *queries),
+            Event::SplitMerges(merges) => report.count(SPLIT_MERGES, *merges),
         }
     }
     let audits = record.audits();

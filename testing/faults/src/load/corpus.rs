@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use rand::{random_bool, random_range};
 
 use super::Clients;
-use crate::documents::GROUPS;
-use crate::record::Exchange;
+use crate::documents::{GROUPS, Space, TextSearch, WORDS};
+use crate::record::{Exchange, Micros, SECOND};
 use crate::request::{Filter, Load, Ranking, Request, Search};
 use crate::session::{PATIENCE, Session};
 
@@ -19,6 +19,8 @@ const READERS: usize = 2;
 /// The rows in one page of an export, and in one batch of the first fill.
 const PAGE_ROWS: u64 = 10_000;
 const FILL_ROWS: u64 = 1000;
+/// Long enough for segments to be rewritten under one setting, so that searches meet both kinds.
+const TEXT_SETTING_LASTS: Micros = 12 * SECOND;
 
 pub struct Corpus {
     label: &'static str,
@@ -26,12 +28,37 @@ pub struct Corpus {
     batch_rows: u64,
     padding: usize,
     pause_ms: Range<u64>,
+    /// Whether its rows have a text and a second vector.
+    is_rich: bool,
 }
 
-/// The first is large enough to be clustered. The second is written faster than it is indexed.
-pub const CORPORA: [Corpus; 2] = [
-    Corpus { label: "large", rows: 30_000, batch_rows: 150, padding: 0, pause_ms: 0..300 },
-    Corpus { label: "flood", rows: 2000, batch_rows: 150, padding: 1400, pause_ms: 0..10 },
+/// The first is large enough to be clustered. The second is written faster than it is indexed. The
+/// third has every kind of index, and its schema changes.
+pub const CORPORA: [Corpus; 3] = [
+    Corpus {
+        label: "large",
+        rows: 30_000,
+        batch_rows: 150,
+        padding: 0,
+        pause_ms: 0..300,
+        is_rich: false,
+    },
+    Corpus {
+        label: "flood",
+        rows: 2000,
+        batch_rows: 150,
+        padding: 1400,
+        pause_ms: 0..10,
+        is_rich: false,
+    },
+    Corpus {
+        label: "rich",
+        rows: 8000,
+        batch_rows: 60,
+        padding: 0,
+        pause_ms: 0..600,
+        is_rich: true,
+    },
 ];
 
 /// Gives each corpus its rows.
@@ -39,7 +66,7 @@ pub async fn fill(session: &Session) -> Result<()> {
     for corpus in &CORPORA {
         for first in (0..corpus.rows).step_by(FILL_ROWS as usize) {
             let upserts = first..first + FILL_ROWS;
-            let load = Load { stamp: session.stamp(), upserts, deletes: 0..0, padding: 0 };
+            let load = Load { upserts, deletes: 0..0, padding: 0, ..corpus.any_load(session) };
             let (name, load) = (corpus.name(session), Request::Load(load));
             let accepted = session.insist(None, &name, &load, Exchange::succeeded).await;
             ensure!(accepted, "the cluster takes no writes, before any fault");
@@ -55,15 +82,27 @@ impl Corpus {
 
     /// Totals over every row, and an exact search.
     pub fn census(&self) -> Request {
-        let aim = (self.rows, 0);
-        Request::Search(Search { ranking: Ranking::Exact, aim, filter: Filter::None, totals: true })
+        let ranking = if self.is_rich { Ranking::Keywords([0, 9, 40]) } else { Ranking::Exact };
+        Request::Search(Search {
+            ranking,
+            aim: (self.rows, 0),
+            space: Space::First,
+            filter: Filter::None,
+            totals: true,
+        })
     }
 
     /// Queries that together return every row.
     pub fn export(&self) -> Vec<Request> {
         let page = |first| {
             let filter = Filter::Ids(first..first + PAGE_ROWS);
-            Request::Search(Search { ranking: Ranking::ById, aim: (0, 0), filter, totals: true })
+            Request::Search(Search {
+                ranking: Ranking::ById,
+                aim: (0, 0),
+                space: Space::First,
+                filter,
+                totals: true,
+            })
         };
         (0..self.rows).step_by(PAGE_ROWS as usize).map(page).collect()
     }
@@ -72,7 +111,15 @@ impl Corpus {
         let first = random_range(0..self.rows - self.batch_rows * 2);
         let end = first + self.batch_rows;
         let deletes = end..end + random_range(0..self.batch_rows / 3);
-        Load { stamp: session.stamp(), upserts: first..end, deletes, padding: self.padding }
+        let turn = (session.now() / TEXT_SETTING_LASTS) as usize;
+        let text_search = self.is_rich.then(|| TextSearch::ALL[turn % TextSearch::ALL.len()]);
+        Load {
+            stamp: session.stamp(),
+            upserts: first..end,
+            deletes,
+            padding: self.padding,
+            text_search,
+        }
     }
 
     pub(super) async fn run(&self, clients: &Clients<'_>) {
@@ -109,7 +156,8 @@ impl Corpus {
             return Request::Metadata;
         }
         let first = random_range(0..self.rows / 2);
-        Request::Search(Search {
+        let search = Search {
+            space: Space::First,
             ranking: if random_bool(0.25) { Ranking::Exact } else { Ranking::Approximate },
             aim: if random_bool(0.4) { newest } else { (rand::random::<u32>().into(), 0) },
             filter: match random_range(0..7) {
@@ -121,6 +169,24 @@ impl Corpus {
                 _ => Filter::None,
             },
             totals: random_bool(0.5),
-        })
+        };
+        Request::Search(if self.is_rich { enrich(search) } else { search })
     }
+}
+
+/// Turns a search towards the text and the second vector.
+fn enrich(mut search: Search) -> Search {
+    let word = || random_range(0..WORDS).min(random_range(0..WORDS));
+    // A mean of recall over both vectors would let a good one hide a bad one.
+    if search.ranking == Ranking::Approximate || random_bool(0.5) {
+        search.space = Space::Second;
+    }
+    if random_bool(0.3) {
+        search.ranking = Ranking::Keywords([word(), word(), word()]);
+    }
+    if random_bool(0.3) {
+        let words = [word(), word()];
+        search.filter = if random_bool(0.5) { Filter::Words(words) } else { Filter::Phrase(words) };
+    }
+    search
 }

@@ -2,7 +2,7 @@
 //!
 //! The busy namespaces get a follower through their load alone. Some are also pinned to more, so that
 //! routers choose among several. The evidence is the nodes' own counters. It judges no answer, and
-//! only shows that a run which passes has put followers and hedges to the test.
+//! only shows that a run which passes has put followers, hedges and split merges to the test.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -55,25 +55,34 @@ async fn watch_counters(clients: &Clients<'_>) {
                 continue;
             }
             let page = String::from_utf8_lossy(&page.body);
-            for kind in Spreading::ALL {
-                let total = count(&page, kind);
-                let before = last.insert((node, kind), total).unwrap_or(0);
+            let mut growth = |counter: &'static [&'static str]| {
+                let total = count(&page, counter);
+                let before = last.insert((node, counter), total).unwrap_or(0);
                 // A counter that has fallen belongs to a new process.
-                let queries = total.checked_sub(before).unwrap_or(total);
-                if queries > 0 {
+                Some(total.checked_sub(before).unwrap_or(total)).filter(|growth| *growth > 0)
+            };
+            for kind in Spreading::ALL {
+                if let Some(queries) = growth(counter_of(kind)) {
                     session.note(Event::Spread { kind, queries });
                 }
+            }
+            if let Some(merges) = growth(&["freshet_split_merges_total"]) {
+                session.note(Event::SplitMerges(merges));
             }
         }
     }
 }
 
-fn count(page: &str, kind: Spreading) -> usize {
-    let parts: &[&str] = match kind {
+fn counter_of(kind: Spreading) -> &'static [&'static str] {
+    match kind {
         Spreading::Confirmed => &["freshet_follower_queries_total{", "\"owner\"", "\"answered\""],
         Spreading::Probed => &["freshet_follower_queries_total{", "\"probe\"", "\"answered\""],
         Spreading::Hedged => &["freshet_hedged_queries_total{"],
-    };
+    }
+}
+
+/// The sum of the lines that have all these `parts`.
+fn count(page: &str, parts: &[&str]) -> usize {
     let lines = page.lines().filter(|line| parts.iter().all(|part| line.contains(part)));
     lines.filter_map(|line| line.rsplit(' ').next()?.parse::<usize>().ok()).sum()
 }

@@ -3,20 +3,32 @@ use serde_json::{Value, json};
 use super::Promise::{Durable, Exact, Linearizable, Recall, RefusalsApplyNothing};
 use super::{Promise, Story};
 use crate::check::corpus::Corpus;
-use crate::documents::Document;
-use crate::request::{Filter, Load, Ranking, Request, Search};
+use crate::check::keywords;
+use crate::documents::{Document, Space, TextSearch};
+use crate::request::{Filter, Load, Ranking, Request, Search, TOP_K};
 
-const FIRST: Load = Load { stamp: 10, upserts: 0..500, deletes: 0..0, padding: 0 };
-const SECOND: Load = Load { stamp: 11, upserts: 0..20, deletes: 20..30, padding: 0 };
+const FIRST: Load = Load {
+    stamp: 10,
+    upserts: 0..500,
+    deletes: 0..0,
+    padding: 0,
+    text_search: Some(TextSearch::Plain),
+};
+const SECOND: Load = Load { stamp: 11, upserts: 0..20, deletes: 20..30, ..FIRST };
 
 /// Aimed at a row of the second batch.
 fn search(ranking: Ranking) -> Search {
-    Search { ranking, aim: (0, SECOND.stamp), filter: Filter::None, totals: true }
+    Search {
+        ranking,
+        aim: (0, SECOND.stamp),
+        space: Space::First,
+        filter: Filter::None,
+        totals: true,
+    }
 }
 
 fn row(search: &Search, id: u64, stamp: u64) -> Value {
-    let distance =
-        Document::new(id, stamp).distance(&Document::new(search.aim.0, search.aim.1).query());
+    let distance = Document::new(id, stamp).distance(search.space, &search.vector());
     json!({"id": id, "stamp": stamp, "$dist": distance})
 }
 
@@ -114,4 +126,43 @@ fn an_approximate_search_still_returns_live_matching_rows_in_order() {
     let (filtered_out, deleted) = (400, SECOND.deletes.start);
     assert_eq!(with(&|rows| replace_last(rows, filtered_out)), [Exact]);
     assert_eq!(with(&|rows| replace_last(rows, deleted)), [Linearizable]);
+}
+
+#[test]
+fn a_search_of_the_second_vector_is_not_answered_by_the_first() {
+    let first = search(Ranking::Exact);
+    let second = Search { space: Space::Second, ..first.clone() };
+    assert_eq!(broken(story(200), &second, &[answer(&second, &[FIRST, SECOND], 0)]), []);
+    assert_eq!(broken(story(200), &second, &[answer(&first, &[FIRST, SECOND], 0)]), [Exact]);
+}
+
+#[test]
+fn a_token_filter_follows_the_setting_that_is_in_force() {
+    let search = Search { filter: Filter::Words([2, 5]), ..search(Ranking::Exact) };
+    let other = Load { text_search: Some(TextSearch::CaseSensitive), ..SECOND };
+    assert_eq!(broken(story(200), &search, &[answer(&search, &[FIRST, SECOND], 0)]), []);
+    assert_eq!(broken(story(200), &search, &[answer(&search, &[FIRST, other], 0)]), [Exact]);
+}
+
+#[test]
+fn keyword_scores_count_exactly_the_live_rows_and_leave_out_no_better_row() {
+    const WORDS: [u8; 3] = [2, 5, 5];
+    let search = Search { totals: false, ..search(Ranking::Keywords(WORDS)) };
+    let scored_after = |second: Load, missed: usize| {
+        let mut corpus = Corpus::default();
+        corpus.apply(&FIRST);
+        corpus.apply(&second);
+        let row = |(id, score): (u64, f64)| {
+            let stamp = if second.upserts.contains(&id) { second.stamp } else { FIRST.stamp };
+            json!({"id": id, "stamp": stamp, "$dist": score})
+        };
+        let best = keywords::best(&corpus, &WORDS, &Filter::None).into_iter();
+        let live = best.filter(|(id, _)| !SECOND.deletes.contains(id));
+        let rows: Value = live.skip(missed).take(TOP_K).map(row).collect();
+        broken(story(200), &search, &[json!({"rows": rows})])
+    };
+    assert_eq!(scored_after(SECOND, 0), []);
+    assert_eq!(scored_after(SECOND, 1), [Exact]);
+    assert_eq!(scored_after(Load { deletes: 0..0, ..SECOND }, 0), [Exact]);
+    assert_eq!(scored_after(Load { text_search: Some(TextSearch::Tuned), ..SECOND }, 0), [Exact]);
 }

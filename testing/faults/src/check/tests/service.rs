@@ -4,11 +4,14 @@ use super::Promise::{Backpressure, DocumentedReplies, Progress};
 use super::Story;
 use crate::check::service::check_progress;
 use crate::check::{Report, check};
+use crate::documents::Space;
 use crate::record::Event;
 use crate::request::{BACKLOG_LIMIT, Filter, Load, Ranking, Request, Search};
 
-const LOAD: Request = Request::Load(Load { stamp: 10, upserts: 0..1, deletes: 0..0, padding: 0 });
+const LOAD: Request =
+    Request::Load(Load { stamp: 10, upserts: 0..1, deletes: 0..0, padding: 0, text_search: None });
 const SEARCH: Request = Request::Search(Search {
+    space: Space::First,
     ranking: Ranking::Exact,
     aim: (0, 0),
     filter: Filter::None,
