@@ -5,8 +5,8 @@ use freshet_simulation::{run_seed, run_seeds};
 #[test]
 fn the_first_seeds_pass() {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
-    let tallies: Vec<_> = run_seeds(0..32, threads).map(|outcome| outcome.unwrap().tally).collect();
-    assert_eq!(tallies.len(), 32);
+    let tallies: Vec<_> = run_seeds(0..50, threads).map(|outcome| outcome.unwrap().tally).collect();
+    assert_eq!(tallies.len(), 50);
     for what in ["faults", "writes answered", "writes of unknown outcome", "reads answered"] {
         assert!(tallies.iter().filter(|tally| tally.contains_key(what)).count() > 8, "{what}");
     }
