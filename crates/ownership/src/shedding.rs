@@ -14,6 +14,7 @@ use freshet_host::Instant;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+use crate::owned::Record;
 use crate::peer::{self, Message, Reply};
 use crate::registry::Registry;
 
@@ -43,6 +44,14 @@ pub(crate) struct Shedder {
     registry: Arc<Registry>,
     /// When this node may next offer its room.
     next_offer: Mutex<Instant>,
+}
+
+fn is_movable(record: &Record, now: Instant) -> bool {
+    // One that only a sweep has opened would be released, not handed over. That would abandon its
+    // merge, and the next sweep would bring it back here to start the same merge again.
+    let is_used = record.last_used.is_some();
+    let is_settled = !record.is_guest || record.owned_for(now) >= SETTLING;
+    is_used && is_settled && !record.is_receiving_copy
 }
 
 /// Which of these namespaces to move so that the rest fit in the giver's caches. Those that the
@@ -96,8 +105,7 @@ impl Shedder {
         let mut movable = Vec::new();
         for namespace in self.registry.all_serving() {
             let record = namespace.record.lock().clone();
-            let is_settled = !record.is_guest || record.owned_for(now) >= SETTLING;
-            if is_settled && !record.is_receiving_copy {
+            if is_movable(&record, now) {
                 movable.push((namespace.owner.replica().residency(), namespace));
             }
         }
@@ -139,6 +147,13 @@ mod tests {
         let mut load = Load::default();
         (load.disk.capacity_bytes, load.disk.demand_bytes) = (100, demand_bytes);
         load
+    }
+
+    #[test]
+    fn a_namespace_that_only_a_sweep_has_opened_stays_to_finish_its_merges() {
+        let (swept, now) = (Record::default(), Instant::default());
+        assert!(!is_movable(&swept, now));
+        assert!(is_movable(&Record { last_used: Some(now), ..swept }, now));
     }
 
     #[test]
