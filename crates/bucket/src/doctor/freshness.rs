@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::{Doctor, Finding, PAUSE_BEFORE_REWRITING, require};
+use super::subject::{Finding, PAUSE_BEFORE_REWRITING, Subject, require};
 use crate::{Listed, Precondition};
 
 /// They differ in length, which is all that a listing shows of them.
@@ -14,28 +14,28 @@ const FIRST: Bytes = Bytes::from_static(b"first version");
 const SECOND: Bytes = Bytes::from_static(b"the second version");
 const RANGE_BYTES: usize = 4;
 
-pub(super) async fn round(doctor: &Doctor, folder: String) -> Result<(), Finding> {
-    let bucket = &doctor.bucket;
+pub(super) async fn round(subject: &Subject, folder: String) -> Result<(), Finding> {
+    let bucket = &subject.bucket;
     let key = format!("{folder}/key");
     // A write is sent only once, and its failure ends the round. An attempt that was given up could
     // land after the deletion, and would rightly bring the key back.
     let write = async |body, when| {
-        let reply = doctor.once(bucket.store.put(&key, body, when)).await;
+        let reply = subject.once(bucket.store.put(&key, body, when)).await;
         reply.map_err(|error| Finding::Unknown(error.to_string()))
     };
     // This also gives a cache the chance to remember that the key is absent.
-    expect(doctor, &folder, &key, None, "before it was written").await?;
+    expect(subject, &folder, &key, None, "before it was written").await?;
 
     let first_tag = write(FIRST, Precondition::Absent).await?;
-    expect(doctor, &folder, &key, Some(FIRST), "after it was created").await?;
+    expect(subject, &folder, &key, Some(FIRST), "after it was created").await?;
 
     bucket.host.sleep(PAUSE_BEFORE_REWRITING).await;
     let second_tag = write(SECOND, Precondition::Matches(first_tag)).await?;
-    expect(doctor, &folder, &key, Some(SECOND), "after it was replaced").await?;
+    expect(subject, &folder, &key, Some(SECOND), "after it was replaced").await?;
 
     bucket.host.sleep(PAUSE_BEFORE_REWRITING).await;
     bucket.delete(std::slice::from_ref(&key)).await?;
-    expect(doctor, &folder, &key, None, "after it was deleted").await?;
+    expect(subject, &folder, &key, None, "after it was deleted").await?;
 
     let revived = write(FIRST, Precondition::Matches(second_tag)).await;
     require(revived.is_err(), "If-Match accepted a key that was deleted")
@@ -43,16 +43,16 @@ pub(super) async fn round(doctor: &Doctor, folder: String) -> Result<(), Finding
 
 /// Reads `key` whole and by range, over several connections at once, and lists its folder.
 async fn expect(
-    doctor: &Doctor,
+    subject: &Subject,
     folder: &str,
     key: &str,
     body: Option<Bytes>,
     when: &str,
 ) -> Result<(), Finding> {
-    let bucket = &doctor.bucket;
+    let bucket = &subject.bucket;
     let stale = |read| format!("{read} of a key was wrong {when}");
     let whole = async {
-        let reads = try_join_all((0..doctor.clients).map(|_| bucket.get(key))).await?;
+        let reads = try_join_all((0..subject.clients).map(|_| bucket.get(key))).await?;
         let all_agree = reads.into_iter().all(|read| read.map(|object| object.body) == body);
         require(all_agree, &stale("a read"))
     };

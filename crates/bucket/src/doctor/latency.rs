@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use super::Doctor;
+use super::subject::Subject;
 use crate::{Precondition, StoreError};
 
 const REQUESTS_OF_EACH_KIND: usize = 100;
@@ -24,26 +24,27 @@ pub struct Timing {
     pub failures: usize,
 }
 
-pub(super) async fn measure(doctor: &Doctor) -> Vec<Timing> {
-    let store = &doctor.bucket.store;
+pub(super) async fn measure(subject: &Subject) -> Vec<Timing> {
+    let store = &subject.bucket.store;
     let body = Bytes::from(vec![0; BODY_BYTES]);
     let write = async |key: &str| store.put(key, body.clone(), Precondition::Absent).await;
     vec![
-        time(doctor, "conditional write", write).await,
-        time(doctor, "read", async |key| store.get(key, None).await).await,
-        time(doctor, "listing", async |key| store.list(&doctor.prefix, Some(key), 10).await).await,
+        time(subject, "conditional write", write).await,
+        time(subject, "read", async |key| store.get(key, None).await).await,
+        time(subject, "listing", async |key| store.list(&subject.prefix, Some(key), 10).await)
+            .await,
     ]
 }
 
 async fn time<T>(
-    doctor: &Doctor,
+    subject: &Subject,
     request: &'static str,
     send: impl AsyncFn(&str) -> Result<T, StoreError>,
 ) -> Timing {
-    let host = &doctor.bucket.host;
+    let host = &subject.bucket.host;
     let timed = async |number| {
         let started = host.now();
-        doctor.once(send(&doctor.key("latency", number))).await.ok()?;
+        subject.once(send(&subject.key("latency", number))).await.ok()?;
         Some(host.now() - started)
     };
     let requests = stream::iter(0..REQUESTS_OF_EACH_KIND).map(timed);

@@ -9,24 +9,20 @@
 mod freshness;
 mod latency;
 mod races;
-
-use std::time::Duration;
+mod subject;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 
-use crate::attempts::NO_REPLY;
 use crate::bucket::{KEYS_PER_REQUEST, LARGE_PUT_BYTES};
-use crate::{Bucket, ProbeError, StoreError, Unreachable};
+use crate::{Bucket, ProbeError, Unreachable};
 
 pub use latency::Timing;
+pub use subject::Finding;
+use subject::{Subject, require};
 
 const ROUNDS_AT_ONCE: usize = 25;
-/// Some stores take only one write a second to a key, and would turn a sooner one away.
-const PAUSE_BEFORE_REWRITING: Duration = Duration::from_millis(1100);
-/// A store that queues the writers of one key can take many seconds over the last of them.
-const REQUEST_LIMIT: Duration = Duration::from_secs(30);
 
 /// One thing that Freshet needs of a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,27 +39,10 @@ pub enum Check {
     LargeObjects,
 }
 
-/// Why a check, or one round of it, did not pass.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Finding {
-    /// The store did this, which a sound one never does.
-    Unsafe(String),
-    /// Too many requests failed, for this reason, to tell.
-    Unknown(String),
-}
-
-impl From<Unreachable> for Finding {
-    fn from(Unreachable(reason): Unreachable) -> Self {
-        Self::Unknown(reason)
-    }
-}
-
 /// Runs checks under a prefix of its own, so it may share a store with a running cluster.
 pub struct Doctor {
-    bucket: Bucket,
-    prefix: String,
+    subject: Subject,
     rounds: usize,
-    clients: usize,
 }
 
 impl Doctor {
@@ -71,16 +50,19 @@ impl Doctor {
     pub fn new(bucket: Bucket, rounds: usize, clients: usize) -> Self {
         assert!(rounds >= 1 && clients >= 2, "a race needs two writers");
         let prefix = format!("probes/{:032x}-doctor/", bucket.host.token());
-        Self { bucket, prefix, rounds, clients }
+        Self { subject: Subject { bucket, prefix, clients }, rounds }
     }
 
     /// Gives the number of rounds that the store passed.
     pub async fn check(&self, check: Check) -> Result<usize, Finding> {
+        let subject = &self.subject;
         match check {
             Check::Conditions => self.probe().await.map(|()| 1),
-            Check::Races => self.repeat("races", async |key| races::round(self, key).await).await,
+            Check::Races => {
+                self.repeat("races", async |key| races::round(subject, key).await).await
+            }
             Check::Freshness => {
-                self.repeat("freshness", async |key| freshness::round(self, key).await).await
+                self.repeat("freshness", async |key| freshness::round(subject, key).await).await
             }
             Check::Listings => self.list_similar_keys().await.map(|()| 1),
             Check::LargeObjects => self.store_large_object().await.map(|()| 1),
@@ -89,16 +71,20 @@ impl Doctor {
 
     /// Times single requests of each kind, with no retries or hedging.
     pub async fn time_requests(&self) -> Vec<Timing> {
-        latency::measure(self).await
+        latency::measure(&self.subject).await
     }
 
     /// Deletes the objects that the checks made.
     pub async fn clean_up(&self) -> Result<(), Unreachable> {
         let mut after = None;
         loop {
-            let page = self.bucket.list(&self.prefix, after.as_deref(), KEYS_PER_REQUEST).await?;
+            let page = self
+                .subject
+                .bucket
+                .list(&self.subject.prefix, after.as_deref(), KEYS_PER_REQUEST)
+                .await?;
             let mut keys: Vec<String> = page.into_iter().map(|listed| listed.key).collect();
-            self.bucket.delete(&keys).await?;
+            self.subject.bucket.delete(&keys).await?;
             // The second test ends the loop even if the store lists the same page for ever.
             if keys.len() < KEYS_PER_REQUEST || keys.last() <= after.as_ref() {
                 return Ok(());
@@ -109,11 +95,11 @@ impl Doctor {
 
     /// Where its objects are, under the store's own prefix.
     pub fn prefix(&self) -> &str {
-        &self.prefix
+        &self.subject.prefix
     }
 
     async fn probe(&self) -> Result<(), Finding> {
-        self.bucket.probe_under(&self.prefix).await.map_err(|error| match error {
+        self.subject.bucket.probe_under(&self.subject.prefix).await.map_err(|error| match error {
             ProbeError::Unreachable(error) => error.into(),
             ProbeError::IgnoresConditions(how) => Finding::Unsafe(how.into()),
         })
@@ -125,7 +111,7 @@ impl Doctor {
         name: &str,
         round: impl AsyncFn(String) -> Result<(), Finding>,
     ) -> Result<usize, Finding> {
-        let rounds = (0..self.rounds).map(|number| round(self.key(name, number)));
+        let rounds = (0..self.rounds).map(|number| round(self.subject.key(name, number)));
         let outcomes: Vec<_> =
             stream::iter(rounds).buffer_unordered(ROUNDS_AT_ONCE).collect().await;
         let (mut faults, mut failures) = (Vec::new(), Vec::new());
@@ -150,41 +136,24 @@ impl Doctor {
 
     /// A store that is built on folders may sort these otherwise, or take two of them for one.
     async fn list_similar_keys(&self) -> Result<(), Finding> {
-        let folder = format!("{}listings/", self.prefix);
+        let folder = format!("{}listings/", self.subject.prefix);
         let keys = ["A", "a-b", "a.b", "a", "a_b", "ab"].map(|name| format!("{folder}{name}/key"));
         assert!(keys.is_sorted());
-        try_join_all(keys.iter().map(|key| self.bucket.put(key, Bytes::new()))).await?;
-        let all = self.bucket.list(&folder, None, KEYS_PER_REQUEST).await?;
+        try_join_all(keys.iter().map(|key| self.subject.bucket.put(key, Bytes::new()))).await?;
+        let all = self.subject.bucket.list(&folder, None, KEYS_PER_REQUEST).await?;
         let is_in_order = all.iter().map(|listed| &listed.key).eq(&keys);
         require(is_in_order, "a listing was incomplete, or not in the order of the keys' bytes")?;
-        let page = self.bucket.list(&folder, Some(&keys[1]), 2).await?;
+        let page = self.subject.bucket.list(&folder, Some(&keys[1]), 2).await?;
         require(page == all[2..4], "a listing did not begin where it was asked to")
     }
 
     async fn store_large_object(&self) -> Result<(), Finding> {
-        let (key, copy) = (self.key("large", 0), self.key("large", 1));
+        let (key, copy) = (self.subject.key("large", 0), self.subject.key("large", 1));
         // The period is prime, so a part that is read from the wrong place differs.
         let body: Bytes = (0..LARGE_PUT_BYTES + 1000).map(|offset| (offset % 251) as u8).collect();
-        self.bucket.put(&key, body.clone()).await?;
-        self.bucket.copy(&key, &copy, body.len() as u64).await?;
-        let read = self.bucket.get_range(&copy, 0..body.len() as u64).await?;
+        self.subject.bucket.put(&key, body.clone()).await?;
+        self.subject.bucket.copy(&key, &copy, body.len() as u64).await?;
+        let read = self.subject.bucket.get_range(&copy, 0..body.len() as u64).await?;
         require(read == Some(body), "an object that was uploaded and copied did not read back")
     }
-
-    fn key(&self, check: &str, number: usize) -> String {
-        format!("{}{check}/{number:06}", self.prefix)
-    }
-
-    /// One request, which is neither retried nor hedged.
-    async fn once<T>(
-        &self,
-        request: impl Future<Output = Result<T, StoreError>>,
-    ) -> Result<T, StoreError> {
-        let reply = self.bucket.host.timeout(REQUEST_LIMIT, request).await;
-        reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into())))
-    }
-}
-
-fn require(holds: bool, otherwise: &str) -> Result<(), Finding> {
-    if holds { Ok(()) } else { Err(Finding::Unsafe(otherwise.into())) }
 }

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use futures::future::join_all;
 
-use super::{Doctor, Finding, PAUSE_BEFORE_REWRITING, require};
+use super::subject::{Finding, PAUSE_BEFORE_REWRITING, Subject, require};
 use crate::{Object, Precondition, StoreError, Tag};
 
 /// Large enough that a store which writes in place can be caught half-way.
@@ -17,24 +17,24 @@ struct Write {
 }
 
 /// A race to create `key`, and then one to replace it.
-pub(super) async fn round(doctor: &Doctor, key: String) -> Result<(), Finding> {
-    let created = race(doctor, &key, None).await?;
-    doctor.bucket.host.sleep(PAUSE_BEFORE_REWRITING).await;
-    race(doctor, &key, Some(&created)).await.map(drop)
+pub(super) async fn round(subject: &Subject, key: String) -> Result<(), Finding> {
+    let created = race(subject, &key, None).await?;
+    subject.bucket.host.sleep(PAUSE_BEFORE_REWRITING).await;
+    race(subject, &key, Some(&created)).await.map(drop)
 }
 
 /// Gives the object that took the place of `before`.
-async fn race(doctor: &Doctor, key: &str, before: Option<&Object>) -> Result<Object, Finding> {
-    let bucket = &doctor.bucket;
+async fn race(subject: &Subject, key: &str, before: Option<&Object>) -> Result<Object, Finding> {
+    let bucket = &subject.bucket;
     let when = before.map_or(Precondition::Absent, |old| Precondition::Matches(old.tag.clone()));
     let write = async |_| {
         let token = bucket.host.token().to_le_bytes();
         let body = Bytes::from(token.repeat(BODY_BYTES / token.len()));
-        let reply = doctor.once(bucket.store.put(key, body.clone(), when.clone())).await;
+        let reply = subject.once(bucket.store.put(key, body.clone(), when.clone())).await;
         Write { body, reply }
     };
-    let writes = join_all((0..doctor.clients).map(write));
-    let (writes, during) = tokio::join!(biased; writes, doctor.once(bucket.store.get(key, None)));
+    let writes = join_all((0..subject.clients).map(write));
+    let (writes, during) = tokio::join!(biased; writes, subject.once(bucket.store.get(key, None)));
     let after = bucket.get(key).await?;
     judge(before, &writes, during.ok().flatten(), after)
 }

@@ -1,0 +1,54 @@
+//! What the checks share: the store under test, and the two ways in which it can fail one.
+
+use std::time::Duration;
+
+use crate::attempts::NO_REPLY;
+use crate::{Bucket, StoreError, Unreachable};
+
+/// Some stores take only one write a second to a key, and would turn a sooner one away.
+pub(super) const PAUSE_BEFORE_REWRITING: Duration = Duration::from_millis(1100);
+/// A store that queues the writers of one key can take many seconds over the last of them.
+const REQUEST_LIMIT: Duration = Duration::from_secs(30);
+
+/// Why a check, or one round of it, did not pass.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// The store did this, which a sound one never does.
+    Unsafe(String),
+    /// Too many requests failed, for this reason, to tell.
+    Unknown(String),
+}
+
+impl From<Unreachable> for Finding {
+    fn from(Unreachable(reason): Unreachable) -> Self {
+        Self::Unknown(reason)
+    }
+}
+
+/// The store under test.
+pub(super) struct Subject {
+    pub bucket: Bucket,
+    /// The start of every key that the checks use.
+    pub prefix: String,
+    /// How many write or read one key at once.
+    pub clients: usize,
+}
+
+impl Subject {
+    pub(super) fn key(&self, check: &str, number: usize) -> String {
+        format!("{}{check}/{number:06}", self.prefix)
+    }
+
+    /// One request, which is neither retried nor hedged.
+    pub(super) async fn once<T>(
+        &self,
+        request: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        let reply = self.bucket.host.timeout(REQUEST_LIMIT, request).await;
+        reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into())))
+    }
+}
+
+pub(super) fn require(holds: bool, otherwise: &str) -> Result<(), Finding> {
+    if holds { Ok(()) } else { Err(Finding::Unsafe(otherwise.into())) }
+}
