@@ -76,3 +76,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A plain-text page or a 204 passed for an object if it had a strong ETag. | While a proxy sent those, requests got a 500 for damage where a 503 was meant. | Independent testing | `no_forged_reply_settles_any_request`, in `crates/freshet` |
 | A node's allocator asked for huge pages, and any thread could be the first to touch one ([memory.md](memory.md#huge-pages)). | Threads that serve connections stalled for 3-38 ms whenever memory grew. | A profile of the slow seconds | `a_node_with_a_large_cache_does_without_huge_pages`, in `crates/freshet` |
 | A node short of cache could shed a namespace that only a sweep had opened, which released it in the middle of a merge. | The abandoned merge left a marker, so the next sweep started it again, for ever. A purge could be put off the same way. | Simulation: 1 of 32,000 seeds, as a live row stored twice | `a_namespace_that_only_a_sweep_has_opened_stays_to_finish_its_merges` |
+| `ContainsNear` tried every subset of its phrases at every start. | Eight copies of a common word took 22 s of CPU on 644,000 paragraphs. | A trial on legal text | No test asserts speed. `benchmarks/against_tantivy.py` times that query, and `proximity_agrees_with_trying_every_placement`, in `crates/model`, checks the new pass |

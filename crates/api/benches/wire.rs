@@ -73,7 +73,7 @@ fn run(dimensions: usize, encode: Encode) -> Result<(), Box<dyn std::error::Erro
 
     let rows = batch.upserts.into_iter().map(|mut document| {
         document.vectors = Default::default();
-        Row { document, distance: Some(0.123_456_7) }
+        Row::new(document, Some(0.123_456_7))
     });
     let answers = vec![Answer::Rows(rows.collect())];
     let outcome = QueryOutcome { schema, answers, size: Size::default(), cache_hit_ratio: 1.0 };

@@ -4,16 +4,16 @@
 use std::fmt;
 
 use freshet_model::request::limits::{MAX_FILTER_CLAUSES, MAX_FILTER_DEPTH, MAX_QUERY_BYTES};
-use freshet_model::request::{Expression, Operand, unsupported};
+use freshet_model::request::{Expression, Operand};
 use freshet_model::{Error, Operator, refuse};
 use serde::de::{self, DeserializeSeed, IgnoredAny, IntoDeserializer, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use crate::json::{Text, abort, is_object, literal, parse_part};
+use crate::pattern::{PatternOperator, parse_pattern_filter};
 use crate::text::{TokenOperator, parse_token_filter};
 
-const LATER_OPERATORS: [&str; 6] = ["Glob", "NotGlob", "IGlob", "NotIGlob", "Regex", "Fuzzy"];
 const FORMS: &str =
     r#"[attribute, operator, operand], ["And", [...]], ["Or", [...]] or ["Not", filter]"#;
 
@@ -78,6 +78,11 @@ impl<'de> Visitor<'de> for Clause<'_> {
                 let request = parse_token_filter(&first, operator, operand, parts.next_element()?);
                 Expression::Tokens(first.into(), request.map_err(abort)?)
             }
+            Second::PatternOperator(operator) => {
+                let operand = parts.next_element()?.ok_or_else(misshapen)?;
+                parse_pattern_filter(&first, operator, operand, parts.next_element()?)
+                    .map_err(abort)?
+            }
         };
         match parts.next_element()? {
             Some(IgnoredAny) => Err(misshapen()),
@@ -111,6 +116,7 @@ struct SecondPart<'a> {
 enum Second {
     Operator(Operator),
     TokenOperator(TokenOperator),
+    PatternOperator(PatternOperator),
     Connected(Expression),
 }
 
@@ -130,14 +136,14 @@ impl<'de> Visitor<'de> for SecondPart<'_> {
     }
 
     fn visit_str<E: de::Error>(self, name: &str) -> Result<Second, E> {
-        if LATER_OPERATORS.contains(&name) {
-            return Err(abort(unsupported(&format!("the filter operator `{name}`"))));
-        }
-        let of_tokens: Result<_, E> = TokenOperator::deserialize(name.into_deserializer());
-        if let Ok(operator) = of_tokens {
-            return Ok(Second::TokenOperator(operator));
-        }
-        Operator::deserialize(name.into_deserializer()).map(Second::Operator)
+        // The common operators come first, since each failure to match builds an error.
+        let comparison: Result<_, E> = Operator::deserialize(name.into_deserializer());
+        comparison.map(Second::Operator).or_else(|unknown| {
+            let of_tokens: Result<_, E> = TokenOperator::deserialize(name.into_deserializer());
+            let of_patterns: Result<_, E> = PatternOperator::deserialize(name.into_deserializer());
+            let other = of_tokens.map(Second::TokenOperator);
+            other.or(of_patterns.map(Second::PatternOperator)).or(Err(unknown))
+        })
     }
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut parts: A) -> Result<Second, A::Error> {

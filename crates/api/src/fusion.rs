@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use freshet_model::request::limits::MAX_SUBQUERIES;
 use freshet_model::request::{OutputRequest, Subquery, unsupported};
-use freshet_model::{Answer, Document, Error, Row, refuse};
+use freshet_model::{Answer, Error, Row, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -49,7 +49,7 @@ impl Fusion {
         }
         let options = parts.get(1).map(|raw| parse_part("rerank_by", raw)).transpose()?;
         let Options { rank_constant, weights } = options.map(|Object(it)| it).unwrap_or_default();
-        let aggregates = |query: &Subquery| matches!(query.output, OutputRequest::Aggregates(_));
+        let aggregates = |query: &Subquery| matches!(query.output, OutputRequest::Aggregates(..));
         if queries.len() < 2 || queries.iter().any(aggregates) {
             refuse!("`rerank_by` needs two or more `queries`, none of which aggregates");
         }
@@ -76,29 +76,28 @@ impl Fusion {
 
     /// The fused rows, best first and then by id. Each has all that any query returned of it.
     pub(crate) fn fuse(&self, answers: &[Answer]) -> Answer {
-        let mut found: BTreeMap<_, (Document, f64)> = BTreeMap::new();
+        let mut found: BTreeMap<_, (Row, f64)> = BTreeMap::new();
         for (answer, weight) in answers.iter().zip(self.weights) {
-            let Answer::Rows(rows) = answer else { continue };
-            for (Row { document, .. }, rank) in rows.iter().zip(1u32..) {
-                let entry =
-                    found.entry(&document.id).and_modify(|(whole, _)| join(whole, document));
-                let (_, score) = entry.or_insert_with(|| (document.clone(), 0.0));
+            for (row, rank) in answer.rows().iter().zip(1u32..) {
+                let entry = found.entry(&row.document.id).and_modify(|(whole, _)| join(whole, row));
+                let (_, score) = entry.or_insert_with(|| (row.clone(), 0.0));
                 *score += weight / (self.rank_constant + f64::from(rank));
             }
         }
         let mut scored = Vec::from_iter(found.into_values().map(|(it, score)| (it, score as f32)));
         scored.sort_by(|left, right| right.1.total_cmp(&left.1));
         let page = scored.into_iter().skip(self.offset).take(self.limit);
-        Answer::Rows(
-            page.map(|(document, score)| Row { document, distance: Some(score) }).collect(),
-        )
+        Answer::Rows(page.map(|(row, score)| Row { distance: Some(score), ..row }).collect())
     }
 }
 
-/// Adds to `whole` the parts of the same document that `other` has.
-fn join(whole: &mut Document, other: &Document) {
-    other.vectors.iter().for_each(|(id, vector)| whole.vectors.set(id, vector.clone()));
-    whole.attributes.extend_from_slice(&other.attributes);
+/// Adds to `whole` the parts of the same row that only `other` has.
+fn join(Row { document: whole, computed, .. }: &mut Row, other: &Row) {
+    other.document.vectors.iter().for_each(|(id, vector)| whole.vectors.set(id, vector.clone()));
+    whole.attributes.extend_from_slice(&other.document.attributes);
     whole.attributes.sort_by_key(|(id, _)| *id);
     whole.attributes.dedup_by_key(|(id, _)| *id);
+    computed.extend_from_slice(&other.computed);
+    computed.sort_by(|left, right| left.0.cmp(&right.0));
+    computed.dedup_by(|later, earlier| later.0 == earlier.0);
 }

@@ -293,3 +293,11 @@ pub fn vector(name: &str, raw: &RawValue) -> Result<Vector, Error> {
         None => refuse!("vector `{name}` must be an array of numbers or a base64 string"),
     }
 }
+
+/// A number from 1 to `most`.
+pub fn count(field: &str, value: u64, most: usize) -> Result<usize, Error> {
+    match usize::try_from(value) {
+        Ok(value) if (1..=most).contains(&value) => Ok(value),
+        _ => refuse!("`{field}` must be from 1 to {most}, not {value}"),
+    }
+}

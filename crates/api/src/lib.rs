@@ -3,12 +3,16 @@
 //! There is no I/O here and no HTTP type. Any input gives a request or an error that names the
 //! field at fault, in time and memory proportional to its length.
 
+mod aggregate;
+mod computed;
+mod explain;
 mod filter;
 mod fusion;
 mod json;
 mod list;
 mod metadata;
 mod openapi;
+mod pattern;
 mod query;
 mod reply;
 mod rows;
@@ -18,6 +22,7 @@ mod status;
 mod text;
 mod write;
 
+pub use explain::render_explanation;
 pub use freshet_model::request::unsupported;
 pub use fusion::Fusion;
 pub use list::{ListRequest, parse_list};

@@ -4,7 +4,7 @@ use freshet_model::request::excerpt;
 use freshet_model::request::limits::MAX_PAGE_SIZE;
 use freshet_model::{Error, Name, refuse};
 
-use crate::query::count;
+use crate::json::count;
 
 pub const DEFAULT_PAGE_SIZE: usize = 100;
 

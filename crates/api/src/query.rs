@@ -1,22 +1,22 @@
 //! The bodies of queries, multi-queries and recall measurements.
 
 use freshet_model::request::limits::{
-    MAX_AGGREGATES, MAX_ATTRIBUTES, MAX_GROUND_TRUTH_ROWS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
+    MAX_ATTRIBUTES, MAX_GROUND_TRUTH_ROWS, MAX_KEYS, MAX_QUERY_BYTES, MAX_QUERY_ROWS,
     MAX_RECALL_SAMPLES, MAX_SUBQUERIES,
 };
 use freshet_model::request::{
-    AggregateRequest, Attributes, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
-    excerpt, unsupported,
+    Attributes, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest, Subquery, unsupported,
 };
 use freshet_model::{Error, Metric, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use crate::aggregate::{AggregateBody, parse_aggregates};
+use crate::computed::parse_computed;
 use crate::filter::optional_filter;
 use crate::fusion::Fusion;
 use crate::json::{
-    self, Elements, Later, Members, Object, as_text, inside_array, is_object, parse_body,
-    parse_part, refuse_later,
+    self, Elements, Object, as_text, count, inside_array, is_object, parse_body, parse_part,
 };
 use crate::schema::{DistanceMetric, parse_recall_target};
 use crate::score::parse_score;
@@ -52,13 +52,13 @@ struct QueryBody<'a> {
     exclude_attributes: Option<Names>,
     distance_metric: Option<DistanceMetric>,
     recall_target: Option<&'a RawValue>,
-    aggregate_by: Option<Members<Elements<String, 2>, MAX_AGGREGATES>>,
+    aggregate_by: Option<AggregateBody>,
     vector_encoding: Option<VectorEncoding>,
     consistency: Option<Object<Consistency>>,
     /// Put aside rather than parsed in place, so that nesting them cannot recurse.
     queries: Option<Elements<&'a RawValue, MAX_SUBQUERIES>>,
-    group_by: Later,
-    compute_attributes: Later,
+    group_by: Option<&'a RawValue>,
+    compute_attributes: Option<&'a RawValue>,
     rerank_by: Option<&'a RawValue>,
 }
 
@@ -88,7 +88,14 @@ enum Level {
 #[serde(deny_unknown_fields)]
 struct Limit {
     total: Option<u64>,
-    per: Later,
+    per: Option<Object<Per>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Per {
+    attributes: Elements<String, MAX_KEYS>,
+    limit: u64,
 }
 
 #[derive(Default, Deserialize)]
@@ -122,12 +129,14 @@ pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     let Some(Elements(queries)) = query.queries.take() else {
         return Ok((QueryRequest(vec![query.into_subquery()?]), options));
     };
-    query.refuse_later()?;
     let mut fusing = None;
     if let Some(raw) = query.rerank_by {
         // Beside `rerank_by`, turbopuffer ignores `top_k`.
         query.top_k = None;
-        fusing = Some((raw, query.offset.take(), query.row_limit()?));
+        let (limit, None) = query.row_limit()? else {
+            refuse!("`limit.per` cannot stand beside `rerank_by`: put it in each query");
+        };
+        fusing = Some((raw, query.offset.take(), limit));
         query.limit = None;
     }
     if let Some(field) = query.first_field() {
@@ -168,19 +177,7 @@ pub fn parse_recall(body: &[u8]) -> Result<RecallRequest, Error> {
     })
 }
 
-/// A number from 1 to `most`.
-pub fn count(field: &str, value: u64, most: usize) -> Result<usize, Error> {
-    match usize::try_from(value) {
-        Ok(value) if (1..=most).contains(&value) => Ok(value),
-        _ => refuse!("`{field}` must be from 1 to {most}, not {value}"),
-    }
-}
-
 impl QueryBody<'_> {
-    fn refuse_later(&self) -> Result<(), Error> {
-        refuse_later([("group_by", self.group_by), ("compute_attributes", self.compute_attributes)])
-    }
-
     /// The first field given of those that only a query for rows has.
     fn first_row_field(&self) -> Option<&'static str> {
         first_given([
@@ -188,6 +185,7 @@ impl QueryBody<'_> {
             ("offset", self.offset.is_some()),
             ("include_attributes", self.include_attributes.is_some()),
             ("exclude_attributes", self.exclude_attributes.is_some()),
+            ("compute_attributes", self.compute_attributes.is_some()),
         ])
     }
 
@@ -200,11 +198,11 @@ impl QueryBody<'_> {
             ("distance_metric", self.distance_metric.is_some()),
             ("recall_target", self.recall_target.is_some()),
             ("aggregate_by", self.aggregate_by.is_some()),
+            ("group_by", self.group_by.is_some()),
         ]))
     }
 
     fn into_subquery(mut self) -> Result<Subquery, Error> {
-        self.refuse_later()?;
         if self.rerank_by.is_some() {
             refuse!("`rerank_by` must stand beside `queries`");
         }
@@ -218,11 +216,15 @@ impl QueryBody<'_> {
         let filter = optional_filter("filters", self.filters)?;
         let metric = self.distance_metric.map(Metric::from);
         let recall_target = parse_recall_target(self.recall_target)?;
-        let limit = self.row_limit()?;
+        let (limit, per) = self.row_limit()?;
         let output = match (self.aggregate_by.take(), self.first_row_field()) {
             (Some(_), Some(field)) => refuse!("`aggregate_by` cannot be used with `{field}`"),
-            (Some(Members(aggregates)), None) => parse_aggregates(aggregates)?,
-            (None, _) => self.into_rows(limit)?,
+            (Some(_), None) if per.is_some() => {
+                refuse!("`aggregate_by` cannot be used with `limit.per`")
+            }
+            (Some(aggregates), None) => parse_aggregates(aggregates, self.group_by, limit)?,
+            (None, _) if self.group_by.is_some() => refuse!("`group_by` needs `aggregate_by`"),
+            (None, _) => self.into_rows(limit, per)?,
         };
         let is_approximate = matches!(
             output,
@@ -234,22 +236,27 @@ impl QueryBody<'_> {
         Ok(Subquery { filter, metric, recall_target, output })
     }
 
-    fn row_limit(&self) -> Result<Option<usize>, Error> {
+    fn row_limit(&self) -> Result<(Option<usize>, Option<PerGroup>), Error> {
+        let mut per_group = None;
         let (field, limit) = match (self.top_k, self.limit) {
             (Some(_), Some(_)) => refuse!("`top_k` and `limit` mean the same: give only one"),
             (None, Some(raw)) if is_object(raw) => {
                 let Limit { total, per } = parse_part("limit", raw)?;
-                refuse_later([("limit.per", per)])?;
+                per_group = per.map(|Object(per)| per.check()).transpose()?;
                 ("limit.total", total.unwrap_or(0))
             }
             (None, Some(raw)) => ("limit", parse_part("limit", raw)?),
             (Some(top_k), None) => ("top_k", top_k),
-            (None, None) => return Ok(None),
+            (None, None) => return Ok((None, None)),
         };
-        count(field, limit, MAX_QUERY_ROWS).map(Some)
+        Ok((Some(count(field, limit, MAX_QUERY_ROWS)?), per_group))
     }
 
-    fn into_rows(self, limit: Option<usize>) -> Result<OutputRequest, Error> {
+    fn into_rows(
+        self,
+        limit: Option<usize>,
+        per: Option<PerGroup>,
+    ) -> Result<OutputRequest, Error> {
         let rank_by = match self.rank_by {
             Some(raw) => parse_rank_by(raw)?,
             None => RankBy::Field { name: "id".into(), descending: false },
@@ -273,8 +280,31 @@ impl QueryBody<'_> {
             (None, Some(Elements(names))) => Attributes::Except(names),
             (None, None) => Attributes::Only(Vec::new()),
         };
-        Ok(OutputRequest::Rows { rank_by, offset, limit, attributes })
+        let computed = self.compute_attributes.map(parse_computed).transpose()?.unwrap_or_default();
+        Ok(OutputRequest::Rows { rank_by, offset, limit, attributes, per, computed })
     }
+}
+
+impl Per {
+    fn check(self) -> Result<PerGroup, Error> {
+        let Elements(attributes) = self.attributes;
+        if attributes.is_empty() {
+            refuse!("`limit.per.attributes` must hold 1 to {MAX_KEYS} attributes");
+        }
+        Ok(PerGroup { attributes, limit: count("limit.per.limit", self.limit, MAX_QUERY_ROWS)? })
+    }
+}
+
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Direction {
+    Asc,
+    Desc,
+}
+
+fn parse_sort_keys(raw: &RawValue) -> Result<RankBy, Error> {
+    let Elements::<(String, Direction), MAX_KEYS>(keys) = parse_part("rank_by", raw)?;
+    Ok(RankBy::Fields(keys.into_iter().map(|(name, way)| (name, way == Direction::Desc)).collect()))
 }
 
 fn first_given<const N: usize>(fields: [(&'static str, bool); N]) -> Option<&'static str> {
@@ -294,7 +324,7 @@ fn parse_rank_by(raw: &RawValue) -> Result<RankBy, Error> {
             let vector = json::vector(name, vector)?;
             return Ok(RankBy::Nearest { name: name.into(), vector, exact: method == "kNN" });
         }
-        (None, _, [key, ..]) if inside_array(key).is_some() => "several sort keys",
+        (None, _, [key, ..]) if inside_array(key).is_some() => return parse_sort_keys(raw),
         (Some(_), None, [_, _, ..]) | (Some("Attribute"), _, [_, _]) => {
             return parse_score(raw).map(RankBy::Score);
         }
@@ -316,22 +346,4 @@ fn parse_rank_by(raw: &RawValue) -> Result<RankBy, Error> {
 
 fn is_embed(vector: &RawValue) -> bool {
     inside_array(vector).is_some_and(|inside| inside.trim_ascii_start().starts_with("\"Embed\""))
-}
-
-fn parse_aggregates(entries: Vec<(String, Elements<String, 2>)>) -> Result<OutputRequest, Error> {
-    if entries.is_empty() {
-        refuse!("`aggregate_by` must hold 1 to {MAX_AGGREGATES} aggregates");
-    }
-    let parse = |(label, Elements(parts)): (String, Elements<String, 2>)| {
-        let parts: Vec<_> = parts.iter().map(String::as_str).collect();
-        match parts[..] {
-            ["Count"] | ["Count", "id"] => Ok((label, AggregateRequest::Count)),
-            ["Sum", name] => Ok((label, AggregateRequest::Sum(name.into()))),
-            _ => Err(Error::WrongShape(format!(
-                "aggregate_by.{}: expected [\"Count\"], [\"Count\", \"id\"] or [\"Sum\", attribute]",
-                excerpt(&label)
-            ))),
-        }
-    };
-    entries.into_iter().map(parse).collect::<Result<_, _>>().map(OutputRequest::Aggregates)
 }

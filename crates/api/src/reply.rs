@@ -9,8 +9,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use freshet_model::request::format_datetime;
 use freshet_model::{
-    Answer, MeasuredRecall, Metadata, NamePage, Number, Precision, QueryOutcome, Recall, Row,
-    Scalar, Schema, Value, Vector, WriteOutcome,
+    Aggregated, Answer, Computed, Fragment, MeasuredRecall, Metadata, NamePage, Precision,
+    QueryOutcome, Recall, Row, Scalar, Schema, Value, Vector, WriteOutcome,
 };
 use half::f16;
 use serde::Serialize;
@@ -75,11 +75,8 @@ fn render_change(message: &str, outcome: &WriteOutcome, total: Duration) -> Vec<
 pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timing) -> Vec<u8> {
     let fused = options.fusion.map(|fusion| fusion.fuse(&outcome.answers));
     let answers = fused.as_ref().map_or(&outcome.answers[..], std::slice::from_ref);
-    let rows = answers.iter().flat_map(|answer| match answer {
-        Answer::Rows(rows) => rows.as_slice(),
-        Answer::Aggregates(_) => &[],
-    });
-    let returned_bytes: u64 = rows.clone().map(|row| row.document.logical_bytes()).sum();
+    let rows = answers.iter().flat_map(Answer::rows);
+    let returned_bytes: u64 = rows.clone().map(Row::logical_bytes).sum();
     let capacity = FIXED_BYTES + rows.count() * ROW_BYTES + returned_bytes as usize * 3 / 2;
     let mut out = Buffer(Vec::with_capacity(capacity));
     out.text("{");
@@ -263,26 +260,50 @@ impl Buffer {
             Answer::Rows(rows) => {
                 self.text(r#""rows":"#).array(rows, |out, row| out.row(row, schema, options));
             }
-            Answer::Aggregates(aggregates) => {
-                self.text(r#""aggregations":{"#).separated(aggregates, |out, (label, number)| {
-                    out.json(label);
-                    out.text(":").number(*number);
-                });
-                self.text("}");
+            Answer::Aggregates(aggregates) => self.text(r#""aggregations":"#).labelled(aggregates),
+            Answer::Groups(groups) => {
+                self.text(r#""aggregation_groups":"#).array(groups, |out, it| out.labelled(it));
             }
         }
     }
 
-    fn number(&mut self, number: Number) {
-        match number {
-            Number::Integer(integer) => self.json(&integer),
-            // Unlike `clamp`, this leaves no NaN.
-            Number::Float(float) => self.json(&f64::MIN.max(float.min(f64::MAX))),
+    fn labelled(&mut self, aggregates: &[(String, Aggregated)]) {
+        self.text("{").separated(aggregates, |out, (label, aggregated)| {
+            out.json(label);
+            out.text(":");
+            match aggregated {
+                Aggregated::Integer(integer) => out.json(integer),
+                // Unlike `clamp`, this leaves no NaN.
+                Aggregated::Float(float) => out.json(&f64::MIN.max(float.min(f64::MAX))),
+                Aggregated::Value(Some(scalar)) => out.scalar(scalar),
+                Aggregated::Value(None) => out.json(&()),
+            }
+        });
+        self.text("}");
+    }
+
+    fn computed(&mut self, computed: &Computed) {
+        match computed {
+            Computed::Number(number) => self.json(&number.min(f32::MAX)),
+            Computed::Bool(value) => self.json(value),
+            Computed::Fragments(fragments) => self.array(fragments, Self::fragment),
         }
     }
 
+    fn fragment(&mut self, Fragment { text, array_index, offsets }: &Fragment) {
+        self.text(r#"{"text":"#).json(text);
+        if let Some(index) = array_index {
+            self.member("array_index").json(index);
+        }
+        if let Some((whole, matches)) = offsets {
+            self.member("fragment_range").json(&[whole.start, whole.end]);
+            self.member("match_ranges").array(matches, |out, it| out.json(&[it.start, it.end]));
+        }
+        self.text("}");
+    }
+
     /// Starts a row's object, with its id and its distance.
-    fn open_row(&mut self, Row { document, distance }: &Row) {
+    fn open_row(&mut self, Row { document, distance, .. }: &Row) {
         self.text(r#"{"id":"#).scalar(&document.id.0);
         if let Some(distance) = distance {
             self.text(r#","$dist":"#).json(&distance.min(f32::MAX));
@@ -292,12 +313,23 @@ impl Buffer {
     fn row(&mut self, row: &Row, schema: &Schema, options: ReplyOptions) {
         self.open_row(row);
         let document = &row.document;
+        for (name, computed) in &row.computed {
+            self.member(name).computed(computed);
+        }
+        // Fusion can bring one query's attribute beside another's computed one of the same name.
+        let is_free = |name: &str| row.computed.iter().all(|(taken, _)| **taken != *name);
         for (id, vector) in document.vectors.iter() {
-            let Some(attribute) = schema.vector(id) else { continue };
+            let Some(attribute) = schema.vector(id).filter(|it| is_free(&it.name)) else {
+                continue;
+            };
             self.member(&attribute.name).vector(vector, attribute.precision, options);
         }
         for (id, value) in &document.attributes {
-            let Some(attribute) = schema.attributes.get(usize::from(id.0)) else { continue };
+            let Some(attribute) =
+                schema.attributes.get(usize::from(id.0)).filter(|it| is_free(&it.name))
+            else {
+                continue;
+            };
             match value {
                 Value::Scalar(scalar) => self.member(&attribute.name).scalar(scalar),
                 Value::Array(elements) => {
@@ -309,6 +341,9 @@ impl Buffer {
     }
 
     fn vector(&mut self, Vector(elements): &Vector, precision: Precision, options: ReplyOptions) {
+        if !options.base64_vectors && precision == Precision::I8 {
+            return self.array(elements, |out, element| out.json(&(*element as i8)));
+        }
         if !options.base64_vectors {
             return self.json(&**elements);
         }
@@ -317,6 +352,9 @@ impl Buffer {
             Precision::F16 => {
                 let bytes = elements.iter().flat_map(|it| f16::from_f32(*it).to_le_bytes());
                 STANDARD.encode(Vec::from_iter(bytes))
+            }
+            Precision::I8 => {
+                STANDARD.encode(Vec::from_iter(elements.iter().map(|it| *it as i8)).as_bytes())
             }
         };
         self.quoted(packed);
@@ -331,6 +369,7 @@ impl Buffer {
             Scalar::String(text) => self.json(&**text),
             Scalar::Uuid(bytes) => self.quoted(uuid::Uuid::from_bytes(*bytes)),
             Scalar::Datetime(milliseconds) => self.quoted(format_datetime(*milliseconds)),
+            Scalar::Bytes(bytes) => self.quoted(STANDARD.encode(bytes)),
         }
     }
 }

@@ -37,12 +37,12 @@ struct AttributeSchema<'a> {
     filterable: Option<bool>,
     ann: Option<&'a RawValue>,
     full_text_search: Option<&'a RawValue>,
-    regex: Option<&'a RawValue>,
-    glob: Option<&'a RawValue>,
-    fuzzy: Option<&'a RawValue>,
+    regex: Option<bool>,
+    glob: Option<bool>,
+    fuzzy: Option<bool>,
     embed: Option<&'a RawValue>,
     sparse_knn: Option<&'a RawValue>,
-    drop: Option<&'a RawValue>,
+    drop: Option<bool>,
 }
 
 /// The form that metadata shows, so that a schema can be read from one namespace and given to
@@ -71,6 +71,13 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
         None => parse_part::<Object<AttributeSchema>>(&field, raw)?.0,
     };
     entry.refuse_later_options()?;
+    if let Some(drop) = entry.drop {
+        let members: Map<String, Value> = parse_part(&field, raw)?;
+        if !drop || members.values().filter(|value| !value.is_null()).count() > 1 {
+            refuse!("{field}: `drop` must be true, with no other option beside it");
+        }
+        return Ok(Declaration { name, drop, ..Declaration::default() });
+    }
     let declared_type =
         entry.type_name.map(|text| DeclaredType::parse(&name, &text)).transpose()?;
     let (ann, metric, recall_target) = match entry.ann {
@@ -87,7 +94,7 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
     };
     let full_text_search =
         entry.full_text_search.map(|raw| full_text_setting(&field, raw)).transpose()?;
-    let filterable = entry.filterable;
+    let AttributeSchema { filterable, glob, regex, fuzzy, .. } = entry;
     Ok(Declaration {
         name,
         declared_type,
@@ -96,19 +103,16 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
         metric,
         recall_target,
         full_text_search,
+        glob,
+        regex,
+        fuzzy,
+        drop: false,
     })
 }
 
 impl AttributeSchema<'_> {
     fn refuse_later_options(&self) -> Result<(), Error> {
-        let options = [
-            ("regex", self.regex),
-            ("glob", self.glob),
-            ("fuzzy", self.fuzzy),
-            ("embed", self.embed),
-            ("sparse_knn", self.sparse_knn),
-            ("drop", self.drop),
-        ];
+        let options = [("embed", self.embed), ("sparse_knn", self.sparse_knn)];
         match options.iter().find(|(_, value)| value.is_some_and(|value| value.get() != "false")) {
             Some((name, _)) => Err(unsupported(&format!("the schema option `{name}`"))),
             None => Ok(()),
@@ -143,11 +147,16 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
         };
         entries.insert(vector.name.clone(), described);
     }
-    for attribute in &schema.attributes {
+    for (_, attribute) in schema.live_attributes() {
         let setting = attribute.text_options().map(|options| json!(options));
         let type_name = attribute.value_type().to_string();
-        entries
-            .insert(attribute.name.clone(), entry(type_name, Some(attribute.filterable), setting));
+        let mut described = entry(type_name, Some(attribute.filterable), setting);
+        let patterns =
+            [("glob", attribute.glob), ("regex", attribute.regex), ("fuzzy", attribute.fuzzy)];
+        for (option, _) in patterns.into_iter().filter(|(_, is_on)| *is_on) {
+            described[option] = true.into();
+        }
+        entries.insert(attribute.name.clone(), described);
     }
     entries
 }

@@ -1,15 +1,26 @@
-//! Score expressions in `rank_by`. Recursion stops at the depth limit whatever the text holds.
+//! Score expressions in `rank_by` and `compute_attributes`. Recursion stops at the depth limit whatever the text holds.
 
 use freshet_model::request::limits::{MAX_FILTER_DEPTH, MAX_SCORE_CLAUSES};
 use freshet_model::request::{ScoreRequest, unsupported};
-use freshet_model::{Error, refuse};
+use freshet_model::{Curve, Error, refuse};
+use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use crate::filter::parse_filter;
-use crate::json::{Elements, as_text, inside_array, parse_part};
+use crate::json::{Elements, Object, as_text, inside_array, literal, parse_part};
 use crate::text::parse_keywords;
 
-const LATER_FUNCTIONS: [&str; 4] = ["Saturate", "Decay", "Dist", "Attribute"];
+/// The units of a `midpoint` that is a duration, in milliseconds.
+const UNITS: [(char, f64); 5] =
+    [('s', 1e3), ('m', 6e4), ('h', 3.6e6), ('d', 8.64e7), ('w', 6.048e8)];
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CurveOptions<'a> {
+    #[serde(borrow)]
+    midpoint: &'a RawValue,
+    exponent: Option<f64>,
+}
 
 type Parts<'a> = Elements<&'a RawValue, MAX_SCORE_CLAUSES>;
 
@@ -47,10 +58,15 @@ fn parse_clause(raw: &RawValue, depth: usize, count: &mut usize) -> Result<Score
                 if inside_array(left).is_some() { (right, left) } else { (left, right) };
             Ok(ScoreRequest::Product(parse_number(weight)?, Box::new(inner(part)?)))
         }
-        (Some(function), None, _) | (Some(function), _, [_, _])
-            if LATER_FUNCTIONS.contains(&function) =>
-        {
-            Err(unsupported(&format!("`rank_by` with the score expression `{function}`")))
+        (Some("Attribute"), Some(name), [_, _]) => Ok(ScoreRequest::Attribute(name.into())),
+        (Some("Dist"), None, [_, part, origin]) => match inner(part)? {
+            ScoreRequest::Attribute(name) => {
+                Ok(ScoreRequest::Distance(name, literal("Dist", origin)?))
+            }
+            _ => refuse!("`Dist` takes [\"Attribute\", name] and an origin"),
+        },
+        (Some(function @ ("Saturate" | "Decay")), None, [_, part, options]) => {
+            Ok(ScoreRequest::Curve(parse_curve(function, options)?, Box::new(inner(part)?)))
         }
         (Some(_), Some("SparseKNN"), _) => Err(unsupported("`rank_by` with `SparseKNN`")),
         (Some(_), Some(method @ ("ANN" | "kNN" | "asc" | "desc")), _) if depth > 0 => {
@@ -66,4 +82,26 @@ fn parse_number(raw: &RawValue) -> Result<f64, Error> {
         refuse!("a number in a score expression must not be negative, but one is {number}");
     }
     Ok(number)
+}
+
+fn parse_curve(function: &str, raw: &RawValue) -> Result<Curve, Error> {
+    let Object(CurveOptions { midpoint, exponent }) = parse_part(function, raw)?;
+    let midpoint = match as_text(midpoint) {
+        Some(duration) => parse_duration(&duration).unwrap_or(f64::NAN),
+        None => parse_part("midpoint", midpoint)?,
+    };
+    let exponent = exponent.unwrap_or(1.0);
+    if ![midpoint, exponent].iter().all(|number| *number > 0.0 && number.is_finite()) {
+        refuse!(
+            "`midpoint` and `exponent` must be numbers above 0, though `midpoint` may be a \
+             duration such as \"6h\""
+        );
+    }
+    Ok(Curve { decays: function == "Decay", midpoint, exponent })
+}
+
+fn parse_duration(text: &str) -> Option<f64> {
+    let (count, unit_ms) =
+        UNITS.iter().find_map(|(unit, ms)| Some((text.strip_suffix(*unit)?, ms)))?;
+    Some(count.parse::<f64>().ok()? * unit_ms)
 }

@@ -1,12 +1,13 @@
 //! The operands and options of `BM25` and of the token filters.
 
-use freshet_model::request::limits::MAX_NEAR_PHRASES;
-use freshet_model::request::{Keywords, TokenRequest};
+use freshet_model::request::limits::{MAX_NEAR_ALTERNATIVES, MAX_NEAR_PHRASES};
+use freshet_model::request::{Keywords, NearPhrase, Reach, TokenRequest};
+use freshet_model::text::Fragmenting;
 use freshet_model::{Error, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use crate::json::{Elements, Object, literal, parse_part};
+use crate::json::{Elements, Object, is_object, literal, parse_part};
 
 /// A filter operator that needs `full_text_search`.
 #[derive(Clone, Copy, Deserialize)]
@@ -24,10 +25,19 @@ struct KeywordOptions {
     last_as_prefix: Option<bool>,
 }
 
+/// What may stand in the place of a phrase.
 #[derive(Deserialize)]
+#[serde(rename_all = "lowercase", bound(deserialize = "'de: 'a"))]
+enum NearForm<'a> {
+    Any(Elements<&'a RawValue, MAX_NEAR_ALTERNATIVES>),
+    Prefix(&'a RawValue),
+}
+
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct NearOptions {
     within: Option<u64>,
+    same: Option<Fragmenting>,
     ordered: Option<bool>,
 }
 
@@ -56,14 +66,44 @@ pub fn parse_token_filter(
             refuse!("`ContainsTokenSequence` takes no options")
         }
         TokenOperator::ContainsTokenSequence => literal(name, operand).map(TokenRequest::Sequence),
-        TokenOperator::ContainsNear => {
-            let options = options.map(|raw| parse_part(name, raw)).transpose()?;
-            let Some(Object(NearOptions { within: Some(within), ordered })) = options else {
-                refuse!("`ContainsNear` needs the option `within`");
-            };
-            let Elements::<&RawValue, MAX_NEAR_PHRASES>(phrases) = parse_part(name, operand)?;
-            let phrases = phrases.iter().map(|raw| literal(name, raw)).collect::<Result<_, _>>()?;
-            Ok(TokenRequest::Near { phrases, within, ordered: ordered == Some(true) })
+        TokenOperator::ContainsNear => parse_near(name, operand, options),
+    }
+}
+
+fn parse_near(
+    name: &str,
+    operands: &RawValue,
+    options: Option<&RawValue>,
+) -> Result<TokenRequest, Error> {
+    let options = options.map(|raw| parse_part(name, raw)).transpose()?;
+    let NearOptions { within, same, ordered } = options.map(|Object(it)| it).unwrap_or_default();
+    let reach = match (within, same) {
+        (Some(within), None) => Reach::Within(within),
+        (None, Some(unit @ (Fragmenting::Sentence | Fragmenting::Paragraph))) => Reach::Same(unit),
+        _ => refuse!(
+            "`ContainsNear` needs the option `within`, or else `same` as `sentence` or `paragraph`"
+        ),
+    };
+    let Elements::<&RawValue, MAX_NEAR_PHRASES>(operands) = parse_part(name, operands)?;
+    let parse_operand = |raw: &RawValue| {
+        let form: Option<NearForm> = is_object(raw).then(|| parse_part(name, raw)).transpose()?;
+        match form {
+            Some(NearForm::Any(Elements(phrases))) => {
+                phrases.into_iter().map(|raw| parse_phrase(name, raw)).collect()
+            }
+            _ => parse_phrase(name, raw).map(|phrase| vec![phrase]),
         }
+    };
+    let operands = operands.into_iter().map(parse_operand).collect::<Result<_, _>>()?;
+    Ok(TokenRequest::Near { operands, reach, ordered: ordered == Some(true) })
+}
+
+fn parse_phrase(name: &str, raw: &RawValue) -> Result<NearPhrase, Error> {
+    if !is_object(raw) {
+        return literal(name, raw).map(NearPhrase::Words);
+    }
+    match parse_part(name, raw)? {
+        NearForm::Prefix(word) => literal(name, word).map(NearPhrase::Prefix),
+        NearForm::Any(_) => refuse!("one `any` cannot stand inside another"),
     }
 }

@@ -49,10 +49,10 @@ pub struct Selection {
 pub struct Patch(pub Vec<(AttributeId, Option<Value>)>);
 
 impl Patch {
-    /// `document` with the patch applied.
-    pub fn apply(&self, mut document: Document) -> Document {
+    /// `document` with the patch applied, and without the values that `schema` has dropped.
+    pub fn apply(&self, mut document: Document, schema: &Schema) -> Document {
         let patched = |id: &AttributeId| self.0.binary_search_by_key(id, |(id, _)| *id).is_ok();
-        document.attributes.retain(|(id, _)| !patched(id));
+        document.attributes.retain(|(id, _)| !patched(id) && !schema.is_dropped(*id));
         document.attributes.extend(self.values());
         document.attributes.sort_unstable_by_key(|(id, _)| *id);
         document

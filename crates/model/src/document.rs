@@ -164,6 +164,11 @@ impl Document {
         }
     }
 
+    /// The value of a scalar field, unless it is null.
+    pub fn scalar(&self, field: Field) -> Option<&Scalar> {
+        self.field(field)?.first()
+    }
+
     /// The size that billing and backlog limits count.
     pub fn logical_bytes(&self) -> u64 {
         let vectors: u64 =

@@ -1,11 +1,11 @@
-//! Filters, reduced from the API's many operators to four tests and two-valued logic.
+//! Filters, reduced from the API's many operators to five tests and two-valued logic.
 //!
 //! [`Filter::matches`] is the definition; the indexes must agree with it.
 
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
-use crate::text::TokenTest;
+use crate::text::{Fragmenting, Fuzzy, Pattern, TokenTest};
 use crate::{AttributeId, Document, Field, Scalar};
 
 /// A filter whose operands have their field's type.
@@ -25,9 +25,68 @@ pub enum Filter {
     Range(Field, Bound<Scalar>, Bound<Scalar>),
     /// The attribute is present, and its tokens pass the test.
     Tokens(AttributeId, Arc<TokenTest>),
+    /// The field is present, and its value passes a test that no index can answer.
+    Value(Field, Arc<ValueTest>),
+}
+
+/// A test that needs the stored value. It is bound beside whatever weaker test an index can
+/// answer, so that few rows are read for it.
+#[derive(Clone, Debug, PartialEq)]
+pub enum ValueTest {
+    /// The array has just these elements, in this order.
+    Equals(Vec<Scalar>),
+    /// The string, or some element, matches.
+    Pattern(Pattern),
+    /// The string, or some element, nearly holds a text.
+    Fuzzy(Fuzzy),
+    /// Some one sentence or paragraph passes.
+    InFragment(Fragmenting, Arc<TokenTest>),
+}
+
+impl ValueTest {
+    /// Whether a value with these `elements` passes.
+    pub fn matches(&self, elements: &[Scalar]) -> bool {
+        let mut texts = elements.iter().filter_map(Scalar::as_text);
+        match self {
+            Self::Equals(expected) => elements == expected,
+            Self::Pattern(pattern) => texts.any(|text| pattern.matches(text)),
+            Self::Fuzzy(fuzzy) => texts.any(|text| fuzzy.matches(text)),
+            Self::InFragment(fragmenting, test) => texts.any(|text| {
+                let mut fragments = fragmenting.divide(text, &test.analysis).into_iter();
+                fragments.any(|bytes| test.matches([&text[bytes]]))
+            }),
+        }
+    }
 }
 
 impl Filter {
+    /// Every field that it reads, perhaps more than once.
+    pub fn fields(&self) -> Vec<Field> {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().flat_map(Self::fields).collect(),
+            Self::Not(inner) => inner.fields(),
+            Self::Tokens(attribute, _) => vec![Field::Attribute(*attribute)],
+            Self::IsNull(field) | Self::In(field, _) => vec![*field],
+            Self::Range(field, ..) | Self::Value(field, _) => vec![*field],
+        }
+    }
+
+    /// Its token tests that are under no `Not`.
+    pub fn sought_tokens(&self) -> Vec<&TokenTest> {
+        match self {
+            Self::And(parts) | Self::Or(parts) => {
+                parts.iter().flat_map(Self::sought_tokens).collect()
+            }
+            Self::Tokens(_, test) => vec![test],
+            _ => Vec::new(),
+        }
+    }
+
+    /// The filter that a scalar `field` has just this value, or is null.
+    pub fn equal_to(field: Field, value: Option<Scalar>) -> Self {
+        value.map_or(Self::IsNull(field), |value| Self::In(field, vec![value]))
+    }
+
     /// Whether `document` passes.
     pub fn matches(&self, document: &Document) -> bool {
         let elements = |field: &Field| document.field(*field).unwrap_or_default().iter();
@@ -43,6 +102,7 @@ impl Filter {
             Self::Tokens(attribute, test) => {
                 document.get(*attribute).is_some_and(|value| test.matches(value.texts()))
             }
+            Self::Value(field, test) => document.field(*field).is_some_and(|it| test.matches(it)),
         }
     }
 }

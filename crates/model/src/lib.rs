@@ -4,6 +4,7 @@
 //! [`Schema`] checks it and gives a typed [`Batch`] or [`Query`]; the layers below see only those.
 
 mod batch;
+mod computed;
 mod document;
 mod error;
 mod filter;
@@ -20,6 +21,7 @@ pub mod text;
 mod value;
 
 pub use batch::*;
+pub use computed::*;
 pub use document::*;
 pub use error::*;
 pub use filter::*;

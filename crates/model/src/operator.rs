@@ -33,7 +33,8 @@ pub enum Operator {
 
 /// The shape of operand that an operator takes.
 pub(crate) enum Expects {
-    Null,
+    /// Null, or the whole of an array.
+    ArrayOrNull,
     Scalar,
     ScalarOrNull,
     List,
@@ -60,7 +61,7 @@ impl Operator {
 
     pub(crate) fn expects(self, array: bool) -> Expects {
         match self {
-            Self::Eq | Self::NotEq if array => Expects::Null,
+            Self::Eq | Self::NotEq if array => Expects::ArrayOrNull,
             Self::Eq | Self::NotEq | Self::Lt | Self::Lte | Self::Gt | Self::Gte => {
                 Expects::ScalarOrNull
             }

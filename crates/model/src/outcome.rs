@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Document, Id, MeasuredRecall, Name, Schema};
+use crate::{Computed, Document, Id, MeasuredRecall, Name, Scalar, Schema};
 
 /// The rows that one kind of operation touched.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,15 +37,35 @@ pub struct Row {
     pub document: Document,
     /// Its true distance in a vector ranking, or its score in a ranking by score.
     pub distance: Option<f32>,
+    /// The attributes that were worked out for it, by name.
+    pub computed: Vec<(Arc<str>, Computed)>,
+}
+
+impl Row {
+    /// A row with no computed attributes.
+    pub fn new(document: Document, distance: Option<f32>) -> Self {
+        Self { document, distance, computed: Vec::new() }
+    }
+
+    /// The size that billing counts.
+    pub fn logical_bytes(&self) -> u64 {
+        let bytes = |(_, computed): &(_, Computed)| match computed {
+            Computed::Fragments(fragments) => fragments.iter().map(|it| it.text.len() as u64).sum(),
+            Computed::Number(_) | Computed::Bool(_) => size_of::<f32>() as u64,
+        };
+        self.document.logical_bytes() + self.computed.iter().map(bytes).sum::<u64>()
+    }
 }
 
 /// An aggregate's value.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Number {
+#[derive(Clone, Debug, PartialEq)]
+pub enum Aggregated {
     /// A count, or an exact sum of integers.
     Integer(i128),
     /// A sum of floats.
     Float(f64),
+    /// A least or greatest value, or a group's key.
+    Value(Option<Scalar>),
 }
 
 /// The answer to one [`Query`](crate::Query).
@@ -54,7 +74,21 @@ pub enum Answer {
     /// Ranked documents.
     Rows(Vec<Row>),
     /// Labelled numbers, in the query's order.
-    Aggregates(Vec<(String, Number)>),
+    Aggregates(Vec<(String, Aggregated)>),
+    /// For each group in ascending order, its labelled keys and then its numbers.
+    Groups(Vec<Vec<(String, Aggregated)>>),
+}
+
+impl Answer {
+    /// Its rows, of which aggregates have none.
+    pub fn rows(&self) -> &[Row] {
+        if let Self::Rows(rows) = self { rows } else { &[] }
+    }
+
+    /// As [`Self::rows`].
+    pub fn into_rows(self) -> Vec<Row> {
+        if let Self::Rows(rows) = self { rows } else { Vec::new() }
+    }
 }
 
 /// The answers to a request's queries, all from one snapshot.

@@ -3,7 +3,9 @@
 //! It names attributes by number, and its values have their types, so running it cannot fail for
 //! anything that the client did.
 
-use crate::{AttributeId, Field, Filter, Score, Vector, VectorId};
+use std::sync::Arc;
+
+use crate::{AttributeId, Computation, Document, Field, Filter, Score, Vector, VectorId};
 
 /// One query. A multi-query is several of these on one snapshot.
 #[derive(Clone, Debug, PartialEq)]
@@ -17,10 +19,9 @@ pub struct Query {
 impl Query {
     /// The vector attribute that it ranks by `ANN`, if it does.
     pub fn approximated(&self) -> Option<VectorId> {
-        match self.output {
-            Output::Rows { ranking: Ranking::Nearest { attribute, exact: false, .. }, .. } => {
-                Some(attribute)
-            }
+        let Output::Rows { ranking, .. } = &self.output else { return None };
+        match ranking.ungrouped() {
+            Ranking::Nearest { attribute, exact: false, .. } => Some(*attribute),
             _ => None,
         }
     }
@@ -42,6 +43,19 @@ pub enum Output {
     },
     /// Labelled numbers.
     Aggregates(Vec<(String, Aggregate)>),
+    /// Labelled numbers for each combination of some values.
+    Groups(Grouping),
+}
+
+/// Aggregates of the documents that have the same values.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Grouping {
+    /// Labelled fields. At most one is an array, and a document counts under each of its elements.
+    pub keys: Vec<(String, Field)>,
+    /// What to work out for each group.
+    pub aggregates: Vec<(String, Aggregate)>,
+    /// How many groups to return, of those with the lowest keys.
+    pub limit: usize,
 }
 
 /// An order of documents.
@@ -63,17 +77,52 @@ pub enum Ranking {
         /// Highest first.
         descending: bool,
     },
-    /// By descending score. Documents that score 0 are left out.
+    /// By several scalar fields, each of which breaks the ties of those before it. `true` is descending.
+    Fields(Vec<(Field, bool)>),
+    /// By descending score. Documents that score 0 are left out, unless it reads an attribute.
     Score(Score),
+    /// Another order, with only the first few documents that have the same values.
+    PerGroup {
+        /// That order.
+        ranking: Box<Ranking>,
+        /// Scalar fields. Null counts as a value.
+        fields: Vec<Field>,
+        /// The most documents for each combination of their values.
+        limit: usize,
+    },
+}
+
+impl Ranking {
+    /// The order, before any limit on groups thins it.
+    pub fn ungrouped(&self) -> &Self {
+        if let Self::PerGroup { ranking, .. } = self { ranking } else { self }
+    }
 }
 
 /// The parts of a document to return beside its id.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Projection {
     /// These vectors, in ascending order.
     pub vectors: Vec<VectorId>,
     /// These attributes, in ascending order.
     pub attributes: Vec<AttributeId>,
+    /// And these, by name.
+    pub computed: Vec<(Arc<str>, Computation)>,
+}
+
+impl Projection {
+    /// Also returns `fields`.
+    pub fn widen(&mut self, fields: impl IntoIterator<Item = Field>) {
+        self.attributes.extend(fields.into_iter().filter_map(Field::attribute));
+        self.attributes.sort_unstable();
+        self.attributes.dedup();
+    }
+
+    /// Takes out of `document` what only a wider projection asked for.
+    pub fn trim(&self, document: &mut Document) {
+        document.attributes.retain(|(id, _)| self.attributes.binary_search(id).is_ok());
+        document.vectors = document.vectors.only(&self.vectors);
+    }
 }
 
 /// A number computed over the matching documents.
@@ -83,6 +132,24 @@ pub enum Aggregate {
     Count,
     /// The sum of a numeric scalar field, skipping nulls.
     Sum(Field),
+    /// How many have a value for the field.
+    Present(Field),
+    /// The least value of a scalar field, if there is any.
+    Min(Field),
+    /// The greatest.
+    Max(Field),
+}
+
+impl Aggregate {
+    /// The field that it reads.
+    pub fn field(self) -> Option<Field> {
+        match self {
+            Self::Count => None,
+            Self::Sum(field) | Self::Present(field) | Self::Min(field) | Self::Max(field) => {
+                Some(field)
+            }
+        }
+    }
 }
 
 /// What a measurement of recall searches for.

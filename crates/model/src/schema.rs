@@ -1,4 +1,5 @@
-//! A namespace's schema. It only grows: an attribute keeps its number and its type for ever.
+//! A namespace's schema. It only grows: an attribute keeps its number and its type for ever, even
+//! once it is dropped.
 //!
 //! So a segment or log entry that was written under an older schema reads the same under every later
 //! one, and changing the schema rewrites nothing.
@@ -38,6 +39,13 @@ pub enum Field {
     Attribute(AttributeId),
 }
 
+impl Field {
+    /// The attribute, unless it is the id.
+    pub fn attribute(self) -> Option<AttributeId> {
+        if let Self::Attribute(attribute) = self { Some(attribute) } else { None }
+    }
+}
+
 /// The type of a [`Scalar`](crate::Scalar).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "named as in the API")]
@@ -49,12 +57,21 @@ pub enum ScalarType {
     String,
     Uuid,
     Datetime,
+    Bytes,
 }
 
 impl ScalarType {
     /// Every one.
-    pub const ALL: [Self; 7] =
-        [Self::Bool, Self::Int, Self::Uint, Self::Float, Self::String, Self::Uuid, Self::Datetime];
+    pub const ALL: [Self; 8] = [
+        Self::Bool,
+        Self::Int,
+        Self::Uint,
+        Self::Float,
+        Self::String,
+        Self::Uuid,
+        Self::Datetime,
+        Self::Bytes,
+    ];
 
     /// Its name in the API.
     pub fn name(self) -> &'static str {
@@ -66,6 +83,7 @@ impl ScalarType {
             Self::String => "string",
             Self::Uuid => "uuid",
             Self::Datetime => "datetime",
+            Self::Bytes => "bytes",
         }
     }
 }
@@ -105,6 +123,19 @@ pub struct Attribute {
     pub filterable: bool,
     /// The `full_text_search` setting as JSON text; see [`Self::text_options`]. This too can change.
     pub full_text_search: Option<String>,
+    /// Whether it takes `Glob` and `IGlob`, even if it is not filterable.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub glob: bool,
+    /// Whether it takes `Regex`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub regex: bool,
+    /// Whether it takes `Fuzzy`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub fuzzy: bool,
+    /// A dropped attribute keeps its number, so that its old values are never taken for another's.
+    /// No request can name it, and every new segment leaves its values out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dropped: bool,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -113,8 +144,18 @@ pub struct Attribute {
 impl Attribute {
     /// A filterable attribute with no other settings.
     pub fn new(name: impl Into<String>, ValueType { element, array }: ValueType) -> Self {
-        let (name, unknown) = (name.into(), Unknown::NONE);
-        Self { name, element, array, filterable: true, full_text_search: None, unknown }
+        Self {
+            name: name.into(),
+            element,
+            array,
+            filterable: true,
+            full_text_search: None,
+            glob: false,
+            regex: false,
+            fuzzy: false,
+            dropped: false,
+            unknown: Unknown::NONE,
+        }
     }
 
     /// How its text is searched, unless it is not or this build cannot read the setting.
@@ -153,6 +194,8 @@ impl Metric {
 pub enum Precision {
     F32,
     F16,
+    /// Whole numbers from -128 to 127. They are stored as `f16`, which holds each exactly.
+    I8,
 }
 
 /// An attribute that holds a vector in every document.
@@ -219,8 +262,18 @@ impl Schema {
 
     /// The attribute of that name, other than the id and the vectors.
     pub fn attribute(&self, name: &str) -> Option<(AttributeId, &Attribute)> {
-        let index = self.attributes.iter().position(|attribute| attribute.name == name)?;
-        Some((AttributeId(index as u16), &self.attributes[index]))
+        self.live_attributes().find(|(_, attribute)| attribute.name == name)
+    }
+
+    /// The attributes that have not been dropped, in ascending order.
+    pub fn live_attributes(&self) -> impl Iterator<Item = (AttributeId, &Attribute)> {
+        let numbered = self.attributes.iter().enumerate().filter(|(_, it)| !it.dropped);
+        numbered.map(|(index, attribute)| (AttributeId(index as u16), attribute))
+    }
+
+    /// Whether the attribute has been dropped.
+    pub fn is_dropped(&self, id: AttributeId) -> bool {
+        self.attributes.get(usize::from(id.0)).is_some_and(|attribute| attribute.dropped)
     }
 
     /// The vector attribute with that id.

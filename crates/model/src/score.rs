@@ -1,9 +1,10 @@
-//! Score expressions. No score is negative, and none falls when one of its parts rises.
-//!
-//! That lets a search bound a document's score by the bounds of the parts, and skip most documents.
+//! Score expressions. No whole score is negative, though a part that reads an attribute may be.
 
 use crate::text::{Analysis, Bm25Parameters};
-use crate::{AttributeId, Filter};
+use crate::{AttributeId, Field, Filter};
+
+/// Every part of a score is kept within this, so that no sum of parts overflows.
+pub const MAX_SCORE: f64 = 1e300;
 
 /// How much a document is worth to a query.
 #[derive(Clone, Debug, PartialEq)]
@@ -12,22 +13,143 @@ pub enum Score {
     Bm25(Bm25),
     /// 1 if the filter matches, and otherwise 0.
     Filter(Filter),
+    /// The same for every document. It is finite and not negative.
+    Constant(f64),
     /// The sum of its parts.
     Sum(Vec<Score>),
     /// The greatest of its parts.
     Max(Vec<Score>),
     /// A score times a weight, which is finite and not negative.
     Product(f64, Box<Score>),
+    /// The value of a numeric field.
+    Attribute {
+        /// The field.
+        field: Field,
+        /// Whether its type has negative values.
+        signed: bool,
+    },
+    /// How far a number or a time is from an origin.
+    Distance(Field, f64),
+    /// A score squeezed into the range from 0 to 1.
+    Curve(Curve, Box<Score>),
+}
+
+/// `Saturate` or `Decay`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Curve {
+    /// Whether it falls from 1, rather than rises to it.
+    pub decays: bool,
+    /// Where it is a half. It is finite and above 0.
+    pub midpoint: f64,
+    /// How steep it is there. It is finite and above 0.
+    pub exponent: f64,
+}
+
+impl Curve {
+    /// Its height at `x`, which is taken as 0 if it is negative.
+    pub fn at(self, x: f64) -> f64 {
+        let x = if x > 0.0 { x } else { 0.0 };
+        // In this form an overflow gives 0 or 1, where the usual one would divide infinities.
+        let ratio = if self.decays { x / self.midpoint } else { self.midpoint / x };
+        let power = if self.exponent == 1.0 { ratio } else { ratio.powf(self.exponent) };
+        1.0 / (1.0 + power)
+    }
 }
 
 impl Score {
+    /// Its parts that have no parts, in order.
+    pub fn leaves(&self) -> Vec<&Self> {
+        match self {
+            Self::Sum(parts) | Self::Max(parts) => parts.iter().flat_map(Self::leaves).collect(),
+            Self::Product(_, part) | Self::Curve(_, part) => part.leaves(),
+            leaf => vec![leaf],
+        }
+    }
+
     /// The filters among its parts.
     pub fn filters(&self) -> Vec<&Filter> {
+        let leaves = self.leaves().into_iter();
+        leaves
+            .filter_map(|leaf| if let Self::Filter(it) = leaf { Some(it) } else { None })
+            .collect()
+    }
+
+    /// Every field that it reads, perhaps more than once.
+    pub fn fields(&self) -> Vec<Field> {
+        let of_leaf = |leaf: &Self| match leaf {
+            Self::Bm25(query) => vec![Field::Attribute(query.attribute)],
+            Self::Filter(filter) => filter.fields(),
+            Self::Attribute { field, .. } | Self::Distance(field, _) => vec![*field],
+            _ => Vec::new(),
+        };
+        self.leaves().into_iter().flat_map(of_leaf).collect()
+    }
+
+    /// Whether some document could give it a value below 0.
+    pub fn may_be_negative(&self) -> bool {
         match self {
-            Self::Bm25(_) => Vec::new(),
-            Self::Filter(filter) => vec![filter],
-            Self::Sum(parts) | Self::Max(parts) => parts.iter().flat_map(Self::filters).collect(),
-            Self::Product(_, part) => part.filters(),
+            Self::Attribute { signed, .. } => *signed,
+            Self::Sum(parts) => parts.iter().any(Self::may_be_negative),
+            Self::Max(parts) => !parts.is_empty() && parts.iter().all(Self::may_be_negative),
+            Self::Product(_, part) => part.may_be_negative(),
+            _ => false,
+        }
+    }
+
+    /// The field, if the score depends on one field's number and on nothing else.
+    pub fn sole_attribute(&self) -> Option<Field> {
+        let mut sole = None;
+        for leaf in self.leaves() {
+            match leaf {
+                Self::Attribute { field, .. } | Self::Distance(field, _)
+                    if *sole.get_or_insert(*field) == *field => {}
+                Self::Constant(_) => {}
+                _ => return None,
+            }
+        }
+        sole
+    }
+
+    /// The score when its [sole attribute](Self::sole_attribute) has `value`. A null stays one
+    /// through products and curves, and then counts as 0.
+    pub fn given_attribute(&self, value: Option<f64>) -> Option<f64> {
+        let or_zero = |part: &Self| part.given_attribute(value).unwrap_or(0.0);
+        let score = match self {
+            Self::Constant(constant) => *constant,
+            Self::Attribute { .. } => value?,
+            Self::Distance(_, origin) => (value? - origin).abs(),
+            Self::Sum(parts) => parts.iter().map(or_zero).sum(),
+            Self::Max(parts) => parts.iter().map(or_zero).reduce(f64::max).unwrap_or(0.0),
+            Self::Product(weight, part) => weight * part.given_attribute(value)?,
+            Self::Curve(curve, part) => curve.at(part.given_attribute(value)?),
+            Self::Bm25(_) | Self::Filter(_) => unreachable!("it has a sole attribute"),
+        };
+        Some(score.clamp(-MAX_SCORE, MAX_SCORE))
+    }
+
+    /// Only what it makes of the tokens of `attribute`, unless that is nothing.
+    pub fn about_text(&self, attribute: AttributeId) -> Option<Self> {
+        let kept = |parts: &[Self]| {
+            let parts = Vec::from_iter(parts.iter().filter_map(|part| part.about_text(attribute)));
+            (!parts.is_empty()).then_some(parts)
+        };
+        match self {
+            Self::Sum(parts) => kept(parts).map(Self::Sum),
+            Self::Max(parts) => kept(parts).map(Self::Max),
+            Self::Product(weight, part) => {
+                Some(Self::Product(*weight, part.about_text(attribute)?.into()))
+            }
+            Self::Curve(curve, part) => {
+                Some(Self::Curve(*curve, part.about_text(attribute)?.into()))
+            }
+            Self::Bm25(query) => (query.attribute == attribute).then(|| self.clone()),
+            Self::Filter(filter) => {
+                let is_alone = filter.fields().iter().all(|it| *it == Field::Attribute(attribute));
+                // A text that has no tokens is bound as a filter that reads nothing.
+                let is_void = *filter == Filter::Or(Vec::new());
+                (is_void || is_alone && !filter.sought_tokens().is_empty()).then(|| self.clone())
+            }
+            Self::Constant(_) | Self::Attribute { .. } | Self::Distance(..) => None,
         }
     }
 }

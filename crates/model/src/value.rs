@@ -24,6 +24,8 @@ pub enum Scalar {
     Uuid([u8; 16]),
     /// `datetime`, in milliseconds since 1970.
     Datetime(i64),
+    /// `bytes`
+    Bytes(#[serde(with = "byte_string")] Arc<[u8]>),
 }
 
 impl Scalar {
@@ -37,7 +39,23 @@ impl Scalar {
             Self::String(_) => ScalarType::String,
             Self::Uuid(_) => ScalarType::Uuid,
             Self::Datetime(_) => ScalarType::Datetime,
+            Self::Bytes(_) => ScalarType::Bytes,
         }
+    }
+
+    /// The nearest float, if it is a number or a time.
+    pub fn to_number(&self) -> Option<f64> {
+        match self {
+            Self::Int(number) | Self::Datetime(number) => Some(*number as f64),
+            Self::Uint(number) => Some(*number as f64),
+            Self::Float(number) => Some(number.0),
+            _ => None,
+        }
+    }
+
+    /// Its text, if it is a string.
+    pub fn as_text(&self) -> Option<&str> {
+        if let Self::String(text) = self { Some(text) } else { None }
     }
 
     /// The size that billing and backlog limits count.
@@ -47,6 +65,7 @@ impl Scalar {
             Self::Int(_) | Self::Uint(_) | Self::Float(_) | Self::Datetime(_) => 8,
             Self::String(text) => 4 + text.len() as u64,
             Self::Uuid(_) => 16,
+            Self::Bytes(bytes) => 4 + bytes.len() as u64,
         }
     }
 }
@@ -87,10 +106,7 @@ pub enum Value {
 impl Value {
     /// Its elements that are strings.
     pub fn texts(&self) -> impl Iterator<Item = &str> {
-        self.elements().iter().filter_map(|element| match element {
-            Scalar::String(text) => Some(&**text),
-            _ => None,
-        })
+        self.elements().iter().filter_map(Scalar::as_text)
     }
 
     /// The one value, or the array's.
@@ -99,5 +115,20 @@ impl Value {
             Self::Scalar(scalar) => std::slice::from_ref(scalar),
             Self::Array(elements) => elements,
         }
+    }
+}
+
+/// Stores bytes as one string, where serde would make a list of numbers.
+mod byte_string {
+    use std::sync::Arc;
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[u8]>, D::Error> {
+        bytes::Bytes::deserialize(deserializer).map(|bytes| bytes[..].into())
     }
 }

@@ -4,15 +4,17 @@
 //! matching row that would rank among them. Each entry is judged alone, and not after the others,
 //! because a later one may undo it and only the earlier one may count.
 //!
+//! That also holds under a limit on groups. A row that the limit left out gave way to rows of the
+//! answer, so nothing comes of it while those are untouched.
+//!
 //! Every judgement errs towards "it could": a row that ties with the last is taken to rank before it.
 
 use std::sync::Arc;
 
 use freshet_format::{Block, BlockKey, Reader};
 use freshet_host::planted;
-use freshet_model::{Answer, AttributeId, Field, Output, Query, Ranking, Row, Schema};
+use freshet_model::{Answer, Field, Output, Projection, Query, Ranking, Row, Schema, Score};
 
-use crate::key::Key;
 use crate::{Chunk, Search, Snapshot};
 
 /// One entry that keeps the schema, searchable by itself. Cheap to clone.
@@ -24,8 +26,8 @@ pub struct Doubt(Snapshot);
 pub struct Widened {
     query: Query,
     offset: usize,
-    /// It must be taken out of the answer again.
-    added: Option<AttributeId>,
+    /// The original query's.
+    projection: Projection,
 }
 
 /// Enough for a snapshot without segments.
@@ -53,20 +55,21 @@ impl Widened {
         let Output::Rows { ranking, offset, limit, projection } = &mut query.output else {
             return None;
         };
-        let added = match ranking {
-            Ranking::Field { field: Field::Attribute(attribute), .. } => {
-                let place = projection.attributes.binary_search(attribute).err();
-                place.inspect(|place| projection.attributes.insert(*place, *attribute));
-                place.map(|_| *attribute)
-            }
-            Ranking::Field { field: Field::Id, .. } | Ranking::Nearest { .. } => None,
-            Ranking::Score(_) if planted("score-beside-doubt") => None,
-            // Any row that comes or goes changes how rare a word is, and so every score.
-            Ranking::Score(_) => return None,
-        };
+        // Any row that comes or goes changes how rare a word is, and so every score.
+        let scores = projection.computed.iter().filter_map(|(_, it)| it.score());
+        let has_keywords = scores.flat_map(Score::leaves).any(|it| matches!(it, Score::Bm25(_)));
+        let mut is_scored = has_keywords || matches!(ranking.ungrouped(), Ranking::Score(_));
+        if planted("score-beside-doubt") {
+            is_scored = false;
+        }
+        if is_scored {
+            return None;
+        }
+        let original = projection.clone();
+        projection.widen(first_sort_key(ranking).map(|(field, _)| field));
         let offset = std::mem::take(offset);
         *limit = limit.saturating_add(offset);
-        Some(Self { query, offset, added })
+        Some(Self { query, offset, projection: original })
     }
 
     /// What to search for.
@@ -83,9 +86,7 @@ impl Widened {
             return None;
         }
         rows.drain(..self.offset.min(rows.len()));
-        for row in &mut rows {
-            row.document.attributes.retain(|(attribute, _)| Some(*attribute) != self.added);
-        }
+        rows.iter_mut().for_each(|row| self.projection.trim(&mut row.document));
         Some(Answer::Rows(rows))
     }
 
@@ -108,15 +109,21 @@ impl Widened {
     }
 }
 
-/// Whether `row` comes strictly after `other`.
+/// Whether `row` is sure to come after `other`. Of several sort keys, only the first is looked at.
 fn ranks_after(ranking: &Ranking, row: &Row, other: &Row) -> bool {
-    match *ranking {
-        Ranking::Nearest { .. } => row.distance > other.distance,
-        Ranking::Score(_) => row.distance < other.distance,
-        Ranking::Field { field, descending } => {
-            let [row, other] = [row, other]
-                .map(|row| row.document.field(field).and_then(<[_]>::first).map(Key::of));
-            if descending { row < other } else { row > other }
-        }
+    match first_sort_key(ranking) {
+        Some((field, true)) => row.document.scalar(field) < other.document.scalar(field),
+        Some((field, false)) => row.document.scalar(field) > other.document.scalar(field),
+        None if matches!(ranking.ungrouped(), Ranking::Score(_)) => row.distance < other.distance,
+        None => row.distance > other.distance,
+    }
+}
+
+/// The field that it orders by, and whether that descends.
+fn first_sort_key(ranking: &Ranking) -> Option<(Field, bool)> {
+    match ranking.ungrouped() {
+        Ranking::Field { field, descending } => Some((*field, *descending)),
+        Ranking::Fields(keys) => keys.first().copied(),
+        _ => None,
     }
 }

@@ -62,6 +62,21 @@ impl Hidden {
         pages.flat_map(|(page, at)| bitmap::ones(page).map(move |row| at * PAGE_ROWS + row))
     }
 
+    /// The rows that this hides and `other` does not, ascending. Shared pages are not looked into.
+    pub(crate) fn beyond(&self, other: &Self) -> Vec<u32> {
+        let mut rows = Vec::new();
+        for (index, page) in self.pages.iter().enumerate() {
+            let Some(page) = page.as_deref() else { continue };
+            let other = other.page(index).unwrap_or(&[0; PAGE_WORDS]);
+            if !std::ptr::eq(page, other) {
+                let mut only_here = *page;
+                bitmap::subtract(&mut only_here, other);
+                rows.extend(bitmap::ones(&only_here).map(|row| index as u32 * PAGE_ROWS + row));
+            }
+        }
+        rows
+    }
+
     pub(crate) fn hide(&mut self, row: u32) {
         if self.contains(row) {
             return;

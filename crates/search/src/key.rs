@@ -3,7 +3,7 @@
 //! Two scalars of one type compare exactly as their keys do.
 
 use freshet_format::Damaged;
-use freshet_model::{Id, Scalar, ScalarType};
+use freshet_model::{Float, Id, Scalar, ScalarType};
 use serde::{Deserialize, Serialize};
 
 const SIGN: u64 = 1 << 63;
@@ -24,6 +24,7 @@ impl<'a> Key<'a> {
             Scalar::Float(value) => Self::of_float(value.0),
             Scalar::String(text) => Self::Bytes(text.as_bytes()),
             Scalar::Uuid(bytes) => Self::Bytes(bytes),
+            Scalar::Bytes(bytes) => Self::Bytes(bytes),
         }
     }
 
@@ -39,16 +40,32 @@ impl<'a> Key<'a> {
 
     /// The id, of the type `id_type`, whose key this is.
     pub fn to_id(self, id_type: ScalarType) -> Result<Id, Damaged> {
-        Ok(Id(match (self, id_type) {
+        self.to_scalar(id_type).map(Id)
+    }
+
+    /// The value of that type whose key this is.
+    pub fn to_scalar(self, scalar_type: ScalarType) -> Result<Scalar, Damaged> {
+        Ok(match (self, scalar_type) {
+            (Self::Number(number), ScalarType::Bool) => Scalar::Bool(number != 0),
+            (Self::Number(number), ScalarType::Int) => Scalar::Int(signed_of(number)),
             (Self::Number(number), ScalarType::Uint) => Scalar::Uint(number),
+            (Self::Number(number), ScalarType::Float) if float_of(number).is_finite() => {
+                Scalar::Float(Float(float_of(number)))
+            }
+            (Self::Number(number), ScalarType::Datetime) => Scalar::Datetime(signed_of(number)),
             (Self::Bytes(bytes), ScalarType::Uuid) => {
                 Scalar::Uuid(bytes.try_into().map_err(Damaged::new)?)
             }
             (Self::Bytes(bytes), ScalarType::String) => {
                 Scalar::String(str::from_utf8(bytes).map_err(Damaged::new)?.into())
             }
-            _ => return Err(Damaged::new("id of the wrong type")),
-        }))
+            _ => return Err(Damaged::new("key of the wrong type")),
+        })
+    }
+
+    /// As [`Scalar::to_number`].
+    pub fn to_number(self, scalar_type: Option<ScalarType>) -> Option<f64> {
+        self.to_scalar(scalar_type?).ok()?.to_number()
     }
 
     pub fn to_owned(self) -> OwnedKey {

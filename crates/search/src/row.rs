@@ -19,6 +19,7 @@ pub(crate) enum Element<'a> {
     String(&'a str),
     Uuid(&'a [u8]),
     Datetime(i64),
+    Bytes(&'a [u8]),
 }
 
 impl<'a> Element<'a> {
@@ -31,6 +32,7 @@ impl<'a> Element<'a> {
             Scalar::String(text) => Self::String(text),
             Scalar::Uuid(bytes) => Self::Uuid(bytes),
             Scalar::Datetime(value) => Self::Datetime(*value),
+            Scalar::Bytes(bytes) => Self::Bytes(bytes),
         }
     }
 
@@ -43,6 +45,7 @@ impl<'a> Element<'a> {
             Self::String(text) => Scalar::String(text.into()),
             Self::Uuid(bytes) => Scalar::Uuid(bytes.try_into().map_err(Damaged::new)?),
             Self::Datetime(value) => Scalar::Datetime(value),
+            Self::Bytes(bytes) => Scalar::Bytes(bytes.into()),
         })
     }
 
@@ -56,7 +59,9 @@ impl<'a> Element<'a> {
             (Self::Uint(value), ScalarType::Uint) => Ok(Key::Number(value)),
             (Self::Float(value), ScalarType::Float) => Ok(Key::of_float(value)),
             (Self::String(text), ScalarType::String) => Ok(Key::Bytes(text.as_bytes())),
-            (Self::Uuid(bytes), ScalarType::Uuid) => Ok(Key::Bytes(bytes)),
+            (Self::Uuid(bytes), ScalarType::Uuid) | (Self::Bytes(bytes), ScalarType::Bytes) => {
+                Ok(Key::Bytes(bytes))
+            }
             _ => Err(Damaged::new("value of the wrong type")),
         }
     }
@@ -65,6 +70,7 @@ impl<'a> Element<'a> {
     pub fn logical_bytes(self) -> u64 {
         match self {
             Self::String(text) => 4 + text.len() as u64,
+            Self::Bytes(bytes) => 4 + bytes.len() as u64,
             other => other.to_scalar().map_or(0, |scalar| scalar.logical_bytes()),
         }
     }
@@ -156,6 +162,19 @@ impl<'a> StoredRow<'a> {
         cells
             .find(|cell| cell.as_ref().map_or(true, |cell| cell.attribute == attribute))
             .transpose()
+    }
+
+    /// Appends the row without the attributes that `schema` has dropped.
+    pub fn append_without_dropped(self, schema: &Schema, out: &mut Vec<u8>) -> Result<(), Damaged> {
+        let (id, cells) = self.split()?;
+        append(&id, out);
+        for cell in cells {
+            let cell = cell?;
+            if !schema.is_dropped(cell.attribute) {
+                append(&cell, out);
+            }
+        }
+        Ok(())
     }
 
     /// The document with only `attributes`, which ascend, and no vectors.

@@ -21,6 +21,7 @@ pub(crate) enum Operation {
     Warm,
     Recall,
     UpdateMetadata,
+    Explain,
 }
 
 impl Operation {
@@ -40,6 +41,7 @@ impl Operation {
             Self::Metadata => "metadata",
             Self::Warm => "warm",
             Self::Recall => "recall",
+            Self::Explain => "explain",
         }
     }
 }
@@ -95,10 +97,12 @@ fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, 
         ("/v1" | "/v2", "/metadata", _) => (Method::GET, Operation::Metadata),
         ("/v1", "/schema", "POST") => (Method::POST, Operation::UpdateSchema),
         ("/v1", "/schema", _) => (Method::GET, Operation::Schema),
-        ("/v1", "/hint_cache_warm", _) => (Method::GET, Operation::Warm),
+        ("/v1", "/hint_cache_warm" | "/_debug/warm_cache", _) => (Method::GET, Operation::Warm),
         ("/v1", "/_debug/recall", _) => (Method::POST, Operation::Recall),
-        ("/v1", "/_debug/warm_cache" | "/_debug/purge_cache", _)
-        | ("/v2", "/explain_query" | "/async", _) => return unsupported(&action[1..]),
+        ("/v2", "/explain_query", _) => (Method::POST, Operation::Explain),
+        ("/v1", "/_debug/purge_cache", _) | ("/v2", "/async", _) => {
+            return unsupported(&action[1..]);
+        }
         ("/v1", _, _) if action.starts_with("/operations/") => return unsupported("operations"),
         _ => return Err(no_such_path()),
     };

@@ -174,6 +174,12 @@ impl Owner {
             Operation::Schema => api::render_schema(&namespaces.metadata(call).await?.schema),
             Operation::Metadata => api::render_metadata(&namespaces.metadata(call).await?),
             Operation::Warm => namespaces.warm(call).await.map(|()| api::render_warm())?,
+            Operation::Explain => {
+                let ((request, _), _memory) = self.parse(work, api::parse_query).await?;
+                let metadata = namespaces.metadata(call).await?;
+                let explain = move || api::render_explanation(&request, &metadata);
+                sized(&self.host, work.request.body.len(), explain).await.map_err(Failure::Error)?
+            }
             Operation::Recall => {
                 let admitted = self.admit(work)?;
                 let (request, _memory) = self.parse(work, api::parse_recall).await?;
@@ -229,10 +235,14 @@ pub(crate) async fn compress(host: &Host, reply: Reply, accepts_gzip: bool) -> R
 const VALUE_BYTES: usize = 12;
 
 fn rendered_bytes(outcome: &QueryOutcome) -> usize {
-    let rows = outcome.answers.iter().flat_map(|answer| match answer {
-        Answer::Rows(rows) => rows.as_slice(),
-        Answer::Aggregates(_) => &[],
-    });
-    // A number's text is about three times as long as its four bytes.
-    rows.map(|row| VALUE_BYTES + 3 * row.document.logical_bytes() as usize).sum()
+    let bytes = |answer: &Answer| match answer {
+        Answer::Groups(groups) => groups.iter().map(|group| 2 * VALUE_BYTES * group.len()).sum(),
+        // A number's text is about three times as long as its four bytes.
+        _ => answer
+            .rows()
+            .iter()
+            .map(|row| VALUE_BYTES + 3 * row.logical_bytes() as usize)
+            .sum::<usize>(),
+    };
+    outcome.answers.iter().map(bytes).sum()
 }

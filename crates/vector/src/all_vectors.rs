@@ -33,7 +33,7 @@ impl Index {
     pub fn widened_bytes(&self) -> usize {
         match self.directory.precision {
             Precision::F32 => size_of::<Range<u32>>(),
-            Precision::F16 => self.dimensions() * size_of::<f32>(),
+            Precision::F16 | Precision::I8 => self.dimensions() * size_of::<f32>(),
         }
     }
 

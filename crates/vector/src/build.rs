@@ -113,7 +113,7 @@ impl<'a> IndexBuilder<'a> {
         record.resize(place.start, 0);
         match self.directory.precision {
             Precision::F32 => record.extend_from_slice(vector.as_bytes()),
-            Precision::F16 => {
+            Precision::F16 | Precision::I8 => {
                 record.extend_from_slice(Vec::<f16>::from_f32_slice(vector).as_bytes());
             }
         }

@@ -96,7 +96,7 @@ impl Directory {
     pub(crate) fn place_in_record(&self) -> Range<usize> {
         let element_bytes = match self.precision {
             Precision::F32 => size_of::<f32>(),
-            Precision::F16 => size_of::<f16>(),
+            Precision::F16 | Precision::I8 => size_of::<f16>(),
         };
         let start = self.record_offset as usize;
         start..start + self.frame.center.len() * element_bytes
@@ -232,7 +232,7 @@ impl Index {
         const ALIGNED: &str = "records are aligned, and hold whole elements";
         match self.directory.precision {
             Precision::F32 => <[f32]>::ref_from_bytes(bytes).expect(ALIGNED),
-            Precision::F16 => {
+            Precision::F16 | Precision::I8 => {
                 let halves = <[f16]>::ref_from_bytes(bytes).expect(ALIGNED);
                 widened.resize(halves.len(), 0.0);
                 halves.convert_to_f32_slice(widened);

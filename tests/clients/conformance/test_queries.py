@@ -138,11 +138,8 @@ def test_an_invalid_query_names_its_fault(small, body, saying):
 @pytest.mark.parametrize(
     "body, feature",
     [
-        ({"rank_by": ["Attribute", "n"]}, "Attribute"),
         ({"rank_by": ["vector", "ANN", ["Embed", "text"]]}, "Embed"),
-        ({"rank_by": [["n", "asc"], ["id", "asc"]]}, "several sort keys"),
-        ({"filters": ["tags", "Glob", "a*"]}, "Glob"),
-        ({"group_by": ["n"]}, "group_by"),
+        ({"rank_by": ["vector", "SparseKNN", {"a": 1}]}, "SparseKNN"),
     ],
 )
 def test_a_feature_that_is_not_built_is_a_400_that_names_it(small, body, feature):

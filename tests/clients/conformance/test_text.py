@@ -166,3 +166,86 @@ def test_fusion_adds_reciprocal_ranks(namespace):
     weighted = ["RRF", {"rank_constant": 1, "weights": [1, 3]}]
     [page] = namespace.query(queries=queries, rerank_by=weighted, offset=1, limit=1)["results"]
     assert [(row["id"], row["$dist"]) for row in page["rows"]] == [(2, pytest.approx(4 / 3))]
+
+
+def test_the_legal_tokenizer_finds_a_citation_however_it_is_printed(namespace):
+    pairs = [
+        ("15 U.S.C. § 78j(b)", "15 USC 78j(b)"),
+        ("138 S. Ct. 2206", "138 S.Ct. 2206"),
+        ("plaintiff’s", "plaintiff's"),
+        ("indem\u00adni\ufb01ed cafe\u0301", "indemnified café"),
+    ]
+    load(namespace, [text for pair in pairs for text in pair] + ["17 C.F.R. § 240.10b-5"], {"tokenizer": "legal"})
+    for number, pair in enumerate(pairs):
+        for text in pair:
+            assert matching(namespace, "text", "ContainsTokenSequence", text) == [2 * number + 1, 2 * number + 2]
+    assert matching(namespace, "text", "ContainsTokenSequence", "10b-5") == [9]
+
+
+def test_proximity_takes_alternatives_prefixes_sentences_and_paragraphs(namespace):
+    texts = [
+        "The lease was terminated. Notice was late.",
+        "Termination of the rental agreement needs notice.",
+        "The lease ended.\nNotice of termination followed.",
+    ]
+    load(namespace, texts)
+    near = lambda *operands, **options: matching(namespace, "text", "ContainsNear", operands, options)
+    ending, lease = {"prefix": "Terminat"}, {"any": ["lease", "rental agreement"]}
+    assert near(ending, lease, within=1) == [1] and near(ending, lease, within=2) == [1, 2]
+    assert near(ending, lease, within=9, ordered=True) == [2]
+    assert near(ending, "notice", same="sentence") == [2, 3]
+    assert near(lease, "notice", same="paragraph") == [1, 2]
+
+
+def test_patterns(namespace):
+    rows = [{"id": "a/1", "text": "Smith v. Jones", "tags": ["x/y.pdf"]}, {"id": "b/2", "text": "SMYTHE\nv. Roe"}, {"id": "b/3"}]
+    namespace.write(upsert_rows=rows, schema={"text": {"type": "string", "glob": True, "regex": True, "fuzzy": True}})
+    find = lambda *filter: "".join(id[-1] for id in matching(namespace, *filter))
+    assert find("id", "Glob", "b*") == "23" and find("tags", "Glob", "*.pdf") == "1"
+    assert find("text", "Glob", "S*v. *") == "12" and find("text", "Glob", "sm*") == ""
+    assert find("text", "IGlob", "sm*roe") == "2" and find("text", "NotGlob", "Smith*") == "23"
+    assert find("text", "Regex", r"(?i)sm[iy]th") == "12" and find("text", "Regex", "^Jones") == ""
+    distances = {"max_edit_distance": [{"min_query_chars": 3, "distance": 0}, {"min_query_chars": 6, "distance": 1}]}
+    assert find("text", "Fuzzy", "Smithe", distances) == "1" and find("text", "Fuzzy", "Sm", distances) == ""
+    assert find("text", "Fuzzy", "Smithe", distances | {"case_sensitive": False}) == "12"
+    assert namespace.schema()["text"]["regex"] and not namespace.schema()["text"]["filterable"]
+    assert namespace.write(delete_by_filter=["text", "Regex", "Roe$"])["rows_affected"] == 1
+
+
+def test_scores_that_read_an_attribute(namespace):
+    rows = [{"id": 1, "n": -2, "at": "2026-01-01"}, {"id": 2, "n": 6, "at": "2026-01-08"}, {"id": 3}]
+    namespace.write(upsert_rows=rows, schema={"at": "datetime"})
+    n = ("Attribute", "n")
+    assert ranked(namespace, ("Max", [0, n])) == [(2, 6), (1, 0), (3, 0)]
+    assert ranked(namespace, ("Saturate", n, {"midpoint": 2})) == [(2, 0.75), (1, 0), (3, 0)]
+    assert ranked(namespace, ("Decay", n, {"midpoint": 2, "exponent": 2})) == [(1, 1), (2, 0.1), (3, 0)]
+    age = ("Dist", ("Attribute", "at"), "2026-01-08T00:00:00Z")
+    assert ranked(namespace, ("Decay", age, {"midpoint": "1w"})) == [(2, 1), (1, 0.5), (3, 0)]
+
+
+def test_highlights_point_into_the_stored_text(namespace):
+    text = "😀 No duty here. Nothing. A ﬁrst breach of duty under 15 U.S.C. § 1.\nThe end."
+    load(namespace, [[text, "Duty"], ["silence"]], {"tokenizer": "legal"})
+
+    def highlights(rank_by=("text", "BM25", "first duty usc"), **options):
+        query = {"rank_by": rank_by, "top_k": 2, "compute_attributes": {"h": ("Highlight", "text", options)}}
+        return [row["h"] for row in sdk(namespace).query(**query).rows]
+
+    best = {"text": "A ﬁrst breach of duty under 15 U.S.C. § 1.", "array_index": 0}
+    assert highlights() == [[best, {"text": "Duty", "array_index": 1}, {"text": "😀 No duty here.", "array_index": 0}]]
+    assert [each["text"] for each in highlights(fragment_by="word", fragment_limit=4)[0]] == ["duty", "ﬁrst", "duty", "U.S.C"]
+    for unit, encoding, width in [("utf-8", "utf-8", 1), ("utf-16", "utf-16-le", 2), ("codepoints", "utf-32-le", 4)]:
+        [[fragment]] = highlights(include_offsets=unit, fragment_limit=1)
+        cut = lambda start, end: text.encode(encoding)[start * width : end * width].decode(encoding)
+        assert cut(*fragment["fragment_range"]) == best["text"]
+        assert [cut(*each) for each in fragment["match_ranges"]] == ["ﬁrst", "duty", "U.S.C"]
+    phrase = ("$fragment", "ContainsTokenSequence", "breach of duty")
+    [[fragment], none] = highlights(("id", "asc"), rank_fragments_by=phrase, include_offsets="codepoints")
+    assert [text[start:end] for start, end in fragment["match_ranges"]] == ["breach of duty"] and none == []
+
+
+def test_an_explanation_shows_the_tokens_that_are_searched_for(plain):
+    load(plain, TEXTS, {"stemming": True})
+    query = {"rank_by": ("text", "BM25", "Duties"), "filters": ("text", "ContainsTokenSequence", "of Contracts"), "top_k": 3}
+    plan = sdk(plain).explain_query(**query).plan_text
+    assert '["duti"]' in plan and '"of contract"' in plan

@@ -70,6 +70,9 @@ fn paths() -> Value {
         "/v2/namespaces/{namespace}/query": {
             "post": read("query", "Search, order or aggregate.", Some("Search"), "Found"),
         },
+        "/v2/namespaces/{namespace}/explain_query": {
+            "post": read("explain", "Say how a query is understood.", Some("Search"), "Explained"),
+        },
         "/v1/namespaces/{namespace}/metadata": {"get": metadata("metadataV1"), "patch": pin("updateMetadataV1")},
         "/v2/namespaces/{namespace}/metadata": {"get": metadata("metadata"), "patch": pin("updateMetadata")},
         "/v1/namespaces/{namespace}/schema": {
@@ -78,6 +81,9 @@ fn paths() -> Value {
         },
         "/v1/namespaces/{namespace}/hint_cache_warm": {
             "get": read("warm", "Start filling the cache.", None, "Warming"),
+        },
+        "/v1/namespaces/{namespace}/_debug/warm_cache": {
+            "get": read("warmCache", "The same as `hint_cache_warm`.", None, "Warming"),
         },
         "/v1/namespaces/{namespace}/_debug/recall": {
             "post": read("recall", "Compare ANN with exact search.", Some("RecallTest"), "Recall"),

@@ -13,6 +13,7 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Warming", record([status("ACCEPTED"), message("message")])),
         ("Written", written([status("OK"), message("message")])),
         ("Found", found()),
+        ("Explained", record([message("plan_text")])),
         ("Schema", schema()),
         ("Metadata", metadata()),
         ("Page", page()),
@@ -47,9 +48,18 @@ fn found() -> Value {
         ("id", named("Id"), "The document's id."),
         ("$dist", number(), "The true distance for ANN and kNN, or else the score."),
     ]);
+    let range = || tuple(&[unsigned(), unsigned()]);
+    let fragment = object(&["text"], [
+        ("text", string(), "Trimmed of white space."),
+        ("array_index", unsigned(), "Its element, if the attribute is an array."),
+        ("fragment_range", range(), "With `include_offsets`, where it lies in the value or element."),
+        ("match_ranges", array(range()), "Likewise, where its matches lie."),
+    ]);
+    let field = either(&[named("Value"), array(fragment)]);
     let answer = [
-        ("rows", array(with(row, "additionalProperties", named("Value"))), "Nulls are left out."),
-        ("aggregations", map(number()), "In place of `rows`, with `aggregate_by`."),
+        ("rows", array(with(row, "additionalProperties", field)), "Nulls are left out."),
+        ("aggregations", map(named("Value")), "In place of `rows`, with `aggregate_by`."),
+        ("aggregation_groups", array(map(named("Value"))), "With `group_by`, in order of key."),
     ];
     let billing = record([
         ("billable_logical_bytes_queried", unsigned(), "The size of the namespace."),
@@ -79,6 +89,9 @@ fn schema() -> Value {
         ("type", named("Type"), "The attribute's type."),
         ("filterable", either(&[boolean(), null()]), "Null for the id and vectors."),
         ("full_text_search", setting, "Every option, with defaults filled in; null when off."),
+        ("glob", boolean(), "Only when it is on."),
+        ("regex", boolean(), "Only when it is on."),
+        ("fuzzy", boolean(), "Only when it is on."),
         ("ann", either(&[boolean(), ann]), "Only for a vector."),
     ]))
 }

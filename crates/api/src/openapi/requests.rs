@@ -1,8 +1,8 @@
 //! The schemas of request bodies.
 
 use freshet_model::request::limits::{
-    MAX_AGGREGATES, MAX_DIMENSIONS, MAX_ID_BYTES, MAX_QUERY_ROWS, MAX_RECALL_SAMPLES,
-    MAX_SUBQUERIES,
+    MAX_AGGREGATES, MAX_DIMENSIONS, MAX_FRAGMENTS, MAX_ID_BYTES, MAX_QUERY_ROWS,
+    MAX_RECALL_SAMPLES, MAX_SUBQUERIES,
 };
 use freshet_model::{Metric, Operator, ScalarType};
 use serde_json::{Value, json};
@@ -29,6 +29,7 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Filter", filter()),
         ("TextOptions", text_options()),
         ("Score", score()),
+        ("Computation", computation()),
         ("Row", row()),
         ("Columns", columns()),
         ("Batch", batch()),
@@ -57,7 +58,7 @@ fn metadata_update() -> Value {
 
 fn type_name() -> Value {
     let scalars = ScalarType::ALL.map(ScalarType::name).join("|");
-    with(string(), "pattern", format!(r"^((\[\])?({scalars})|\[[1-9][0-9]*\]f(16|32))$"))
+    with(string(), "pattern", format!(r"^((\[\])?({scalars})|\[[1-9][0-9]*\](f16|f32|i8))$"))
 }
 
 #[rustfmt::skip]
@@ -72,12 +73,16 @@ fn declaration() -> Value {
         ("filterable", boolean(), "Whether queries may filter and order on the attribute."),
         ("ann", either(&[boolean(), ann]), "Required for a vector. The first write may declare up to 8."),
         ("full_text_search", text_search, "Enables `BM25` and the token filters. For a new attribute, it makes `filterable` default to false."),
+        ("glob", boolean(), "Enables `Glob` and `IGlob` even if it is not filterable, and likewise."),
+        ("regex", boolean(), "Enables `Regex`, and likewise."),
+        ("fuzzy", boolean(), "Enables `Fuzzy`, and likewise."),
+        ("drop", boolean(), "True, and alone: removes the attribute and its values."),
     ])
 }
 
 #[rustfmt::skip]
 fn text_options() -> Value {
-    let tokenizers = one_of(&["word_v3", "word_v4", "whitespace", "pre_tokenized_array"]);
+    let tokenizers = one_of(&["word_v3", "word_v4", "legal", "whitespace", "pre_tokenized_array"]);
     object(&[], [
         ("tokenizer", tokenizers, "At first `word_v4`. It stays as it is when left out."),
         ("language", either(&[string(), null()]), "For stemming and stop words; `english` by default."),
@@ -105,7 +110,15 @@ fn with_keywords(operators: &[&str]) -> Value {
 }
 
 fn score() -> Value {
+    let attribute = tuple(&[one_of(&["Attribute"]), string()]);
+    let number_or_text = || either(&[number(), string()]);
+    let midpoint =
+        ("midpoint", number_or_text(), "Where the curve is a half: a number, or a duration.");
+    let curve = object(&["midpoint"], [midpoint, ("exponent", number(), "1 by default.")]);
     either(&[
+        attribute.clone(),
+        tuple(&[one_of(&["Dist"]), attribute, number_or_text()]),
+        tuple(&[one_of(&["Saturate", "Decay"]), named("Score"), curve]),
         with_keywords(&["BM25"]),
         tuple(&[one_of(&["Sum", "Max"]), array(either(&[named("Score"), number()]))]),
         tuple(&[one_of(&["Product"]), number(), named("Score")]),
@@ -115,8 +128,6 @@ fn score() -> Value {
 }
 
 fn filter() -> Value {
-    let within = ("within", unsigned(), "The most other words among the phrases.");
-    let near = object(&["within"], [within, ("ordered", boolean(), "Whether order matters.")]);
     let operators = Operator::ALL.map(|operator| operator.to_string());
     let reference = record([("$ref_new", string(), "An attribute of the row being written.")]);
     either(&[
@@ -125,7 +136,51 @@ fn filter() -> Value {
         tuple(&[one_of(&["Not"]), named("Filter")]),
         with_keywords(&["ContainsAllTokens", "ContainsAnyToken"]),
         tuple(&[string(), one_of(&["ContainsTokenSequence"]), keywords()]),
-        tuple(&[string(), one_of(&["ContainsNear"]), array(keywords()), near]),
+        near(),
+        tuple(&[string(), one_of(&["Glob", "NotGlob", "IGlob", "NotIGlob", "Regex"]), string()]),
+        fuzzy(),
+    ])
+}
+
+#[rustfmt::skip]
+fn near() -> Value {
+    let phrase = either(&[keywords(), record([("prefix", keywords(), "The start of one word.")])]);
+    let any = record([("any", array(phrase.clone()), "Any one of these will do.")]);
+    let options = object(&[], [
+        ("within", unsigned(), "The most other words among the phrases."),
+        ("same", one_of(&["sentence", "paragraph"]), "In place of `within`."),
+        ("ordered", boolean(), "Whether order matters."),
+    ]);
+    tuple(&[string(), one_of(&["ContainsNear"]), array(either(&[phrase, any])), options])
+}
+
+#[rustfmt::skip]
+fn fuzzy() -> Value {
+    let distance = record([
+        ("min_query_chars", unsigned(), "At least 3 x (`distance` + 1)."),
+        ("distance", with(unsigned(), "maximum", 2), "The most edits."),
+    ]);
+    let options = object(&["max_edit_distance"], [
+        ("max_edit_distance", array(distance), "The last that the text's length reaches applies."),
+        ("case_sensitive", boolean(), "True by default."),
+    ]);
+    tuple(&[string(), one_of(&["Fuzzy"]), string(), options])
+}
+
+#[rustfmt::skip]
+fn computation() -> Value {
+    let options = object(&[], [
+        ("fragment_by", one_of(&["word", "sentence", "paragraph", "none"]), "`sentence` by default."),
+        ("fragment_limit", integer_up_to(MAX_FRAGMENTS), "3 by default."),
+        ("rank_fragments_by", named("Score"), "It searches `$fragment`. By default, `rank_by`."),
+        ("include_offsets", one_of(&["utf-8", "utf-16", "codepoints"]), "What offsets count."),
+    ]);
+    let highlight = [one_of(&["Highlight"]), string(), options];
+    either(&[
+        tuple(&highlight[..2]),
+        tuple(&highlight),
+        tuple(&[string(), one_of(&["VectorDist"]), named("Vector")]),
+        named("Score"),
     ])
 }
 
@@ -201,18 +256,24 @@ fn sharding() -> Value {
     record([("num_shards", integer_up_to(MAX_SHARDS.into()), "A hint, which has no effect.")])
 }
 
-fn query_fields() -> [Property; 10] {
+fn query_fields() -> [Property; 12] {
+    let sort_key = tuple(&[string(), one_of(&["asc", "desc"])]);
     let rank_by = either(&[
         tuple(&[string(), one_of(&["ANN", "kNN"]), named("Vector")]),
-        tuple(&[string(), one_of(&["asc", "desc"])]),
+        sort_key.clone(),
+        with(array(sort_key), "minItems", 1),
         named("Score"),
     ]);
     let rows = || integer_up_to(MAX_QUERY_ROWS);
-    let limit = either(&[rows(), record([("total", rows(), "The same as a bare number.")])]);
+    let group = ("attributes", array(string()), "Their values make a group.");
+    let per =
+        ("per", record([group, ("limit", rows(), "The most rows of a group.")]), "Thins the rows.");
+    let total = ("total", rows(), "The same as a bare number.");
+    let limit = either(&[rows(), object(&["total"], [total, per])]);
+    let group_key = either(&[string(), map(tuple(&[one_of(&["ForEachUnique"]), string()]))]);
     let aggregate = either(&[
         tuple(&[one_of(&["Count"])]),
-        tuple(&[one_of(&["Count"]), one_of(&["id"])]),
-        tuple(&[one_of(&["Sum"]), string()]),
+        tuple(&[one_of(&["Count", "Sum", "Min", "Max"]), string()]),
     ]);
     let aggregates = with(map(aggregate), "maxProperties", MAX_AGGREGATES);
     [
@@ -226,6 +287,8 @@ fn query_fields() -> [Property; 10] {
         ("distance_metric", named("Metric"), "If given, it must be the namespace's."),
         ("recall_target", named("RecallTarget"), "With `ANN`, in place of the attribute's."),
         ("aggregate_by", aggregates, "Labelled numbers to return in place of rows."),
+        ("group_by", array(group_key), "Aggregates each combination of these values apart."),
+        ("compute_attributes", map(named("Computation")), "More fields for each row, by name."),
     ]
 }
 

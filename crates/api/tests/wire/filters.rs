@@ -51,6 +51,14 @@ fn operators_match_as_documented_and_not_is_their_complement() {
             | ["body", "ContainsAnyToken", "§"]
             | ["body", "ContainsAllTokens", "§"]
             | ["body", "ContainsTokenSequence", "da39a3ee5e6b4b0d3255bfef95601890afd80709"]
+        1   | ["tags", "Eq", ["x", "y"]]
+            | ["tags", "Eq", ["y", "x"]]
+        2   | ["tags", "Eq", []]
+        13  | ["pages", "NotEq", [9]]
+        1   | ["title", "Glob", "a*"]
+        2   | ["title", "Glob", "é"]
+        23  | ["title", "NotIGlob", "A"]
+        1   | ["tags", "Glob", "{y,z}"]
         123 | ["And", []]
             | ["Or", []]
         1   | ["And", [["year", "Gt", 0], ["year", "Lt", 2000]]]
@@ -82,11 +90,20 @@ fn bad_filters_are_refused() {
         400 | expects []int | ["year", "In", null]
         400 | expects []int | ["year", "In", [1, null]]
         400 | expects string | ["tags", "Contains", null]
-        400 | expects null | ["tags", "Eq", "x"]
+        400 | expects a literal []string or null | ["tags", "Eq", "x"]
         400 | expects datetime | ["at", "Lt", "yesterday"]
         400 | does not apply | ["title", "Contains", "a"]
         400 | does not apply | ["pages", "Lt", 1]
-        400 | `Glob` is not supported | ["title", "Glob", "a*"]
+        400 | invalid pattern | ["title", "Glob", "[a"]
+        400 | only to strings | ["year", "Glob", "1*"]
+        400 | neither `glob` nor `filterable` | ["body", "IGlob", "a*"]
+        400 | `regex` is not enabled | ["title", "Regex", "a"]
+        400 | `fuzzy` is not enabled | ["title", "Fuzzy", "abc", {"max_edit_distance": [{"min_query_chars": 3, "distance": 0}]}]
+        400 | at least 3 x | ["title", "Fuzzy", "abc", {"max_edit_distance": [{"min_query_chars": 5, "distance": 1}]}]
+        400 | one word | ["body", "ContainsNear", ["a", {"prefix": "b c"}], {"within": 1}]
+        400 | each with a token | ["body", "ContainsNear", ["a", {"any": []}], {"within": 1}]
+        400 | inside another | ["body", "ContainsNear", ["a", {"any": [{"any": ["b"]}]}], {"within": 1}]
+        400 | or else `same` | ["body", "ContainsNear", ["a", "b"], {"within": 1, "same": "sentence"}]
         400 | is not enabled | ["title", "ContainsAllTokens", "a", {"last_as_prefix": true}]
         400 | takes no options | ["body", "ContainsTokenSequence", "a", {"last_as_prefix": true}]
         400 | needs the option `within` | ["body", "ContainsNear", ["a", "b"]]
@@ -170,6 +187,27 @@ fn conditions_compare_the_stored_document_with_the_incoming_row() {
         400 | expects int, but got `title` | ["year", "Lt", {"$ref_new": "title"}]
         400 | expects int, but got `pages` | ["year", "Lt", {"$ref_new": "pages"}]"#;
     assert_refusals(table, condition);
+}
+
+#[test]
+fn patterns_are_bounded_in_size_and_in_number() {
+    let namespace = Namespace::with(
+        r#"{"upsert_rows": [{"id": 1, "a": "x"}], "schema": {"a": {"regex": true, "glob": true}}}"#,
+    );
+    let many = |count| format!(r#"["Or", [{}]]"#, vec![r#"["a", "Regex", "x"]"#; count].join(","));
+    assert!(bind(&namespace, &many(32)).is_ok());
+    let table = format!(
+        r#"400 | at most 32 | {}
+        400 | size limit | ["a", "Regex", "(\\w{{100}}){{100}}"]
+        400 | look-around | ["a", "Regex", "(?=a)"]
+        400 | invalid pattern | ["a", "Glob", "{}a{}"]
+        400 | at most 8192 | ["a", "Glob", "{}"]"#,
+        many(33),
+        "{a,".repeat(2000),
+        "}".repeat(2000),
+        "*".repeat(8193),
+    );
+    assert_refusals(&table, |filter| bind(&namespace, filter));
 }
 
 #[test]

@@ -69,7 +69,7 @@ impl Namespace {
 
     /// The text of the documents, as a query that asked for every attribute returns them.
     pub fn rows(&self) -> String {
-        let rows = self.documents.iter().cloned().map(|document| Row { document, distance: None });
+        let rows = self.documents.iter().cloned().map(|document| Row::new(document, None));
         let outcome = self.outcome(vec![Answer::Rows(rows.collect())]);
         let reply = render_query(&outcome, ReplyOptions::default(), Timing::default());
         let reply = String::from_utf8(reply).expect("a reply in UTF-8");

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 use crate::fixture::{LIBRARY, Namespace, json};
 
-const REQUESTS: [&str; 9] = [
+const REQUESTS: [&str; 12] = [
     LIBRARY,
     r#"{"upsert_columns": {"id": ["a", "b"], "v": ["AACAPwAAAD8=", [1, 2]], "n": [1, null]},
         "schema": {"id": "string", "v": {"type": "[2]f16", "ann": {"distance_metric": "cosine_distance"}}}}"#,
@@ -28,6 +28,12 @@ const REQUESTS: [&str; 9] = [
         "exclude_attributes": ["a"]}], "consistency": {"level": "eventual"}, "vector_encoding": "base64"}"#,
     r#"{"year": {"type": "int", "filterable": false}, "text": {"type": "[]string", "full_text_search": {}}}"#,
     r#"{"num": 5, "top_k": 3, "filters": ["key", "NotEq", null]}"#,
+    r#"{"rank_by": ["Sum", [["body", "BM25", "a b"], ["Decay", ["Dist", ["Attribute", "at"], "2020-01-01"], {"midpoint": "6h"}]]],
+        "limit": {"total": 3, "per": {"attributes": ["year"], "limit": 1}},
+        "compute_attributes": {"h": ["Highlight", "body", {"fragment_by": "word"}], "d": ["vector", "VectorDist", [1, 0]]}}"#,
+    r#"{"aggregate_by": {"n": ["Min", "at"]}, "group_by": ["year", {"t": ["ForEachUnique", "tags"]}], "filters": ["title", "Glob", "a*"]}"#,
+    r#"{"rank_by": [["year", "asc"], ["id", "desc"]], "top_k": 1,
+        "filters": ["body", "ContainsNear", ["a b", {"any": ["c", {"prefix": "d"}]}], {"same": "sentence"}]}"#,
 ];
 
 /// Spliced in as text, since a tree cannot hold most of them.

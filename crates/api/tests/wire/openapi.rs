@@ -8,8 +8,7 @@ use freshet_model::Error;
 use crate::fixture::json;
 
 /// Known to the parser only so that it can name them when it refuses.
-const NOT_BUILT: &str = "group_by compute_attributes \
-    regex glob fuzzy embed sparse_knn drop";
+const NOT_BUILT: &str = "embed sparse_knn";
 
 /// The names that serde lists when it refuses an unknown one.
 fn listed<T>(refusal: Result<T, Error>) -> BTreeSet<String> {

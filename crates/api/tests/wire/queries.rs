@@ -112,7 +112,7 @@ fn bad_queries_are_refused() {
         400 | not a number | {"aggregate_by": {"n": ["Sum", "pages"]}}
         400 | 1 to 8 | {"aggregate_by": {}}
         400 | at most 8 | {"aggregate_by": {"1":[],"2":[],"3":[],"4":[],"5":[],"6":[],"7":[],"8":[],"9":[]}}
-        422 | aggregate_by.n | {"aggregate_by": {"n": ["Count", "year"]}}
+        422 | aggregate_by.n | {"aggregate_by": {"n": ["Mean", "year"]}}
         400 | 1 to 16 | {"queries": []}
         400 | at most 16 | {"queries": [{},{},{},{},{},{},{},{},{},{},{},{},{},{},{},{},{}]}
         400 | `top_k` cannot stand beside | {"queries": [{"top_k": 1}], "top_k": 1}
@@ -125,12 +125,27 @@ fn bad_queries_are_refused() {
         400 | `Embed` is not supported | {"top_k": 1, "rank_by": ["vector", "ANN", ["Embed", "text"]]}
         400 | must not be negative | {"top_k": 1, "rank_by": ["Product", -1, ["body", "BM25", "a"]]}
         400 | cannot stand inside | {"top_k": 1, "rank_by": ["Sum", [["vector", "ANN", [1, 2]]]]}
-        400 | `Attribute` is not supported | {"top_k": 1, "rank_by": ["Attribute", "year"]}
-        400 | `Decay` is not supported | {"top_k": 1, "rank_by": ["Max", [["Decay", ["Attribute", "year"], {}]]]}
-        400 | several sort keys | {"top_k": 1, "rank_by": [["year", "asc"], ["id", "desc"]]}
-        400 | `limit.per` is not supported | {"limit": {"total": 1, "per": {}}}
-        400 | `group_by` is not supported | {"aggregate_by": {"n": ["Count"]}, "group_by": ["year"]}
-        400 | `compute_attributes` is not supported | {"top_k": 1, "compute_attributes": {}}
+        400 | must not be negative | {"top_k": 1, "rank_by": ["Sum", [["Attribute", "year"], 5]]}
+        400 | under `Dist` | {"top_k": 1, "rank_by": ["Max", [0, ["Attribute", "at"]]]}
+        400 | not a number | {"top_k": 1, "rank_by": ["Attribute", "title"]}
+        400 | origin of type datetime | {"top_k": 1, "rank_by": ["Dist", ["Attribute", "at"], 5]}
+        400 | above 0 | {"top_k": 1, "rank_by": ["Decay", ["Attribute", "year"], {"midpoint": "6y"}]}
+        422 | missing field `midpoint` | {"top_k": 1, "rank_by": ["Saturate", ["Attribute", "year"], {}]}
+        400 | array | {"top_k": 1, "rank_by": [["year", "asc"], ["tags", "desc"]]}
+        422 | unknown variant `up` | {"top_k": 1, "rank_by": [["year", "up"]]}
+        400 | it is an array | {"limit": {"total": 1, "per": {"attributes": ["tags"], "limit": 1}}}
+        400 | `limit.per.limit` must be | {"limit": {"total": 1, "per": {"attributes": ["year"], "limit": 0}}}
+        400 | it is an array | {"aggregate_by": {"n": ["Min", "pages"]}}
+        400 | needs `aggregate_by` | {"top_k": 1, "group_by": ["year"]}
+        400 | repeats the label | {"aggregate_by": {"year": ["Count"]}, "group_by": ["year"]}
+        400 | needs an array | {"aggregate_by": {"n": ["Count"]}, "group_by": [{"y": ["ForEachUnique", "year"]}]}
+        400 | at most one | {"aggregate_by": {"n": ["Count"]}, "group_by": [{"a": ["ForEachUnique", "tags"]}, {"b": ["ForEachUnique", "pages"]}]}
+        400 | a returned attribute | {"top_k": 1, "include_attributes": true, "compute_attributes": {"year": ["id", "Eq", 1]}}
+        400 | must not start with `$` | {"top_k": 1, "compute_attributes": {"$dist": ["id", "Eq", 1]}}
+        400 | must have 2 dimensions | {"top_k": 1, "compute_attributes": {"d": ["vector", "VectorDist", [1]]}}
+        400 | `rank_fragments_by` | {"top_k": 1, "compute_attributes": {"h": ["Highlight", "body"]}}
+        400 | is not enabled | {"top_k": 1, "compute_attributes": {"h": ["Highlight", "title"]}}
+        400 | attribute not found | {"top_k": 1, "rank_by": ["$fragment", "BM25", "a"]}
         400 | two or more | {"queries": [{"top_k": 1}], "limit": 1, "rerank_by": ["RRF"]}
         400 | must stand beside | {"top_k": 1, "rerank_by": ["RRF"]}
         400 | needs a `limit` | {"queries": [{"top_k": 1}, {"top_k": 1}], "offset": 1, "rerank_by": ["RRF"]}

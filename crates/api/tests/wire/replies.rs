@@ -7,7 +7,7 @@ use freshet_api::{
     render_query, render_write,
 };
 use freshet_model::{
-    Affected, Answer, Id, MeasuredRecall, Metadata, Name, NamePage, Number, RecallTarget, Row,
+    Affected, Aggregated, Answer, Id, MeasuredRecall, Metadata, Name, NamePage, RecallTarget, Row,
     Scalar,
 };
 use serde_json::json;
@@ -38,8 +38,8 @@ fn a_write_reply_counts_only_the_kinds_that_were_used() {
 #[test]
 fn a_multi_query_reply_has_results_in_order_and_only_finite_numbers() {
     let namespace = Namespace::with(ONE_ROW);
-    let row = |distance| Row { document: namespace.documents[0].clone(), distance: Some(distance) };
-    let sums = [("n", Number::Integer(-3)), ("f", Number::Float(f64::INFINITY))];
+    let row = |distance| Row::new(namespace.documents[0].clone(), Some(distance));
+    let sums = [("n", Aggregated::Integer(-3)), ("f", Aggregated::Float(f64::INFINITY))];
     let outcome = namespace.outcome(vec![
         Answer::Rows(vec![row(0.25), row(f32::INFINITY)]),
         Answer::Aggregates(sums.map(|(label, number)| (label.into(), number)).into()),
@@ -63,7 +63,7 @@ fn base64_packs_a_vectors_own_element_type() {
         r#"{"distance_metric": "cosine_distance", "upsert_rows": [{"id": 1, "vector": [1, 0.5]}],
             "schema": {"vector": {"type": "[2]f16", "ann": true}}}"#,
     );
-    let row = Row { document: namespace.documents[0].clone(), distance: None };
+    let row = Row::new(namespace.documents[0].clone(), None);
     let outcome = namespace.outcome(vec![Answer::Rows(vec![row])]);
     let options = ReplyOptions { base64_vectors: true, ..ReplyOptions::default() };
     let reply = json(&render_query(&outcome, options, Timing::default()));

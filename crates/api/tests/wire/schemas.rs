@@ -118,13 +118,17 @@ fn bad_declarations_are_refused() {
         400 | []string | "title": {"full_text_search": {"tokenizer": "pre_tokenized_array"}}
         400 | must not start with `$` | "$new": "int"
         400 | given twice | "new": "int", "new": "int"
-        400 | `[2]i8` is not supported | "new": {"type": "[2]i8", "ann": true}
         400 | `[][2]f32` is not supported | "new": "[][2]f32"
         400 | `{}f16` is not supported | "new": "{}f16"
-        400 | `bytes` is not supported | "new": "bytes"
-        400 | `regex` is not supported | "title": {"type": "string", "regex": true}
         400 | `embed` is not supported | "title": {"type": "string", "embed": "model"}
-        400 | `drop` is not supported | "title": {"drop": true}
+        400 | `[]bytes` is not supported | "new": "[]bytes"
+        400 | cannot be `filterable` | "new": {"type": "bytes", "filterable": true}
+        400 | not a string | "year": {"regex": true}
+        400 | option for text | "id": {"glob": true}
+        400 | no other option | "title": {"drop": true, "type": "string"}
+        400 | must be true | "title": {"drop": false}
+        400 | cannot drop `id` | "id": {"drop": true}
+        400 | cannot drop `vector` | "vector": {"drop": true}
         422 | unknown type `text` | "new": "text"
         422 | unknown field `indexed` | "new": {"type": "int", "indexed": true}
         422 | schema.new | "new": 5

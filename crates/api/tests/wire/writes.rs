@@ -29,7 +29,7 @@ fn a_patch_sets_and_clears_only_what_it_names() {
         let batch = namespace.write(body);
         let by_filter = batch.patch_by_filter.map(|(_, patch)| patch);
         let patch: Patch = by_filter.unwrap_or_else(|| batch.patches[0].1.clone());
-        namespace.documents = vec![patch.apply(stored.clone())];
+        namespace.documents = vec![patch.apply(stored.clone(), namespace.schema())];
         assert_eq!(namespace.rows(), r#"[{"id":1,"a":0,"c":3,"d":4}]"#);
     }
 }

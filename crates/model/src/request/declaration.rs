@@ -25,6 +25,14 @@ pub struct Declaration {
     pub recall_target: Option<RecallTarget>,
     /// The setting as JSON text, or `Some(None)` to turn it off.
     pub full_text_search: Option<Option<String>>,
+    /// Whether it takes globs even if it is not filterable.
+    pub glob: Option<bool>,
+    /// Whether it takes regular expressions.
+    pub regex: Option<bool>,
+    /// Whether it takes fuzzy filters.
+    pub fuzzy: Option<bool>,
+    /// Whether to drop the attribute. Nothing else is then set.
+    pub drop: bool,
 }
 
 /// A type as the API spells it.
@@ -41,6 +49,9 @@ impl DeclaredType {
     pub fn parse(name: &str, text: &str) -> Result<Self, Error> {
         let (array, element) = text.strip_prefix("[]").map_or((false, text), |rest| (true, rest));
         if let Some(element) = ScalarType::ALL.into_iter().find(|each| each.name() == element) {
+            if array && element == ScalarType::Bytes {
+                return Err(unsupported("type `[]bytes`"));
+            }
             return Ok(Self::Value(ValueType { element, array }));
         }
         let vector = element.strip_prefix('[').and_then(|rest| rest.split_once(']'));
@@ -50,10 +61,8 @@ impl DeclaredType {
         match (array, vector, element) {
             (false, Some((dimensions, "f32")), _) => Ok(Self::Vector(dimensions, Precision::F32)),
             (false, Some((dimensions, "f16")), _) => Ok(Self::Vector(dimensions, Precision::F16)),
+            (false, Some((dimensions, "i8")), _) => Ok(Self::Vector(dimensions, Precision::I8)),
             (true, Some(_), _) => Err(unsupported(&format!("multi-vector type `{text}`"))),
-            (_, Some((_, "i8")), _) | (_, _, "bytes") => {
-                Err(unsupported(&format!("type `{text}`")))
-            }
             (_, _, "{}f16") => Err(unsupported("sparse vector type `{}f16`")),
             _ => Err(Error::WrongShape(format!("attribute `{name}` has unknown type `{text}`"))),
         }
@@ -72,6 +81,7 @@ impl fmt::Display for DeclaredType {
             Self::Value(value_type) => value_type.fmt(formatter),
             Self::Vector(dimensions, Precision::F32) => write!(formatter, "[{dimensions}]f32"),
             Self::Vector(dimensions, Precision::F16) => write!(formatter, "[{dimensions}]f16"),
+            Self::Vector(dimensions, Precision::I8) => write!(formatter, "[{dimensions}]i8"),
         }
     }
 }
@@ -81,17 +91,20 @@ impl Declaration {
     pub(super) fn is_vector(&self) -> bool {
         matches!(self.declared_type, Some(DeclaredType::Vector(..)))
             || self.ann == Some(true)
-            || self.name == VECTOR
+            || (self.name == VECTOR && !self.drop)
     }
 
-    pub(super) fn full_text_setting(&self) -> Option<&str> {
-        self.full_text_search.as_ref()?.as_deref()
+    /// Whether it turns on any way of searching text.
+    fn searches_text(&self) -> bool {
+        matches!(self.full_text_search, Some(Some(_)))
+            || [self.glob, self.regex, self.fuzzy].contains(&Some(true))
     }
 
     pub(super) fn check(&self) -> Result<(), Error> {
         let name = &self.name;
         check_attribute_name(name)?;
         match name.as_str() {
+            _ if self.drop => Ok(()),
             "id" => self.check_id(),
             _ if self.is_vector() => self.check_vector(),
             _ => Ok(()),
@@ -108,9 +121,10 @@ impl Declaration {
             | None => {}
             Some(other) => refuse!("`id` must have type uint, string or uuid, not {other}"),
         }
-        if self.filterable == Some(false) || self.is_vector() || self.full_text_setting().is_some()
-        {
-            refuse!("`id` is always filterable, and takes neither `ann` nor `full_text_search`");
+        if self.filterable == Some(false) || self.is_vector() || self.searches_text() {
+            refuse!(
+                "`id` is always filterable, and takes neither `ann` nor an option for text such as `full_text_search`"
+            );
         }
         Ok(())
     }
@@ -129,8 +143,10 @@ impl Declaration {
         if self.ann != Some(true) {
             refuse!("vector attribute `{name}` must be declared with `\"ann\": true`");
         }
-        if self.filterable == Some(true) || self.full_text_setting().is_some() {
-            refuse!("vector attribute `{name}` takes neither `filterable` nor `full_text_search`");
+        if self.filterable == Some(true) || self.searches_text() {
+            refuse!(
+                "vector attribute `{name}` takes neither `filterable` nor an option for text such as `full_text_search`"
+            );
         }
         Ok(())
     }

@@ -1,11 +1,14 @@
 //! Filters and conditions as clients write them, and the check of each operand against its field.
 
 use std::fmt::Display;
+use std::sync::Arc;
 
+use super::Literal;
+use super::binder::{Binder, filterable_field, find_field, in_key};
+use super::pattern::PatternRequest;
 use super::text::{TextField, TokenRequest};
-use super::{Literal, excerpt};
 use crate::operator::Expects;
-use crate::{Condition, Error, Field, Filter, Operator, Scalar, Schema, ValueType};
+use crate::{Condition, Error, Field, Filter, Operator, Scalar, Schema, ValueTest, ValueType};
 
 /// A filter or a condition, not yet bound. Its depth and size are within the limits.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,6 +23,8 @@ pub enum Expression {
     Compare(String, Operator, Operand),
     /// `[attribute, token operator, text, options]`
     Tokens(String, TokenRequest),
+    /// `[attribute, pattern operator, text, options]`
+    Pattern(String, PatternRequest),
 }
 
 /// The right-hand side of a comparison.
@@ -31,51 +36,39 @@ pub enum Operand {
     New(String),
 }
 
-/// What a filter selects rows for. One that changes them is held to stricter rules.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Purpose {
-    Query,
-    Write,
-}
-
 impl Expression {
-    pub(super) fn bind(&self, schema: &Schema, purpose: Purpose) -> Result<Filter, Error> {
+    pub(super) fn bind(&self, binder: &Binder) -> Result<Filter, Error> {
         let all = |parts: &[Self]| -> Result<_, Error> {
-            parts.iter().map(|part| part.bind(schema, purpose)).collect()
+            parts.iter().map(|part| part.bind(binder)).collect()
         };
         Ok(match self {
             Self::And(parts) => Filter::And(all(parts)?),
             Self::Or(parts) => Filter::Or(all(parts)?),
-            Self::Not(part) => Filter::Not(Box::new(part.bind(schema, purpose)?)),
+            Self::Not(part) => Filter::Not(Box::new(part.bind(binder)?)),
             Self::Compare(name, operator, Operand::Literal(literal)) => {
-                Comparison::new(schema, name, *operator)?.with_literal(literal)?
+                Comparison::new(binder.schema, name, *operator)?.with_literal(literal)?
             }
             Self::Tokens(name, request) => {
-                let field = TextField::find(schema, name, "filter")?;
-                if purpose == Purpose::Write {
-                    request
-                        .operands()
-                        .iter()
-                        .try_for_each(|text| field.check_nothing_lost(text))?;
-                }
-                field.bind_filter(request)?
+                TextField::find(binder, name, "filter")?.bind_filter(request)?
             }
+            Self::Pattern(name, request) => request.bind(binder, name)?,
             Self::Compare(name, _, Operand::New(_)) => {
                 return Err(in_key(name, "`$ref_new` is only for the conditions of a write"));
             }
         })
     }
 
-    pub(super) fn bind_condition(&self, schema: &Schema) -> Result<Condition, Error> {
+    pub(super) fn bind_condition(&self, binder: &Binder) -> Result<Condition, Error> {
+        let schema = binder.schema;
         let all = |parts: &[Self]| -> Result<_, Error> {
-            parts.iter().map(|part| part.bind_condition(schema)).collect()
+            parts.iter().map(|part| part.bind_condition(binder)).collect()
         };
         Ok(match self {
             Self::And(parts) => Condition::And(all(parts)?),
             Self::Or(parts) => Condition::Or(all(parts)?),
-            Self::Not(part) => Condition::Not(Box::new(part.bind_condition(schema)?)),
-            Self::Compare(_, _, Operand::Literal(_)) | Self::Tokens(..) => {
-                Condition::Stored(self.bind(schema, Purpose::Write)?)
+            Self::Not(part) => Condition::Not(Box::new(part.bind_condition(binder)?)),
+            Self::Compare(_, _, Operand::Literal(_)) | Self::Tokens(..) | Self::Pattern(..) => {
+                Condition::Stored(self.bind(binder)?)
             }
             Self::Compare(name, operator, Operand::New(source)) => {
                 Comparison::new(schema, name, *operator)?.with_reference(schema, source)?
@@ -107,8 +100,13 @@ impl<'a> Comparison<'a> {
         let element = self.field_type.element;
         let one = || literal.to_scalar(element).map(|scalar| vec![scalar]);
         let operand: Option<Vec<Scalar>> = match self.expects() {
-            Expects::ScalarOrNull if matches!(literal, Literal::Null) => Some(Vec::new()),
-            Expects::Null => matches!(literal, Literal::Null).then(Vec::new),
+            Expects::ScalarOrNull | Expects::ArrayOrNull if matches!(literal, Literal::Null) => {
+                Some(Vec::new())
+            }
+            Expects::ArrayOrNull => {
+                let elements = literal.to_elements(element).ok_or_else(|| self.mismatch(literal));
+                return elements.map(|elements| self.with_whole_array(elements));
+            }
             Expects::Scalar | Expects::ScalarOrNull => one(),
             Expects::List => literal.to_elements(element),
             Expects::ListOrScalar => literal.to_elements(element).or_else(one),
@@ -117,10 +115,18 @@ impl<'a> Comparison<'a> {
         Ok(self.operator.filter(self.field, operand))
     }
 
+    fn with_whole_array(&self, elements: Vec<Scalar>) -> Filter {
+        // The column finds the rows that have the first element, and only those are read.
+        let narrowing = elements.first().map(|first| Filter::In(self.field, vec![first.clone()]));
+        let equals = Filter::Value(self.field, Arc::new(ValueTest::Equals(elements)));
+        let filter = Filter::And(narrowing.into_iter().chain([equals]).collect());
+        if self.operator == Operator::Eq { filter } else { Filter::Not(Box::new(filter)) }
+    }
+
     fn with_reference(&self, schema: &Schema, name: &str) -> Result<Condition, Error> {
         let (source, source_type) = find_field(schema, name).map_err(|it| in_key(name, it))?;
         let shape_fits = match self.expects() {
-            Expects::Null => false,
+            Expects::ArrayOrNull => false,
             Expects::Scalar | Expects::ScalarOrNull => !source_type.array,
             Expects::List => source_type.array,
             Expects::ListOrScalar => true,
@@ -138,39 +144,10 @@ impl<'a> Comparison<'a> {
     fn mismatch(&self, got: impl Display) -> Error {
         let Self { name, operator, field_type: ValueType { element, .. }, .. } = self;
         let expected = match self.expects() {
-            Expects::Null => "null on an array".into(),
+            Expects::ArrayOrNull => format!("a literal []{element} or null"),
             Expects::Scalar | Expects::ScalarOrNull => element.to_string(),
             Expects::List | Expects::ListOrScalar => format!("[]{element}"),
         };
         in_key(name, format!("type mismatch, {operator} expects {expected}, but got {got}"))
-    }
-}
-
-fn in_key(name: &str, problem: impl Display) -> Error {
-    Error::Invalid(format!("filter error in key `{}`: {problem}", excerpt(name)))
-}
-
-/// The id or an attribute other than the vector, or else why not.
-pub(super) fn find_field(schema: &Schema, name: &str) -> Result<(Field, ValueType), &'static str> {
-    if name == "id" {
-        return Ok((Field::Id, ValueType { element: schema.id, array: false }));
-    }
-    match schema.attribute(name) {
-        Some((id, attribute)) => Ok((Field::Attribute(id), attribute.value_type())),
-        None if schema.vector_named(name).is_some() => Err("a vector cannot be used here"),
-        None => Err("attribute not found in schema"),
-    }
-}
-
-/// A field that may be filtered and ordered on, or else why not.
-pub(super) fn filterable_field(
-    schema: &Schema,
-    name: &str,
-) -> Result<(Field, ValueType), &'static str> {
-    match find_field(schema, name)? {
-        (Field::Attribute(id), _) if !schema.attributes[usize::from(id.0)].filterable => {
-            Err("attribute is not filterable")
-        }
-        found => Ok(found),
     }
 }

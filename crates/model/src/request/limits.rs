@@ -17,6 +17,14 @@ pub const MAX_QUERY_ROWS: usize = 10_000;
 pub const MAX_SUBQUERIES: usize = 16;
 /// Aggregates in a query.
 pub const MAX_AGGREGATES: usize = 8;
+/// The keys of a sort or a grouping, and the attributes of a `limit.per`.
+pub const MAX_KEYS: usize = 8;
+/// Entries in `compute_attributes`.
+pub const MAX_COMPUTED: usize = 256;
+/// The fragments of one highlight.
+pub const MAX_FRAGMENTS: usize = 1024;
+/// A value of the type `bytes`, decoded.
+pub const MAX_BYTES_VALUE: usize = 8 << 20;
 /// Rows that one `patch_by_filter` touches.
 pub const MAX_PATCH_BY_FILTER_ROWS: usize = 50_000;
 /// Rows that one `delete_by_filter` touches.
@@ -32,8 +40,22 @@ pub const MAX_FILTER_DEPTH: usize = 32;
 pub const MAX_FILTER_CLAUSES: usize = 16_384;
 /// The parts of a score expression, counting a filter as one.
 pub const MAX_SCORE_CLAUSES: usize = 256;
-/// Phrases in a `ContainsNear`, whose cost doubles with each.
-pub const MAX_NEAR_PHRASES: usize = 8;
+/// The attributes that a score expression reads, each of which takes eight bytes for every row.
+pub const MAX_SCORED_ATTRIBUTES: usize = 8;
+/// Highlights in a query, each of which may return a whole text again.
+pub const MAX_HIGHLIGHTS: usize = 8;
+/// Attributes that a namespace has ever had, since a dropped one keeps its place in the schema.
+pub const MAX_ATTRIBUTES_EVER: usize = 4 * MAX_ATTRIBUTES;
+/// Phrases in a `ContainsNear`.
+pub const MAX_NEAR_PHRASES: usize = crate::text::MAX_OPERANDS;
+/// The alternatives that may stand in the place of one of them.
+pub const MAX_NEAR_ALTERNATIVES: usize = 16;
+/// The tokens of all those phrases together, each of which has its positions read.
+pub const MAX_NEAR_TOKENS: usize = 256;
+/// Glob, regex and fuzzy filters in a request, each of which may take milliseconds to compile.
+pub const MAX_PATTERNS: usize = 32;
+/// The characters of a fuzzy filter's text. At worst, each is compared with every stored character.
+pub const MAX_FUZZY_CHARS: usize = 256;
 /// The `within` of a `ContainsNear`: far less than the gap between two elements' positions.
 pub const MAX_NEAR_WITHIN: u32 = 1_000_000;
 /// The JSON text of a query request, or of one filter in a write.
@@ -55,6 +77,6 @@ pub const MAX_RECALL_SAMPLES: usize = 1000;
 pub const MAX_GROUND_TRUTH_ROWS: usize = 100_000;
 
 // An `AttributeId` has 16 bits and a `VectorId` has 8.
-const _: () = assert!(MAX_ATTRIBUTES <= 1 << 16 && MAX_VECTORS <= 1 << 8);
+const _: () = assert!(MAX_ATTRIBUTES_EVER <= 1 << 16 && MAX_VECTORS <= 1 << 8);
 // One query of a measurement of recall can always return its exact answer.
 const _: () = assert!(MAX_QUERY_ROWS <= MAX_GROUND_TRUTH_ROWS);

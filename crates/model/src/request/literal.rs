@@ -6,11 +6,14 @@
 use std::fmt;
 use std::sync::Arc;
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use jiff::SignedDuration;
 use jiff::civil::DateTime;
 use jiff::fmt::temporal::Pieces;
 
 use super::excerpt;
+use super::limits::MAX_BYTES_VALUE;
 use crate::{Float, Scalar, ScalarType, Value, ValueType, Vector};
 
 const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
@@ -117,6 +120,7 @@ impl Literal {
             (ScalarType::String, Self::String(text)) => Scalar::String(text.clone()),
             (ScalarType::Uuid, Self::String(text)) => Scalar::Uuid(parse_uuid(text)?),
             (ScalarType::Datetime, Self::String(text)) => Scalar::Datetime(parse_datetime(text)?),
+            (ScalarType::Bytes, Self::String(text)) => Scalar::Bytes(parse_bytes(text)?),
             _ => return None,
         })
     }
@@ -155,6 +159,11 @@ impl fmt::Display for Literal {
             Self::Vector(_) => formatter.write_str("a vector"),
         }
     }
+}
+
+fn parse_bytes(text: &str) -> Option<Arc<[u8]>> {
+    let bytes = STANDARD.decode(text).ok()?;
+    (bytes.len() <= MAX_BYTES_VALUE).then(|| bytes.into())
 }
 
 fn parse_uuid(text: &str) -> Option<[u8; 16]> {

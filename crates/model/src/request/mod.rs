@@ -4,10 +4,14 @@
 //! on the connection's thread. *Binding* does the rest, and for a write may run in the namespace's
 //! serial commit path, so it mostly hands out `Arc`s that were filled earlier.
 
+mod aggregate;
+mod binder;
+mod computed;
 mod declaration;
 mod expression;
 pub mod limits;
 mod literal;
+mod pattern;
 mod query;
 mod schema_change;
 mod score;
@@ -16,15 +20,18 @@ mod text;
 mod vector;
 mod write;
 
+pub use aggregate::{AggregateRequest, GroupKey, GroupRequest};
+pub use computed::ComputeRequest;
 pub use declaration::{Declaration, DeclaredType};
 pub use expression::{Expression, Operand};
 pub use literal::{Literal, format_datetime};
+pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
-    AggregateRequest, Attributes, OutputRequest, QueryRequest, RankBy, RecallRequest, Subquery,
+    Attributes, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest, Subquery,
 };
 pub use score::ScoreRequest;
 pub use table::{ColumnIndex, Table};
-pub use text::{Keywords, TokenRequest};
+pub use text::{Keywords, NearPhrase, Reach, TokenRequest};
 pub use vector::{vector_from_base64, vector_from_numbers};
 pub use write::{ByFilter, Operations, WriteRequest};
 

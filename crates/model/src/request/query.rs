@@ -1,10 +1,11 @@
 //! Queries as clients send them, and their binding.
 
-use super::expression::{Purpose, filterable_field, find_field};
-use super::{Expression, ScoreRequest, excerpt};
+use super::aggregate::{bind_aggregates, comparable_field};
+use super::binder::{Binder, Purpose, filterable_field, find_field};
+use super::{AggregateRequest, ComputeRequest, Expression, GroupRequest, ScoreRequest, excerpt};
 use crate::{
-    Aggregate, AttributeId, Error, Metric, Output, Projection, Query, Ranking, RecallQuery,
-    RecallTarget, ScalarType, Schema, ValueType, Vector, refuse,
+    Error, Field, Metric, Output, Projection, Query, Ranking, RecallQuery, RecallTarget, Schema,
+    ValueType, Vector, refuse,
 };
 
 /// One query or several, not yet bound.
@@ -37,9 +38,13 @@ pub enum OutputRequest {
         limit: usize,
         /// Which parts of each.
         attributes: Attributes,
+        /// `limit.per`
+        per: Option<PerGroup>,
+        /// `compute_attributes`
+        computed: Vec<(String, ComputeRequest)>,
     },
-    /// Labelled numbers.
-    Aggregates(Vec<(String, AggregateRequest)>),
+    /// Labelled numbers, perhaps for each of some groups.
+    Aggregates(Vec<(String, AggregateRequest)>, Option<GroupRequest>),
 }
 
 /// A [`Ranking`] that names its attribute.
@@ -61,6 +66,8 @@ pub enum RankBy {
         /// Highest first.
         descending: bool,
     },
+    /// By several scalar fields. `true` is descending.
+    Fields(Vec<(String, bool)>),
     /// By descending score.
     Score(ScoreRequest),
 }
@@ -74,13 +81,13 @@ pub enum Attributes {
     Except(Vec<String>),
 }
 
-/// An [`Aggregate`] that names its attribute.
+/// `limit.per`
 #[derive(Clone, Debug)]
-pub enum AggregateRequest {
-    /// How many documents match.
-    Count,
-    /// The sum of this attribute.
-    Sum(String),
+pub struct PerGroup {
+    /// The attributes whose values make a group.
+    pub attributes: Vec<String>,
+    /// The most rows for each.
+    pub limit: usize,
 }
 
 /// A request to measure recall, not yet bound.
@@ -101,7 +108,8 @@ pub struct RecallRequest {
 impl QueryRequest {
     /// Checks every query against `schema`.
     pub fn bind(&self, schema: &Schema) -> Result<Vec<Query>, Error> {
-        self.0.iter().map(|subquery| subquery.bind(schema)).collect()
+        let binder = Binder::new(schema, Purpose::Query);
+        self.0.iter().map(|subquery| subquery.bind_with(&binder)).collect()
     }
 }
 
@@ -111,16 +119,16 @@ impl RecallRequest {
         if schema.vectors.is_empty() {
             refuse!("recall cannot be measured in a namespace without vectors");
         }
+        let binder = &Binder::new(schema, Purpose::Query);
         let own_query =
-            match self.rank_by.as_ref().map(|rank_by| rank_by.bind(schema)).transpose()? {
+            match self.rank_by.as_ref().map(|rank_by| rank_by.bind(binder)).transpose()? {
                 None => None,
                 Some(Ranking::Nearest { attribute, vector, exact: false }) => {
                     Some((attribute, vector))
                 }
                 Some(_) => refuse!("recall can only be measured for a `rank_by` with `ANN`"),
             };
-        let filter =
-            self.filter.as_ref().map(|filter| filter.bind(schema, Purpose::Query)).transpose()?;
+        let filter = self.filter.as_ref().map(|filter| filter.bind(binder)).transpose()?;
         Ok(RecallQuery { filter, own_query })
     }
 }
@@ -128,33 +136,43 @@ impl RecallRequest {
 impl Subquery {
     /// Checks it against `schema`.
     pub fn bind(&self, schema: &Schema) -> Result<Query, Error> {
+        self.bind_with(&Binder::new(schema, Purpose::Query))
+    }
+
+    fn bind_with(&self, binder: &Binder) -> Result<Query, Error> {
+        let schema = binder.schema;
         match (schema.vectors.first(), self.metric) {
             (Some(vector), metric) => vector.check_metric(metric)?,
             (None, Some(_)) => refuse!("`distance_metric`: the namespace has no vectors"),
             (None, None) => {}
         }
         let output = match &self.output {
-            OutputRequest::Rows { rank_by, offset, limit, attributes } => Output::Rows {
-                ranking: rank_by.bind(schema)?,
-                offset: *offset,
-                limit: *limit,
-                projection: attributes.bind(schema)?,
-            },
-            OutputRequest::Aggregates(aggregates) => Output::Aggregates(
-                aggregates
-                    .iter()
-                    .map(|(label, aggregate)| Ok((label.clone(), aggregate.bind(schema)?)))
-                    .collect::<Result<_, Error>>()?,
-            ),
+            OutputRequest::Rows { rank_by, offset, limit, attributes, per, computed } => {
+                let mut ranking = rank_by.bind(binder)?;
+                let mut projection = attributes.bind(schema)?;
+                for (name, request) in computed {
+                    check_computed_name(name, &projection, schema)?;
+                    projection
+                        .computed
+                        .push((name.as_str().into(), request.bind(binder, &ranking)?));
+                }
+                if let Some(per) = per {
+                    ranking = per.bind(ranking, schema)?;
+                }
+                Output::Rows { ranking, offset: *offset, limit: *limit, projection }
+            }
+            OutputRequest::Aggregates(aggregates, groups) => {
+                bind_aggregates(aggregates, groups.as_ref(), schema)?
+            }
         };
-        let filter =
-            self.filter.as_ref().map(|filter| filter.bind(schema, Purpose::Query)).transpose()?;
+        let filter = self.filter.as_ref().map(|filter| filter.bind(binder)).transpose()?;
         Ok(Query { filter, output })
     }
 }
 
 impl RankBy {
-    fn bind(&self, schema: &Schema) -> Result<Ranking, Error> {
+    fn bind(&self, binder: &Binder) -> Result<Ranking, Error> {
+        let schema = binder.schema;
         match self {
             Self::Nearest { name, vector, exact } => {
                 let Some((attribute, declared)) = schema.vector_named(name) else {
@@ -164,16 +182,47 @@ impl RankBy {
                 declared.check(vector)?;
                 Ok(Ranking::Nearest { attribute, vector: vector.clone(), exact: *exact })
             }
-            Self::Score(score) => score.bind(schema).map(Ranking::Score),
-            Self::Field { name, descending } => match filterable_field(schema, name) {
-                Ok((_, ValueType { array: true, .. })) => {
-                    refuse!("cannot rank by `{name}`: an array has no order")
-                }
-                Ok((field, _)) => Ok(Ranking::Field { field, descending: *descending }),
-                Err(problem) => refuse!("cannot rank by `{}`: {problem}", excerpt(name)),
-            },
+            Self::Score(score) => score.bind(binder).map(Ranking::Score),
+            Self::Field { name, descending } => {
+                Ok(Ranking::Field { field: sort_key(schema, name)?, descending: *descending })
+            }
+            Self::Fields(keys) => {
+                let bind = |(name, descending): &(String, bool)| {
+                    Ok((sort_key(schema, name)?, *descending))
+                };
+                keys.iter().map(bind).collect::<Result<_, _>>().map(Ranking::Fields)
+            }
         }
     }
+}
+
+fn sort_key(schema: &Schema, name: &str) -> Result<Field, Error> {
+    match filterable_field(schema, name) {
+        Ok((_, ValueType { array: true, .. })) => {
+            refuse!("cannot rank by `{name}`: an array has no order")
+        }
+        Ok((field, _)) => Ok(field),
+        Err(problem) => refuse!("cannot rank by `{}`: {problem}", excerpt(name)),
+    }
+}
+
+impl PerGroup {
+    fn bind(&self, ranking: Ranking, schema: &Schema) -> Result<Ranking, Error> {
+        let field = |name: &String| comparable_field(schema, name, false, "limit rows per");
+        let fields = self.attributes.iter().map(field).collect::<Result<_, _>>()?;
+        Ok(Ranking::PerGroup { ranking: Box::new(ranking), fields, limit: self.limit })
+    }
+}
+
+fn check_computed_name(name: &str, projection: &Projection, schema: &Schema) -> Result<(), Error> {
+    super::check_attribute_name(name)?;
+    let is_returned = name == "id"
+        || schema.attribute(name).is_some_and(|(id, _)| projection.attributes.contains(&id))
+        || schema.vector_named(name).is_some_and(|(id, _)| projection.vectors.contains(&id));
+    if is_returned {
+        refuse!("`compute_attributes` cannot have `{name}`, which is a returned attribute");
+    }
+    Ok(())
 }
 
 impl Attributes {
@@ -198,26 +247,11 @@ impl Attributes {
         if matches!(self, Self::Only(_)) {
             return Ok(named);
         }
-        let all = (0..schema.attributes.len() as u16).map(AttributeId);
+        let all = schema.live_attributes().map(|(id, _)| id);
         Ok(Projection {
             vectors: schema.vector_ids().filter(|id| !named.vectors.contains(id)).collect(),
             attributes: all.filter(|id| named.attributes.binary_search(id).is_err()).collect(),
+            computed: Vec::new(),
         })
-    }
-}
-
-impl AggregateRequest {
-    fn bind(&self, schema: &Schema) -> Result<Aggregate, Error> {
-        use ScalarType::{Float, Int, Uint};
-        let Self::Sum(name) = self else {
-            return Ok(Aggregate::Count);
-        };
-        match find_field(schema, name) {
-            Ok((field, ValueType { element: Int | Uint | Float, array: false })) => {
-                Ok(Aggregate::Sum(field))
-            }
-            Ok((_, other)) => refuse!("cannot sum `{name}`: its type, {other}, is not a number"),
-            Err(problem) => refuse!("cannot sum `{}`: {problem}", excerpt(name)),
-        }
     }
 }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use super::limits::{MAX_ATTRIBUTES, MAX_VECTORS};
+use super::limits::{MAX_ATTRIBUTES, MAX_ATTRIBUTES_EVER, MAX_VECTORS};
 use super::table::Column;
 use super::{Declaration, DeclaredType, Literal, Operations, VECTOR};
 use crate::text::TextOptions;
@@ -96,6 +96,9 @@ impl Operations {
 
     fn declare(&self, schema: &mut Arc<Schema>, declaration: &Declaration) -> Result<(), Error> {
         let name = declaration.name.as_str();
+        if declaration.drop {
+            return drop_attribute(schema, name);
+        }
         if name == "id" {
             let id_type = ValueType { element: schema.id, array: false };
             return check_same_type(declaration, DeclaredType::Value(id_type));
@@ -162,7 +165,7 @@ impl VectorAttribute {
     }
 }
 
-/// An attribute that `is_new` and has `full_text_search` is not filterable unless that is asked for.
+/// An attribute that `is_new` and has its text searched is not filterable unless that is asked for.
 fn with_options(
     attribute: &Attribute,
     declaration: &Declaration,
@@ -173,9 +176,21 @@ fn with_options(
         Some(None) => None,
         None => attribute.full_text_search.clone(),
     };
-    let by_default = if is_new { full_text_search.is_none() } else { attribute.filterable };
+    let glob = declaration.glob.unwrap_or(attribute.glob);
+    let regex = declaration.regex.unwrap_or(attribute.regex);
+    let fuzzy = declaration.fuzzy.unwrap_or(attribute.fuzzy);
+    let has_patterns = glob || regex || fuzzy;
+    if has_patterns && attribute.element != ScalarType::String {
+        refuse!("`glob`, `regex` and `fuzzy` need text, but `{}` is not a string", attribute.name);
+    }
+    let is_searched = has_patterns || full_text_search.is_some();
+    let is_bytes = attribute.element == ScalarType::Bytes;
+    let by_default = if is_new { !is_searched && !is_bytes } else { attribute.filterable };
     let filterable = declaration.filterable.unwrap_or(by_default);
-    Ok(Attribute { filterable, full_text_search, ..attribute.clone() })
+    if filterable && is_bytes {
+        refuse!("`{}` has the type bytes, which cannot be `filterable`", attribute.name);
+    }
+    Ok(Attribute { filterable, full_text_search, glob, regex, fuzzy, ..attribute.clone() })
 }
 
 fn text_options(attribute: &Attribute, setting: &str) -> Result<TextOptions, Error> {
@@ -207,11 +222,29 @@ fn add_attribute(
     value_type: ValueType,
 ) -> Result<usize, Error> {
     let index = schema.attributes.len();
-    if index >= MAX_ATTRIBUTES {
+    if index >= MAX_ATTRIBUTES_EVER {
+        refuse!(
+            "cannot add `{name}`: with dropped ones, there are {MAX_ATTRIBUTES_EVER} attributes"
+        );
+    }
+    if index >= MAX_ATTRIBUTES && schema.live_attributes().count() >= MAX_ATTRIBUTES {
         refuse!("cannot add `{name}`: a namespace may have at most {MAX_ATTRIBUTES} attributes");
     }
     Arc::make_mut(schema).attributes.push(Attribute::new(name, value_type));
     Ok(index)
+}
+
+fn drop_attribute(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {
+    if name == "id" || schema.vector_named(name).is_some() {
+        refuse!("cannot drop `{name}`: every document has its id and its vectors");
+    }
+    if let Some((id, attribute)) = schema.attribute(name) {
+        // With no name and no options, it has no index either.
+        let nameless = Attribute::new("", attribute.value_type());
+        let dropped = Attribute { dropped: true, filterable: false, ..nameless };
+        Arc::make_mut(schema).attributes[usize::from(id.0)] = dropped;
+    }
+    Ok(())
 }
 
 fn late_vector(name: &str) -> Error {

@@ -1,9 +1,10 @@
 //! Score expressions as clients write them, and their binding.
 
-use super::Expression;
-use super::expression::Purpose;
+use super::binder::{Binder, find_field};
+use super::limits::MAX_SCORED_ATTRIBUTES;
 use super::text::{Keywords, TextField};
-use crate::{Error, Filter, Schema, Score};
+use super::{Expression, Literal, excerpt};
+use crate::{Curve, Error, Field, ScalarType, Score, ValueType, refuse};
 
 /// A [`Score`] that names its attributes. Its size is within the limits, and no number is negative.
 #[derive(Clone, Debug)]
@@ -20,24 +21,71 @@ pub enum ScoreRequest {
     Max(Vec<ScoreRequest>),
     /// `["Product", weight, ...]`
     Product(f64, Box<ScoreRequest>),
+    /// `["Attribute", name]`
+    Attribute(String),
+    /// `["Dist", ["Attribute", name], origin]`
+    Distance(String, Literal),
+    /// `["Saturate", ..., options]` or `["Decay", ..., options]`
+    Curve(Curve, Box<ScoreRequest>),
 }
 
 impl ScoreRequest {
-    pub(super) fn bind(&self, schema: &Schema) -> Result<Score, Error> {
+    pub(super) fn bind(&self, binder: &Binder) -> Result<Score, Error> {
+        let score = self.bind_part(binder)?;
+        if score.may_be_negative() {
+            refuse!(
+                "a score must not be negative, but an `Attribute` of type int or float may be: put \
+                 it under `Saturate`, `Decay`, `Dist`, or `Max` with 0"
+            );
+        }
+        let is_valued = |it: &&Score| matches!(it, Score::Attribute { .. } | Score::Distance(..));
+        if score.leaves().into_iter().filter(is_valued).count() > MAX_SCORED_ATTRIBUTES {
+            refuse!(
+                "a score expression may have `Attribute` at most {MAX_SCORED_ATTRIBUTES} times"
+            );
+        }
+        Ok(score)
+    }
+
+    fn bind_part(&self, binder: &Binder) -> Result<Score, Error> {
         let all = |parts: &[Self]| -> Result<_, Error> {
-            parts.iter().map(|part| part.bind(schema)).collect()
+            parts.iter().map(|part| part.bind_part(binder)).collect()
         };
         Ok(match self {
             Self::Bm25(name, keywords) => {
-                TextField::find(schema, name, "rank_by")?.bind_score(keywords)?
+                TextField::find(binder, name, "rank_by")?.bind_score(keywords)?
             }
-            Self::Filter(filter) => Score::Filter(filter.bind(schema, Purpose::Query)?),
-            Self::Constant(value) => {
-                Score::Product(*value, Box::new(Score::Filter(Filter::And(Vec::new()))))
-            }
+            Self::Filter(filter) => Score::Filter(filter.bind(binder)?),
+            Self::Constant(value) => Score::Constant(*value),
             Self::Sum(parts) => Score::Sum(all(parts)?),
             Self::Max(parts) => Score::Max(all(parts)?),
-            Self::Product(weight, part) => Score::Product(*weight, Box::new(part.bind(schema)?)),
+            Self::Product(weight, part) => Score::Product(*weight, part.bind_part(binder)?.into()),
+            Self::Curve(curve, part) => Score::Curve(*curve, part.bind_part(binder)?.into()),
+            Self::Attribute(name) => match numeric_field(binder, name)? {
+                (_, ScalarType::Datetime) => refuse!("`{name}` is a datetime: put it under `Dist`"),
+                (field, element) => Score::Attribute { field, signed: element != ScalarType::Uint },
+            },
+            Self::Distance(name, origin) => {
+                let (field, element) = numeric_field(binder, name)?;
+                let expected =
+                    if element == ScalarType::Datetime { element } else { ScalarType::Float };
+                let Some(origin) = origin.to_scalar(expected).and_then(|it| it.to_number()) else {
+                    refuse!("`Dist` of `{name}` needs an origin of type {element}, not {origin}");
+                };
+                Score::Distance(field, origin)
+            }
         })
+    }
+}
+
+fn numeric_field(binder: &Binder, name: &str) -> Result<(Field, ScalarType), Error> {
+    use ScalarType::{Datetime, Float, Int, Uint};
+    match find_field(binder.schema, name) {
+        Ok((
+            field,
+            ValueType { element: element @ (Int | Uint | Float | Datetime), array: false },
+        )) => Ok((field, element)),
+        Ok((_, other)) => refuse!("cannot score by `{name}`: its type, {other}, is not a number"),
+        Err(problem) => refuse!("cannot score by `{}`: {problem}", excerpt(name)),
     }
 }

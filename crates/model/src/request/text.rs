@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::limits::{MAX_NEAR_PHRASES, MAX_NEAR_WITHIN, MAX_QUERY_TEXT_CHARS};
+use super::binder::{Binder, Purpose};
+use super::limits::{MAX_NEAR_PHRASES, MAX_NEAR_TOKENS, MAX_NEAR_WITHIN, MAX_QUERY_TEXT_CHARS};
 use super::{Literal, excerpt};
-use crate::text::{Analysis, Phrase, Position, Proximity, TextOptions, TokenRule, TokenTest};
-use crate::{AttributeId, Bm25, Error, Filter, Schema, Score, refuse};
+use crate::text::{
+    Analysis, Fragmenting, Phrase, Position, Proximity, TextOptions, TokenRule, TokenTest,
+};
+use crate::{AttributeId, Bm25, Error, Field, Filter, Score, ValueTest, refuse};
 
 /// The operand of a keyword query or a token filter.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,42 +31,61 @@ pub enum TokenRequest {
     Sequence(Literal),
     /// `ContainsNear`
     Near {
-        /// Each is like the operand of a sequence.
-        phrases: Vec<Literal>,
-        /// The most other words among them.
-        within: u64,
+        /// Each is satisfied by any one of its phrases.
+        operands: Vec<Vec<NearPhrase>>,
+        /// How near they must be.
+        reach: Reach,
         /// Whether their order matters.
         ordered: bool,
     },
 }
 
-impl TokenRequest {
-    /// The texts that it searches for.
-    pub(super) fn operands(&self) -> &[Literal] {
-        match self {
-            Self::Any(keywords) | Self::All(keywords) => std::slice::from_ref(&keywords.text),
-            Self::Sequence(text) => std::slice::from_ref(text),
-            Self::Near { phrases, .. } => phrases,
-        }
-    }
+/// One thing that `ContainsNear` looks for.
+#[derive(Clone, Debug, PartialEq)]
+pub enum NearPhrase {
+    /// Like the operand of a sequence.
+    Words(Literal),
+    /// Any token that starts with this word.
+    Prefix(Literal),
+}
+
+/// How near to each other phrases must be.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reach {
+    /// With at most this many other words among them.
+    Within(u64),
+    /// In one sentence, or one paragraph.
+    Same(Fragmenting),
 }
 
 type Tokens = Vec<(String, Position)>;
+
+/// A [`NearPhrase`] after analysis.
+enum Analysed {
+    Words(Tokens),
+    Prefix(String),
+}
 
 /// An attribute with `full_text_search`, and where a request names it.
 pub(super) struct TextField<'a> {
     name: &'a str,
     context: &'static str,
-    attribute: AttributeId,
-    options: TextOptions,
+    purpose: Purpose,
+    pub attribute: AttributeId,
+    pub options: TextOptions,
 }
 
 impl<'a> TextField<'a> {
-    pub fn find(schema: &Schema, name: &'a str, context: &'static str) -> Result<Self, Error> {
-        let found = schema.attribute(name).map(|(id, attribute)| (id, attribute.text_options()));
+    pub fn find(binder: &Binder<'_>, name: &'a str, context: &'static str) -> Result<Self, Error> {
+        let Binder { schema, purpose, .. } = *binder;
+        let fragment = binder.fragment.get().filter(|_| name == "$fragment");
+        let fragment = fragment.map(|id| (id, &schema.attributes[usize::from(id.0)]));
+        let found = fragment
+            .or_else(|| schema.attribute(name))
+            .map(|(id, attribute)| (id, attribute.text_options()));
         let problem = match found {
             Some((attribute, Some(options))) => {
-                return Ok(Self { name, context, attribute, options });
+                return Ok(Self { name, context, purpose, attribute, options });
             }
             None if name != "id" && schema.vector_named(name).is_none() => {
                 "attribute not found in schema"
@@ -84,70 +106,158 @@ impl<'a> TextField<'a> {
             parameters: self.options.parameters,
             terms: counts.into_iter().collect(),
         });
-        Ok(match prefix {
-            None => bm25,
-            _ => Score::Sum(vec![bm25, Score::Filter(self.test(vec![], prefix, TokenRule::Any))]),
-        })
+        if prefix.is_none() {
+            return Ok(bm25);
+        }
+        let prefixed = self.filter(self.test(&[], Vec::from_iter(prefix), TokenRule::Any));
+        Ok(Score::Sum(vec![bm25, Score::Filter(prefixed)]))
     }
 
     pub fn bind_filter(&self, request: &TokenRequest) -> Result<Filter, Error> {
-        let of_words = |keywords, rule| {
+        let of_words = |keywords: &Keywords, rule| {
+            self.check_nothing_lost(&keywords.text)?;
             let (tokens, prefix) = self.split_prefix(keywords)?;
-            Ok(self.test(distinct(tokens.iter()), prefix, rule))
+            Ok(self.filter(self.test(&tokens, Vec::from_iter(prefix), rule)))
         };
-        let tokens = |text| self.tokens(text, self.options.analysis());
         match request {
             TokenRequest::Any(keywords) => of_words(keywords, TokenRule::Any),
             TokenRequest::All(keywords) => of_words(keywords, TokenRule::All),
-            TokenRequest::Sequence(text) => Ok(self.near(&[tokens(text)?], 0, true)),
-            TokenRequest::Near { phrases, within, ordered } => {
-                let phrases: Vec<_> = phrases.iter().map(tokens).collect::<Result<_, _>>()?;
-                if !(2..=MAX_NEAR_PHRASES).contains(&phrases.len())
-                    || phrases.iter().any(Vec::is_empty)
-                {
-                    refuse!(
-                        "`ContainsNear` takes 2 to {MAX_NEAR_PHRASES} phrases, each with a token"
-                    );
-                }
-                if *within > MAX_NEAR_WITHIN.into() {
-                    refuse!("`within` may be at most {MAX_NEAR_WITHIN}");
-                }
-                Ok(self.near(&phrases, *within as u32, *ordered))
+            TokenRequest::Sequence(text) => {
+                let phrase = Analysed::Words(self.phrase(text)?);
+                Ok(self.filter(self.near(&[vec![phrase]], 0, true)))
+            }
+            TokenRequest::Near { operands, reach, ordered } => {
+                self.bind_near(&self.analyse_operands(operands)?, *reach, *ordered)
             }
         }
     }
 
-    /// Refuses a text that has no tokens, or that loses one for its length. A write that is filtered
-    /// by what is left of such a text would change other rows than its author meant.
-    pub fn check_nothing_lost(&self, text: &Literal) -> Result<(), Error> {
+    fn bind_near(
+        &self,
+        operands: &[Vec<Analysed>],
+        reach: Reach,
+        ordered: bool,
+    ) -> Result<Filter, Error> {
+        match reach {
+            Reach::Within(within) if within > MAX_NEAR_WITHIN.into() => {
+                refuse!("`within` may be at most {MAX_NEAR_WITHIN}")
+            }
+            Reach::Within(within) => Ok(self.filter(self.near(operands, within as u32, ordered))),
+            Reach::Same(_) if self.options.analysis().is_pre_tokenized() => {
+                refuse!("`same` cannot be used with `pre_tokenized_array`")
+            }
+            Reach::Same(fragmenting) => {
+                // The index knows no sentences. It finds the rows that have all the phrases.
+                let test = Arc::new(self.near(operands, MAX_NEAR_WITHIN, ordered));
+                let in_fragment = Arc::new(ValueTest::InFragment(fragmenting, test.clone()));
+                Ok(Filter::And(vec![
+                    Filter::Tokens(self.attribute, test),
+                    Filter::Value(Field::Attribute(self.attribute), in_fragment),
+                ]))
+            }
+        }
+    }
+
+    fn analyse_operands(&self, operands: &[Vec<NearPhrase>]) -> Result<Vec<Vec<Analysed>>, Error> {
+        let too_few = || {
+            let rule = format!("2 to {MAX_NEAR_PHRASES} phrases, each with a token");
+            Error::Invalid(format!("`ContainsNear` takes {rule}"))
+        };
+        if !(2..=MAX_NEAR_PHRASES).contains(&operands.len()) || operands.iter().any(Vec::is_empty) {
+            return Err(too_few());
+        }
+        let mut token_count = 0;
+        let mut analyse = |phrase: &NearPhrase| {
+            let mut tokens = match phrase {
+                NearPhrase::Words(text) => self.phrase(text)?,
+                NearPhrase::Prefix(word) => {
+                    self.check_length(word)?;
+                    self.tokens(word, self.options.analysis().for_prefix())?
+                }
+            };
+            token_count += tokens.len();
+            match (phrase, tokens.len()) {
+                _ if token_count > MAX_NEAR_TOKENS => {
+                    refuse!("`ContainsNear` may have at most {MAX_NEAR_TOKENS} tokens in all")
+                }
+                (_, 0) => Err(too_few()),
+                (NearPhrase::Words(_), _) => Ok(Analysed::Words(tokens)),
+                (NearPhrase::Prefix(_), 1) => Ok(Analysed::Prefix(tokens.remove(0).0)),
+                (NearPhrase::Prefix(word), _) => refuse!("a `prefix` must be one word, not {word}"),
+            }
+        };
+        operands.iter().map(|phrases| phrases.iter().map(&mut analyse).collect()).collect()
+    }
+
+    fn phrase(&self, text: &Literal) -> Result<Tokens, Error> {
+        self.check_nothing_lost(text)?;
+        self.tokens(text, self.options.analysis())
+    }
+
+    /// In a write, refuses a text that has no tokens, or that loses one for its length. What is
+    /// left of such a text would select other rows than its author meant.
+    fn check_nothing_lost(&self, text: &Literal) -> Result<(), Error> {
+        self.check_length(text)?;
+        if self.purpose == Purpose::Write && self.tokens(text, self.options.analysis())?.is_empty()
+        {
+            refuse!("a write cannot be filtered by `{}`: {text} has no tokens", self.name);
+        }
+        Ok(())
+    }
+
+    fn check_length(&self, text: &Literal) -> Result<(), Error> {
         let analysis = self.options.analysis();
-        let kept = self.tokens(text, analysis)?.len();
-        let problem = if kept < self.tokens(text, analysis.with_any_length())?.len() {
-            "has a word longer than `max_token_length`"
-        } else if kept == 0 {
-            "has no tokens"
-        } else {
-            return Ok(());
-        };
-        refuse!("a write cannot be filtered by this text of `{}`: {text} {problem}", self.name)
+        let count = |analysis| self.tokens(text, analysis).map(|tokens| tokens.len());
+        if self.purpose == Purpose::Write && count(analysis)? < count(analysis.with_any_length())? {
+            refuse!(
+                "a write cannot be filtered by `{}`: {text} has a word longer than \
+                 `max_token_length`",
+                self.name
+            );
+        }
+        Ok(())
     }
 
-    fn near(&self, phrases: &[Tokens], within: u32, ordered: bool) -> Filter {
-        let terms = distinct(phrases.iter().flatten());
-        let phrase = |tokens: &Tokens| {
-            let place = |token: &String| terms.partition_point(|term| term < token);
-            Phrase(tokens.iter().map(|(token, at)| (place(token), at - tokens[0].1)).collect())
+    fn near(&self, operands: &[Vec<Analysed>], within: u32, ordered: bool) -> TokenTest {
+        let mut words = Vec::new();
+        let mut prefixes = Vec::new();
+        for phrase in operands.iter().flatten() {
+            match phrase {
+                Analysed::Words(tokens) => words.extend_from_slice(tokens),
+                Analysed::Prefix(prefix) => prefixes.push(prefix.clone()),
+            }
+        }
+        let mut test = self.test(&words, prefixes, TokenRule::All);
+        let place = |sorted: &[String], token: &String| sorted.partition_point(|it| it < token);
+        let phrase = |phrase: &Analysed| match phrase {
+            Analysed::Words(tokens) => {
+                let placed = |(token, at): &(String, Position)| {
+                    (place(&test.terms, token), at - tokens[0].1)
+                };
+                Phrase(tokens.iter().map(placed).collect())
+            }
+            Analysed::Prefix(it) => Phrase(vec![(test.terms.len() + place(&test.prefixes, it), 0)]),
         };
-        let proximity =
-            Proximity { phrases: phrases.iter().map(phrase).collect(), within, ordered };
-        self.test(terms, None, TokenRule::Near(proximity))
+        let operands = operands.iter().map(|phrases| phrases.iter().map(phrase).collect());
+        test.rule = TokenRule::Near(Proximity { operands: operands.collect(), within, ordered });
+        test
     }
 
-    fn test(&self, terms: Vec<String>, prefix: Option<String>, rule: TokenRule) -> Filter {
-        if terms.is_empty() && prefix.is_none() {
+    fn test(
+        &self,
+        words: &[(String, Position)],
+        prefixes: Vec<String>,
+        rule: TokenRule,
+    ) -> TokenTest {
+        let terms = distinct(words.iter().map(|(token, _)| token.clone()).collect());
+        TokenTest { analysis: self.options.analysis(), terms, prefixes: distinct(prefixes), rule }
+    }
+
+    /// A test that has nothing to look for matches nothing.
+    fn filter(&self, test: TokenTest) -> Filter {
+        if test.terms.is_empty() && test.prefixes.is_empty() {
             return Filter::Or(Vec::new());
         }
-        let test = TokenTest { analysis: self.options.analysis(), terms, prefix, rule };
         Filter::Tokens(self.attribute, Arc::new(test))
     }
 
@@ -194,8 +304,7 @@ fn as_str(literal: &Literal) -> Option<&str> {
     if let Literal::String(text) = literal { Some(text) } else { None }
 }
 
-fn distinct<'a>(tokens: impl Iterator<Item = &'a (String, Position)>) -> Vec<String> {
-    let mut terms = Vec::from_iter(tokens.map(|(token, _)| token.clone()));
+fn distinct(mut terms: Vec<String>) -> Vec<String> {
     terms.sort_unstable();
     terms.dedup();
     terms

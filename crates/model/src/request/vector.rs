@@ -89,6 +89,10 @@ impl VectorAttribute {
         if self.precision == Precision::F16 && !all_below(&vector.0, F16_OVERFLOW) {
             refuse!("vector `{name}` holds a number beyond the range of f16");
         }
+        let is_i8 = |element: &f32| f32::from(*element as i8) == *element;
+        if self.precision == Precision::I8 && !vector.0.iter().all(is_i8) {
+            refuse!("vector `{name}` must hold only whole numbers from -128 to 127");
+        }
         Ok(())
     }
 

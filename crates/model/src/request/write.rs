@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use super::expression::Purpose;
+use super::binder::{Binder, Purpose};
 use super::limits::{MAX_DELETE_BY_FILTER_ROWS, MAX_PATCH_BY_FILTER_ROWS};
 use super::table::{check_distinct, check_value_count};
 use super::{Declaration, Expression, Literal, Table, VECTOR};
@@ -164,16 +164,17 @@ impl Operations {
 
     fn bind_filters(&self, batch: &mut Batch) -> Result<(), Error> {
         let schema = &*batch.schema;
+        let binder = &Binder::new(schema, Purpose::Write);
         if let Some(by_filter) = &self.delete_by_filter {
-            batch.delete_by_filter = Some(by_filter.bind(schema, MAX_DELETE_BY_FILTER_ROWS)?);
+            batch.delete_by_filter = Some(by_filter.bind(binder, MAX_DELETE_BY_FILTER_ROWS)?);
         }
         if let Some((by_filter, table)) = &self.patch_by_filter {
-            let selection = by_filter.bind(schema, MAX_PATCH_BY_FILTER_ROWS)?;
+            let selection = by_filter.bind(binder, MAX_PATCH_BY_FILTER_ROWS)?;
             let patch = bind_patches(table, 1, schema)?.pop().unwrap_or_default();
             batch.patch_by_filter = Some((selection, patch));
         }
         let condition = |expression: &Option<Expression>| {
-            expression.as_ref().map(|expression| expression.bind_condition(schema)).transpose()
+            expression.as_ref().map(|expression| expression.bind_condition(binder)).transpose()
         };
         batch.upsert_condition = condition(&self.upsert_condition)?;
         batch.patch_condition = condition(&self.patch_condition)?;
@@ -183,8 +184,8 @@ impl Operations {
 }
 
 impl ByFilter {
-    fn bind(&self, schema: &Schema, row_limit: usize) -> Result<Selection, Error> {
-        let filter = self.filter.bind(schema, Purpose::Write)?;
+    fn bind(&self, binder: &Binder, row_limit: usize) -> Result<Selection, Error> {
+        let filter = self.filter.bind(binder)?;
         Ok(Selection { filter, row_limit, allow_partial: self.allow_partial })
     }
 }

@@ -4,12 +4,15 @@
 //! its traps, so that no text and no options can cause a panic or make one call affect another.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use alyze::analyze::{
     AnalysisOptions, Analyzer, LanguageWithStopwords, ReusableBuffer, StemmingLanguage,
     StopwordRemoval, TokenizerOptions,
 };
 use serde::{Deserialize, Serialize};
+
+use super::legal::LegalText;
 
 /// Where a token is. The high half counts an array's elements, and the low half the words in one,
 /// dropped words included. So words of different elements are never near each other.
@@ -25,6 +28,8 @@ pub enum Tokenizer {
     WordV3,
     /// At Unicode's word boundaries.
     WordV4,
+    /// As [`Self::WordV4`], once characters and citations have been given one spelling.
+    Legal,
     /// At white space, which keeps punctuation.
     Whitespace,
     /// Not at all: each element of an array is one token.
@@ -135,9 +140,30 @@ impl Analysis {
         elements: impl IntoIterator<Item = &'a str>,
         mut found: impl FnMut(&str, Position),
     ) {
+        self.analyze(elements, |token, position, _, _| found(token, position));
+    }
+
+    /// As [`Self::tokenize`], and also gives the bytes of its element that each token came from.
+    pub fn locate_tokens<'a>(
+        &self,
+        elements: impl IntoIterator<Item = &'a str>,
+        mut found: impl FnMut(&str, Position, Range<usize>),
+    ) {
+        self.analyze(elements, |token, position, bytes, rewritten| match rewritten {
+            Some(rewritten) => found(token, position, rewritten.source_of(bytes)),
+            None => found(token, position, bytes),
+        });
+    }
+
+    /// If an element was rewritten, a token's bytes are those of the text that it is given with.
+    fn analyze<'a>(
+        &self,
+        elements: impl IntoIterator<Item = &'a str>,
+        mut found: impl FnMut(&str, Position, Range<usize>, Option<&LegalText>),
+    ) {
         let elements = elements.into_iter().zip(0u64..);
         if self.is_pre_tokenized() {
-            return elements.for_each(|(token, position)| found(token, position));
+            return elements.for_each(|(token, at)| found(token, at, 0..token.len(), None));
         }
         let is_greek = self.stemming == Some(Language::Greek);
         let analyzer = Analyzer::new(self.in_alyze(self.ascii_folding && !is_greek));
@@ -147,16 +173,20 @@ impl Analysis {
             }
             for (text, element) in elements {
                 let (first, mut greek) = (element << ELEMENT_SHIFT, Vec::new());
-                analyzer.analyze(text, buffer, |token| {
+                let legal = (self.tokenizer == Tokenizer::Legal).then(|| LegalText::new(text));
+                let legal = legal.as_ref();
+                analyzer.analyze(legal.map_or(text, LegalText::as_str), buffer, |token| {
                     let position = first + token.position as u64;
                     if is_greek {
-                        greek.push((token.text.to_owned(), position));
+                        greek.push((token.text.to_owned(), position, token.byte_range));
                     } else {
-                        found(token.text, position);
+                        found(token.text, position, token.byte_range, legal);
                     }
                     true
                 });
-                greek.iter().for_each(|(word, at)| found(&self.stem_greek(word, buffer), *at));
+                for (word, position, bytes) in greek {
+                    found(&self.stem_greek(&word, buffer), position, bytes, legal);
+                }
             }
         });
     }

@@ -1,15 +1,22 @@
-//! Keyword search: its options, how text becomes tokens, and the tests that filters make of tokens.
+//! Keyword search: its options, how text becomes tokens, and the tests that filters make of texts.
 //!
 //! Documents and queries go through the same [`Analysis`], and every index records the one that built
 //! it. So no query can compare tokens that were made in different ways.
 
 mod analysis;
+mod fragments;
+mod legal;
 mod matching;
 mod options;
+mod pattern;
+mod proximity;
 
 pub use self::analysis::{Analysis, Language, Position, Tokenizer};
-pub use self::matching::{Phrase, Proximity, TokenRule, TokenTest};
+pub use self::fragments::Fragmenting;
+pub use self::matching::{TokenRule, TokenTest};
 pub use self::options::{Bm25Parameters, TextOptions};
+pub use self::pattern::{Fuzzy, Pattern};
+pub use self::proximity::{MAX_OPERANDS, Phrase, Proximity};
 
 #[cfg(test)]
 mod tests;

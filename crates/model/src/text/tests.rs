@@ -43,11 +43,7 @@ fn no_word_makes_any_language_panic() {
         "اأإآءؤئىيوةهتنمكلبفسَّـﻻ",
         "அஆஇஉஎகஙசடணதநபமயரலவழளறனாிீுூெேைொோ்",
     ];
-    let mut state = 1u64;
-    let mut below = |end: usize| {
-        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-        (state >> 33) as usize % end
-    };
+    let mut below = random(1);
     let mut text = String::new();
     for alphabet in alphabets.map(|alphabet| Vec::from_iter(alphabet.chars())) {
         for _ in 0..20_000 {
@@ -65,7 +61,7 @@ fn no_word_makes_any_language_panic() {
 #[test]
 fn every_mix_of_options_is_refused_or_works_and_reads_back() {
     let mut accepted = 0;
-    for tokenizer in ["word_v3", "word_v4", "whitespace", "pre_tokenized_array"] {
+    for tokenizer in ["word_v3", "word_v4", "legal", "whitespace", "pre_tokenized_array"] {
         for language in LANGUAGES.split_whitespace().map(Some).chain([None]) {
             for flags in 0..16 {
                 let setting = serde_json::json!({
@@ -80,5 +76,162 @@ fn every_mix_of_options_is_refused_or_works_and_reads_back() {
             }
         }
     }
-    assert_eq!(accepted, 2 * (19 * 6 + 14 * 4) + 19 * 4 + 1);
+    assert_eq!(accepted, 3 * (19 * 6 + 14 * 4) + 19 * 4 + 1);
+}
+
+/// A generator of numbers below a bound, which no library's new version can change.
+fn random(seed: u64) -> impl FnMut(usize) -> usize {
+    let mut state = seed;
+    move |end| {
+        state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (state >> 33) as usize % end
+    }
+}
+
+const LEGAL: &str = r#"{"tokenizer": "legal"}"#;
+
+#[test]
+fn the_legal_tokenizer_gives_each_way_of_printing_a_citation_the_same_tokens() {
+    for (expected, spellings) in [
+        (
+            "0:15 1:usc 2:78j 3:b",
+            "15 U.S.C. § 78j(b)|15 USC 78j(b)|15 U. S. C. §78j (b)|15 u.s.c 78j b",
+        ),
+        (
+            "0:138 1:s 2:ct 3:2206",
+            "138 S. Ct. 2206|138 S.Ct. 2206|138 S.Ct.2206|138 S\u{a0}Ct 2206",
+        ),
+        ("0:17 1:cfr 2:240 3:10b 4:5", "17 C.F.R. § 240.10b-5|17 CFR 240.10b–5"),
+        ("0:f 1:supp 2:2d", "F. Supp. 2d|F.Supp.2d|F Supp2d"),
+        ("0:ny 1:3d", "N.Y.3d|NY3d|N. Y. 3d"),
+        ("0:v 1:us", "v. U.S.|v. U. S.|v US"),
+        ("0:exhibit 1:a 2:us 3:s 4:ct", "Exhibit A. U.S. S. Ct."),
+        ("0:plaintiff's", "plaintiff’s|plaintiff's"),
+        ("0:final 1:café", "ﬁnal cafe\u{301}|fi\u{ad}nal café|final² café™"),
+    ] {
+        spellings.split('|').for_each(|text| assert_eq!(tokens(LEGAL, text), expected, "{text}"));
+    }
+}
+
+#[test]
+fn a_legal_token_points_into_the_text_that_it_came_from() {
+    let analysis = TextOptions::parse(LEGAL, None).unwrap().analysis();
+    let (text, mut found) = ("é ﬁ\u{ad}led U. S. C. F3d", Vec::new());
+    analysis.locate_tokens([text], |_, _, bytes| found.push(&text[bytes]));
+    assert_eq!(found, ["é", "ﬁ\u{ad}led", "U. S. C", "F", "3d"]);
+
+    let pieces = Vec::from_iter("a|V|.|. | |2d|’|ﬁ|\u{ad}|\u{301}|½|\u{fdfa}|ｶ|ﾞ|\n|…|é".split('|'));
+    let mut below = random(1);
+    for _ in 0..50_000 {
+        let text = String::from_iter((0..below(10)).map(|_| pieces[below(pieces.len())]));
+        analysis.locate_tokens([&*text], |_, _, bytes| assert!(!text[bytes].is_empty(), "{text}"));
+        for fragmenting in [Fragmenting::Word, Fragmenting::Sentence, Fragmenting::Paragraph] {
+            let fragments = fragmenting.divide(&text, &analysis);
+            assert!(fragments.is_sorted_by(|left, right| left.end <= right.start), "{text}");
+            assert!(fragments.into_iter().all(|bytes| !text[bytes].is_empty()), "{text}");
+        }
+    }
+}
+
+#[test]
+fn only_the_legal_tokenizer_keeps_a_citation_in_its_sentence() {
+    let text = "See Roe v. Wade, 93 S. Ct. 705.  It held so.\n\nNext";
+    let divide = |setting, fragmenting: Fragmenting| {
+        let analysis = TextOptions::parse(setting, None).unwrap().analysis();
+        Vec::from_iter(fragmenting.divide(text, &analysis).into_iter().map(|it| &text[it]))
+            .join("|")
+    };
+    assert_eq!(
+        divide(LEGAL, Fragmenting::Sentence),
+        "See Roe v. Wade, 93 S. Ct. 705.|It held so.|Next"
+    );
+    assert!(divide("true", Fragmenting::Sentence).starts_with("See Roe v.|Wade"));
+    assert!(divide("true", Fragmenting::Paragraph).ends_with("705.  It held so.|Next"));
+}
+
+/// Tries every place for each operand after those that are `placed`.
+fn can_place(near: &Proximity, words: &[usize], placed: &[(usize, usize)]) -> bool {
+    let Some(phrases) = near.operands.get(placed.len()) else {
+        let span = placed.iter().map(|it| it.1).max().unwrap() - placed.iter().min().unwrap().0;
+        return span - placed.iter().map(|it| it.1 - it.0).sum::<usize>() <= near.within as usize;
+    };
+    let fits = |Phrase(tokens): &Phrase, start: usize| {
+        let end = start + tokens.last().unwrap().1 as usize + 1;
+        tokens.iter().all(|(term, offset)| words.get(start + *offset as usize) == Some(term))
+            && placed.iter().all(|it| it.1 <= start || (!near.ordered && end <= it.0))
+            && can_place(near, words, &[placed, &[(start, end)]].concat())
+    };
+    phrases.iter().any(|phrase| (0..words.len()).any(|start| fits(phrase, start)))
+}
+
+fn positions_of(words: &[usize], terms: usize) -> Vec<Vec<Position>> {
+    let places = |term| (0..).zip(words).filter(move |(_, word)| **word == term).map(|it| it.0);
+    (0..terms).map(|term| places(term).collect()).collect()
+}
+
+#[test]
+fn proximity_agrees_with_trying_every_placement() {
+    let (mut below, mut held) = (random(2), 0);
+    for _ in 0..40_000 {
+        let (terms, longest, alternatives) = (2 + below(4), 1 + below(3), 1 + below(2));
+        let mut operands = vec![Vec::new(); 1 + below(4)];
+        for phrases in &mut operands {
+            for _ in 0..1 + below(alternatives) {
+                let step = 1 + below(2) as u64;
+                let tokens = (0..1 + below(longest) as u64).map(|at| (below(terms), at * step));
+                phrases.push(Phrase(tokens.collect()));
+            }
+        }
+        let near = Proximity { operands, within: below(5) as u32, ordered: below(3) == 0 };
+        let words = Vec::from_iter((0..below(16)).map(|_| below(terms + 1)));
+        let expected = can_place(&near, &words, &[]);
+        assert_eq!(near.holds(&positions_of(&words, terms)), expected, "{near:?} {words:?}");
+        held += usize::from(expected);
+    }
+    assert!((5000..35_000).contains(&held), "{held}");
+}
+
+#[test]
+fn eight_operands_need_eight_places() {
+    for distinct in [1, 8] {
+        for ordered in [false, true] {
+            let operands = (0..8).map(|it| vec![Phrase(vec![(it % distinct, 0)])]).collect();
+            let near = Proximity { operands, within: 0, ordered };
+            let holds = |count| {
+                let words = Vec::from_iter((0..count).map(|it| it % distinct));
+                near.holds(&positions_of(&words, distinct))
+            };
+            assert!(holds(8) && !holds(7));
+        }
+    }
+}
+
+#[test]
+fn a_fuzzy_text_agrees_with_the_distance_of_every_substring() {
+    fn distance(left: &[u8], right: &[u8]) -> usize {
+        let mut row = Vec::from_iter(0..=right.len());
+        for (index, one) in left.iter().enumerate() {
+            let above = std::mem::replace(&mut row, vec![index + 1]);
+            for (at, other) in right.iter().enumerate() {
+                row.push(
+                    (above[at] + usize::from(one != other)).min(above[at + 1] + 1).min(row[at] + 1),
+                );
+            }
+        }
+        row[right.len()]
+    }
+    let (mut below, mut held) = (random(3), 0);
+    for _ in 0..10_000 {
+        let [sought, text] = [3 + below(5), below(14)]
+            .map(|length| Vec::from_iter((0..length).map(|_| b"abc"[below(3)])));
+        let edits = below(3);
+        let mut substrings =
+            (0..=text.len()).flat_map(|end| (0..=end).map(move |start| start..end));
+        let expected = substrings.any(|range| distance(&sought, &text[range]) <= edits);
+        let [sought, text] = [sought, text].map(|bytes| String::from_utf8(bytes).unwrap());
+        assert_eq!(Fuzzy::new(&sought, edits, true).matches(&text), expected, "{sought} {text}");
+        assert_eq!(Fuzzy::new(&sought, edits, false).matches(&text.to_uppercase()), expected);
+        held += usize::from(expected);
+    }
+    assert!((1000..9000).contains(&held), "{held}");
 }

@@ -106,10 +106,7 @@ fn nearest(
 }
 
 pub(super) fn rows(answer: Answer) -> Vec<Row> {
-    match answer {
-        Answer::Rows(rows) => rows,
-        Answer::Aggregates(_) => Vec::new(),
-    }
+    answer.into_rows()
 }
 
 pub(super) fn distances(rows: &[Row]) -> Vec<f32> {

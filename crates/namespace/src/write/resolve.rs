@@ -132,7 +132,7 @@ impl Resolver<'_> {
         if let Some((selection, patch)) = &self.batch.patch_by_filter {
             let ids = self.select(selection, "patch_by_filter")?;
             for document in self.documents(&ids)?.into_iter().flatten() {
-                let patched = patch.apply(document);
+                let patched = patch.apply(document, &self.batch.schema);
                 if !self.fits(
                     selection,
                     backlog_bytes(&patched.id, Some(&patched)),
@@ -176,7 +176,7 @@ impl Resolver<'_> {
             let holds =
                 |condition: &Condition| condition.holds(&old, Some(&patch.as_row(id.clone())));
             if patch_condition.as_ref().is_none_or(holds) {
-                self.write(Kind::Patch, id.clone(), Some(patch.apply(old)));
+                self.write(Kind::Patch, id.clone(), Some(patch.apply(old, &self.batch.schema)));
             }
         }
         for id in deletes {

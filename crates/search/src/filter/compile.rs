@@ -12,6 +12,7 @@ use crate::bitmap;
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Finder;
 use crate::index::column::{Bitmaps, Column, Frequent, Step, StoredBitmap};
+use crate::index::text::matching;
 use crate::key::Cut;
 use crate::predicate::{Predicate, Test, complement};
 use crate::segment::{Access, Segment};
@@ -27,36 +28,50 @@ const MAX_PARTS: usize = 8;
 // Evaluating them leaves one, which must make room for the next.
 const _: () = assert!(MAX_PARTS >= 2);
 
-/// Compiles predicates whose fields are all either indexed or null in the segment.
+/// Compiles predicates from a segment's indexes alone.
 pub(super) struct Compiler<'a> {
     segment: &'a Segment,
     blocks: Blocks<'a>,
     rows: u32,
     /// Whether blocks were missing, so that the plan is good only for its share.
     pub guessed: bool,
+    /// What a test that no index can answer is taken to be. With `true` the plan has every row that
+    /// could match, and with `false` only those that are sure to.
+    pub unanswered: bool,
 }
 
 impl<'a> Compiler<'a> {
     pub fn new(segment: &'a Segment, reader: &'a Reader) -> Self {
-        Self { segment, blocks: segment.through(reader), rows: segment.rows(), guessed: false }
+        let blocks = segment.through(reader);
+        Self { segment, blocks, rows: segment.rows(), guessed: false, unanswered: false }
     }
 
     pub fn compile(&mut self, predicate: &Predicate) -> Result<Plan, Damaged> {
         match predicate {
             Predicate::And(parts) => self.join(parts, Plan::all),
             Predicate::Or(parts) => self.join(parts, Plan::any),
-            Predicate::Not(inner) => self.compile(inner).map(Plan::not),
+            Predicate::Not(inner) => {
+                self.unanswered = !self.unanswered;
+                let plan = self.compile(inner)?;
+                self.unanswered = !self.unanswered;
+                Ok(plan.not())
+            }
+            Predicate::Value(field, _) => {
+                let is_null = matches!(self.segment.access(*field), Access::Null);
+                Ok(Plan::constant(self.unanswered && !is_null))
+            }
             Predicate::Test(test) => match self.segment.access(test.field) {
                 Access::Column(column) => self.test(column, test),
-                Access::Null | Access::Rows => Ok(Plan::constant(test.null)),
+                Access::Null => Ok(Plan::constant(test.null)),
+                Access::Rows => Ok(Plan::constant(self.unanswered)),
             },
             Predicate::Tokens(attribute, test) => {
                 match self.segment.text_index(*attribute, &test.analysis, self.blocks.reader) {
-                    Some(index) => Ok(match self.fetched(index.matching(test))? {
+                    Some(index) => Ok(match self.fetched(matching(index, test))? {
                         Some(matched) => Plan::marked(matched, self.rows),
                         None => guess(GUESSED_TOKEN_SHARE),
                     }),
-                    None => Ok(Plan::constant(false)),
+                    None => Ok(Plan::constant(self.unanswered && self.segment.holds(*attribute))),
                 }
             }
         }

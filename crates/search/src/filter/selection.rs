@@ -28,7 +28,7 @@ pub(crate) enum SegmentFilter {
     Waiting {
         share: f64,
     },
-    /// The filter reads an attribute that has no suitable index here, so every row is being tested.
+    /// Indexes cannot answer all of the filter here. The rows that they leave open are being tested.
     Scanning {
         scan: RowScan,
         matched: Vec<u64>,
@@ -62,8 +62,10 @@ impl SegmentFilter {
             _ if live.live_rows() == 0 => Plan::constant(false),
             (_, None) => Plan::constant(true),
             (Self::Waiting { .. }, Some(prepared)) if needs_rows(prepared, segment) => {
-                let scan = RowScan::new(bitmap::ones(&live.hidden.live(segment.rows())).collect());
-                let matched = vec![0; bitmap::words_for(segment.rows())];
+                let mut undecided = select_assuming(true, &prepared.predicate, live, reader)?;
+                let matched = select_assuming(false, &prepared.predicate, live, reader)?;
+                bitmap::subtract(&mut undecided, &matched);
+                let scan = RowScan::new(bitmap::ones(&undecided).collect());
                 *self = Self::Scanning { scan, matched };
                 return self.prepare(filter, schema, live, reader, window);
             }
@@ -90,7 +92,7 @@ impl SegmentFilter {
         Ok(())
     }
 
-    /// The rows of `segment`, hidden or not, in which the scalar `field` is null. The field must
+    /// The rows of `segment`, hidden or not, in which `field` is null. The field must
     /// have a column, or be null throughout.
     pub fn nulls(field: Field, segment: &Segment, reader: &Reader) -> Result<Vec<u64>, ReadError> {
         let test = Test { field, array: false, null: true, intervals: Vec::new() };
@@ -123,8 +125,27 @@ impl SegmentFilter {
 fn needs_rows(filter: &Prepared, segment: &Segment) -> bool {
     let lacks_column = |id: &_| matches!(segment.access(Field::Attribute(*id)), Access::Rows);
     let mut token_tests = filter.predicate.token_tests().into_iter();
-    filter.compared.iter().any(lacks_column)
+    filter.value_tests > 0
+        || filter.compared.iter().any(lacks_column)
         || token_tests.any(|(id, test)| segment.lacks_text_index(id, &test.analysis))
+}
+
+/// The live rows that match, if each test that no index can answer goes for or against the row.
+fn select_assuming(
+    in_favour: bool,
+    predicate: &Predicate,
+    live: &LiveSegment,
+    reader: &Reader,
+) -> Result<Vec<u64>, ReadError> {
+    let mut compiler = Compiler::new(&live.segment, reader);
+    compiler.unanswered = in_favour;
+    let plan = compiler.compile(predicate)?;
+    if compiler.guessed {
+        return Err(ReadError::Missing);
+    }
+    let mut rows = live.hidden.live(live.segment.rows());
+    plan.refine(0, &mut rows);
+    Ok(rows)
 }
 
 fn estimate(share: f64, live_rows: u32) -> u32 {

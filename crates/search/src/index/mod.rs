@@ -31,6 +31,8 @@ use self::vector::VectorIndexes;
 pub(crate) enum Layout {
     Columns(<Columns as Kind>::Layout),
     Vectors(<VectorIndexes as Kind>::Layout),
+    /// Indexes under the earlier name have another layout. They are skipped, and so built again.
+    #[serde(rename = "TextsV2")]
     Texts(<Texts as Kind>::Layout),
 }
 

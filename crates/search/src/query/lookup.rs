@@ -1,7 +1,7 @@
 //! The reads that a write makes before it is logged: for conditions, patches and filters.
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_model::{AttributeId, Document, Field, Filter, Id, Projection};
+use freshet_model::{Document, Field, Filter, Id, Projection};
 
 use super::ordered::ByField;
 use super::rows::Place;
@@ -37,10 +37,10 @@ impl Snapshot {
                 }
             }))?;
         }
-        let attributes = (0..=u16::MAX).take(self.schema().attributes.len()).map(AttributeId);
         let whole = Projection {
             vectors: self.schema().vector_ids().collect(),
-            attributes: attributes.collect(),
+            attributes: self.schema().live_attributes().map(|(id, _)| id).collect(),
+            computed: Vec::new(),
         };
         for (index, place) in found {
             documents[index] = round.attempt(place.document(self, &whole, reader))?;

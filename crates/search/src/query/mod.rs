@@ -4,37 +4,49 @@
 //! does not grow with the number of segments.
 
 mod aggregate;
+mod computed;
+mod groups;
+mod highlight;
 mod lookup;
 mod nearest;
 mod ordered;
 mod rows;
 mod scope;
 mod scored;
+mod staged;
+mod total;
+mod values;
 
 use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
-use freshet_model::{
-    Aggregate, Answer, Document, Field, Output, Projection, Query, Ranking, Row, Vectors,
-};
+use freshet_model::{Answer, Document, Field, Output, Projection, Query, Ranking, Row, Vectors};
 use freshet_vector::{Efforts, QueryClass};
 
 use self::aggregate::Aggregates;
+use self::computed::Computing;
+use self::groups::Groups;
 use self::nearest::ByDistance;
 use self::ordered::ByField;
 use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
 use self::scored::{ByScore, text_nanos};
+use self::staged::Staged;
 use crate::Snapshot;
 use crate::predicate::{Prepared, Test};
+use crate::scan::Window;
 use crate::segment::Access;
 
 /// Rough warm costs, in nanoseconds, for [`Search::cost`].
 const RETURNED_ROW_NANOS: u64 = 400;
 const DECODED_ROW_NANOS: u64 = 150;
+const TESTED_VALUE_NANOS: u64 = 5_000;
 const WALKED_ROW_NANOS: u64 = 4;
 const TAIL_ROW_NANOS: u64 = 15;
 const FILTERED_ROWS_PER_NANO: u64 = 32;
+const TERMS_PER_PREFIX: usize = 16;
+/// For work whose cost shows only as it goes, and which should never run on an async thread.
+const UNFORESEEN_NANOS: u64 = 1_000_000;
 const TEST_NANOS: u64 = 100;
 const INTERVAL_NANOS: u64 = 100;
 
@@ -52,6 +64,11 @@ enum Work {
     /// The ranking is done, and only the documents are left to read.
     Reading(Box<Reading>),
     Aggregates(Aggregates),
+    Groups(Box<Groups>),
+    /// A ranking that takes several simpler searches, the one in progress, and the efforts for the rest.
+    Staged(Box<(Staged, Search, Option<Efforts>)>),
+    /// Attributes to compute, the search for the rows, and those once it has found them.
+    Computing(Box<(Computing, Search, Option<Vec<Row>>)>),
     /// No rows are asked for, or the namespace has no vectors to rank.
     Nothing,
 }
@@ -60,7 +77,9 @@ impl Search {
     /// A rough forecast of the CPU time that [`Self::new`] takes: seconds, for the largest filters.
     pub fn planning_cost(query: &Query) -> Duration {
         let mut intervals = query.filter.as_ref().map_or(0, Prepared::intervals_handled);
-        if let Output::Rows { ranking: Ranking::Score(score), .. } = &query.output {
+        if let Output::Rows { ranking, .. } = &query.output
+            && let Ranking::Score(score) = ranking.ungrouped()
+        {
             intervals += score.filters().into_iter().map(Prepared::intervals_handled).sum::<u64>();
         }
         Duration::from_nanos(intervals * INTERVAL_NANOS)
@@ -69,9 +88,20 @@ impl Search {
     /// Plans `query`.
     pub fn new(snapshot: Snapshot, query: Query) -> Self {
         let (schema, segments) = (snapshot.schema(), snapshot.live_segments().len());
+        // Work that makes searches of its own takes the filter for those.
+        let mut filter = query.filter;
         let work = match query.output {
             Output::Aggregates(aggregates) => {
-                Work::Aggregates(Aggregates::new(aggregates, segments))
+                Work::Aggregates(Aggregates::new(aggregates, &snapshot))
+            }
+            Output::Groups(grouping) => Work::Groups(Box::new(Groups::new(grouping, &snapshot))),
+            Output::Rows { ranking, offset, limit, projection }
+                if !projection.computed.is_empty() =>
+            {
+                let (computing, projection) = Computing::new(&snapshot, projection);
+                let output = Output::Rows { ranking, offset, limit, projection };
+                let search = Self::new(snapshot.clone(), Query { filter: filter.take(), output });
+                Work::Computing(Box::new((computing, search, None)))
             }
             Output::Rows { ranking, offset, limit, projection } => {
                 let page = ResultPage { offset, limit, projection };
@@ -87,22 +117,46 @@ impl Search {
                     Ranking::Score(score) => {
                         Work::Scored(Box::new(ByScore::new(&snapshot, score, page.end())), page)
                     }
+                    Ranking::Fields(keys) => {
+                        Self::stage(&snapshot, Staged::by_sort_keys(keys, filter.take(), page))
+                    }
+                    Ranking::PerGroup { ranking, fields, limit } => {
+                        let staged =
+                            Staged::per_group(*ranking, fields, limit, filter.take(), page);
+                        Self::stage(&snapshot, staged)
+                    }
                 }
             }
         };
-        Self { scope: Scope::new(snapshot, query.filter), work, class: None }
+        Self { scope: Scope::new(snapshot, filter), work, class: None }
+    }
+
+    fn stage(snapshot: &Snapshot, staged: Staged) -> Work {
+        let first = Self::new(snapshot.clone(), staged.query());
+        Work::Staged(Box::new((staged, first, None)))
     }
 
     /// Sets how hard an approximate search tries, before it is run.
     pub fn set_efforts(&mut self, efforts: Efforts) {
-        if let Work::Nearest(search, _) = &mut self.work {
-            search.set_efforts(efforts);
+        match &mut self.work {
+            Work::Nearest(search, _) => search.set_efforts(efforts),
+            Work::Computing(work) => work.1.set_efforts(efforts),
+            Work::Staged(work) => {
+                let (_, first, for_later) = &mut **work;
+                first.set_efforts(efforts);
+                *for_later = Some(efforts);
+            }
+            _ => {}
         }
     }
 
     /// The class of an approximate search that has run, unless no effort could have changed its answer.
     pub fn class(&self) -> Option<QueryClass> {
-        self.class
+        match &self.work {
+            Work::Staged(work) => work.1.class(),
+            Work::Computing(work) => work.1.class(),
+            _ => self.class,
+        }
     }
 
     /// A rough forecast of the CPU time that it takes when warm, to choose a thread by.
@@ -126,9 +180,19 @@ impl Search {
                     + segment_rows / FILTERED_ROWS_PER_NANO
             };
             let texts = filter.predicate.token_tests().into_iter();
-            let texts =
-                texts.map(|(id, it)| text_nanos(snapshot, id, &it.analysis, it.terms.len() + 1));
-            tests.iter().map(test_nanos).chain(texts).sum::<u64>() + scans.max().unwrap_or(0)
+            let texts = texts.map(|(id, it)| {
+                text_nanos(
+                    snapshot,
+                    id,
+                    &it.analysis,
+                    it.terms.len() + it.prefixes.len() * TERMS_PER_PREFIX,
+                )
+            });
+            let values =
+                filter.value_tests as u64 * (segment_rows + tail_rows) * TESTED_VALUE_NANOS;
+            tests.iter().map(test_nanos).chain(texts).sum::<u64>()
+                + scans.max().unwrap_or(0)
+                + values
         };
         let reading = |field| decoding(field) + tail_rows * TAIL_ROW_NANOS;
         let work = match &self.work {
@@ -143,11 +207,10 @@ impl Search {
             }
             Work::Aggregates(aggregates) => aggregates
                 .iter()
-                .map(|aggregate| match aggregate {
-                    Aggregate::Count => 0,
-                    Aggregate::Sum(field) => reading(field) + segment_rows * WALKED_ROW_NANOS,
-                })
+                .filter_map(|aggregate| aggregate.field())
+                .map(|field| reading(field) + segment_rows * WALKED_ROW_NANOS)
                 .sum(),
+            Work::Groups(_) | Work::Staged(_) | Work::Computing(_) => UNFORESEEN_NANOS,
             Work::Reading(_) | Work::Nothing => 0,
         };
         Duration::from_nanos(filter.as_ref().map_or(0, filtering) + work)
@@ -185,6 +248,9 @@ impl Search {
         let (ranked, page) = match &mut self.work {
             Work::Nothing => return Ok(Answer::Rows(Vec::new())),
             Work::Aggregates(aggregates) => return aggregates.run(scope, reader),
+            Work::Groups(groups) => return groups.run(scope, reader),
+            Work::Staged(work) => return Self::run_stages(work, scope, reader).map(Answer::Rows),
+            Work::Computing(work) => return Self::compute(work, scope, reader).map(Answer::Rows),
             Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
             Work::Nearest(search, page) => {
                 let ranked = search.run(scope, reader)?;
@@ -197,12 +263,45 @@ impl Search {
             {
                 let ids = search.ids(scope, reader)?.into_iter().skip(page.offset);
                 let document = |id| Document { id, vectors: Vectors::NONE, attributes: Vec::new() };
-                let rows = ids.map(|id| Row { document: document(id), distance: None });
+                let rows = ids.map(|id| Row::new(document(id), None));
                 return Ok(Answer::Rows(rows.collect()));
             }
             Work::Ordered(search, page) => (search.run(scope, reader)?, page),
         };
         self.work = Work::Reading(Box::new(Reading::new(ranked, std::mem::take(page))));
         self.advance(reader)
+    }
+
+    fn run_stages(
+        (staged, search, efforts): &mut (Staged, Self, Option<Efforts>),
+        scope: &Scope,
+        reader: &Reader,
+    ) -> Result<Vec<Row>, ReadError> {
+        loop {
+            if let Some(rows) = staged.absorb(search.run(reader)?.into_rows()) {
+                return Ok(rows);
+            }
+            // The next search mostly reads other rows.
+            if reader.pinned_bytes() > Window::MAX_BYTES {
+                reader.unpin_all();
+            }
+            *search = Self::new(scope.snapshot.clone(), staged.query());
+            efforts.iter().for_each(|efforts| search.set_efforts(*efforts));
+        }
+    }
+
+    fn compute(
+        (computing, search, found): &mut (Computing, Self, Option<Vec<Row>>),
+        scope: &mut Scope,
+        reader: &Reader,
+    ) -> Result<Vec<Row>, ReadError> {
+        // The statistics come second. They are usually the ranking's own, and so at hand by then.
+        let rows = match found {
+            Some(rows) => rows,
+            None => found.insert(search.run(reader)?.into_rows()),
+        };
+        computing.prepare(scope, reader)?;
+        rows.iter_mut().for_each(|row| computing.apply(scope.snapshot.schema(), row));
+        Ok(std::mem::take(rows))
     }
 }

@@ -145,7 +145,7 @@ impl ByDistance {
         let Some(attribute) = snapshot.schema().vector(self.attribute) else { return };
         if few(|matches| matches.estimate()) && few(|matches| matches.count()) {
             self.nearest = Nearest::new(attribute, self.query.clone(), self.count, true);
-            let vector = Projection { vectors: vec![self.attribute], attributes: Vec::new() };
+            let vector = Projection { vectors: vec![self.attribute], ..Projection::default() };
             for (matches, segment) in matches.iter().zip(0..) {
                 for row in matches.to_list() {
                     // Only for the note of what is missing; damage shows again when it is read.

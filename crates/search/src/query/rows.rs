@@ -82,7 +82,8 @@ fn read_vectors(
 struct Documents {
     /// Those still to read, in order of place, each with its index in the ranking.
     pending: Vec<(Place, usize)>,
-    read: Vec<(usize, Document)>,
+    /// Each is as large as a [`Row`], so the answer can take over this allocation.
+    read: Vec<(Ranked, Document)>,
     /// Whether an earlier round pinned blocks for it.
     waited: bool,
 }
@@ -94,14 +95,14 @@ impl Documents {
         Self { read: Vec::with_capacity(pending.len()), pending, waited: false }
     }
 
-    /// The documents with their indexes, in the ranking's order with ties broken by id.
+    /// The documents with their ranks, in the ranking's order with ties broken by id.
     fn run(
         &mut self,
         ranked: &[Ranked],
         projection: &Projection,
         scope: &mut Scope,
         reader: &Reader,
-    ) -> Result<Vec<(usize, Document)>, ReadError> {
+    ) -> Result<Vec<(Ranked, Document)>, ReadError> {
         let Scope { snapshot, window, .. } = scope;
         let mut round = Round::default();
         for (place, index) in std::mem::take(&mut self.pending) {
@@ -110,7 +111,7 @@ impl Documents {
             } else if let Some(document) =
                 round.attempt(place.document(snapshot, projection, reader))?
             {
-                self.read.push((index, document));
+                self.read.push((ranked[index], document));
                 if self.waited {
                     window.note_rows_read();
                 }
@@ -119,14 +120,9 @@ impl Documents {
             }
         }
         round.finish().inspect_err(|_| self.waited = true)?;
-        let order = |(index, document): &(usize, Document),
-                     (other_index, other): &(usize, Document)| {
-            ranked[*index]
-                .rank
-                .cmp(&ranked[*other_index].rank)
-                .then_with(|| document.id.cmp(&other.id))
-        };
-        self.read.sort_unstable_by(order);
+        self.read.sort_unstable_by(|(ranked, document), (other_ranked, other)| {
+            ranked.rank.cmp(&other_ranked.rank).then_with(|| document.id.cmp(&other.id))
+        });
         Ok(std::mem::take(&mut self.read))
     }
 }
@@ -193,7 +189,7 @@ impl Reading {
         let Self { ranked, wanted, projection, cut_ties, page } = self;
         if let Some(ties) = cut_ties {
             let by_id = ties.run(ranked, &Projection::default(), scope, reader)?;
-            let settled: Vec<_> = by_id.iter().map(|(index, _)| ranked[*index]).collect();
+            let settled: Vec<_> = by_id.iter().map(|(ranked, _)| *ranked).collect();
             for tie in settled.chunk_by(|left, right| left.rank == right.rank) {
                 ranked[tie[0].rank..][..tie.len()].copy_from_slice(tie);
             }
@@ -201,8 +197,6 @@ impl Reading {
         }
         let page = page.get_or_insert_with(|| Documents::new(ranked, wanted.clone()));
         let documents = page.run(ranked, projection, scope, reader)?.into_iter();
-        Ok(documents
-            .map(|(index, document)| Row { document, distance: ranked[index].distance })
-            .collect())
+        Ok(documents.map(|(ranked, document)| Row::new(document, ranked.distance)).collect())
     }
 }

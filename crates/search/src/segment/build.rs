@@ -57,12 +57,17 @@ pub(super) fn build(
     versions: Vec<Version<'_>>,
     keep_tombstones: bool,
 ) -> Result<Option<Built>, Damaged> {
-    let Newest { ids, stored, origins, tombstones } = Newest::of(versions, keep_tombstones);
+    let Newest { ids, mut stored, origins, tombstones } = Newest::of(versions, keep_tombstones);
     if ids.is_empty() && tombstones.is_empty() {
         return Ok(None);
     }
     let rows = u32::try_from(ids.len()).map_err(Damaged::new)?;
-    let (attributes, logical_bytes) = survey(schema, &stored)?;
+    let (mut attributes, mut logical_bytes) = survey(schema, &stored)?;
+    let mut stripped = Vec::new();
+    if attributes.iter().any(|attribute| schema.is_dropped(*attribute)) {
+        stored = without_dropped(schema, &stored, &mut stripped)?;
+        (attributes, logical_bytes) = survey(schema, &stored)?;
+    }
     let seed = object.0 as u64;
     let new_rows =
         NewRows { schema, stored: &stored, populated: &attributes, origins: &origins, seed };
@@ -105,6 +110,20 @@ pub(super) fn build(
         unknown: Unknown::NONE,
     };
     Ok(Some(Built { info, bytes: writer.finish() }))
+}
+
+/// Copies of `rows` in `bytes`, without the values of dropped attributes.
+fn without_dropped<'a>(
+    schema: &Schema,
+    rows: &[StoredRow<'_>],
+    bytes: &'a mut Vec<u8>,
+) -> Result<Vec<StoredRow<'a>>, Damaged> {
+    let mut ends = vec![0];
+    for row in rows {
+        row.append_without_dropped(schema, bytes)?;
+        ends.push(bytes.len());
+    }
+    Ok(ends.windows(2).map(|ends| StoredRow(&bytes[ends[0]..ends[1]])).collect())
 }
 
 /// More than the segment is likely to take. Room that is never written costs nothing, while

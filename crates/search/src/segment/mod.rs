@@ -222,9 +222,12 @@ impl Segment {
         self.holds(attribute) && self.indexes.texts.get(attribute, analysis).is_none()
     }
 
-    /// Whether it lacks a text index that `schema` asks for, which a merge would give it.
+    /// Whether a merge must bring it up to `schema`: it lacks a text index that is asked for, or holds
+    /// values of a dropped attribute.
     pub fn needs_text_index(&self, schema: &Schema) -> bool {
-        searchable(schema).any(|(attribute, analysis)| self.lacks_text_index(attribute, &analysis))
+        self.directory.attributes.iter().any(|attribute| schema.is_dropped(*attribute))
+            || searchable(schema)
+                .any(|(attribute, analysis)| self.lacks_text_index(attribute, &analysis))
     }
 
     pub(crate) fn through<'a>(&self, reader: &'a Reader) -> Blocks<'a> {

@@ -10,8 +10,9 @@ use freshet_model::text::TokenTest;
 use freshet_model::{AttributeId, Changes, Document, Id, Schema};
 
 use crate::blocks::ensure;
+use crate::index::text::matching;
 use crate::index::{Indexes, Kind, TailIndexes};
-use crate::predicate::Prepared;
+use crate::predicate::{Predicate, Prepared};
 use crate::{bitmap, validate};
 
 /// One entry's changes, prepared for scanning. Built once, while the entry's PUT is in flight.
@@ -82,11 +83,21 @@ impl Chunk {
     pub(super) fn refine(&self, prepared: &Prepared, mask: &mut [u64]) -> Result<(), Damaged> {
         let columns = &self.0.indexes.columns;
         if columns.cover(&prepared.compared) {
-            let tokens =
-                |id, test: &TokenTest, mask: &mut [u64]| self.refine_by_tokens(id, test, mask);
-            return columns.refine(&prepared.predicate, &tokens, mask);
+            let otherwise = |test: &Predicate, mask: &mut [u64]| self.refine_otherwise(test, mask);
+            return columns.refine(&prepared.predicate, &otherwise, mask);
         }
         self.retain(mask, |document| prepared.filter.matches(document));
+        Ok(())
+    }
+
+    fn refine_otherwise(&self, test: &Predicate, mask: &mut [u64]) -> Result<(), Damaged> {
+        match test {
+            Predicate::Tokens(attribute, test) => self.refine_by_tokens(*attribute, test, mask)?,
+            Predicate::Value(field, test) => {
+                self.retain(mask, |row| row.field(*field).is_some_and(|value| test.matches(value)));
+            }
+            _ => unreachable!("columns answer every other kind of test"),
+        }
         Ok(())
     }
 
@@ -98,7 +109,7 @@ impl Chunk {
     ) -> Result<(), Damaged> {
         match self.0.indexes.texts.get(attribute, &test.analysis) {
             // An index in memory cannot lack blocks.
-            Some(index) => bitmap::intersect(mask, &index.matching(test).map_err(Damaged::new)?),
+            Some(index) => bitmap::intersect(mask, &matching(index, test).map_err(Damaged::new)?),
             None => self.retain(mask, |document| {
                 document.get(attribute).is_some_and(|value| test.matches(value.texts()))
             }),

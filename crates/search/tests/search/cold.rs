@@ -239,7 +239,7 @@ fn a_scan_of_an_attribute_made_filterable_later_goes_window_by_window() {
     let (answer, fetches) = table.query_from(Arc::default(), &query);
     assert_eq!(
         answer,
-        Answer::Aggregates(vec![("n".into(), freshet_model::Number::Integer(1000))])
+        Answer::Aggregates(vec![("n".into(), freshet_model::Aggregated::Integer(1000))])
     );
     assert!(fetches.largest_round_bytes < 35 << 20 && fetches.bytes < 101_000_000, "{fetches:?}");
 }
@@ -257,7 +257,8 @@ fn a_long_page_of_whole_documents_goes_window_by_window() {
     table.fold_all();
 
     let ranking = Ranking::Field { field: Field::Id, descending: false };
-    let projection = Projection { vectors: Vec::new(), attributes: vec![AttributeId(0)] };
+    let projection =
+        Projection { vectors: Vec::new(), attributes: vec![AttributeId(0)], computed: Vec::new() };
     let output = Output::Rows { ranking, offset: 0, limit: 10_000, projection };
     let query = Query { filter: None, output };
     let (answer, fetches) = table.query_from(table.fronts(), &query);

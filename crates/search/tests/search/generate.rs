@@ -56,6 +56,7 @@ pub fn scalar(scalar_type: ScalarType, number: u32) -> Scalar {
             0 => format!("{}{number}", "\u{10ffff}é".repeat(12)).into(),
             _ => number.to_string().into(),
         }),
+        ScalarType::Bytes => Scalar::Bytes(number.to_le_bytes().into()),
         ScalarType::Uuid => {
             let spread = u128::from(number).wrapping_mul(u128::MAX / 0x1234_5679);
             Scalar::Uuid(if number == 1 { [0xff; 16] } else { spread.to_be_bytes() })
@@ -129,7 +130,7 @@ impl Generator {
     }
 
     /// A query for one of the vector attributes, if there are any.
-    fn query_vector(&mut self) -> Option<(VectorId, Vector)> {
+    pub fn query_vector(&mut self) -> Option<(VectorId, Vector)> {
         let mut vectors = self.vectors();
         let place = match vectors.len() {
             0 => return None,
@@ -170,7 +171,7 @@ impl Generator {
     }
 
     /// Skewed, so that a field has frequent values and rare ones.
-    fn value(&mut self, field: Field) -> Scalar {
+    pub fn value(&mut self, field: Field) -> Scalar {
         let Field::Attribute(AttributeId(index)) = field else {
             return scalar(self.schema.id, self.random.random_range(0..self.ids + 2));
         };
@@ -181,7 +182,7 @@ impl Generator {
     }
 
     /// The id, or an attribute that `accept`s.
-    fn field(&mut self, accept: impl Fn(&Attribute) -> bool) -> Field {
+    pub fn field(&mut self, accept: impl Fn(&Attribute) -> bool) -> Field {
         let accepted = self.schema.attributes.iter().enumerate().filter(|(_, it)| accept(it));
         let fields: Vec<_> = accepted.map(|(index, _)| field(index)).chain([Field::Id]).collect();
         self.pick(&fields)
@@ -233,7 +234,7 @@ impl Generator {
         attributes.retain(|_| self.random.random());
         let mut vectors: Vec<_> = VectorId::all().take(self.schema.vectors.len().max(1)).collect();
         vectors.retain(|id| self.random.random() && self.schema.vector(*id).is_some());
-        let projection = Projection { vectors, attributes };
+        let projection = Projection { vectors, attributes, computed: Vec::new() };
         let (offset, limit) = (self.pick(&[0, 0, 0, 1, 7, 300]), self.pick(&[1, 3, 10, 100, 2000]));
         Query { filter, output: Output::Rows { ranking, offset, limit, projection } }
     }

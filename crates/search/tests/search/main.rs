@@ -7,6 +7,7 @@ mod following;
 mod generate;
 mod operations;
 mod oracle;
+mod shaping;
 mod splitting;
 mod stored_format;
 mod table;

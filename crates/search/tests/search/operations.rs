@@ -65,7 +65,7 @@ fn check_lookups(table: &Table, generator: &mut Generator) {
     }
 }
 
-fn step(table: &mut Table, generator: &mut Generator, merging: &mut Option<Merged>) {
+pub fn step(table: &mut Table, generator: &mut Generator, merging: &mut Option<Merged>) {
     match generator.random.random_range(0..14) {
         0..=2 if !table.log.is_empty() => {
             table.fold(generator.random.random_range(1..=table.log.len()))

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_model::{
-    Aggregate, Answer, Document, Id, Metric, Number, Output, Projection, Query, Ranking, Row,
-    Scalar, Schema, Vector, VectorId, Vectors,
+    Aggregate, Aggregated, Answer, Computation, Computed, Document, Grouping, Id, Metric, Output,
+    Projection, Query, Ranking, Row, Scalar, Schema, Vector, VectorId, Vectors,
 };
 
 /// Checks `answer` to `query`. ANN is given few enough rows to find the nearest, but of many equal
@@ -14,35 +14,45 @@ pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query,
     let mut matches: Vec<&Document> = documents.values().filter(passes).collect();
     match (&query.output, answer) {
         (Output::Aggregates(aggregates), Answer::Aggregates(numbers)) => {
-            assert_eq!(aggregates.len(), numbers.len());
-            for ((label, aggregate), (returned_label, number)) in aggregates.iter().zip(numbers) {
-                assert_eq!(label, returned_label);
-                check_number(&matches, *aggregate, *number, query);
+            check_numbers(&matches, aggregates, numbers, query);
+        }
+        (Output::Groups(grouping), Answer::Groups(groups)) => {
+            let expected = group(&matches, grouping);
+            assert_eq!(groups.len(), expected.len().min(grouping.limit), "{query:?}");
+            for (group, (key, members)) in groups.iter().zip(expected) {
+                let (keys, numbers) = group.split_at(key.len());
+                let labels = grouping.keys.iter().map(|(label, _)| label.clone());
+                assert_eq!(
+                    keys,
+                    Vec::from_iter(labels.zip(key.into_iter().map(Aggregated::Value)))
+                );
+                check_numbers(&members, &grouping.aggregates, numbers, query);
             }
         }
         (Output::Rows { ranking, offset, limit, projection }, Answer::Rows(rows)) => {
-            let distance = |document: &Document| match ranking {
+            let distance_of = |document: &Document| match ranking.ungrouped() {
                 Ranking::Nearest { attribute, vector, .. } => {
                     Some(distance(schema, *attribute, vector, document))
                 }
-                Ranking::Field { .. } | Ranking::Score(_) => None,
+                _ => None,
             };
-            // Stable sorts leave ties in order of id.
-            match *ranking {
-                Ranking::Score(_) => unreachable!("the tests of text have a model of their own"),
-                Ranking::Nearest { .. } => {
-                    matches.sort_by_cached_key(|it| distance(it).map(f32::to_bits));
-                }
-                Ranking::Field { field, descending: false } => {
-                    matches.sort_by_key(|it| it.field(field))
-                }
-                Ranking::Field { field, descending: true } => {
-                    matches.sort_by_key(|it| std::cmp::Reverse(it.field(field)));
-                }
-            }
+            sort(&mut matches, ranking, &distance_of);
             let page = matches.iter().skip(*offset).take(*limit);
-            let row =
-                |it: &&Document| Row { document: project(it, projection), distance: distance(it) };
+            let row = |document: &&Document| {
+                let computed =
+                    projection.computed.iter().map(|(name, computation)| match computation {
+                        Computation::Filter(filter) => {
+                            (name.clone(), Computed::Bool(filter.matches(document)))
+                        }
+                        Computation::Distance(attribute, vector) => (
+                            name.clone(),
+                            Computed::Number(distance(schema, *attribute, vector, document)),
+                        ),
+                        _ => unreachable!("the tests of text have a model of their own"),
+                    });
+                let row = Row::new(project(document, projection), distance_of(document));
+                Row { computed: computed.collect(), ..row }
+            };
             let mut expected: Vec<_> = page.map(row).collect();
             assert_eq!(rows.len(), expected.len(), "{query:?}");
             if let Ranking::Nearest { exact: false, .. } = ranking {
@@ -61,27 +71,101 @@ pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query,
     }
 }
 
-fn check_number(matches: &[&Document], aggregate: Aggregate, number: Number, query: &Query) {
-    let (mut integer, mut float, mut magnitude) = (0, 0.0, 0.0);
-    for document in matches {
-        let Aggregate::Sum(field) = aggregate else {
-            integer += 1;
-            continue;
-        };
-        match document.field(field) {
-            Some([Scalar::Int(value)]) => integer += i128::from(*value),
-            Some([Scalar::Uint(value)]) => integer += i128::from(*value),
-            Some([Scalar::Float(value)]) => {
-                (float, magnitude) = (float + value.0, magnitude + value.0.abs());
+/// Stable sorts leave ties in order of id.
+fn sort(
+    matches: &mut Vec<&Document>,
+    ranking: &Ranking,
+    distance: &dyn Fn(&Document) -> Option<f32>,
+) {
+    match *ranking {
+        Ranking::Score(_) => unreachable!("the tests of text have a model of their own"),
+        Ranking::Nearest { .. } => matches.sort_by_cached_key(|it| distance(it).map(f32::to_bits)),
+        Ranking::Field { field, descending: false } => matches.sort_by_key(|it| it.field(field)),
+        Ranking::Field { field, descending: true } => {
+            matches.sort_by_key(|it| std::cmp::Reverse(it.field(field)));
+        }
+        Ranking::Fields(ref keys) => {
+            for &(field, descending) in keys.iter().rev() {
+                sort(matches, &Ranking::Field { field, descending }, distance);
             }
-            other => assert!(other.is_none()),
+        }
+        Ranking::PerGroup { ref ranking, ref fields, limit } => {
+            sort(matches, ranking, distance);
+            let mut counts = BTreeMap::new();
+            matches.retain(|document| {
+                let values = Vec::from_iter(fields.iter().map(|field| document.field(*field)));
+                *counts.entry(values).and_modify(|count| *count += 1).or_insert(1) <= limit
+            });
         }
     }
-    match number {
-        Number::Integer(returned) => assert_eq!((returned, magnitude), (integer, 0.0), "{query:?}"),
-        Number::Float(returned) => {
+}
+
+fn group<'a>(
+    matches: &[&'a Document],
+    grouping: &Grouping,
+) -> BTreeMap<Vec<Option<Scalar>>, Vec<&'a Document>> {
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for &document in matches {
+        let mut keys = BTreeSet::from([Vec::new()]);
+        for (_, field) in &grouping.keys {
+            let values = document.field(*field).map(|values| values.iter().cloned().map(Some));
+            let values = values.map_or(vec![None], Vec::from_iter);
+            let longer = |key: &Vec<_>| {
+                Vec::from_iter(
+                    values.iter().map(|it| [&key[..], std::slice::from_ref(it)].concat()),
+                )
+            };
+            keys = keys.iter().flat_map(longer).collect();
+        }
+        keys.into_iter().for_each(|key| groups.entry(key).or_default().push(document));
+    }
+    groups
+}
+
+fn check_numbers(
+    matches: &[&Document],
+    aggregates: &[(String, Aggregate)],
+    numbers: &[(String, Aggregated)],
+    query: &Query,
+) {
+    assert_eq!(aggregates.len(), numbers.len());
+    for ((label, aggregate), (returned_label, number)) in aggregates.iter().zip(numbers) {
+        assert_eq!(label, returned_label);
+        let values = |field| matches.iter().filter_map(move |document| document.field(field));
+        let expected = match *aggregate {
+            Aggregate::Count => Aggregated::Integer(matches.len() as i128),
+            Aggregate::Present(field) => Aggregated::Integer(values(field).count() as i128),
+            Aggregate::Min(field) => Aggregated::Value(values(field).flatten().min().cloned()),
+            Aggregate::Max(field) => Aggregated::Value(values(field).flatten().max().cloned()),
+            Aggregate::Sum(field) => {
+                check_sum(values(field).flatten(), number, query);
+                continue;
+            }
+        };
+        assert_eq!(*number, expected, "{query:?}");
+    }
+}
+
+fn check_sum<'a>(values: impl Iterator<Item = &'a Scalar>, number: &Aggregated, query: &Query) {
+    let (mut integer, mut float, mut magnitude) = (0, 0.0, 0.0);
+    for value in values {
+        match value {
+            Scalar::Int(value) => integer += i128::from(*value),
+            Scalar::Uint(value) => integer += i128::from(*value),
+            Scalar::Float(value) => {
+                (float, magnitude) = (float + value.0, magnitude + value.0.abs())
+            }
+            other => panic!("cannot sum {other:?}"),
+        }
+    }
+    match *number {
+        Aggregated::Integer(returned) => {
+            assert_eq!((returned, magnitude), (integer, 0.0), "{query:?}")
+        }
+        Aggregated::Float(returned) => {
             assert!((returned - float).abs() <= 1e-12 * magnitude && integer == 0, "{query:?}");
         }
+        Aggregated::Value(_) => panic!("not a sum: {query:?}"),
     }
 }
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use freshet_model::{
-    Aggregate, Answer, AttributeId, Changes, Document, Filter, Float, Id, Number, Output, Query,
-    Ranking, Scalar, ScalarType, Schema, Value, Vector, VectorId, Vectors,
+    Aggregate, Aggregated, Answer, AttributeId, Changes, Document, Filter, Float, Id, Output,
+    Query, Ranking, Scalar, ScalarType, Schema, Value, Vector, VectorId, Vectors,
 };
 use freshet_search::{Chunk, Search};
 
@@ -179,7 +179,7 @@ fn a_sum_survives_partial_sums_beyond_the_range_of_floats() {
     let mut table = Table::new(Schema::new(ScalarType::Uint, Vec::new(), attributes));
     let output = Output::Aggregates(vec![("sum".into(), Aggregate::Sum(field(0)))]);
     let sum = Query { filter: None, output };
-    let expected = Answer::Aggregates(vec![("sum".into(), Number::Float(2.5))]);
+    let expected = Answer::Aggregates(vec![("sum".into(), Aggregated::Float(2.5))]);
 
     let values = [f64::MAX, f64::MAX, 2.5, f64::MIN, f64::MIN];
     let documents = values.into_iter().zip(0..).map(|(value, number)| {

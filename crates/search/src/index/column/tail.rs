@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use freshet_format::Damaged;
-use freshet_model::text::TokenTest;
 use freshet_model::{AttributeId, Document, Field, Schema};
 use smallvec::{SmallVec, smallvec};
 
@@ -18,8 +17,8 @@ use crate::predicate::{Predicate, Test};
 /// A set of a chunk's rows, on the stack for a chunk of ordinary size.
 type Mask = SmallVec<[u64; 16]>;
 
-/// Clears from a mask the rows that fail a token test, which columns cannot answer.
-type RefineByTokens<'a> = &'a dyn Fn(AttributeId, &TokenTest, &mut [u64]) -> Result<(), Damaged>;
+/// Clears from a mask the rows that fail a test of tokens or of a value, which columns cannot answer.
+type RefineOtherwise<'a> = &'a dyn Fn(&Predicate, &mut [u64]) -> Result<(), Damaged>;
 
 /// A column has up to this many steps, so a test reads about one posting in 32 at most.
 const STEPS: usize = 16;
@@ -82,7 +81,7 @@ impl TailColumns {
     pub fn refine(
         &self,
         predicate: &Predicate,
-        tokens: RefineByTokens<'_>,
+        otherwise: RefineOtherwise<'_>,
         mask: &mut [u64],
     ) -> Result<(), Damaged> {
         if bitmap::is_empty(mask) {
@@ -90,15 +89,15 @@ impl TailColumns {
         }
         match predicate {
             Predicate::And(parts) => {
-                parts.iter().try_for_each(|part| self.refine(part, tokens, mask))?
+                parts.iter().try_for_each(|part| self.refine(part, otherwise, mask))?
             }
             Predicate::Or(parts) => {
                 let mut unmatched = Mask::from_slice(mask);
-                parts.iter().try_for_each(|part| self.remove(part, tokens, &mut unmatched))?;
+                parts.iter().try_for_each(|part| self.remove(part, otherwise, &mut unmatched))?;
                 bitmap::subtract(mask, &unmatched);
             }
-            Predicate::Not(inner) => self.remove(inner, tokens, mask)?,
-            Predicate::Tokens(attribute, test) => tokens(*attribute, test, mask)?,
+            Predicate::Not(inner) => self.remove(inner, otherwise, mask)?,
+            Predicate::Tokens(..) | Predicate::Value(..) => otherwise(predicate, mask)?,
             Predicate::Test(test) => {
                 match self.columns.binary_search_by_key(&test.field, |it| it.0) {
                     Ok(index) => self.columns[index].1.refine(test, mask)?,
@@ -114,11 +113,11 @@ impl TailColumns {
     fn remove(
         &self,
         predicate: &Predicate,
-        tokens: RefineByTokens<'_>,
+        otherwise: RefineOtherwise<'_>,
         mask: &mut [u64],
     ) -> Result<(), Damaged> {
         let mut matched = Mask::from_slice(mask);
-        self.refine(predicate, tokens, &mut matched)?;
+        self.refine(predicate, otherwise, &mut matched)?;
         bitmap::subtract(mask, &matched);
         Ok(())
     }

@@ -7,30 +7,16 @@ use foldhash::HashMap;
 use freshet_format::Damaged;
 use freshet_model::text::{Analysis, Position};
 
+use super::lengths::{Lengths, Totals};
 use super::list::{List, Posting, put, take};
 use crate::key::{Key, KeyList};
-
-/// How many rows have the attribute, and the sum of their lengths.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Totals {
-    pub documents: u64,
-    pub length: u64,
-}
-
-impl Totals {
-    /// Counts one row, of which a `length` of 0 says that it lacks the attribute.
-    pub fn add(&mut self, length: u32) {
-        self.documents += u64::from(length > 0);
-        self.length += u64::from(length);
-    }
-}
 
 /// The index of one attribute's texts.
 pub(crate) struct Inverted {
     pub analysis: Analysis,
     pub totals: Totals,
-    /// Each row's count of tokens, but at least 1; or 0 if it lacks the attribute.
-    pub lengths: Vec<u32>,
+    pub rows: u32,
+    pub lengths: Lengths,
     /// Ascending.
     pub terms: KeyList,
     /// Where each term's list starts in `lists`, and where the last ends.
@@ -90,22 +76,26 @@ impl Inverter {
             let (start, mut bytes, mut row) = (positions.len() as u64, &sightings.bytes[..], 0);
             postings.clear();
             while !bytes.is_empty() {
-                let (skipped, distance): (u32, Position) = take(&mut bytes)?;
+                let skipped: u32 = take(&mut bytes)?;
+                let distance: Position = take(&mut bytes)?;
                 row += skipped;
-                match postings.last_mut() {
-                    Some(Posting { frequency, .. }) if skipped == 0 => *frequency += 1,
-                    _ => {
-                        postings.push(Posting { row, frequency: 1, length: lengths[row as usize] })
-                    }
+                if skipped > 0 || postings.is_empty() {
+                    let length = lengths[row as usize];
+                    postings.push(Posting { row, frequency: 0, length, position_bytes: 0 });
                 }
+                let before = positions.len();
                 put(distance, &mut positions);
+                let posting = postings.last_mut().expect("one has been pushed");
+                posting.frequency += 1;
+                posting.position_bytes += (positions.len() - before) as u32;
             }
-            List::write(&postings, start..positions.len() as u64, &mut lists);
+            List::write(&postings, start, &mut lists);
             terms.push(Key::Bytes(term.as_bytes()));
             starts.push(u32::try_from(lists.len()).map_err(Damaged::new)?);
         }
-        let mut totals = Totals::default();
-        lengths.iter().for_each(|length| totals.add(*length));
-        Ok(Inverted { analysis, totals, lengths, terms, starts, lists, positions })
+        let rows = lengths.len() as u32;
+        let totals = Totals::of(lengths.iter().copied());
+        let lengths = Lengths::new(&lengths);
+        Ok(Inverted { analysis, totals, rows, lengths, terms, starts, lists, positions })
     }
 }

@@ -5,7 +5,10 @@
 //! finds no index of the analysis that it needs reads the rows instead, until a merge builds one.
 
 mod invert;
+mod lengths;
 mod list;
+mod live;
+mod matching;
 mod stored;
 mod view;
 
@@ -16,11 +19,12 @@ use freshet_host::planted;
 use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Document, Schema};
 
-pub(crate) use self::invert::Totals;
 use self::invert::{Inverted, Inverter};
-pub(crate) use self::list::{Cursor, List, Posting};
+pub(crate) use self::lengths::{Lengths, Totals};
+pub(crate) use self::list::{Cursor, Group, List, Posting};
+pub(crate) use self::matching::matching;
 use self::stored::StoredText;
-pub(crate) use self::view::TextView;
+pub(crate) use self::view::{Terms, TextView};
 use super::kind::{Benefit, Builder, Kind, NewRows, Prefetch, Source, cover};
 use crate::blocks::{Blocks, ensure};
 

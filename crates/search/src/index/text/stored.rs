@@ -7,18 +7,16 @@ use std::ops::Range;
 
 use freshet_format::{BlockRef, BlockWriter, Damaged, ReadError};
 use serde::{Deserialize, Serialize};
-use zerocopy::IntoBytes;
 
-use super::invert::{Inverted, Totals};
+use super::invert::Inverted;
+use super::lengths::{Lengths, PAGE_BYTES, Totals};
+use super::live::Remembered;
 use crate::blocks::{Blocks, check_pages, ensure};
 use crate::dictionary::Dictionary;
 
-const PAGE_BYTES: usize = 32 << 10;
-pub(super) const PAGE_LENGTHS: usize = PAGE_BYTES / size_of::<u32>();
-
 /// What a merge holds for each distinct term, and for each byte of the finished index.
 const MERGE_BYTES_PER_TERM: u64 = 200;
-const MERGE_BYTES_PER_BYTE: u64 = 4;
+const MERGE_BYTES_PER_BYTE: u64 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Stream {
@@ -60,9 +58,12 @@ pub(crate) struct StoredText {
     pub(super) totals: Totals,
     /// Its "postings" are the bytes of `lists`.
     pub(super) dictionary: Dictionary,
-    pub(super) lengths: Stream,
+    lengths: Stream,
+    has_wide_lengths: bool,
     pub(super) lists: Stream,
     pub(super) positions: Stream,
+    #[serde(skip)]
+    pub(super) remembered: Remembered,
 }
 
 impl StoredText {
@@ -71,10 +72,24 @@ impl StoredText {
             analysis: index.analysis.name(),
             totals: index.totals,
             dictionary: Dictionary::write_keys(index.terms.view(), &index.starts, writer)?,
-            lengths: Stream::write(index.lengths.as_bytes(), writer),
+            lengths: Stream {
+                bytes: index.lengths.pages.iter().map(|page| page.len() as u64).sum(),
+                pages: index.lengths.pages.iter().map(|page| writer.push(page)).collect(),
+            },
+            has_wide_lengths: index.lengths.are_wide,
             lists: Stream::write(&index.lists, writer),
             positions: Stream::write(&index.positions, writer),
+            remembered: Remembered::default(),
         })
+    }
+
+    pub(super) fn rows(&self) -> u32 {
+        (self.lengths.bytes / Lengths::width(self.has_wide_lengths) as u64) as u32
+    }
+
+    pub(super) fn lengths(&self, blocks: Blocks<'_>) -> Result<Lengths, ReadError> {
+        let pages = blocks.get_all(&self.lengths.pages)?.into();
+        Ok(Lengths { pages, are_wide: self.has_wide_lengths })
     }
 
     pub(super) fn check(&self, rows: u32) -> Result<(), Damaged> {
@@ -83,7 +98,7 @@ impl StoredText {
             check_pages(pages, *bytes as usize, PAGE_BYTES, 1)?;
         }
         let is_valid = self.lists.bytes == u64::from(self.dictionary.end().posting)
-            && self.lengths.bytes == u64::from(rows) * size_of::<u32>() as u64
+            && self.lengths.bytes == u64::from(rows) * Lengths::width(self.has_wide_lengths) as u64
             && self.totals.documents <= u64::from(rows);
         ensure(is_valid, "text index does not add up")
     }

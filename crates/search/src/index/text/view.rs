@@ -1,19 +1,20 @@
-//! Reads a text index the same way whether it is in a chunk or a segment: lists for ranking, and the
-//! rows that pass a token filter.
+//! Reads a text index the same way whether it is in a chunk or a segment.
 
 use std::borrow::Cow;
 use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Round};
-use freshet_model::text::{Position, Proximity, TokenRule, TokenTest};
+use freshet_host::planted;
 
-use super::invert::{Inverted, Totals};
-use super::list::{List, Posting, take};
-use super::stored::{PAGE_LENGTHS, StoredText};
-use crate::blocks::{Blocks, LastPage, ensure};
+use super::invert::Inverted;
+use super::lengths::{Lengths, Totals};
+use super::list::{Cursor, List};
+use super::live::count_hidden;
+use super::stored::StoredText;
+use crate::Hidden;
+use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Finder;
 use crate::key::{Cut, Key, Side};
-use crate::{Hidden, bitmap};
 
 /// A list is fetched beside its page of the dictionary if all that page's lists take no more than
 /// this. That saves a cold query a round for its rarer words.
@@ -26,16 +27,66 @@ pub(crate) enum TextView<'a> {
     Stored(&'a StoredText, Blocks<'a>),
 }
 
+/// What one segment or chunk holds of a query's terms.
+#[derive(Default)]
+pub(crate) struct Terms {
+    /// Those of its live rows.
+    pub totals: Totals,
+    pub lengths: Lengths,
+    /// For each term, its list and how many of the rows in that are live.
+    pub lists: Vec<(List, u32)>,
+}
+
 impl<'a> TextView<'a> {
-    fn rows(self) -> u32 {
+    pub(super) fn rows(self) -> u32 {
         match self {
-            Self::Memory(index) => index.lengths.len() as u32,
-            Self::Stored(index, _) => (index.lengths.bytes / size_of::<u32>() as u64) as u32,
+            Self::Memory(index) => index.rows,
+            Self::Stored(index, _) => index.rows(),
         }
     }
 
+    /// All that scoring `terms` takes, when these rows are `hidden`.
+    pub fn terms<'t>(
+        self,
+        terms: impl Iterator<Item = &'t String>,
+        hidden: &Hidden,
+    ) -> Result<Terms, ReadError> {
+        if planted("scores-count-hidden-rows") && hidden.count() > 0 {
+            return self.terms(terms, &Hidden::default());
+        }
+        let (lengths, all, remembered) = match self {
+            Self::Memory(index) => (Ok(index.lengths.clone()), index.totals, None),
+            Self::Stored(index, blocks) => {
+                (index.lengths(blocks), index.totals, Some(&index.remembered))
+            }
+        };
+        // The lists are tried before the lengths' error, so that both come in one round.
+        let lists = self.lists(terms)?;
+        let lengths = lengths?;
+        let (gone, hidden_counts) = count_hidden(remembered, hidden, &lengths, &lists)?;
+        let with_live_count = |(list, hidden): (List, u32)| {
+            let live = list.count.saturating_sub(hidden);
+            (list, live)
+        };
+        let lists = lists.into_iter().zip(hidden_counts).map(with_live_count).collect();
+        Ok(Terms { totals: all.minus(gone), lengths, lists })
+    }
+
+    /// The lists of all the terms that start with `prefix`.
+    pub(super) fn lists_with_prefix(self, prefix: &str) -> Result<Vec<List>, ReadError> {
+        // No byte of UTF-8 is 0xff, so this lies above every such term.
+        let stored =
+            self.lists_between(prefix.as_bytes(), &[prefix.as_bytes(), &[0xff]].concat())?;
+        let mut rest = &stored[..];
+        let mut lists = Vec::new();
+        while !rest.is_empty() {
+            lists.push(List::take(&mut rest, self.rows())?);
+        }
+        Ok(lists)
+    }
+
     /// The list of each of `terms`. All that is missing is noted at once.
-    pub fn lists<'t>(
+    pub(super) fn lists<'t>(
         self,
         terms: impl Iterator<Item = &'t String>,
     ) -> Result<Vec<List>, ReadError> {
@@ -74,7 +125,7 @@ impl<'a> TextView<'a> {
         index.lists.read(widen(found?.postings()), blocks).map(Cow::Owned)
     }
 
-    fn positions(self, list: &List) -> Result<Cow<'a, [u8]>, ReadError> {
+    pub(super) fn positions(self, list: &List) -> Result<Cow<'a, [u8]>, ReadError> {
         let Range { start, end } = list.positions;
         match self {
             Self::Memory(index) => Ok(index.positions[start as usize..end as usize].into()),
@@ -82,115 +133,19 @@ impl<'a> TextView<'a> {
         }
     }
 
-    /// The totals of the rows that are not `hidden`. It reads the lengths of only those that are.
-    pub fn live_totals(self, hidden: &Hidden) -> Result<Totals, ReadError> {
-        let (mut round, mut last, mut gone) =
-            (Round::default(), LastPage::default(), Totals::default());
-        for row in hidden.rows().take_while(|row| *row < self.rows()).map(|row| row as usize) {
-            match self {
-                Self::Memory(index) => gone.add(index.lengths[row]),
-                Self::Stored(index, blocks) => {
-                    let page = last.get(index.lengths.pages[row / PAGE_LENGTHS], blocks);
-                    let Some(page) = round.attempt(page)? else { continue };
-                    let length = page.array::<u32>()?.get(row % PAGE_LENGTHS);
-                    gone.add(*length.ok_or_else(|| Damaged::new("page of lengths too short"))?);
-                }
-            }
-        }
-        let all = match self {
-            Self::Memory(index) => index.totals,
-            Self::Stored(index, _) => index.totals,
-        };
-        round.finish().map(|()| Totals {
-            documents: all.documents.saturating_sub(gone.documents),
-            length: all.length.saturating_sub(gone.length),
-        })
-    }
-
-    /// The set of rows, hidden or not, that pass `test`.
-    pub fn matching(self, test: &TokenTest) -> Result<Vec<u64>, ReadError> {
-        // No byte of UTF-8 is 0xff, so this lies above every term that has the prefix.
-        let between = |first: &[u8]| self.lists_between(first, &[first, &[0xff]].concat());
-        let prefixed = test.prefix.as_ref().map(|prefix| between(prefix.as_bytes())).transpose();
-        let (lists, prefixed) = (self.lists(test.terms.iter())?, prefixed?);
-
-        let no_rows = || vec![0; bitmap::words_for(self.rows())];
-        let mark = |list: &List, set: &mut [u64]| list.for_each(|it| bitmap::set(set, it.row));
-        let mut matched = no_rows();
-        let mut stored = prefixed.as_deref().unwrap_or_default();
-        while !stored.is_empty() {
-            mark(&List::take(&mut stored, self.rows())?, &mut matched)?;
-        }
-        if test.rule == TokenRule::Any {
-            lists.iter().try_for_each(|list| mark(list, &mut matched))?;
-            return Ok(matched);
-        }
-        if prefixed.is_none() {
-            matched.fill(u64::MAX);
-        }
-        for list in &lists {
-            let mut holding = no_rows();
-            mark(list, &mut holding)?;
-            bitmap::intersect(&mut matched, &holding);
-        }
-        match &test.rule {
-            TokenRule::Near(proximity) if !bitmap::is_empty(&matched) => {
-                self.near(proximity, &lists, &matched)
-            }
-            _ => Ok(matched),
-        }
-    }
-
-    /// Those of the `candidates`, which are in all `lists`, whose positions suit `proximity`.
-    fn near(
-        self,
-        proximity: &Proximity,
-        lists: &[List],
-        candidates: &[u64],
-    ) -> Result<Vec<u64>, ReadError> {
-        let (mut round, mut stored) = (Round::default(), Vec::new());
-        for list in lists {
-            stored.extend(round.attempt(self.positions(list))?);
-        }
-        round.finish()?;
-        let mut readers =
-            Vec::from_iter(lists.iter().zip(&stored).map(|(list, it)| Positions::new(list, it)));
-        let (mut positions, mut matched) =
-            (vec![Vec::new(); lists.len()], vec![0; candidates.len()]);
-        for row in bitmap::ones(candidates) {
-            for (reader, positions) in readers.iter_mut().zip(&mut positions) {
-                reader.read(row, positions)?;
-            }
-            if proximity.holds(&positions) {
-                bitmap::set(&mut matched, row);
-            }
-        }
-        Ok(matched)
-    }
-
     /// Decodes all of it, and checks that its parts agree.
     pub(super) fn check(index: &StoredText, blocks: Blocks<'_>) -> Result<(), ReadError> {
         let view = TextView::Stored(index, blocks);
-        let stored_lengths = index.lengths.read(0..index.lengths.bytes, blocks)?;
-        let lengths = stored_lengths.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it));
-        let (lengths, mut totals) = (Vec::from_iter(lengths), Totals::default());
-        lengths.iter().for_each(|length| totals.add(*length));
-        let mut is_valid = totals == index.totals && lengths.len() == view.rows() as usize;
-        let mut tokens = vec![0u64; view.rows() as usize];
+        let stored_lengths = index.lengths(blocks)?;
+        let lengths = Vec::from_iter((0..view.rows()).map(|row| stored_lengths.get(row)));
+        let mut is_valid = Totals::of(lengths.iter().copied()) == index.totals;
+        let mut tokens = vec![0u64; lengths.len()];
         for (number, block) in blocks.get_all(&index.dictionary.pages)?.iter().enumerate() {
             let page = index.dictionary.page(number, block)?;
             for place in 0..page.keys.len() {
                 let Key::Bytes(term) = page.keys.get(place)? else { continue };
                 let list = List::take(&mut &*view.lists_between(term, term)?, view.rows())?;
-                let mut count = 0;
-                list.for_each(|posting| {
-                    is_valid &= lengths.get(posting.row as usize) == Some(&posting.length);
-                    tokens[posting.row as usize] += u64::from(posting.frequency);
-                    count += u64::from(posting.frequency);
-                })?;
-                let positions = view.positions(&list)?;
-                is_valid &=
-                    positions.iter().filter(|byte| ends_number(byte)).count() as u64 == count;
+                is_valid &= check_list(&list, &view.positions(&list)?, &lengths, &mut tokens)?;
             }
         }
         let agrees = |(tokens, length): (&u64, &u32)| (*tokens).max(1) == u64::from(*length).max(1);
@@ -198,48 +153,27 @@ impl<'a> TextView<'a> {
     }
 }
 
-fn ends_number(byte: &u8) -> bool {
-    *byte < 0x80
-}
-
-/// Walks forward through one term's positions.
-struct Positions<'a> {
-    list: &'a List,
-    next_group: usize,
-    /// The current group's postings whose positions are still in `bytes`, last first.
-    unread: Vec<Posting>,
-    bytes: &'a [u8],
-}
-
-impl<'a> Positions<'a> {
-    fn new(list: &'a List, bytes: &'a [u8]) -> Self {
-        Self { list, next_group: 0, unread: Vec::new(), bytes }
-    }
-
-    /// Replaces `positions` with those of `row`, which is in the list and after any read before.
-    fn read(&mut self, row: u32, positions: &mut Vec<Position>) -> Result<(), Damaged> {
-        let mut skipped = 0;
-        let frequency = loop {
-            match self.unread.pop() {
-                Some(posting) if posting.row == row => break posting.frequency,
-                Some(posting) => skipped += u64::from(posting.frequency),
-                None => {
-                    self.list.decode(self.next_group, &mut self.unread)?;
-                    self.unread.reverse();
-                    self.next_group += 1;
-                }
-            }
-        };
-        while skipped > 0
-            && let Some(byte) = self.bytes.split_off_first()
-        {
-            skipped -= u64::from(ends_number(byte));
+/// Whether each group's header is true of it. It adds each row's frequency to its `tokens`.
+fn check_list(
+    list: &List,
+    positions: &[u8],
+    lengths: &[u32],
+    tokens: &mut [u64],
+) -> Result<bool, Damaged> {
+    let mut cursor = Cursor::new(list);
+    let mut is_valid = true;
+    for (index, group) in list.groups.iter().enumerate() {
+        let (rows, frequencies) = cursor.decode(index)?;
+        for (&row, &frequency) in rows.iter().zip(frequencies) {
+            let spacing = f64::from(lengths[row as usize]) / f64::from(frequency);
+            is_valid &= frequency <= group.max_frequency && spacing >= group.min_spacing();
+            tokens[row as usize] += u64::from(frequency);
         }
-        positions.clear();
-        for _ in 0..frequency {
-            let distance: Position = take(&mut self.bytes)?;
-            positions.push(distance.saturating_add(positions.last().copied().unwrap_or(0)));
-        }
-        Ok(())
+        let next = list.groups.get(index + 1);
+        let end = next.map_or(positions.len(), |next| next.positions_offset as usize);
+        let bytes = positions.get(group.positions_offset as usize..end).unwrap_or_default();
+        let numbers = bytes.iter().filter(|byte| **byte < 0x80).count() as u64;
+        is_valid &= numbers == frequencies.iter().copied().map(u64::from).sum::<u64>();
     }
+    Ok(is_valid)
 }

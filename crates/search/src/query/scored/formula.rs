@@ -1,11 +1,11 @@
-//! A score expression as a search evaluates it: weighted *leaves*, under sums and maxima.
+//! A score expression as a search evaluates it: weighted *leaves*, under sums, maxima and curves.
 //!
-//! A leaf is one term of a keyword query, or one filter. No score exceeds the sum of its leaves, so
-//! that sum can rule a row out before its exact score is known.
+//! A leaf is one term of a keyword query, one filter, or one function of a single attribute. Usually
+//! no score exceeds the sum of its leaves, so that sum can rule a row out before its score is known.
 
-use freshet_model::{Bm25, Filter, Score};
+use freshet_model::{Bm25, Curve, Field, Filter, MAX_SCORE, Score};
 
-use super::terms::Terms;
+use crate::index::text::{Group, Terms};
 
 /// Far above the greatest score that a reply can hold, and far below any overflow.
 const MAX_WEIGHT: f64 = 1e200;
@@ -14,30 +14,60 @@ const MAX_WEIGHT: f64 = 1e200;
 enum Node {
     Query(usize),
     Filter(usize),
+    Function(usize),
     Sum(Vec<Node>),
     Max(Vec<Node>),
+    Curve(Curve, f64, Box<Node>),
+}
+
+/// A part of a score that depends on one attribute and nothing else.
+pub(super) struct Function {
+    pub field: Field,
+    score: Score,
+    weight: f64,
+}
+
+impl Function {
+    pub fn worth(&self, value: Option<f64>) -> f64 {
+        let score = self.score.given_attribute(value).unwrap_or(0.0);
+        (score * self.weight).clamp(-MAX_SCORE, MAX_SCORE)
+    }
 }
 
 pub(super) struct Formula {
     root: Node,
-    /// Each with its weight. Their terms are the first leaves, in order, and the filters follow.
+    /// Each with its weight. Their terms are the first leaves, then the filters, then the functions.
     pub queries: Vec<(Bm25, f64)>,
     pub filter_weights: Vec<f64>,
+    pub functions: Vec<Function>,
     /// The first leaf of each query, and then that of the filters.
     first_leaves: Vec<usize>,
+    /// Whether no leaf is negative, and no score exceeds the sum of its leaves.
+    pub is_bounded: bool,
 }
 
 impl Formula {
     /// Also gives the filters among the leaves, in order.
     pub fn new(score: Score) -> (Self, Vec<Filter>) {
-        let (queries, filter_weights, mut filters) = (Vec::new(), Vec::new(), Vec::new());
-        let root = Node::Sum(Vec::new());
-        let mut formula = Self { root, queries, filter_weights, first_leaves: vec![0] };
+        let mut filters = Vec::new();
+        let mut formula = Self {
+            root: Node::Sum(Vec::new()),
+            queries: Vec::new(),
+            filter_weights: Vec::new(),
+            functions: Vec::new(),
+            first_leaves: vec![0],
+            is_bounded: true,
+        };
         formula.root = formula.flatten(score, 1.0, &mut filters);
         (formula, filters)
     }
 
     fn flatten(&mut self, score: Score, weight: f64, filters: &mut Vec<Filter>) -> Node {
+        if let Some(field) = score.sole_attribute() {
+            self.is_bounded &= !score.may_be_negative();
+            self.functions.push(Function { field, score, weight });
+            return Node::Function(self.functions.len() - 1);
+        }
         let mut all = |parts: Vec<Score>| {
             parts.into_iter().map(|part| self.flatten(part, weight, filters)).collect()
         };
@@ -46,6 +76,14 @@ impl Formula {
             Score::Max(parts) => Node::Max(all(parts)),
             Score::Product(factor, part) => {
                 self.flatten(*part, (weight * factor).min(MAX_WEIGHT), filters)
+            }
+            Score::Constant(value) => {
+                let always = Box::new(Score::Filter(Filter::And(Vec::new())));
+                self.flatten(Score::Product(value, always), weight, filters)
+            }
+            Score::Curve(curve, part) => {
+                self.is_bounded = false;
+                Node::Curve(curve, weight, Box::new(self.flatten(*part, 1.0, filters)))
             }
             Score::Bm25(query) => {
                 self.first_leaves.push(self.term_count() + query.terms.len());
@@ -57,6 +95,7 @@ impl Formula {
                 self.filter_weights.push(weight);
                 Node::Filter(filters.len() - 1)
             }
+            Score::Attribute { .. } | Score::Distance(..) => unreachable!("each is a function"),
         }
     }
 
@@ -66,8 +105,9 @@ impl Formula {
 
     /// The score of a row whose leaves have these `values`. They are always added in one order, so
     /// equal documents tie exactly, wherever they are stored.
-    pub fn evaluate(&self, values: &[f64]) -> f64 {
-        self.value_of(&self.root, values)
+    pub fn evaluate(&self, values: &[f64]) -> f32 {
+        // Adding zero turns -0 into +0, so that scores order as their bits do.
+        (self.value_of(&self.root, values) as f32).clamp(0.0, f32::MAX) + 0.0
     }
 
     fn value_of(&self, node: &Node, values: &[f64]) -> f64 {
@@ -77,8 +117,10 @@ impl Formula {
                 values[self.first_leaves[*at]..self.first_leaves[at + 1]].iter().sum()
             }
             Node::Filter(at) => values[self.term_count() + at],
+            Node::Function(at) => values[self.term_count() + self.filter_weights.len() + at],
             Node::Sum(parts) => parts.iter().map(value).sum(),
-            Node::Max(parts) => parts.iter().map(value).fold(0.0, f64::max),
+            Node::Max(parts) => parts.iter().map(value).reduce(f64::max).unwrap_or(0.0),
+            Node::Curve(curve, weight, part) => weight * curve.at(value(part)),
         }
     }
 }
@@ -93,7 +135,7 @@ pub(super) struct TermScorer {
 
 impl TermScorer {
     /// One for each term of `query`, given what all the `parts` of a snapshot hold of them.
-    pub fn for_query(query: &Bm25, weight: f64, parts: &[&Terms]) -> Vec<Self> {
+    pub fn for_query(query: &Bm25, weight: f64, parts: &[Terms]) -> Vec<Self> {
         let documents: f64 = parts.iter().map(|part| part.totals.documents as f64).sum();
         let length: f64 = parts.iter().map(|part| part.totals.length as f64).sum();
         let mean_length = length.max(1.0) / documents.max(1.0);
@@ -116,5 +158,12 @@ impl TermScorer {
     pub fn score(self, frequency: u32, length: u32) -> f64 {
         let frequency = f64::from(frequency.max(1));
         self.weight * frequency / (frequency + self.base + self.per_token * f64::from(length))
+    }
+
+    /// No row of the group scores more.
+    #[inline]
+    pub fn bound(self, group: &Group) -> f64 {
+        let frequency = f64::from(group.max_frequency.max(1));
+        self.weight / (1.0 + self.base / frequency + self.per_token * group.min_spacing())
     }
 }

@@ -4,6 +4,9 @@
 //! could not lift a row into the answer, are *optional*. Only rows that have one of the other leaves
 //! are candidates, and an optional list is decoded only where a candidate may still need it.
 //!
+//! If the formula has no such bounds, or while a row without any leaf could still belong, every row
+//! is scored.
+//!
 //! No row is dropped that scores as well as the answer's last, so ties can be broken by id.
 
 use std::cmp::Reverse;
@@ -15,10 +18,10 @@ use freshet_vector::Part;
 
 use super::formula::{Formula, TermScorer};
 use crate::bitmap;
-use crate::index::text::{Cursor, List, Posting};
+use crate::index::text::{Cursor, Lengths, List};
 use crate::query::rows::Place;
 
-const WINDOW_WORDS: usize = 32;
+const WINDOW_WORDS: usize = 64;
 const WINDOW_ROWS: u32 = WINDOW_WORDS as u32 * 64;
 /// Covers the rounding by which a sum may differ when it is added up in another order.
 const ROUNDING_SLACK: f64 = 1.0 + 1e-9;
@@ -34,17 +37,16 @@ pub(super) struct Best {
 }
 
 impl Best {
-    pub fn new(count: usize) -> Self {
-        let least_positive = f32::from_bits(1);
-        Self { count, scores: BinaryHeap::new(), threshold: least_positive, rows: Vec::new() }
+    pub fn new(count: usize, takes_zeros: bool) -> Self {
+        let threshold = if takes_zeros { 0.0 } else { f32::from_bits(1) };
+        Self { count, scores: BinaryHeap::new(), threshold, rows: Vec::new() }
     }
 
     fn could_take(&self, bound: f64) -> bool {
         (bound * ROUNDING_SLACK) as f32 >= self.threshold
     }
 
-    fn offer(&mut self, score: f64, place: Place) {
-        let score = (score as f32).min(f32::MAX);
+    fn offer(&mut self, score: f32, place: Place) {
         if score < self.threshold {
             return;
         }
@@ -74,59 +76,135 @@ impl Best {
 /// What one leaf of a formula is worth in each row of one part.
 #[derive(Clone, Copy)]
 pub(super) enum Leaf<'a> {
-    Term(&'a List, TermScorer),
+    Term(&'a List, &'a Lengths, TermScorer),
     /// A set of rows, and the weight of each.
     Filter(&'a [u64], f64),
+    /// Each row's worth.
+    Function(&'a [f64]),
 }
 
 /// Walks forward through a leaf.
 enum Walker<'a> {
-    Term(Cursor<'a>, TermScorer),
+    Term(Box<Cursor<'a>>, &'a Lengths, TermScorer),
     Filter(&'a [u64], f64),
+    Function(&'a [f64]),
 }
 
 impl<'a> Walker<'a> {
     fn new(leaf: Leaf<'a>) -> Self {
         match leaf {
-            Leaf::Term(list, scorer) => Self::Term(Cursor::new(list), scorer),
+            // Most chunks of the tail lack most terms, and those need no cursor.
+            Leaf::Term(list, ..) if list.count == 0 => Self::Function(&[]),
+            Leaf::Term(list, lengths, scorer) => {
+                Self::Term(Box::new(Cursor::new(list)), lengths, scorer)
+            }
             Leaf::Filter(set, weight) => Self::Filter(set, weight),
+            Leaf::Function(worths) => Self::Function(worths),
         }
     }
 
     /// No row among `rows` is worth more.
     fn bound(&mut self, rows: &Range<u32>) -> f64 {
         match self {
-            Self::Term(cursor, scorer) => cursor
-                .groups(rows)
-                .map(|group| scorer.score(group.max_frequency, group.min_length))
-                .fold(0.0, f64::max),
+            Self::Term(cursor, _, scorer) => {
+                cursor.groups(rows).map(|(_, group)| scorer.bound(group)).fold(0.0, f64::max)
+            }
             Self::Filter(set, _) if bitmap::is_empty(words_of(set, rows)) => 0.0,
             Self::Filter(_, weight) => *weight,
+            Self::Function(worths) => within(worths, rows).iter().copied().fold(0.0, f64::max),
         }
     }
 
-    /// Calls `visit` with each of `rows` that has the leaf, and its worth.
-    fn visit(&mut self, rows: Range<u32>, mut visit: impl FnMut(u32, f64)) -> Result<(), Damaged> {
+    /// Adds its worth to the `window`'s rows. It may pass over those in which it is not `enough`.
+    fn add_to(&mut self, window: &mut Window, enough: impl Fn(f64) -> bool) -> Result<(), Damaged> {
+        let rows = window.rows.clone();
         match self {
-            Self::Term(cursor, scorer) => {
-                let score = |it: Posting| visit(it.row, scorer.score(it.frequency, it.length));
-                cursor.visit(rows, score)?;
+            Self::Term(cursor, lengths, scorer) => {
+                for (index, _) in cursor.groups(&rows).filter(|it| enough(scorer.bound(it.1))) {
+                    let (listed, frequencies) = cursor.decode(index)?;
+                    let first = listed.partition_point(|row| *row < rows.start);
+                    let end = listed.partition_point(|row| *row < rows.end);
+                    for (&row, &frequency) in listed[first..end].iter().zip(&frequencies[first..]) {
+                        window.add(row, || scorer.score(frequency, lengths.get(row)));
+                    }
+                }
             }
-            Self::Filter(set, weight) => {
-                rows.filter(|row| bitmap::contains(set, *row)).for_each(|row| visit(row, *weight));
-            }
+            Self::Filter(set, weight) => bitmap::ones(words_of(set, &rows))
+                .for_each(|offset| window.add(rows.start + offset, || *weight)),
+            Self::Function(worths) => (within(worths, &rows).iter().zip(rows))
+                .filter(|(worth, _)| enough(**worth))
+                .for_each(|(worth, row)| window.add(row, || *worth)),
         }
         Ok(())
     }
 
+    /// No later call may ask for an earlier row.
+    #[inline]
     fn value(&mut self, row: u32) -> Result<f64, Damaged> {
-        let mut value = 0.0;
-        self.visit(row..row + 1, |_, found| value = found).map(|()| value)
+        Ok(match self {
+            Self::Term(cursor, lengths, scorer) => match cursor.frequency(row)? {
+                0 => 0.0,
+                frequency => scorer.score(frequency, lengths.get(row)),
+            },
+            Self::Filter(set, weight) if bitmap::contains(set, row) => *weight,
+            Self::Filter(..) => 0.0,
+            Self::Function(worths) => worths.get(row as usize).copied().unwrap_or(0.0),
+        })
     }
 }
 
 fn words_of<'a>(set: &'a [u64], rows: &Range<u32>) -> &'a [u64] {
     &set[rows.start as usize / 64..bitmap::words_for(rows.end)]
+}
+
+fn within<'a>(worths: &'a [f64], rows: &Range<u32>) -> &'a [f64] {
+    worths.get(rows.start as usize..worths.len().min(rows.end as usize)).unwrap_or_default()
+}
+
+/// The rows that are being searched. One serves all the parts of a search, since it is large.
+pub(super) struct Window {
+    rows: Range<u32>,
+    allowed: [u64; WINDOW_WORDS],
+    /// The rows that have an essential leaf, and the sum of those. Both are zero between windows.
+    touched: [u64; WINDOW_WORDS],
+    sums: Vec<f64>,
+    /// The rows that still have a chance, each with the sum of its leaves so far.
+    candidates: Vec<(u32, f64)>,
+    /// The leaves that any row has, each with its bound, the lowest first.
+    leaves: Vec<(f64, usize)>,
+}
+
+impl Window {
+    pub fn new() -> Self {
+        Self {
+            rows: 0..0,
+            allowed: [0; WINDOW_WORDS],
+            touched: [0; WINDOW_WORDS],
+            sums: Vec::new(),
+            candidates: Vec::new(),
+            leaves: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn add(&mut self, row: u32, worth: impl FnOnce() -> f64) {
+        let offset = row % WINDOW_ROWS;
+        if bitmap::contains(&self.allowed, offset) {
+            self.sums[offset as usize] += worth();
+            bitmap::set(&mut self.touched, offset);
+        }
+    }
+
+    /// Makes candidates of the touched rows whose sums are `enough`.
+    fn list_candidates(&mut self, enough: impl Fn(f64) -> bool) {
+        self.candidates.clear();
+        bitmap::ones(&std::mem::replace(&mut self.touched, [0; WINDOW_WORDS])).for_each(|offset| {
+            let sum = std::mem::take(&mut self.sums[offset as usize]);
+            if enough(sum) {
+                self.candidates.push((self.rows.start + offset, sum));
+            }
+        });
+    }
 }
 
 /// The search of one part.
@@ -137,80 +215,89 @@ pub(super) struct MaxScore<'a> {
     bounding: Vec<Walker<'a>>,
     scoring: Vec<Walker<'a>>,
     values: Vec<f64>,
-    /// The sum of the leaves so far, for each row of the window.
-    sums: Vec<f64>,
 }
 
 impl<'a> MaxScore<'a> {
     pub fn new(formula: &'a Formula, part: Part, leaves: &[Leaf<'a>]) -> Self {
         let walkers = || leaves.iter().copied().map(Walker::new).collect();
-        let (values, sums) = (vec![0.0; leaves.len()], Vec::new());
-        Self { formula, part, bounding: walkers(), scoring: walkers(), values, sums }
+        let values = vec![0.0; leaves.len()];
+        Self { formula, part, bounding: walkers(), scoring: walkers(), values }
     }
 
     /// Offers to `best` each row of the set `allowed` that could belong there.
-    pub fn run(&mut self, allowed: &[u64], best: &mut Best) -> Result<(), Damaged> {
-        for (words, start) in allowed.chunks(WINDOW_WORDS).zip((0..).step_by(WINDOW_ROWS as usize))
-        {
-            if !bitmap::is_empty(words) {
-                self.search_window(start..start + words.len() as u32 * 64, words, best)?;
+    pub fn run(
+        &mut self,
+        allowed: &[u64],
+        window: &mut Window,
+        best: &mut Best,
+    ) -> Result<(), Damaged> {
+        let starts = (0..).step_by(WINDOW_ROWS as usize);
+        for (words, start) in allowed.chunks(WINDOW_WORDS).zip(starts) {
+            if !self.formula.is_bounded || best.could_take(0.0) {
+                bitmap::ones(words).try_for_each(|offset| self.offer(start + offset, best))?;
+            } else if !bitmap::is_empty(words) {
+                window.rows = start..start + words.len() as u32 * 64;
+                window.allowed[..words.len()].copy_from_slice(words);
+                self.search_window(window, best)?;
             }
         }
         Ok(())
     }
 
-    fn search_window(
-        &mut self,
-        rows: Range<u32>,
-        allowed: &[u64],
-        best: &mut Best,
-    ) -> Result<(), Damaged> {
-        let bounds = self.bounding.iter_mut().map(|walker| walker.bound(&rows)).zip(0..);
-        let mut leaves: Vec<(f64, usize)> = bounds.filter(|(bound, _)| *bound > 0.0).collect();
+    fn search_window(&mut self, window: &mut Window, best: &mut Best) -> Result<(), Damaged> {
+        let mut leaves = std::mem::take(&mut window.leaves);
+        let bounds = self.bounding.iter_mut().map(|walker| walker.bound(&window.rows)).zip(0..);
+        leaves.clear();
+        leaves.extend(bounds.filter(|(bound, _)| *bound > 0.0));
         leaves.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
         // Each bound becomes that of its leaf and all lesser ones together.
         (1..leaves.len()).for_each(|index| leaves[index].0 += leaves[index - 1].0);
-        let (optional, essential) =
-            leaves.split_at(leaves.partition_point(|(bound, _)| !best.could_take(*bound)));
-        if essential.is_empty() {
-            return Ok(());
+        let optional = leaves.partition_point(|(bound, _)| !best.could_take(*bound));
+        if optional < leaves.len() {
+            self.find_candidates(&leaves, optional, window, best)?;
+            for &(row, sum) in &window.candidates {
+                // The threshold rises as rows are offered.
+                if best.could_take(sum) {
+                    self.offer(row, best)?;
+                }
+            }
         }
-
-        let mut candidates = [0; WINDOW_WORDS];
-        self.sums.clear();
-        self.sums.resize(rows.len(), 0.0);
-        for (_, leaf) in essential {
-            self.bounding[*leaf].visit(rows.clone(), |row, value| {
-                self.sums[(row - rows.start) as usize] += value;
-                bitmap::set(&mut candidates, row - rows.start);
-            })?;
-        }
-        bitmap::intersect(&mut candidates, allowed);
-        bitmap::ones(&candidates).try_for_each(|offset| {
-            self.consider(rows.start + offset, self.sums[offset as usize], optional, best)
-        })
+        window.leaves = leaves;
+        Ok(())
     }
 
-    /// Adds the `optional` leaves to a candidate's `sum`, greatest first, while it has a chance.
-    fn consider(
+    /// Sums the essential leaves, which follow the `optional` ones. Then it adds each of those, the
+    /// greatest first, to the rows that still have a chance.
+    fn find_candidates(
         &mut self,
-        row: u32,
-        mut sum: f64,
-        optional: &[(f64, usize)],
-        best: &mut Best,
+        leaves: &[(f64, usize)],
+        optional: usize,
+        window: &mut Window,
+        best: &Best,
     ) -> Result<(), Damaged> {
-        for (rest, leaf) in optional.iter().rev() {
-            if !best.could_take(sum + rest) {
-                return Ok(());
-            }
-            sum += self.bounding[*leaf].value(row)?;
+        window.sums.resize(window.sums.len().max(window.rows.len()), 0.0);
+        let bound_of_least = |count: usize| count.checked_sub(1).map_or(0.0, |last| leaves[last].0);
+        let is_alone = optional + 1 == leaves.len();
+        for (_, leaf) in &leaves[optional..] {
+            let enough = |worth| !is_alone || best.could_take(worth + bound_of_least(optional));
+            self.bounding[*leaf].add_to(window, enough)?;
         }
-        if best.could_take(sum) {
-            for (value, walker) in self.values.iter_mut().zip(&mut self.scoring) {
-                *value = walker.value(row)?;
+        window.list_candidates(|sum| best.could_take(sum + bound_of_least(optional)));
+        for lesser in (0..optional).rev() {
+            let walker = &mut self.bounding[leaves[lesser].1];
+            for (row, sum) in &mut window.candidates {
+                *sum += walker.value(*row)?;
             }
-            best.offer(self.formula.evaluate(&self.values), Place { part: self.part, row });
+            window.candidates.retain(|(_, sum)| best.could_take(sum + bound_of_least(lesser)));
         }
+        Ok(())
+    }
+
+    fn offer(&mut self, row: u32, best: &mut Best) -> Result<(), Damaged> {
+        for (value, walker) in self.values.iter_mut().zip(&mut self.scoring) {
+            *value = walker.value(row)?;
+        }
+        best.offer(self.formula.evaluate(&self.values), Place { part: self.part, row });
         Ok(())
     }
 }

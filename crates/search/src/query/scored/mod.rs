@@ -5,52 +5,87 @@
 
 mod formula;
 mod maxscore;
+mod scorer;
 mod terms;
 mod ties;
 
 use freshet_format::{ReadError, Reader, Round};
 use freshet_model::text::Analysis;
-use freshet_model::{AttributeId, Score};
+use freshet_model::{AttributeId, Scalar, Score};
 use freshet_vector::Part;
 
-use self::formula::{Formula, TermScorer};
-use self::maxscore::{Best, Leaf, MaxScore};
-use self::terms::{SegmentTerms, Terms};
+use self::formula::{Formula, Function, TermScorer};
+use self::maxscore::{Best, Leaf, MaxScore, Window};
+pub(super) use self::scorer::DocumentScorer;
+use self::terms::Gathering;
 use self::ties::Ties;
 use super::rows::{Place, Ranked, rank};
-use super::scope::Scope;
-use crate::Snapshot;
+use super::scope::{Scope, SegmentScope, type_of_field};
+use super::values::ValueScan;
 use crate::filter::SegmentFilter;
 use crate::predicate::Prepared;
+use crate::{Chunk, Snapshot};
 
 /// Rough warm costs, in nanoseconds.
 const SCORED_ROW_NANOS: u64 = 2;
+const VALUED_ROW_NANOS: u64 = 150;
 const LOOKUP_NANOS: u64 = 500;
 const ANALYSED_ROW_NANOS: u64 = 10_000;
 
 pub(super) struct ByScore {
     formula: Formula,
     count: usize,
-    /// For each keyword query, what each segment holds of its terms.
-    terms: Vec<Vec<SegmentTerms>>,
+    /// One for each keyword query.
+    terms: Vec<Gathering>,
     /// Each filter that adds to the score, with each segment's matches.
     filters: Vec<(Prepared, Vec<SegmentFilter>)>,
+    /// For each function of an attribute, its worth in each segment.
+    worths: Vec<Vec<Worths>>,
     /// Set once the rows have been scored.
     ties: Option<Ties>,
+}
+
+/// What a function is worth in each matching row of a segment.
+#[derive(Default)]
+struct Worths {
+    scan: ValueScan,
+    by_row: Vec<f64>,
+}
+
+impl Worths {
+    fn prepare(&mut self, function: &Function, scope: &mut SegmentScope) -> Result<(), ReadError> {
+        let scalar_type = type_of_field(scope.schema, function.field);
+        self.by_row.resize(scope.live.segment.rows() as usize, function.worth(None));
+        // A column gives the rows of one value together.
+        let mut last = (None, function.worth(None));
+        self.scan.run(function.field, scope, |key, row| {
+            let number = key.to_number(scalar_type);
+            if number != last.0 {
+                last = (number, function.worth(number));
+            }
+            self.by_row[row as usize] = last.1;
+        })
+    }
+
+    fn of_chunk(function: &Function, chunk: &Chunk) -> Vec<f64> {
+        let values = chunk.documents().iter().map(|document| document.scalar(function.field));
+        values.map(|it| function.worth(it.and_then(Scalar::to_number))).collect()
+    }
 }
 
 impl ByScore {
     pub fn new(snapshot: &Snapshot, score: Score, count: usize) -> Self {
         let (formula, filters) = Formula::new(score);
         let segments = || snapshot.live_segments().iter();
-        let waiting = |_| segments().map(|_| SegmentTerms::Waiting).collect();
         let prepare = |filter| {
             let selections = segments().map(|_| SegmentFilter::NEW).collect();
             (Prepared::new(snapshot.schema(), filter), selections)
         };
-        let terms = formula.queries.iter().map(waiting).collect();
+        let unread = |_| segments().map(|_| Worths::default()).collect();
+        let terms = formula.queries.iter().map(|_| Gathering::new(snapshot)).collect();
         let filters = filters.into_iter().map(prepare).collect();
-        Self { formula, count, terms, filters, ties: None }
+        let worths = formula.functions.iter().map(unread).collect();
+        Self { formula, count, terms, filters, worths, ties: None }
     }
 
     pub fn filters(&self) -> impl Iterator<Item = &Prepared> {
@@ -62,7 +97,9 @@ impl ByScore {
         let queries = self.formula.queries.iter();
         let terms =
             queries.map(|(it, _)| text_nanos(snapshot, it.attribute, &it.analysis, it.terms.len()));
-        terms.sum::<u64>() + self.filters.len() as u64 * snapshot.size().rows * SCORED_ROW_NANOS
+        let valued = self.worths.len() as u64 + u64::from(!self.formula.is_bounded);
+        let row_nanos = self.filters.len() as u64 * SCORED_ROW_NANOS + valued * VALUED_ROW_NANOS;
+        terms.sum::<u64>() + snapshot.size().rows * row_nanos
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
@@ -71,7 +108,7 @@ impl ByScore {
             None => {
                 self.gather(scope, reader)?;
                 let ties = Ties::new(self.search(scope)?, self.count, scope);
-                self.terms.clear();
+                self.worths.clear();
                 self.ties.insert(ties)
             }
         };
@@ -79,58 +116,69 @@ impl ByScore {
         Ok(rank(rows.map(|&(score, place)| (score, place, Some(score)))).collect())
     }
 
-    /// Gets every segment's lists and matches ready, as far as the blocks in memory allow.
+    /// Gets every segment's lists, matches and values ready, as far as the blocks in memory allow.
     fn gather(&mut self, scope: &mut Scope, reader: &Reader) -> Result<(), ReadError> {
         let mut round = Round::default();
+        for ((query, _), terms) in self.formula.queries.iter().zip(&mut self.terms) {
+            round.attempt(terms.prepare(query, scope, reader))?;
+        }
         for index in 0..scope.selections.len() {
             let mut scope = scope.segment(index, reader);
             round.attempt(scope.matches().map(drop))?;
-            for ((query, _), terms) in self.formula.queries.iter().zip(&mut self.terms) {
-                round.attempt(terms[index].prepare(query, scope.live, reader, scope.window))?;
-            }
             for (filter, selections) in &mut self.filters {
-                let (schema, live, filter) = (scope.schema, scope.live, Some(&*filter));
-                round.attempt(selections[index].prepare(
-                    filter,
+                let SegmentScope { schema, live, .. } = scope;
+                let selection = &mut selections[index];
+                round.attempt(selection.prepare(
+                    Some(filter),
                     schema,
                     live,
                     reader,
                     scope.window,
                 ))?;
             }
+            for (function, worths) in self.formula.functions.iter().zip(&mut self.worths) {
+                round.attempt(worths[index].prepare(function, &mut scope))?;
+            }
         }
         round.finish()
     }
 
-    fn search(&self, scope: &Scope) -> Result<Vec<(f32, Place)>, ReadError> {
-        let (snapshot, Formula { queries, filter_weights, .. }) = (&scope.snapshot, &self.formula);
-        let chunks = snapshot.tail().chunks();
-        let of_chunks =
-            |(query, _): &_| chunks.iter().map(|it| Terms::of_chunk(query, it)).collect();
-        let in_tail: Vec<Vec<Terms>> = queries.iter().map(of_chunks).collect::<Result<_, _>>()?;
+    fn search(&mut self, scope: &Scope) -> Result<Vec<(f32, Place)>, ReadError> {
+        let Formula { queries, filter_weights, functions, .. } = &self.formula;
+        let snapshot = &scope.snapshot;
         let mut terms = Vec::new();
-        for (((query, weight), segments), chunks) in queries.iter().zip(&self.terms).zip(&in_tail) {
-            let parts = segments.iter().map(SegmentTerms::ready).chain(chunks.iter().map(Ok));
-            let parts: Vec<&Terms> = parts.collect::<Result<_, _>>()?;
+        for ((query, weight), gathering) in queries.iter().zip(self.terms.drain(..)) {
+            let parts = gathering.finish(query, snapshot)?;
             terms.push((TermScorer::for_query(query, *weight, &parts), parts));
         }
         let mut allowed = sets(snapshot, scope.filter.as_ref(), &scope.selections)?;
         let boosted =
             self.filters.iter().map(|(it, selections)| sets(snapshot, Some(it), selections));
         let mut boosted: Vec<_> = boosted.collect::<Result<_, _>>()?;
+        for (function, worths) in functions.iter().zip(&mut self.worths) {
+            let in_tail = snapshot.chunks().map(|chunk| Worths::of_chunk(function, chunk));
+            worths.extend(in_tail.map(|by_row| Worths { by_row, scan: ValueScan::default() }));
+        }
 
         let segments = (0..snapshot.live_segments().len() as u32).map(Part::Segment);
-        let mut best = Best::new(self.count);
-        for (index, part) in segments.chain((0..chunks.len() as u32).map(Part::Chunk)).enumerate() {
+        let chunks = (0..snapshot.tail().chunks().len() as u32).map(Part::Chunk);
+        // A document that scores 0 is left out, unless the score reads an attribute.
+        let mut best = Best::new(self.count, !functions.is_empty());
+        let mut window = Window::new();
+        for (index, part) in segments.chain(chunks).enumerate() {
             let boosted: Vec<_> =
                 boosted.iter_mut().map(|set| set(index)).collect::<Result<_, _>>()?;
-            let lists =
-                terms.iter().flat_map(|(scorers, parts)| parts[index].lists.iter().zip(scorers));
-            let lists = lists.map(|((list, _), scorer)| Leaf::Term(list, *scorer));
-            let filters =
-                boosted.iter().zip(filter_weights).map(|(set, it)| Leaf::Filter(set, *it));
-            let leaves = Vec::from_iter(lists.chain(filters));
-            MaxScore::new(&self.formula, part, &leaves).run(&allowed(index)?, &mut best)?;
+            let mut leaves = Vec::new();
+            for (scorers, parts) in &terms {
+                let lengths = &parts[index].lengths;
+                let lists = parts[index].lists.iter().zip(scorers);
+                leaves.extend(lists.map(|((list, _), scorer)| Leaf::Term(list, lengths, *scorer)));
+            }
+            let filters = boosted.iter().zip(filter_weights);
+            leaves.extend(filters.map(|(set, weight)| Leaf::Filter(set, *weight)));
+            leaves.extend(self.worths.iter().map(|it| Leaf::Function(&it[index].by_row)));
+            let mut search = MaxScore::new(&self.formula, part, &leaves);
+            search.run(&allowed(index)?, &mut window, &mut best)?;
         }
         Ok(best.finish())
     }

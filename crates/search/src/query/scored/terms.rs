@@ -1,58 +1,62 @@
-//! Gathers one keyword query's lists from a segment or a chunk, with statistics that cover exactly
-//! its live rows. So no fold, merge or delete changes a score except by changing the documents.
+//! Gathers keyword queries' lists from every segment and chunk, with statistics that cover exactly
+//! the live rows. So no fold, merge or delete changes a score except by changing the documents.
 
-use freshet_format::{Damaged, ReadError, Reader};
-use freshet_host::planted;
+use freshet_format::{Damaged, ReadError, Reader, Round};
 use freshet_model::Bm25;
 
-use crate::index::text::{List, Posting, TextView, Totals};
+use crate::index::text::{Lengths, List, Posting, Terms, Totals};
+use crate::query::scope::Scope;
 use crate::scan::{RowScan, Window};
 use crate::segment::LiveSegment;
 use crate::tail::LiveChunk;
-use crate::{Hidden, bitmap};
+use crate::{Snapshot, bitmap};
 
-/// What one segment or chunk holds of a query's terms.
-pub(super) struct Terms {
-    pub totals: Totals,
-    /// For each term, its list and how many of the rows in that are live.
-    pub lists: Vec<(List, u32)>,
-}
+/// What each segment holds of one query's terms, which may take several rounds to get.
+pub(super) struct Gathering(Vec<SegmentTerms>);
 
-impl Terms {
-    pub fn of_chunk(query: &Bm25, live: &LiveChunk) -> Result<Self, ReadError> {
-        let LiveChunk { chunk, hidden } = live;
-        if let Some(index) = chunk.indexes().texts.get(query.attribute, &query.analysis) {
-            return Self::from_index(query, index, hidden);
-        }
-        let mut tally = Tally::new(query, chunk.rows());
-        for row in bitmap::ones(&hidden.live(chunk.rows())) {
-            if let Some(value) = chunk.documents()[row as usize].get(query.attribute) {
-                tally.add(query, row, value.texts());
-            }
-        }
-        Ok(tally.finish()?)
+impl Gathering {
+    pub fn new(snapshot: &Snapshot) -> Self {
+        Self(snapshot.live_segments().iter().map(|_| SegmentTerms::Waiting).collect())
     }
 
-    fn from_index(query: &Bm25, index: TextView<'_>, hidden: &Hidden) -> Result<Self, ReadError> {
-        if planted("scores-count-hidden-rows") && hidden.count() > 0 {
-            return Self::from_index(query, index, &Hidden::default());
+    /// Goes as far as the blocks in memory allow.
+    pub fn prepare(
+        &mut self,
+        query: &Bm25,
+        scope: &mut Scope,
+        reader: &Reader,
+    ) -> Result<(), ReadError> {
+        let mut round = Round::default();
+        for (terms, live) in self.0.iter_mut().zip(scope.snapshot.live_segments()) {
+            round.attempt(terms.prepare(query, live, reader, &mut scope.window))?;
         }
-        let totals = index.live_totals(hidden);
-        let (lists, totals) = (index.lists(query.terms.iter().map(|(term, _)| term))?, totals?);
-        let with_live_count = |list: List| {
-            let mut live = list.count;
-            if hidden.count() > 0 {
-                list.for_each(|posting| live -= u32::from(hidden.contains(posting.row)))?;
-            }
-            Ok((list, live))
-        };
-        let lists = lists.into_iter().map(with_live_count).collect::<Result<_, Damaged>>()?;
-        Ok(Self { totals, lists })
+        round.finish()
+    }
+
+    /// Once it is prepared, what each part holds: the segments first, and then the chunks.
+    pub fn finish(self, query: &Bm25, snapshot: &Snapshot) -> Result<Vec<Terms>, ReadError> {
+        let segments = self.0.into_iter().map(|terms| match terms {
+            SegmentTerms::Ready(terms) => Ok(terms),
+            _ => unreachable!("it has been prepared"),
+        });
+        segments.chain(snapshot.tail().chunks().iter().map(|it| of_chunk(query, it))).collect()
     }
 }
 
-/// One segment's [`Terms`], which may take several rounds to get.
-pub(super) enum SegmentTerms {
+fn of_chunk(query: &Bm25, LiveChunk { chunk, hidden }: &LiveChunk) -> Result<Terms, ReadError> {
+    if let Some(index) = chunk.indexes().texts.get(query.attribute, &query.analysis) {
+        return index.terms(query.terms.iter().map(|(term, _)| term), hidden);
+    }
+    let mut tally = Tally::new(query, chunk.rows());
+    for row in bitmap::ones(&hidden.live(chunk.rows())) {
+        if let Some(value) = chunk.documents()[row as usize].get(query.attribute) {
+            tally.add(query, row, value.texts());
+        }
+    }
+    Ok(tally.finish()?)
+}
+
+enum SegmentTerms {
     Waiting,
     /// The segment has no index of the query's analysis, so every live row is being analysed.
     Scanning(RowScan, Tally),
@@ -60,7 +64,7 @@ pub(super) enum SegmentTerms {
 }
 
 impl SegmentTerms {
-    pub fn prepare(
+    fn prepare(
         &mut self,
         query: &Bm25,
         live: &LiveSegment,
@@ -74,7 +78,7 @@ impl SegmentTerms {
                 _ if live.live_rows() == 0 || !segment.holds(query.attribute) => {
                     Tally::new(query, 0).finish()?
                 }
-                Some(index) => Terms::from_index(query, index, hidden)?,
+                Some(index) => index.terms(query.terms.iter().map(|(term, _)| term), hidden)?,
                 None => {
                     let scan = RowScan::new(bitmap::ones(&hidden.live(segment.rows())).collect());
                     *self = Self::Scanning(scan, Tally::new(query, segment.rows()));
@@ -95,41 +99,44 @@ impl SegmentTerms {
         *self = Self::Ready(terms);
         Ok(())
     }
+}
 
-    pub fn ready(&self) -> Result<&Terms, ReadError> {
-        if let Self::Ready(terms) = self { Ok(terms) } else { Err(ReadError::Missing) }
-    }
+/// The length of the text made of `elements`, and how often it holds each of the query's terms.
+pub(super) fn count_terms<'a>(
+    query: &Bm25,
+    elements: impl IntoIterator<Item = &'a str>,
+) -> (u32, Vec<(usize, u32)>) {
+    let mut length = 0;
+    let mut found = Vec::new();
+    query.analysis.tokenize(elements, |token, _| {
+        length += 1;
+        found.extend(query.terms.binary_search_by(|(term, _)| term.as_str().cmp(token)));
+    });
+    found.sort_unstable();
+    let repeats = found.chunk_by(|left, right| left == right);
+    (length.max(1), repeats.map(|same| (same[0], same.len() as u32)).collect())
 }
 
 /// Works [`Terms`] out from the texts themselves.
-pub(super) struct Tally {
-    rows: u32,
-    /// A scan that stops for missing blocks may come to some rows again.
-    seen: Vec<u64>,
-    totals: Totals,
+struct Tally {
+    lengths: Vec<u32>,
     postings: Vec<Vec<Posting>>,
 }
 
 impl Tally {
     fn new(query: &Bm25, rows: u32) -> Self {
-        let (seen, postings) = (bitmap::of(rows, &[]), vec![Vec::new(); query.terms.len()]);
-        Self { rows, seen, totals: Totals::default(), postings }
+        Self { lengths: vec![0; rows as usize], postings: vec![Vec::new(); query.terms.len()] }
     }
 
     fn add<'a>(&mut self, query: &Bm25, row: u32, elements: impl IntoIterator<Item = &'a str>) {
-        if bitmap::contains(&self.seen, row) {
+        // A scan that stops for missing blocks may come to some rows again.
+        if self.lengths[row as usize] > 0 {
             return;
         }
-        bitmap::set(&mut self.seen, row);
-        let (mut length, mut found) = (0, Vec::new());
-        query.analysis.tokenize(elements, |token, _| {
-            length += 1;
-            found.extend(query.terms.binary_search_by(|(term, _)| term.as_str().cmp(token)));
-        });
-        self.totals.add(length.max(1));
-        found.sort_unstable();
-        for same in found.chunk_by(|left, right| left == right) {
-            self.postings[same[0]].push(Posting { row, frequency: same.len() as u32, length });
+        let (length, frequencies) = count_terms(query, elements);
+        self.lengths[row as usize] = length;
+        for (term, frequency) in frequencies {
+            self.postings[term].push(Posting { row, frequency, length, position_bytes: 0 });
         }
     }
 
@@ -138,9 +145,11 @@ impl Tally {
         for mut postings in std::mem::take(&mut self.postings) {
             let mut stored = Vec::new();
             postings.sort_unstable();
-            List::write(&postings, 0..0, &mut stored);
-            lists.push((List::take(&mut &stored[..], self.rows)?, postings.len() as u32));
+            List::write(&postings, 0, &mut stored);
+            let list = List::take(&mut &stored[..], self.lengths.len() as u32)?;
+            lists.push((list, postings.len() as u32));
         }
-        Ok(Terms { totals: self.totals, lists })
+        let totals = Totals::of(self.lengths.iter().copied());
+        Ok(Terms { totals, lengths: Lengths::new(&self.lengths), lists })
     }
 }

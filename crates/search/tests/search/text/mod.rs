@@ -7,10 +7,10 @@ use std::sync::Arc;
 use freshet_format::{Block, BlockKey};
 use freshet_model::text::{Phrase, Proximity, TextOptions, TokenRule, TokenTest};
 use freshet_model::{
-    Answer, AttributeId, Bm25, Document, Field, Filter, Id, Query, Ranking, Scalar, ScalarType,
-    Schema, Score, Value, Vector, Vectors,
+    AttributeId, Bm25, Computation, Computed, Curve, Document, Field, Filter, Id, Output, Query,
+    Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, Vectors,
 };
-use freshet_search::{Search, Segment, Snapshot, check};
+use freshet_search::{Search, Segment, Snapshot, Widened, check};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -20,6 +20,7 @@ use crate::table::{Memory, Table};
 
 const TEXTS: [AttributeId; 2] = [AttributeId(0), AttributeId(1)];
 const GROUP: AttributeId = AttributeId(2);
+const SIGNED: AttributeId = AttributeId(3);
 
 struct World {
     random: StdRng,
@@ -30,7 +31,9 @@ struct World {
 impl World {
     fn new(seed: u64, ids: u64) -> Self {
         let text = |array| attribute(ScalarType::String, array, false);
-        let attributes = vec![text(false), text(true), attribute(ScalarType::Uint, false, true)];
+        let signed = attribute(ScalarType::Int, false, !seed.is_multiple_of(3));
+        let attributes =
+            vec![text(false), text(true), attribute(ScalarType::Uint, false, true), signed];
         let vectors = Vec::from_iter(seed.is_multiple_of(2).then(|| vector_attribute(1)));
         let table = Table::new(Schema::new(ScalarType::Uint, vectors, attributes));
         Self { random: StdRng::seed_from_u64(seed), table, ids }
@@ -59,6 +62,7 @@ impl World {
                 (TEXTS[0], Value::Scalar(self.text())),
                 (TEXTS[1], Value::Array((0..self.below(3)).map(|_| self.text()).collect())),
                 (GROUP, Value::Scalar(Scalar::Uint(self.below(4) as u64))),
+                (SIGNED, Value::Scalar(Scalar::Int(self.below(40) as i64 - 20))),
             ];
             attributes.retain(|_| self.below(10) > 0);
             let vectors = match self.table.schema.vectors.len() {
@@ -115,7 +119,7 @@ impl World {
 
     fn filter(&mut self) -> Filter {
         let ((attribute, options), mut terms) = (self.text_attribute(), self.terms(3));
-        let mut prefix = (self.below(3) == 0).then(|| self.word());
+        let mut prefixes = Vec::from_iter((self.below(3) == 0).then(|| self.word()));
         let rule = match self.below(9) {
             0 => return Filter::In(Field::Attribute(GROUP), vec![Scalar::Uint(1)]),
             1 => return Filter::Not(Box::new(self.filter())),
@@ -124,23 +128,47 @@ impl World {
             4 => TokenRule::Any,
             5 => TokenRule::All,
             _ => {
-                (terms, prefix) = (vec!["w1".into(), "w2".into()], None);
+                (terms, prefixes) = (vec!["w1".into(), "w2".into()], vec!["w3".into()]);
                 let (gap, first) = (1 + self.below(2) as u64, self.below(2));
-                let mut phrases = vec![Phrase(vec![(first, 0), (1 - first, gap)])];
-                phrases.extend((0..self.below(3)).map(|_| Phrase(vec![(self.below(2), 0)])));
+                let mut operands = vec![vec![Phrase(vec![(first, 0), (1 - first, gap)])]];
+                for _ in 0..self.below(3) {
+                    operands.push(vec![Phrase(vec![(self.below(3), 0)])]);
+                }
+                if self.below(3) == 0 {
+                    let (operand, term) = (self.below(operands.len()), self.below(3));
+                    operands[operand].push(Phrase(vec![(term, 0)]));
+                }
                 let (within, ordered) = (self.below(4) as u32, self.below(2) == 0);
-                TokenRule::Near(Proximity { phrases, within, ordered })
+                TokenRule::Near(Proximity { operands, within, ordered })
             }
         };
         Filter::Tokens(
             attribute,
-            Arc::new(TokenTest { analysis: options.analysis(), terms, prefix, rule }),
+            Arc::new(TokenTest { analysis: options.analysis(), terms, prefixes, rule }),
         )
+    }
+
+    /// A part that reads an attribute, and may be negative.
+    fn number(&mut self) -> Score {
+        match self.below(6) {
+            0 => Score::Attribute { field: Field::Id, signed: false },
+            1 => Score::Attribute { field: Field::Attribute(GROUP), signed: false },
+            2 => Score::Distance(Field::Attribute(SIGNED), 7.5),
+            3 => Score::Sum(vec![self.number(), self.score()]),
+            _ => Score::Attribute { field: Field::Attribute(SIGNED), signed: true },
+        }
+    }
+
+    fn curve(&mut self) -> Curve {
+        Curve { decays: self.below(2) == 0, midpoint: 3.0, exponent: [1.0, 2.5][self.below(2)] }
     }
 
     fn score(&mut self) -> Score {
         let (attribute, options) = self.text_attribute();
-        match self.below(9) {
+        match self.below(14) {
+            4 => Score::Curve(self.curve(), Box::new(self.number())),
+            5 => Score::Curve(self.curve(), Box::new(self.score())),
+            6 => Score::Max(vec![Score::Constant([0.0, 2.0][self.below(2)]), self.number()]),
             0 => Score::Sum(vec![self.score(), self.score()]),
             1 => Score::Max(vec![self.score(), self.score()]),
             2 => Score::Product([0.0, 0.3, 7.0][self.below(3)], Box::new(self.score())),
@@ -162,17 +190,26 @@ impl World {
 
     /// Gives how many rows the answer had.
     fn check_query(&mut self) -> usize {
-        let (query, score, limit) = self.query();
+        let (mut query, score, limit) = self.query();
+        // Each row's score is also worked out from the row alone.
+        let Output::Rows { projection, .. } = &mut query.output else { unreachable!() };
+        projection.computed.push(("again".into(), Computation::Score(score.clone())));
+        let is_valued = |it: &&Score| matches!(it, Score::Attribute { .. } | Score::Distance(..));
+        let keeps_zeros = score.leaves().iter().any(is_valued);
         let model = Model { schema: &self.table.schema, documents: &self.table.documents };
         let passes = |document| query.filter.as_ref().is_none_or(|it| model.passes(it, document));
         let scored = model.documents.values().zip(model.scores(&score));
-        let scored = scored.filter(|(document, score)| *score > 0.0 && passes(document));
+        let scored =
+            scored.filter(|(document, score)| (keeps_zeros || *score > 0.0) && passes(document));
         let mut expected = Vec::from_iter(scored.map(|(it, score)| (it.id.clone(), score as f32)));
         expected.sort_by(|left, right| right.1.total_cmp(&left.1));
         expected.truncate(limit);
         let warm = self.table.query_from(Arc::new(self.table.objects.blocks.clone()), &query).0;
         for answer in [self.table.query(&query), warm] {
-            let Answer::Rows(rows) = answer else { panic!("not rows") };
+            let rows = answer.into_rows();
+            assert!(
+                rows.iter().all(|it| it.computed[0].1 == Computed::Number(it.distance.unwrap()))
+            );
             let found = rows.into_iter().map(|row| (row.document.id, row.distance.unwrap()));
             assert_eq!(Vec::from_iter(found), expected, "{query:?}");
         }
@@ -227,6 +264,51 @@ fn large_indexed_segments_with_hidden_rows_agree_with_brute_force() {
         world.write(500);
         assert!((0..40).map(|_| world.check_query()).sum::<usize>() > 0);
     }
+}
+
+#[test]
+fn counts_that_are_remembered_stay_right_for_newer_and_older_snapshots() {
+    let mut world = World::indexed(1, 14_000);
+    let mut history = Vec::new();
+    for count in [1500, 100, 100, 800, 100] {
+        world.write(count);
+        history.push((world.table.snapshot.clone(), world.table.documents.clone()));
+    }
+    for moment in [1, 2, 0, 4, 3, 1] {
+        (world.table.snapshot, world.table.documents) = history[moment].clone();
+        assert!((0..10).map(|_| world.check_query()).sum::<usize>() > 0);
+    }
+}
+
+#[test]
+fn a_text_of_more_than_65535_tokens_has_its_exact_length() {
+    let mut world = World::indexed(1, 100);
+    let text = Value::Scalar(Scalar::String("w1 w2 w3 w4 ".repeat(17_000).into()));
+    let (id, attributes) = (Id(Scalar::Uint(1000)), vec![(TEXTS[0], text)]);
+    world.table.write(vec![Document { id, vectors: Vectors::NONE, attributes }], Vec::new());
+    world.table.fold_all();
+    world.table.merge(0..2);
+    let (attribute, options) = (TEXTS[0], world.table.schema.attributes[0].text_options().unwrap());
+    let (analysis, parameters) = (options.analysis(), options.parameters);
+    let score =
+        Score::Bm25(Bm25 { attribute, analysis, parameters, terms: vec![("w4".into(), 1)] });
+    let model = Model { schema: &world.table.schema, documents: &world.table.documents };
+    let best = model.scores(&score).into_iter().fold(0.0, f64::max) as f32;
+    let answer = world.table.query(&rows(None, Ranking::Score(score), 1));
+    assert!(answer.rows()[0].distance == Some(best) && world.verify());
+}
+
+#[test]
+fn a_computed_keyword_score_is_never_judged_beside_entries_in_doubt() {
+    let mut world = World::indexed(0, 10);
+    let (attribute, options) = world.text_attribute();
+    let (analysis, parameters, terms) = (options.analysis(), options.parameters, Vec::new());
+    let mut query = rows(None, Ranking::Field { field: Field::Id, descending: false }, 1);
+    assert!(Widened::new(query.clone()).is_some());
+    let Output::Rows { projection, .. } = &mut query.output else { unreachable!() };
+    let score = Score::Bm25(Bm25 { attribute, analysis, parameters, terms });
+    projection.computed.push(("score".into(), Computation::Score(score)));
+    assert!(Widened::new(query).is_none());
 }
 
 #[test]

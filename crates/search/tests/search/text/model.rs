@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use freshet_model::text::{Phrase, Proximity, TokenRule, TokenTest};
-use freshet_model::{AttributeId, Bm25, Document, Filter, Id, Schema, Score};
+use freshet_model::{AttributeId, Bm25, Document, Field, Filter, Id, Scalar, Schema, Score};
 
 /// Each differs from the others in its tokens or its scores.
 pub const SETTINGS: [&str; 4] = [
@@ -47,7 +47,7 @@ impl Model<'_> {
         };
         let elements = self.words(document, attribute).unwrap_or_default();
         let tokens = || elements.iter().flatten().flatten();
-        let prefixed = test.prefix.iter().map(|it| tokens().any(|token| token.starts_with(it)));
+        let prefixed = test.prefixes.iter().map(|it| tokens().any(|token| token.starts_with(it)));
         let mut found =
             test.terms.iter().map(|it| tokens().any(|token| token == it)).chain(prefixed);
         match &test.rule {
@@ -59,22 +59,49 @@ impl Model<'_> {
 
     /// The score of every document, in order of id.
     pub fn scores(&self, score: &Score) -> Vec<f64> {
+        self.values(score).into_iter().map(|value| value.unwrap_or(0.0)).collect()
+    }
+
+    /// `None` stands for a null attribute.
+    fn values(&self, score: &Score) -> Vec<Option<f64>> {
         let combine = |parts: &[Score], join: fn(f64, f64) -> f64| {
-            parts.iter().fold(vec![0.0; self.documents.len()], |all, part| {
-                all.iter().zip(self.scores(part)).map(|(left, right)| join(*left, right)).collect()
-            })
+            let pairwise = |all: Vec<f64>, next: Vec<f64>| {
+                all.into_iter().zip(next).map(|(left, right)| join(left, right)).collect()
+            };
+            parts.iter().map(|part| self.scores(part)).reduce(pairwise).unwrap()
         };
-        match score {
+        let map = |values: Vec<Option<f64>>, change: &dyn Fn(f64) -> f64| {
+            values.into_iter().map(|value| value.map(change)).collect()
+        };
+        let numbers = |field: Field| {
+            let number = |document: &Document| match document.field(field)? {
+                [Scalar::Int(number)] => Some(*number as f64),
+                [Scalar::Uint(number)] => Some(*number as f64),
+                other => panic!("not a number: {other:?}"),
+            };
+            self.documents.values().map(number).collect()
+        };
+        let scores: Vec<f64> = match score {
             Score::Sum(parts) => combine(parts, |left, right| left + right),
             Score::Max(parts) => combine(parts, f64::max),
-            Score::Product(weight, part) => {
-                self.scores(part).iter().map(|it| it * weight).collect()
-            }
+            Score::Constant(value) => vec![*value; self.documents.len()],
             Score::Filter(filter) => {
                 self.documents.values().map(|it| f64::from(self.passes(filter, it))).collect()
             }
             Score::Bm25(query) => self.bm25(query),
-        }
+            Score::Product(weight, part) => return map(self.values(part), &|it| it * weight),
+            Score::Attribute { field, .. } => return numbers(*field),
+            Score::Distance(field, origin) => {
+                return map(numbers(*field), &|it| (it - origin).abs());
+            }
+            Score::Curve(curve, part) => {
+                return map(self.values(part), &|x| {
+                    let [x, m] = [x.max(0.0), curve.midpoint].map(|it| it.powf(curve.exponent));
+                    (if curve.decays { m } else { x }) / (x + m)
+                });
+            }
+        };
+        scores.into_iter().map(Some).collect()
     }
 
     fn bm25(&self, query: &Bm25) -> Vec<f64> {
@@ -108,15 +135,20 @@ fn place(
     words: &[Option<String>],
     placed: &[(usize, usize)],
 ) -> bool {
-    let Some(Phrase(phrase)) = near.phrases.get(placed.len()) else {
+    let Some(phrases) = near.operands.get(placed.len()) else {
         let (start, end) = (placed.iter().map(|it| it.0).min(), placed.iter().map(|it| it.1).max());
         let taken: usize = placed.iter().map(|(start, end)| end - start).sum();
         return end.unwrap() - start.unwrap() - taken <= near.within as usize;
     };
-    (0..words.len()).any(|start| {
+    let mut places = phrases.iter().flat_map(|it| (0..words.len()).map(move |start| (it, start)));
+    places.any(|(Phrase(phrase), start)| {
         let end = start + phrase.last().unwrap().1 as usize + 1;
         let is_at = |(term, offset): &(usize, u64)| {
-            words.get(start + *offset as usize).and_then(Option::as_ref) == Some(&test.terms[*term])
+            let word = words.get(start + *offset as usize).and_then(Option::as_ref);
+            word.is_some_and(|word| match term.checked_sub(test.terms.len()) {
+                Some(prefix) => word.starts_with(&test.prefixes[prefix]),
+                None => *word == test.terms[*term],
+            })
         };
         phrase.iter().all(is_at)
             && placed.iter().all(|it| it.1 <= start || (!near.ordered && end <= it.0))

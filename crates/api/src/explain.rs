@@ -1,0 +1,155 @@
+//! The reply to `explain_query`: how a query was understood, and what answers each part of it.
+//!
+//! It shows the tokens that a text became, which is the usual reason for a surprising result, and marks
+//! the parts that read rows, which is the usual reason for a slow one.
+
+use freshet_model::request::QueryRequest;
+use freshet_model::text::{TokenRule, TokenTest};
+use freshet_model::{
+    Error, Field, Filter, Metadata, Output, Query, Ranking, Schema, Score, ValueTest,
+};
+use serde_json::json;
+
+/// A plan shows this many lines at most, since a filter may have thousands of clauses.
+const MAX_LINES: usize = 1000;
+
+/// Explains `request`, or refuses it as a query would.
+pub fn render_explanation(request: &QueryRequest, metadata: &Metadata) -> Result<Vec<u8>, Error> {
+    let Metadata { schema, size, .. } = metadata;
+    let mut plan = Plan { schema, lines: Vec::new() };
+    let (rows, unindexed) = (size.rows, size.unindexed_rows);
+    plan.line(0, format!("{rows} rows; {unindexed} recent changes are searched in memory"));
+    request.bind(schema)?.iter().for_each(|query| plan.query(query));
+    Ok(json!({"plan_text": plan.lines.join("\n")}).to_string().into_bytes())
+}
+
+struct Plan<'a> {
+    schema: &'a Schema,
+    lines: Vec<String>,
+}
+
+impl Plan<'_> {
+    fn line(&mut self, depth: usize, text: impl AsRef<str>) {
+        if self.lines.len() < MAX_LINES {
+            self.lines.push("  ".repeat(depth) + text.as_ref());
+        }
+    }
+
+    fn name(&self, field: Field) -> &str {
+        field.attribute().map_or("id", |id| &self.schema.attributes[usize::from(id.0)].name)
+    }
+
+    fn names(&self, fields: impl Iterator<Item = Field>) -> String {
+        Vec::from_iter(fields.map(|field| self.name(field))).join(", ")
+    }
+
+    fn query(&mut self, Query { filter, output }: &Query) {
+        match output {
+            Output::Rows { ranking, offset, limit, projection } => {
+                let (stored, computed) = (projection.attributes.len(), projection.computed.len());
+                let parts = format!("{stored} stored and {computed} computed attributes");
+                self.line(0, format!("return {limit} rows from offset {offset}, with {parts}"));
+                self.ranking(1, ranking);
+            }
+            Output::Aggregates(all) => self.line(0, format!("work out {} aggregates", all.len())),
+            Output::Groups(grouping) => {
+                let keys = self.names(grouping.keys.iter().map(|(_, field)| *field));
+                self.line(0, format!("aggregate the first {} groups by {keys}", grouping.limit));
+            }
+        }
+        if let Some(filter) = filter {
+            self.line(1, "among the rows that match");
+            self.filter(2, filter);
+        }
+    }
+
+    fn ranking(&mut self, depth: usize, ranking: &Ranking) {
+        match ranking {
+            Ranking::Nearest { attribute, exact, .. } => {
+                let name = self.schema.vector(*attribute).map_or("", |vector| &vector.name);
+                let how = if *exact { "reading every match" } else { "from the nearest clusters" };
+                self.line(depth, format!("by distance of {name}, {how}"));
+            }
+            Ranking::Field { field, descending } => self.sort_key(depth, *field, *descending),
+            Ranking::Fields(keys) => keys.iter().for_each(|key| self.sort_key(depth, key.0, key.1)),
+            Ranking::Score(score) => {
+                self.line(depth, "by a score of");
+                score.leaves().into_iter().for_each(|leaf| self.leaf(depth + 1, leaf));
+            }
+            Ranking::PerGroup { ranking, fields, limit } => {
+                let names = self.names(fields.iter().copied());
+                self.line(depth, format!("at most {limit} for each {names}"));
+                self.ranking(depth, ranking);
+            }
+        }
+    }
+
+    fn sort_key(&mut self, depth: usize, field: Field, descending: bool) {
+        let order = if descending { "descending" } else { "ascending" };
+        self.line(depth, format!("by {} {order}, from its column", self.name(field)));
+    }
+
+    fn leaf(&mut self, depth: usize, leaf: &Score) {
+        match leaf {
+            Score::Bm25(query) => {
+                let name = self.name(Field::Attribute(query.attribute));
+                let tokens = Vec::from_iter(query.terms.iter().map(|(token, _)| token));
+                self.line(depth, format!("BM25 of {name} for {tokens:?}, from its text index"));
+            }
+            Score::Filter(filter) => self.filter(depth, filter),
+            Score::Attribute { field, .. } | Score::Distance(field, _) => {
+                self.line(depth, format!("{}, read for every match", self.name(*field)));
+            }
+            _ => self.line(depth, "a constant"),
+        }
+    }
+
+    fn filter(&mut self, depth: usize, filter: &Filter) {
+        let (heading, parts) = match filter {
+            Filter::And(parts) if parts.is_empty() => ("everything", &parts[..]),
+            Filter::Or(parts) if parts.is_empty() => ("nothing", &parts[..]),
+            Filter::And(parts) => ("all of", &parts[..]),
+            Filter::Or(parts) => ("any of", &parts[..]),
+            Filter::Not(inner) => ("not", std::slice::from_ref(&**inner)),
+            test => {
+                let name = self.names(test.fields().into_iter());
+                return self.line(depth, format!("{name} {}", describe(test)));
+            }
+        };
+        self.line(depth, heading);
+        parts.iter().for_each(|part| self.filter(depth + 1, part));
+    }
+}
+
+fn describe(test: &Filter) -> String {
+    match test {
+        Filter::IsNull(_) => "is null, from its column".into(),
+        Filter::In(_, list) => format!("is one of {} values, from its column", list.len()),
+        Filter::Tokens(_, test) => format!("has {}, from its text index", describe_tokens(test)),
+        Filter::Value(_, test) => {
+            let what = match **test {
+                ValueTest::Equals(_) => "equals an array",
+                ValueTest::Pattern(_) => "matches a pattern",
+                ValueTest::Fuzzy(_) => "nearly holds a text",
+                ValueTest::InFragment(..) => "has those in one sentence or paragraph",
+            };
+            format!("{what}, reading each row that the other tests leave")
+        }
+        _ => "is in a range, from its column".into(),
+    }
+}
+
+fn describe_tokens(TokenTest { terms, prefixes, rule, .. }: &TokenTest) -> String {
+    let prefixes = prefixes.iter().map(|prefix| format!("{prefix}*"));
+    let tokens = Vec::from_iter(terms.iter().cloned().chain(prefixes));
+    let TokenRule::Near(near) = rule else {
+        return format!("{} of {tokens:?}", if *rule == TokenRule::Any { "any" } else { "all" });
+    };
+    let operands = near.operands.iter().map(|phrases| {
+        let phrases = phrases.iter().map(|phrase| {
+            Vec::from_iter(phrase.0.iter().map(|(term, _)| tokens[*term].as_str())).join(" ")
+        });
+        format!("\"{}\"", Vec::from_iter(phrases).join("\" or \""))
+    });
+    Vec::from_iter(operands).join(&format!(" within {} of ", near.within))
+}

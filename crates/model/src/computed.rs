@@ -1,0 +1,99 @@
+//! Attributes that a query works out for each row that it returns. They never affect which rows those are.
+
+use std::ops::Range;
+
+use serde::Deserialize;
+
+use crate::text::{Analysis, Fragmenting};
+use crate::{AttributeId, Field, Filter, Score, Vector, VectorId};
+
+/// How one attribute is worked out.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Computation {
+    /// The row's score.
+    Score(Score),
+    /// Whether the row matches.
+    Filter(Filter),
+    /// The exact distance of one of its vectors from this.
+    Distance(VectorId, Vector),
+    /// The best fragments of a text.
+    Highlight(Highlight),
+}
+
+impl Computation {
+    /// The score that it needs, if any.
+    pub fn score(&self) -> Option<&Score> {
+        match self {
+            Self::Score(score) | Self::Highlight(Highlight { score, .. }) => Some(score),
+            Self::Filter(_) | Self::Distance(..) => None,
+        }
+    }
+
+    /// Every field that it reads, other than a vector.
+    pub fn fields(&self) -> Vec<Field> {
+        match self {
+            Self::Score(score) => score.fields(),
+            Self::Filter(filter) => filter.fields(),
+            Self::Distance(..) => Vec::new(),
+            Self::Highlight(highlight) => vec![Field::Attribute(highlight.attribute)],
+        }
+    }
+}
+
+/// Which fragments of a text to return.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Highlight {
+    /// The text.
+    pub attribute: AttributeId,
+    /// How it becomes tokens.
+    pub analysis: Analysis,
+    /// Scores each fragment as if it were the attribute's whole value. It reads nothing else.
+    pub score: Score,
+    /// The options that need no schema.
+    pub options: HighlightOptions,
+}
+
+/// How a highlight's fragments are cut and described.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct HighlightOptions {
+    /// What a fragment is.
+    pub fragmenting: Fragmenting,
+    /// The most to return.
+    pub limit: usize,
+    /// What offsets count, if any are wanted.
+    pub offsets: Option<OffsetUnit>,
+}
+
+/// What an offset into a text counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[allow(missing_docs, reason = "named as in the API")]
+pub enum OffsetUnit {
+    #[serde(rename = "utf-8")]
+    Utf8,
+    #[serde(rename = "utf-16")]
+    Utf16,
+    #[serde(rename = "codepoints")]
+    Codepoints,
+}
+
+/// What a [`Computation`] gives for one row.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Computed {
+    /// A score or a distance.
+    Number(f32),
+    /// Whether a filter matches.
+    Bool(bool),
+    /// Best first, and then in the order of the text.
+    Fragments(Vec<Fragment>),
+}
+
+/// A piece of a text that matches.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fragment {
+    /// Trimmed of white space.
+    pub text: String,
+    /// Its element, if the attribute is an array.
+    pub array_index: Option<usize>,
+    /// Where it lies, and where its matches do, from the start of the value or element.
+    pub offsets: Option<(Range<usize>, Vec<Range<usize>>)>,
+}

@@ -1,0 +1,68 @@
+//! What all the parts of one request are bound with.
+
+use std::cell::Cell;
+use std::fmt::Display;
+
+use super::excerpt;
+use super::limits::MAX_PATTERNS;
+use crate::{AttributeId, Error, Field, Schema, ValueType, refuse};
+
+/// What a filter selects rows for. One that changes them is held to stricter rules.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    Query,
+    Write,
+}
+
+pub(super) struct Binder<'a> {
+    pub schema: &'a Schema,
+    pub purpose: Purpose,
+    /// While a highlight's ranking is bound, the attribute that `$fragment` stands for.
+    pub fragment: Cell<Option<AttributeId>>,
+    patterns: Cell<usize>,
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(schema: &'a Schema, purpose: Purpose) -> Self {
+        Self { schema, purpose, fragment: Cell::new(None), patterns: Cell::new(0) }
+    }
+
+    /// Counts a pattern that is about to be compiled, which costs far more than its length suggests.
+    pub fn count_pattern(&self) -> Result<(), Error> {
+        self.patterns.update(|count| count + 1);
+        if self.patterns.get() > MAX_PATTERNS {
+            refuse!("a request may have at most {MAX_PATTERNS} glob, regex and fuzzy filters");
+        }
+        Ok(())
+    }
+}
+
+/// The id or an attribute other than the vector, or else why not.
+pub(super) fn find_field(schema: &Schema, name: &str) -> Result<(Field, ValueType), &'static str> {
+    if name == "id" {
+        return Ok((Field::Id, ValueType { element: schema.id, array: false }));
+    }
+    match schema.attribute(name) {
+        Some((id, attribute)) => Ok((Field::Attribute(id), attribute.value_type())),
+        None if schema.vector_named(name).is_some() => Err("a vector cannot be used here"),
+        None => Err("attribute not found in schema"),
+    }
+}
+
+/// A field that may be filtered and ordered on, or else why not.
+pub(super) fn filterable_field(
+    schema: &Schema,
+    name: &str,
+) -> Result<(Field, ValueType), &'static str> {
+    match find_field(schema, name)? {
+        (Field::Attribute(id), _) if !schema.attributes[usize::from(id.0)].filterable => {
+            Err("attribute is not filterable")
+        }
+        found => Ok(found),
+    }
+}
+
+/// The refusal of a filter on the attribute `name`.
+pub(super) fn in_key(name: &str, problem: impl Display) -> Error {
+    Error::Invalid(format!("filter error in key `{}`: {problem}", excerpt(name)))
+}

@@ -1,0 +1,64 @@
+//! `compute_attributes` as clients write it, and its binding.
+
+use super::binder::Binder;
+use super::text::TextField;
+use super::{ScoreRequest, excerpt};
+use crate::{Computation, Error, Highlight, HighlightOptions, Ranking, Score, Vector, refuse};
+
+/// A [`Computation`] that names its attributes.
+#[derive(Clone, Debug)]
+pub enum ComputeRequest {
+    /// Any score expression, or a filter.
+    Score(ScoreRequest),
+    /// `[attribute, "VectorDist", vector]`
+    Distance(String, Vector),
+    /// `["Highlight", attribute, options]`, with its `rank_fragments_by` if it has one.
+    Highlight(String, HighlightOptions, Option<ScoreRequest>),
+}
+
+impl ComputeRequest {
+    /// `ranking` is the query's.
+    pub(super) fn bind(&self, binder: &Binder, ranking: &Ranking) -> Result<Computation, Error> {
+        match self {
+            Self::Score(ScoreRequest::Filter(filter)) => {
+                filter.bind(binder).map(Computation::Filter)
+            }
+            Self::Score(score) => score.bind(binder).map(Computation::Score),
+            Self::Distance(name, vector) => {
+                let Some((attribute, declared)) = binder.schema.vector_named(name) else {
+                    refuse!("`VectorDist` needs a vector, but `{}` is not one", excerpt(name));
+                };
+                declared.check(vector)?;
+                Ok(Computation::Distance(attribute, vector.clone()))
+            }
+            Self::Highlight(name, options, rank_by) => {
+                let field = TextField::find(binder, name, "`Highlight`")?;
+                let (attribute, analysis) = (field.attribute, field.options.analysis());
+                if analysis.is_pre_tokenized() {
+                    refuse!("cannot highlight `{name}`, which has `pre_tokenized_array`");
+                }
+                binder.fragment.set(Some(attribute));
+                let own = rank_by.as_ref().map(|score| score.bind(binder)).transpose()?;
+                binder.fragment.set(None);
+                let score =
+                    own.as_ref().or(score_of(ranking)).and_then(|it| it.about_text(attribute));
+                let Some(score) = score else {
+                    refuse!(
+                        "to highlight `{name}`, `rank_by` must search its tokens, or else \
+                         `rank_fragments_by` those of \"$fragment\""
+                    );
+                };
+                Ok(Computation::Highlight(Highlight {
+                    attribute,
+                    analysis,
+                    score,
+                    options: *options,
+                }))
+            }
+        }
+    }
+}
+
+fn score_of(ranking: &Ranking) -> Option<&Score> {
+    if let Ranking::Score(score) = ranking { Some(score) } else { None }
+}

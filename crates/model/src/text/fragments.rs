@@ -1,0 +1,74 @@
+//! Divides a text into words, sentences or paragraphs, for highlights and for proximity.
+
+use std::ops::Range;
+
+use alyze::uax29;
+use serde::Deserialize;
+
+use super::analysis::{Analysis, Tokenizer};
+
+/// Under the `legal` tokenizer, a period after one of these, or after a lone letter, ends no sentence.
+const ABBREVIATIONS: [&str; 44] = [
+    "amend", "ann", "app", "art", "cal", "cf", "ch", "cir", "civ", "cl", "co", "const", "corp",
+    "crim", "ct", "dist", "dr", "ed", "evid", "ex", "fed", "id", "inc", "jr", "ltd", "mr", "mrs",
+    "ms", "no", "nos", "para", "pp", "pub", "reg", "rep", "rev", "sec", "sess", "st", "stat",
+    "subd", "sup", "supp", "vs",
+];
+const LINE_BREAKS: [char; 7] = ['\n', '\u{b}', '\u{c}', '\r', '\u{85}', '\u{2028}', '\u{2029}'];
+
+/// What a text is divided into.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fragmenting {
+    /// Each token is a fragment.
+    Word,
+    /// At Unicode's sentence boundaries.
+    Sentence,
+    /// At any line break.
+    Paragraph,
+    /// The whole text is one fragment.
+    None,
+}
+
+impl Fragmenting {
+    /// The bytes of each fragment of `text` in order, trimmed of white space. None is empty.
+    pub fn divide(self, text: &str, analysis: &Analysis) -> Vec<Range<usize>> {
+        let mut fragments: Vec<Range<usize>> = Vec::new();
+        let mut start = 0;
+        let mut cut_at = |end: usize| {
+            let trimmed = text[start..end].trim_start();
+            let first = end - trimmed.len();
+            if !trimmed.is_empty() {
+                fragments.push(first..first + trimmed.trim_end().len());
+            }
+            start = end;
+        };
+        match self {
+            Self::Word => {
+                analysis.locate_tokens([text], |_, _, bytes| fragments.push(bytes));
+                // One character, such as `½`, can be rewritten into several tokens.
+                fragments.dedup_by(|next, kept| next.start < kept.end);
+                return fragments;
+            }
+            Self::Sentence => uax29::sentence::tokenize(text, Default::default(), |end| {
+                if analysis.tokenizer != Tokenizer::Legal || !ends_in_abbreviation(&text[..end]) {
+                    cut_at(end);
+                }
+                true
+            }),
+            Self::Paragraph => text.match_indices(LINE_BREAKS).for_each(|(end, _)| cut_at(end)),
+            Self::None => {}
+        }
+        cut_at(text.len());
+        fragments
+    }
+}
+
+fn ends_in_abbreviation(text: &str) -> bool {
+    let Some(before) = text.trim_end_matches([' ', '\u{a0}']).strip_suffix('.') else {
+        return false;
+    };
+    let word = &before[before.trim_end_matches(char::is_alphanumeric).len()..];
+    let is_initial = word.len() == 1 && word.starts_with(char::is_alphabetic);
+    is_initial || ABBREVIATIONS.iter().any(|known| known.eq_ignore_ascii_case(word))
+}

@@ -1,0 +1,173 @@
+//! The `legal` tokenizer's rewriting of a text, before it is split into words.
+//!
+//! Courts and publishers print one citation in many ways: `U.S.C.`, `U. S. C.` and `USC`, or `S. Ct.`
+//! and `S.Ct.`. Typeset text also has ligatures, soft hyphens and curly apostrophes that nobody
+//! types. Each is rewritten to one form, and a record of the edits leads back to the stored text.
+
+use std::ops::Range;
+
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
+
+/// The series of a law report, which some styles print with nothing before it, as in `NY2d`.
+const SERIES: [&str; 4] = ["2d", "3d", "4th", "5th"];
+
+/// A text after both steps of rewriting.
+pub(super) struct LegalText {
+    characters: Rewritten,
+    citations: Rewritten,
+}
+
+impl LegalText {
+    pub fn new(text: &str) -> Self {
+        let characters = normalize_characters(text);
+        let citations = normalize_citations(&characters.text);
+        Self { characters, citations }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.citations.text
+    }
+
+    /// The bytes of the original text that `range` of this one came from.
+    pub fn source_of(&self, range: Range<usize>) -> Range<usize> {
+        self.characters.source_of(self.citations.source_of(range))
+    }
+}
+
+#[derive(Default)]
+struct Rewritten {
+    text: String,
+    /// Ascending. Between two of them, the text is as long as its source.
+    edits: Vec<Edit>,
+}
+
+struct Edit {
+    written: Range<usize>,
+    source: Range<usize>,
+}
+
+impl Rewritten {
+    fn replace(&mut self, source: Range<usize>, with: impl IntoIterator<Item = char>) {
+        let start = self.text.len();
+        self.text.extend(with);
+        self.edits.push(Edit { written: start..self.text.len(), source });
+    }
+
+    /// A range that starts or ends inside an edit takes in all that the edit replaced.
+    fn source_of(&self, Range { start, end }: Range<usize>) -> Range<usize> {
+        let last_before = |offset| {
+            self.edits[..self.edits.partition_point(|edit| edit.written.start < offset)].last()
+        };
+        let start = match last_before(start + 1) {
+            Some(edit) if start < edit.written.end => edit.source.start,
+            Some(edit) => edit.source.end + (start - edit.written.end),
+            None => start,
+        };
+        let end = match last_before(end) {
+            Some(edit) => edit.source.end + end.saturating_sub(edit.written.end),
+            None => end,
+        };
+        start..end
+    }
+}
+
+/// Applies Unicode's NFKC to one letter and its accents at a time, so that each edit is small.
+fn normalize_characters(text: &str) -> Rewritten {
+    let mut out = Rewritten::default();
+    if text.is_ascii() {
+        out.text.push_str(text);
+        return out;
+    }
+    let mut characters = text.char_indices().peekable();
+    while let Some((start, first)) = characters.next() {
+        while characters.next_if(|(_, next)| joins_previous(*next)).is_some() {}
+        let source = start..characters.peek().map_or(text.len(), |(end, _)| *end);
+        let cluster = &text[source.clone()];
+        match first {
+            _ if cluster.is_ascii() => out.text.push(first),
+            '\u{ad}' => out.replace(source, []),
+            '‘' | '’' | 'ʼ' => out.replace(source, ['\'']),
+            // NFKC would make a footnote's number or a trade mark part of the word before it.
+            '™' | '℠' | '¹' | '²' | '³' | '⁰' | '⁴'..='⁹' => {
+                out.replace(source, [' '])
+            }
+            _ if cluster.nfkc().eq(cluster.chars()) => out.text.push_str(cluster),
+            _ => out.replace(source, cluster.nfkc()),
+        }
+    }
+    out
+}
+
+/// An accent, or a later part of a Korean syllable or of a half-width Japanese letter.
+fn joins_previous(character: char) -> bool {
+    is_combining_mark(character)
+        || matches!(character, '\u{1160}'..='\u{11ff}' | '\u{ff9e}' | '\u{ff9f}')
+}
+
+/// Joins initials into one word, makes every other period a break, and sets a series apart.
+fn normalize_citations(text: &str) -> Rewritten {
+    let mut out = Rewritten::default();
+    let mut offset = 0;
+    let mut previous = ' ';
+    while let Some(character) = text[offset..].chars().next() {
+        let rest = &text[offset..];
+        let starts_word = !previous.is_alphanumeric() && previous != '\'';
+        let mut length = character.len_utf8();
+        if starts_word && let Some(initials) = leading_initials(rest) {
+            length = initials.len();
+            out.replace(
+                offset..offset + length,
+                initials.chars().filter(char::is_ascii_alphabetic),
+            );
+        } else if previous.is_ascii_alphabetic() && starts_with_series(rest) {
+            out.replace(offset..offset + length, [' ', character]);
+        } else {
+            out.text.push(if character == '.' { ' ' } else { character });
+        }
+        offset += length;
+        previous = character;
+    }
+    out
+}
+
+/// Two or more lone letters with periods between them, such as `U.S.C` or `U. S. C`. They must be
+/// spaced alike, or else `Exhibit A. U.S. courts` would have the word `AUS`.
+fn leading_initials(text: &str) -> Option<&str> {
+    let is_lone_letter = |at: usize| {
+        text.as_bytes().get(at).is_some_and(u8::is_ascii_alphabetic) && ends_word(&text[at + 1..])
+    };
+    if !is_lone_letter(0) {
+        return None;
+    }
+    let is_close = |end: usize| text[end..].starts_with('.') && is_lone_letter(end + 1);
+    let is_spaced = |end: usize| {
+        text[end..].starts_with(". ")
+            && is_lone_letter(end + 2)
+            && text[end + 3..].starts_with('.')
+            && !is_close(end + 3)
+    };
+    let mut end = 1;
+    if is_close(end) {
+        while is_close(end) {
+            end += ".X".len();
+        }
+    } else if !text.starts_with(['v', 'V']) {
+        // That letter stands between the parties to a case, as in `Smith v. U. S.`.
+        while is_spaced(end) {
+            end += ". X".len();
+        }
+    }
+    (end > 1).then(|| &text[..end])
+}
+
+fn starts_with_series(text: &str) -> bool {
+    SERIES.iter().any(|series| {
+        text.get(..series.len()).is_some_and(|start| start.eq_ignore_ascii_case(series))
+            && ends_word(&text[series.len()..])
+    })
+}
+
+fn ends_word(rest: &str) -> bool {
+    !rest.starts_with(char::is_alphanumeric)
+}

@@ -1,0 +1,86 @@
+//! Works out `compute_attributes` for the rows that a ranking has already chosen.
+
+use freshet_format::{ReadError, Reader, Round};
+use freshet_model::{
+    Computation, Computed, Document, Metric, Projection, Row, Schema, Vector, VectorId,
+};
+
+use super::highlight::highlight;
+use super::scope::Scope;
+use super::scored::DocumentScorer;
+use crate::Snapshot;
+
+pub(super) struct Computing {
+    projection: Projection,
+    /// For each computation that has a score.
+    scorers: Vec<Option<DocumentScorer>>,
+}
+
+impl Computing {
+    /// Also gives the projection to read rows with, which has all that the computations need.
+    pub fn new(snapshot: &Snapshot, projection: Projection) -> (Self, Projection) {
+        let mut wider = Projection {
+            vectors: projection.vectors.clone(),
+            attributes: projection.attributes.clone(),
+            computed: Vec::new(),
+        };
+        let mut scorers = Vec::new();
+        for (_, computation) in &projection.computed {
+            wider.widen(computation.fields());
+            if let Computation::Distance(attribute, _) = computation {
+                wider.vectors.push(*attribute);
+            }
+            scorers.push(computation.score().map(|it| DocumentScorer::new(snapshot, it.clone())));
+        }
+        wider.vectors.sort_unstable();
+        wider.vectors.dedup();
+        (Self { projection, scorers }, wider)
+    }
+
+    /// Gathers the statistics that scores need.
+    pub fn prepare(&mut self, scope: &mut Scope, reader: &Reader) -> Result<(), ReadError> {
+        let mut round = Round::default();
+        for scorer in self.scorers.iter_mut().flatten() {
+            round.attempt(scorer.prepare(scope, reader))?;
+        }
+        round.finish()
+    }
+
+    /// Adds the computed attributes to `row`, and takes out what was read only for them.
+    pub fn apply(&self, schema: &Schema, row: &mut Row) {
+        let document = &row.document;
+        for ((name, computation), scorer) in self.projection.computed.iter().zip(&self.scorers) {
+            let scorer = || scorer.as_ref().expect("each score has a scorer");
+            let computed = match computation {
+                Computation::Score(_) => Computed::Number(scorer().score(document)),
+                Computation::Filter(filter) => Computed::Bool(filter.matches(document)),
+                Computation::Distance(attribute, query) => {
+                    Computed::Number(distance(schema, document, *attribute, query))
+                }
+                Computation::Highlight(it) => {
+                    Computed::Fragments(highlight(it, scorer(), document))
+                }
+            };
+            row.computed.push((name.clone(), computed));
+        }
+        self.projection.trim(&mut row.document);
+    }
+}
+
+fn distance(schema: &Schema, document: &Document, attribute: VectorId, query: &Vector) -> f32 {
+    let stored = document.vectors.get(attribute).expect("the projection has the vector");
+    let sum = |term: fn(f64, f64) -> f64| -> f64 {
+        stored
+            .0
+            .iter()
+            .zip(&*query.0)
+            .map(|(left, right)| term((*left).into(), (*right).into()))
+            .sum()
+    };
+    if schema.vector(attribute).is_some_and(|it| it.metric == Metric::EuclideanSquared) {
+        return sum(|left, right| (left - right) * (left - right)) as f32;
+    }
+    let norms = (sum(|left, _| left * left) * sum(|_, right| right * right)).sqrt();
+    let cosine = if norms > 0.0 { sum(|left, right| left * right) / norms } else { 0.0 };
+    (1.0 - cosine).clamp(0.0, 2.0) as f32
+}

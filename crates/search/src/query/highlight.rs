@@ -1,0 +1,106 @@
+//! Chooses the fragments of a text that match a query best, and says where their matches are.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use freshet_model::{Document, Fragment, Highlight, OffsetUnit, Scalar, Score, Value, Vectors};
+
+use super::scored::DocumentScorer;
+
+/// A fragment that matches.
+struct Found {
+    score: f32,
+    element: usize,
+    bytes: Range<usize>,
+}
+
+pub(super) fn highlight(
+    request: &Highlight,
+    scorer: &DocumentScorer,
+    document: &Document,
+) -> Vec<Fragment> {
+    let Some(value) = document.get(request.attribute) else { return Vec::new() };
+    let texts = Vec::from_iter(value.texts());
+    let mut alone =
+        Document { id: document.id.clone(), vectors: Vectors::NONE, attributes: Vec::new() };
+    let mut found = Vec::new();
+    for (element, text) in texts.iter().enumerate() {
+        for bytes in request.options.fragmenting.divide(text, &request.analysis) {
+            let fragment = Value::Scalar(Scalar::String(text[bytes.clone()].into()));
+            alone.attributes = vec![(request.attribute, fragment)];
+            let score = scorer.score(&alone);
+            if score > 0.0 {
+                found.push(Found { score, element, bytes });
+            }
+        }
+    }
+    // The sort is stable, so equal scores stay in the order of the text.
+    found.sort_by(|left, right| right.score.total_cmp(&left.score));
+    found.truncate(request.options.limit);
+
+    let describe = |Found { element, bytes, .. }: &Found| {
+        let text = &texts[*element][bytes.clone()];
+        let shift = |it: Range<usize>| bytes.start + it.start..bytes.start + it.end;
+        let offsets = request.options.offsets.map(|_| {
+            (bytes.clone(), matches(&request.score, text).into_iter().map(shift).collect())
+        });
+        let array_index = matches!(value, Value::Array(_)).then_some(*element);
+        Fragment { text: text.into(), array_index, offsets }
+    };
+    let mut fragments = Vec::from_iter(found.iter().map(describe));
+    match request.options.offsets {
+        Some(OffsetUnit::Utf16) => recount(&mut fragments, &texts, |it| it.encode_utf16().count()),
+        Some(OffsetUnit::Codepoints) => recount(&mut fragments, &texts, |it| it.chars().count()),
+        Some(OffsetUnit::Utf8) | None => {}
+    }
+    fragments
+}
+
+/// The bytes of `fragment` that `score` looks for, ascending and without overlap.
+fn matches(score: &Score, fragment: &str) -> Vec<Range<usize>> {
+    let mut found = Vec::new();
+    for leaf in score.leaves() {
+        match leaf {
+            Score::Bm25(query) => query.analysis.locate_tokens([fragment], |token, _, bytes| {
+                if query.terms.binary_search_by(|(term, _)| term.as_str().cmp(token)).is_ok() {
+                    found.push(bytes);
+                }
+            }),
+            Score::Filter(filter) => {
+                let passed = filter.sought_tokens().into_iter().filter(|it| it.matches([fragment]));
+                found.extend(passed.flat_map(|test| test.locate(fragment)));
+            }
+            _ => {}
+        }
+    }
+    found.sort_unstable_by_key(|bytes| bytes.start);
+    found.dedup_by(|next, kept| {
+        let overlaps = next.start < kept.end;
+        if overlaps {
+            kept.end = kept.end.max(next.end);
+        }
+        overlaps
+    });
+    found
+}
+
+/// Turns offsets in bytes into the units that `count` counts, in one pass over each text.
+fn recount(fragments: &mut [Fragment], texts: &[&str], count: fn(&str) -> usize) {
+    let mut offsets: BTreeMap<(usize, usize), Vec<&mut usize>> = BTreeMap::new();
+    for Fragment { array_index, offsets: ranges, .. } in fragments {
+        let Some((whole, matches)) = ranges else { continue };
+        for offset in matches.iter_mut().chain([whole]).flat_map(|it| [&mut it.start, &mut it.end])
+        {
+            offsets.entry((array_index.unwrap_or(0), *offset)).or_default().push(offset);
+        }
+    }
+    let (mut last_element, mut last_byte, mut units) = (0, 0, 0);
+    for ((element, byte), uses) in offsets {
+        if element != last_element {
+            (last_element, last_byte, units) = (element, 0, 0);
+        }
+        units += count(&texts[element][last_byte..byte]);
+        last_byte = byte;
+        uses.into_iter().for_each(|offset| *offset = units);
+    }
+}

@@ -1,0 +1,65 @@
+//! Scores single documents that are already in hand, exactly as a ranking would have.
+
+use freshet_format::{ReadError, Reader, Round};
+use freshet_model::{Document, Filter, Scalar, Score};
+
+use super::formula::{Formula, TermScorer};
+use super::terms::{Gathering, count_terms};
+use crate::Snapshot;
+use crate::query::scope::Scope;
+
+pub(crate) struct DocumentScorer {
+    formula: Formula,
+    filters: Vec<Filter>,
+    /// One for each keyword query, until they have all given their `scorers`.
+    terms: Vec<Gathering>,
+    scorers: Vec<Vec<TermScorer>>,
+}
+
+impl DocumentScorer {
+    pub fn new(snapshot: &Snapshot, score: Score) -> Self {
+        let (formula, filters) = Formula::new(score);
+        let terms = formula.queries.iter().map(|_| Gathering::new(snapshot)).collect();
+        Self { formula, filters, terms, scorers: Vec::new() }
+    }
+
+    /// Learns how rare each term is in the whole snapshot.
+    pub(in crate::query) fn prepare(
+        &mut self,
+        scope: &mut Scope,
+        reader: &Reader,
+    ) -> Result<(), ReadError> {
+        let mut round = Round::default();
+        for ((query, _), terms) in self.formula.queries.iter().zip(&mut self.terms) {
+            round.attempt(terms.prepare(query, scope, reader))?;
+        }
+        round.finish()?;
+        for ((query, weight), terms) in self.formula.queries.iter().zip(self.terms.drain(..)) {
+            let parts = terms.finish(query, &scope.snapshot)?;
+            self.scorers.push(TermScorer::for_query(query, *weight, &parts));
+        }
+        Ok(())
+    }
+
+    /// It must have been prepared.
+    pub fn score(&self, document: &Document) -> f32 {
+        let Formula { queries, filter_weights, functions, .. } = &self.formula;
+        assert_eq!(self.scorers.len(), queries.len(), "statistics come before scores");
+        let mut values = Vec::new();
+        for ((query, _), scorers) in queries.iter().zip(&self.scorers) {
+            let first = values.len();
+            values.resize(first + scorers.len(), 0.0);
+            let texts = document.get(query.attribute).into_iter().flat_map(|value| value.texts());
+            let (length, frequencies) = count_terms(query, texts);
+            for (term, frequency) in frequencies {
+                values[first + term] = scorers[term].score(frequency, length);
+            }
+        }
+        let filters = self.filters.iter().zip(filter_weights);
+        values.extend(filters.map(|(it, weight)| if it.matches(document) { *weight } else { 0.0 }));
+        values.extend(functions.iter().map(|function| {
+            function.worth(document.scalar(function.field).and_then(Scalar::to_number))
+        }));
+        self.formula.evaluate(&values)
+    }
+}

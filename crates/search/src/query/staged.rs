@@ -1,0 +1,170 @@
+//! Rankings that are put together from simpler queries on the same snapshot: several sort keys, and
+//! a limit on the rows that have the same values.
+//!
+//! Each decides, from the rows that one query returned, what to ask next. So they work under every
+//! kind of ranking and index, and know nothing of segments.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_model::request::limits::MAX_QUERY_ROWS;
+use freshet_model::{Field, Filter, Id, Output, Projection, Query, Ranking, Row, Scalar};
+
+use super::rows::ResultPage;
+
+/// A limit on groups first asks for this many times the rows that it needs, and at least the least.
+const FIRST_SURPLUS: usize = 2;
+const LEAST_ROWS_ASKED: usize = 32;
+/// It then asks for twice as many each time, up to this.
+const MOST_ROWS_ASKED: usize = FIRST_SURPLUS * MAX_QUERY_ROWS;
+
+pub(super) struct Staged {
+    page: ResultPage,
+    /// The page's, with the fields that the rule looks at.
+    projection: Projection,
+    /// The query's own filter, and what the rule has added.
+    filters: Vec<Filter>,
+    /// The first rows of the answer, from before its offset.
+    rows: Vec<Row>,
+    rule: Rule,
+}
+
+enum Rule {
+    /// The keys that are left. The rows still sought tie on all before them.
+    SortKeys(Vec<(Field, bool)>),
+    PerGroup(PerGroup),
+}
+
+struct PerGroup {
+    ranking: Ranking,
+    fields: Vec<Field>,
+    limit: usize,
+    asked: usize,
+    counts: BTreeMap<Vec<Option<Scalar>>, usize>,
+    kept: BTreeSet<Id>,
+}
+
+impl Staged {
+    pub fn by_sort_keys(
+        keys: Vec<(Field, bool)>,
+        filter: Option<Filter>,
+        page: ResultPage,
+    ) -> Self {
+        Self::new(Vec::from_iter(keys.iter().map(|key| key.0)), Rule::SortKeys(keys), filter, page)
+    }
+
+    pub fn per_group(
+        ranking: Ranking,
+        fields: Vec<Field>,
+        limit: usize,
+        filter: Option<Filter>,
+        page: ResultPage,
+    ) -> Self {
+        let asked = page.end().saturating_mul(FIRST_SURPLUS).max(LEAST_ROWS_ASKED);
+        let (counts, kept) = (BTreeMap::new(), BTreeSet::new());
+        let rule = PerGroup { ranking, fields: fields.clone(), limit, asked, counts, kept };
+        Self::new(fields, Rule::PerGroup(rule), filter, page)
+    }
+
+    fn new(fields: Vec<Field>, rule: Rule, filter: Option<Filter>, page: ResultPage) -> Self {
+        let mut projection = page.projection.clone();
+        projection.widen(fields);
+        Self { page, projection, filters: Vec::from_iter(filter), rows: Vec::new(), rule }
+    }
+
+    /// What to ask next.
+    pub fn query(&self) -> Query {
+        let (ranking, limit) = match &self.rule {
+            Rule::SortKeys(keys) => {
+                let (field, descending) = keys[0];
+                (Ranking::Field { field, descending }, self.page.end() - self.rows.len())
+            }
+            Rule::PerGroup(rule) => (rule.ranking.clone(), rule.asked),
+        };
+        let filter = (!self.filters.is_empty()).then(|| Filter::And(self.filters.clone()));
+        let projection = self.projection.clone();
+        Query { filter, output: Output::Rows { ranking, offset: 0, limit, projection } }
+    }
+
+    /// Takes in the rows that [`Self::query`] returned, and gives the answer if that is now known.
+    pub fn absorb(&mut self, found: Vec<Row>) -> Option<Vec<Row>> {
+        let needed = self.page.end() - self.rows.len();
+        let (rows, narrowing) = match &mut self.rule {
+            Rule::SortKeys(keys) => sort(keys, found, needed),
+            Rule::PerGroup(rule) => rule.thin(found, needed),
+        };
+        self.rows.extend(rows);
+        if let Some(narrowing) = narrowing {
+            self.filters.push(narrowing);
+            return None;
+        }
+        if let Rule::PerGroup(PerGroup { ranking: Ranking::Nearest { exact: false, .. }, .. }) =
+            self.rule
+        {
+            // A later approximate search may have found a nearer row than an earlier one did.
+            let order = |row: &Row| (row.distance.map(f32::to_bits), row.document.id.clone());
+            self.rows.sort_by_cached_key(order);
+        }
+        let mut rows = self.rows.split_off(self.page.offset.min(self.rows.len()));
+        rows.iter_mut().for_each(|row| self.page.projection.trim(&mut row.document));
+        Some(rows)
+    }
+}
+
+/// `rows` are in order of the first key. Those that tie with the last may not be the right ones, so
+/// this gives the others, fully sorted, and the filter for finding the rest by the remaining keys.
+fn sort(
+    keys: &mut Vec<(Field, bool)>,
+    mut rows: Vec<Row>,
+    needed: usize,
+) -> (Vec<Row>, Option<Filter>) {
+    let (field, _) = keys.remove(0);
+    let mut narrowing = None;
+    if rows.len() == needed && !keys.is_empty() && field != Field::Id {
+        let last = rows[needed - 1].document.scalar(field).cloned();
+        rows.retain(|row| row.document.scalar(field) != last.as_ref());
+        narrowing = Some(Filter::equal_to(field, last));
+    }
+    let compare = |left: &Row, right: &Row| {
+        let by_key = keys.iter().map(|&(field, descending)| {
+            let order = left.document.scalar(field).cmp(&right.document.scalar(field));
+            if descending { order.reverse() } else { order }
+        });
+        by_key.fold(Ordering::Equal, Ordering::then)
+    };
+    // The sort is stable, and ties come in order of id.
+    rows.chunk_by_mut(|left, right| left.document.scalar(field) == right.document.scalar(field))
+        .for_each(|tied| tied.sort_by(compare));
+    (rows, narrowing)
+}
+
+impl PerGroup {
+    /// The new rows whose groups have room. If more are needed and there may be more, it also gives
+    /// the filter that leaves out the groups which have just filled up, however large those are.
+    fn thin(&mut self, found: Vec<Row>, needed: usize) -> (Vec<Row>, Option<Filter>) {
+        let is_all = found.len() < self.asked;
+        let mut rows = Vec::new();
+        let mut filled = Vec::new();
+        for row in found {
+            let value = |field: &Field| row.document.scalar(*field).cloned();
+            let count = self.counts.entry(self.fields.iter().map(value).collect()).or_insert(0);
+            if *count == self.limit || !self.kept.insert(row.document.id.clone()) {
+                continue;
+            }
+            *count += 1;
+            if *count == self.limit {
+                let tests = self.fields.iter().map(|field| Filter::equal_to(*field, value(field)));
+                filled.push(Filter::And(tests.collect()));
+            }
+            rows.push(row);
+            if rows.len() == needed {
+                return (rows, None);
+            }
+        }
+        // It asked for more rows than the answer holds, so some group has just filled up. Only an
+        // index that disagrees with its rows could make that untrue, and must not cause a loop.
+        let is_all = is_all || filled.is_empty();
+        self.asked = self.asked.max(MOST_ROWS_ASKED.min(self.asked.saturating_mul(2)));
+        (rows, (!is_all).then(|| Filter::Not(Box::new(Filter::Or(filled)))))
+    }
+}
