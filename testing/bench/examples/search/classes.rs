@@ -8,6 +8,7 @@ use freshet_bench::data::filter::{CLASSES, Class};
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Answer, Id, Query};
 use freshet_search::{Effort, Efforts, Search};
+use freshet_vector::RowCounts;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
@@ -46,10 +47,8 @@ pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
         CLASSES.iter().filter(wanted).map(|class| Trial::new(table, class, options, top_k));
     let mut trials: Vec<Trial> = trials.collect::<Result<_>>()?;
     if !options.efforts.is_empty() {
-        println!(
-            "top {top_k}: recall, poor % and us at the usual efforts, then at {:?}",
-            options.efforts
-        );
+        println!("top {top_k} at the usual efforts, then at steps {:?}", options.efforts);
+        println!("each: recall, poor %, us, codes scored, rows measured");
         return trials.iter().try_for_each(|trial| trial.report_efforts(table, &options.efforts));
     }
     for _ in 0..TURNS {
@@ -121,9 +120,13 @@ impl Trial {
                 *classes.entry(class).or_insert(0) += 1;
                 Ok(answer)
             };
+            let before = RowCounts::of_this_thread();
             let (outcome, seconds) = timed(ClockId::ThreadCPUTime, || self.recall(search));
+            let (after, queries) = (RowCounts::of_this_thread(), self.queries.len() as u64);
             let ((recall, poor), micros) = (outcome?, 1e6 * seconds / self.queries.len() as f64);
             print!(" | {recall:.3} {:4.1} {micros:5.0}", 100.0 * poor);
+            let scored = (after.scored - before.scored) / queries;
+            print!(" {scored:6} {:4}", (after.reranked - before.reranked) / queries);
         }
         classes.retain(|_, count| *count * 10 >= self.queries.len());
         println!(" {classes:?}");
