@@ -16,12 +16,22 @@ pub(crate) fn of(rows: u32, members: &[u32]) -> Vec<u64> {
 
 #[inline]
 pub(crate) fn set_each(words: &mut [u64], rows: &[u32]) {
-    rows.iter().for_each(|row| set(words, *row));
+    change_each(words, rows, |word, bit| word | bit);
 }
 
 #[inline]
 pub(crate) fn flip_each(words: &mut [u64], rows: &[u32]) {
-    rows.iter().for_each(|row| words[*row as usize / 64] ^= 1 << (row % 64));
+    change_each(words, rows, |word, bit| word ^ bit);
+}
+
+/// Rows beyond the words are ignored, so stored rows need no pass of their own to check them.
+#[inline]
+fn change_each(words: &mut [u64], rows: &[u32], change: impl Fn(u64, u64) -> u64) {
+    for row in rows {
+        if let Some(word) = words.get_mut(*row as usize / 64) {
+            *word = change(*word, 1 << (row % 64));
+        }
+    }
 }
 
 #[inline]

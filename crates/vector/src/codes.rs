@@ -13,6 +13,7 @@ use zerocopy::IntoBytes;
 
 use crate::frame::Frame;
 use crate::kernels::{Batch, CodeLayout, CodeRows, Factors, Weights, Width, floats};
+use crate::recycled::Recycled;
 use crate::rotation::rotate;
 
 /// A vector shorter than this is coded as zero, since its squares would underflow.
@@ -26,7 +27,7 @@ pub fn byte_step(point: &[f32]) -> f32 {
 /// A query rounded to signed bytes. Estimates are of distances from the rounded query.
 #[derive(Clone, Default)]
 pub struct RoundedQuery {
-    values: Vec<i8>,
+    values: Recycled<i8>,
     sum: i32,
     step: f32,
     /// The rounded query's squared length.
@@ -65,7 +66,7 @@ impl RoundedQuery {
         let mut batch = Batch::new(centroids.shape);
         batch.push(centroids, numbers);
         distances.fill(self.squared_length);
-        batch.score(self.weights(0.0), distances);
+        batch.score(self.weights(), distances);
         // Rounding can make a distance negative, and only damage can make it infinite or NaN.
         for distance in distances {
             *distance =
@@ -73,9 +74,9 @@ impl RoundedQuery {
         }
     }
 
-    /// Weights under which a row scores its estimate, less `|p - c|^2` and `margin * scale`.
-    pub fn weights(&self, margin: f32) -> Weights<'_> {
-        Weights { values: &self.values, sum: self.sum, gain: 2.0 * self.step, margin }
+    /// Weights under which a row scores its estimate, less `|p - c|^2`.
+    pub fn weights(&self) -> Weights<'_> {
+        Weights { values: &self.values, sum: self.sum, gain: 2.0 * self.step }
     }
 }
 

@@ -9,13 +9,16 @@
 //! A large segment's centroids are measured a [group](crate::groups) at a time, the nearest group
 //! first, so that there are always several times as many to choose from as have been taken.
 
+use std::ops::Range;
+
 use freshet_format::ReadError;
 
 use crate::home::Start;
 use crate::index::Directory;
 use crate::kernels::cosines::{self, Shells};
-use crate::kernels::order;
+use crate::kernels::{order, select};
 use crate::ranking::least;
+use crate::recycled::Recycled;
 use crate::target::Target;
 
 /// So many of each segment's nearest clusters are visited whatever the other segments hold. One is
@@ -25,19 +28,24 @@ const HOME_CLUSTERS: usize = 2;
 const CHOICE: usize = 8;
 /// A step opens at least this many groups.
 const MIN_OPENED_GROUPS: usize = 4;
+/// The order is worked out again once the limit has fallen below this share of what it was.
+const STALE_LIMIT_SHARE: f32 = 0.995;
 
-/// A cluster or a group of one of a search's targets.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
-    pub target: u32,
-    pub number: u32,
+/// A group of one of a search's targets.
+#[derive(Clone, Copy)]
+struct Group {
+    target: u32,
+    number: u32,
 }
 
 /// It names clusters by *entry*, a number of its own, and must be given the same targets in every call.
 #[derive(Clone, Default)]
 pub struct Frontier {
     /// The clusters whose centroids have been measured, as the columns that the kernels read.
-    places: Vec<Place>,
+    targets: Vec<u32>,
+    /// Where the rows of each start and end.
+    starts: Vec<u32>,
+    ends: Vec<u32>,
     /// The squared distance of each centroid from the query.
     distances: Vec<f32>,
     inner_radii: Vec<f32>,
@@ -51,7 +59,7 @@ pub struct Frontier {
     taken: usize,
     /// How many clusters there are, measured or not.
     all_clusters: usize,
-    groups: Vec<Place>,
+    groups: Vec<Group>,
     /// The squared distance of each group's centre, or infinity once it has been opened.
     centres: Vec<f32>,
     /// Of the clusters in groups, how many have been measured and how many taken.
@@ -67,7 +75,9 @@ impl Frontier {
         for column in [distances, inner_radii, outer_radii, penalties, keys, centres] {
             column.clear();
         }
-        self.places.clear();
+        self.targets.clear();
+        self.starts.clear();
+        self.ends.clear();
         self.groups.clear();
         self.limit = None;
         self.taken = 0;
@@ -78,7 +88,7 @@ impl Frontier {
 
     /// How many clusters it has room for.
     pub fn capacity(&self) -> usize {
-        self.places.capacity()
+        self.keys.capacity()
     }
 
     /// Adds the clusters of one of `targets`. The nearest are taken at once, and join `band`.
@@ -95,21 +105,36 @@ impl Frontier {
         self.all_clusters += directory.clusters() as usize;
 
         let first_group = self.centres.len();
-        self.groups.extend((0..directory.groups.count()).map(|number| Place { target, number }));
+        self.groups.extend((0..directory.groups.count()).map(|number| Group { target, number }));
         self.centres.extend_from_slice(&self.start.centres);
         for &group in &self.start.groups {
             self.centres[first_group + group as usize] = f32::INFINITY;
         }
 
-        let (first_entry, first_taken) = (self.places.len() as u32, band.len());
+        let (first_entry, first_taken) = (self.keys.len() as u32, band.len());
         self.admit(directory, target);
         band.extend(self.start.nearest(HOME_CLUSTERS).iter().map(|place| first_entry + place));
         self.mark_taken(targets, &band[first_taken..]);
         Ok(())
     }
 
-    pub fn place(&self, entry: u32) -> Place {
-        self.places[entry as usize]
+    /// The place among the targets of a cluster's segment.
+    pub fn target(&self, entry: u32) -> usize {
+        self.targets[entry as usize] as usize
+    }
+
+    /// A cluster's rows, of which it has at least one.
+    pub fn rows(&self, entry: u32) -> Range<u32> {
+        self.starts[entry as usize]..self.ends[entry as usize]
+    }
+
+    /// Puts `entries` in the order in which their codes are stored.
+    pub fn sort(&self, entries: &mut [u32]) {
+        let key = |entry: u32| (self.targets[entry as usize], self.starts[entry as usize]);
+        if !entries.is_sorted_by_key(|&entry| key(entry)) {
+            // They are a few ascending runs, one for each time that groups were opened.
+            entries.sort_by_key(|&entry| u64::from(key(entry).0) << 32 | u64::from(key(entry).1));
+        }
     }
 
     /// The squared distance of a cluster's centroid.
@@ -135,7 +160,8 @@ impl Frontier {
 
     /// Orders the clusters by what they need to have a row within the squared distance `limit`.
     pub fn order_by(&mut self, limit: f32) {
-        if self.limit.replace(limit) != Some(limit) {
+        if self.limit.is_none_or(|old| limit < STALE_LIMIT_SHARE * old) {
+            self.limit = Some(limit);
             self.order_from(0);
         }
     }
@@ -143,6 +169,29 @@ impl Frontier {
     /// How many of the ranked clusters that remain need no more than `cosine`.
     pub fn count_within(&self, cosine: f32) -> usize {
         order::count_within(&self.keys, cosine)
+    }
+
+    /// Takes the ranked clusters that need no more than `cosine`, and appends them to `band`. If
+    /// there are over `most`, it takes the most promising so many.
+    pub fn take_within(
+        &mut self,
+        targets: &[Target<'_>],
+        cosine: f32,
+        most: usize,
+        band: &mut Vec<u32>,
+    ) -> Result<(), ReadError> {
+        let first = band.len();
+        select(&self.keys, (f32::NEG_INFINITY, cosine), &mut self.opening);
+        if self.opening.len() <= most {
+            band.extend_from_slice(&self.opening);
+        } else {
+            let (mut keys, mut best) = (Recycled::<f32>::default(), Recycled::default());
+            keys.extend(self.opening.iter().map(|&entry| self.keys[entry as usize]));
+            least(&keys, most, &mut best);
+            band.extend(best.iter().map(|&place| self.opening[place as usize]));
+        }
+        self.mark_taken(targets, &band[first..]);
+        self.open_until(targets, self.grouped_taken * CHOICE)
     }
 
     /// Takes the `count` most promising clusters that remain, and appends them to `band`.
@@ -154,7 +203,7 @@ impl Frontier {
     ) -> Result<(), ReadError> {
         let count = count.min(self.remaining());
         // Groups are opened first if they alone can supply so many.
-        let lacking = count.saturating_sub(self.places.len() - self.taken);
+        let lacking = count.saturating_sub(self.keys.len() - self.taken);
         self.open_until(targets, self.grouped + lacking * CHOICE)?;
         let first = band.len();
         least(&self.keys, count, &mut self.opening);
@@ -168,7 +217,7 @@ impl Frontier {
         for at in entries.iter().map(|&entry| entry as usize) {
             self.penalties[at] = f32::INFINITY;
             self.keys[at] = f32::INFINITY;
-            let groups = &targets[self.places[at].target as usize].index.directory.groups;
+            let groups = &targets[self.targets[at] as usize].index.directory.groups;
             self.grouped_taken += usize::from(groups.count() > 0);
         }
         self.taken += entries.len();
@@ -176,8 +225,8 @@ impl Frontier {
 
     /// Opens the nearest groups until `wanted` of their clusters have been measured, or all.
     fn open_until(&mut self, targets: &[Target<'_>], wanted: usize) -> Result<(), ReadError> {
-        while self.grouped < wanted && self.places.len() < self.all_clusters {
-            let ungrouped = self.places.len() - self.grouped;
+        while self.grouped < wanted && self.keys.len() < self.all_clusters {
+            let ungrouped = self.keys.len() - self.grouped;
             let group_clusters = (self.all_clusters - ungrouped).div_ceil(self.groups.len());
             let count = ((wanted - self.grouped) / group_clusters).max(MIN_OPENED_GROUPS);
             let mut opening = std::mem::take(&mut self.opening);
@@ -212,13 +261,18 @@ impl Frontier {
 
     /// Ranks the clusters that have just been measured.
     fn admit(&mut self, directory: &Directory, target: u32) {
-        let (first, Start { clusters, distances, .. }) = (self.places.len(), &self.start);
-        self.places.extend(clusters.iter().map(|&number| Place { target, number }));
+        let (first, Start { clusters, distances, .. }) = (self.keys.len(), &self.start);
+        self.targets.resize(first + clusters.len(), target);
+        for run in clusters.chunk_by(|left, right| left + 1 == *right) {
+            let run = run[0] as usize..run[0] as usize + run.len();
+            self.starts.extend_from_slice(&directory.starts[run.clone()]);
+            self.ends.extend_from_slice(&directory.starts[1..][run.clone()]);
+            self.inner_radii.extend_from_slice(&directory.inner_radii[run.clone()]);
+            self.outer_radii.extend_from_slice(&directory.outer_radii[run]);
+        }
         self.distances.extend_from_slice(distances);
-        self.inner_radii.extend(clusters.iter().map(|&at| directory.inner_radii[at as usize]));
-        self.outer_radii.extend(clusters.iter().map(|&at| directory.outer_radii[at as usize]));
         self.keys.extend_from_slice(distances);
-        self.penalties.resize(self.places.len(), 0.0);
+        self.penalties.resize(self.keys.len(), 0.0);
         if directory.groups.count() > 0 {
             self.grouped += clusters.len();
         }

@@ -6,7 +6,7 @@
 //! and moves it there.
 //!
 //! Both use [`Start`] on the stored centroids, and the kernels give the same bits on every
-//! processor, so they cannot disagree. [`Index::check`] confirms it for a stored segment.
+//! processor, so they cannot disagree. [`check_placement`] confirms it for a stored segment.
 
 use freshet_format::{Damaged, ReadError, Reader, RowRecord};
 
@@ -134,29 +134,27 @@ pub fn gather(
     gathered
 }
 
-impl Index {
-    /// Checks its mapping, and that each row is in its home. `reader` holds every block.
-    pub fn check(&self, reader: &Reader) -> Result<(), ReadError> {
-        self.mapping(reader).map_or(Ok(()), Mapping::check)?;
-        if self.directory.worst_code_error.is_none() {
-            return Ok(());
-        }
-        let mut bytes = Vec::new();
-        for block in self.centroids.blocks() {
-            bytes.extend_from_slice(&reader.borrow(self.object, block)?);
-        }
-        let centroids =
-            CodeRows { shape: self.directory.centroid_shape(), first_row: 0, bytes: &bytes };
-        let (mut homes, mut widened) = (Homes::new(&self.directory, centroids), Vec::new());
-        for cluster in 0..self.directory.clusters() {
-            for position in self.rows_of(cluster) {
-                let row = self.row_at(position, reader)?;
-                let record = self.rows.get(row, RowRecord::Vector, reader)?;
-                if homes.of(self.floats(&record, &mut widened)) != Some(cluster) {
-                    return Err(Damaged::new("a row is not where its own search looks").into());
-                }
+/// Checks the mapping of `index`, and that each row is in its home. `reader` holds every block.
+pub fn check_placement(index: &Index, reader: &Reader) -> Result<(), ReadError> {
+    index.mapping(reader).map_or(Ok(()), Mapping::check)?;
+    if index.directory.worst_code_error.is_none() {
+        return Ok(());
+    }
+    let mut bytes = Vec::new();
+    for block in index.centroids.blocks() {
+        bytes.extend_from_slice(&reader.borrow(index.object, block)?);
+    }
+    let centroids =
+        CodeRows { shape: index.directory.centroid_shape(), first_row: 0, bytes: &bytes };
+    let (mut homes, mut widened) = (Homes::new(&index.directory, centroids), Vec::new());
+    for cluster in 0..index.directory.clusters() {
+        for position in index.rows_of(cluster) {
+            let row = index.row_at(position, reader)?;
+            let record = index.rows.get(row, RowRecord::Vector, reader)?;
+            if homes.of(index.floats(&record, &mut widened)) != Some(cluster) {
+                return Err(Damaged::new("a row is not where its own search looks").into());
             }
         }
-        Ok(())
     }
+    Ok(())
 }

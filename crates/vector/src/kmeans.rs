@@ -21,8 +21,9 @@ const TRAINING_PASSES: usize = 4;
 const MAX_DEPTH: usize = 16;
 /// About how many clusters a row may move to in one pass of refinement. Stranded rows decide how
 /// far a search must go, so this is worth its cost.
-const NEIGHBORS: usize = 256;
-const REFINING_PASSES: usize = 4;
+const NEIGHBORS: usize = 768;
+/// Moving each row to its [home](crate::home) afterwards is in effect one more pass.
+const REFINING_PASSES: usize = 2;
 /// No cluster ends up with more than this many times the target size.
 const MAX_IMBALANCE: usize = 3;
 

@@ -57,7 +57,7 @@ impl Points {
         let (page, index) = (&self.pages[row as usize / TASK_ROWS], row as usize % TASK_ROWS);
         let Summary { step, sum } = page.rows[index];
         let values = &page.values[index * self.dimensions..][..self.dimensions];
-        Weights { values, sum, gain: 2.0 * step, margin: 0.0 }
+        Weights { values, sum, gain: 2.0 * step }
     }
 
     /// The mean of `rows`.
@@ -107,7 +107,7 @@ pub fn map_tasks<T: Send, U: Send>(
 pub fn distances(point: &[f32], codes: &Codes) -> Vec<f32> {
     let query = RoundedQuery::new(point);
     let mut distances = vec![query.squared_length; codes.count()];
-    whole_batch(codes).score(query.weights(0.0), &mut distances);
+    whole_batch(codes).score(query.weights(), &mut distances);
     distances
 }
 

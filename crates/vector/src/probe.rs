@@ -31,9 +31,10 @@ const MIN_WALKED_MATCHES: usize = 2048;
 /// at so many matches in all, beyond which a walk gains by leaving whole regions alone.
 const THIN_MATCHES_PER_CLUSTER: usize = 6;
 const MAX_THIN_MATCHES: usize = 8192;
-/// A band adds at least one cluster for every eight that have been taken, and at most one for two.
-const MIN_GROWTH_DIVISOR: usize = 8;
+/// A band adds at most one cluster for every so many that have been taken.
 const MAX_GROWTH_DIVISOR: usize = 2;
+/// It aims at this much more confidence than is needed, or the last bands would be many and tiny.
+const OVERSHOOT: f32 = 0.15;
 
 /// The most rows of a [`Depth::Single`] answer, and of an ordinary one.
 const SINGLE_ROWS: usize = 2;
@@ -183,7 +184,7 @@ fn most_scored_outright(target: &Target<'_>, all_matches: usize) -> usize {
 }
 
 fn estimated_matches(targets: &[Target<'_>]) -> usize {
-    targets.iter().map(|target| target.candidates.estimate() as usize).sum()
+    targets.iter().map(|target| target.matches).sum()
 }
 
 fn is_exact(targets: &[Target<'_>]) -> bool {
@@ -221,7 +222,7 @@ impl Walk {
         sparse.clear();
         let (all_matches, mut centroids) = (estimated_matches(targets), Round::default());
         for (target, number) in targets.iter().zip(0..) {
-            if target.candidates.estimate() as usize <= most_scored_outright(target, all_matches) {
+            if target.matches <= most_scored_outright(target, all_matches) {
                 sparse.push(number);
             } else {
                 centroids.attempt(self.frontier.add(targets, number, &mut self.band))?;
@@ -271,20 +272,21 @@ impl Walk {
             // A likelier radius would rule out tight clusters for the sake of a lucky estimate.
             let radius = scorer.tally.shortlist.cutoff().radius;
             let taken = self.frontier.taken();
-            let clusters = if effort.confidence().is_infinite() {
-                self.frontier.remaining()
+            if effort.confidence().is_infinite() {
+                self.advance(targets, self.frontier.remaining(), scorer)?;
             } else if radius.is_infinite() {
-                taken.max(MIN_EVIDENCE)
+                self.advance(targets, taken.max(MIN_EVIDENCE), scorer)?;
             } else {
                 self.frontier.order_by(radius * radius);
-                let within = self.frontier.count_within(self.evidence.reach(effort.confidence()));
-                if within == 0 {
+                let confidences = [effort.confidence(), effort.confidence() + OVERSHOOT];
+                let [needed, aimed] = self.evidence.reach(confidences);
+                if self.frontier.count_within(needed) == 0 {
                     break;
                 }
                 let most = (taken / MAX_GROWTH_DIVISOR).max(MIN_EVIDENCE);
-                within.clamp(taken / MIN_GROWTH_DIVISOR, most)
-            };
-            self.advance(targets, clusters, scorer)?;
+                self.frontier.take_within(targets, aimed, most, &mut self.band)?;
+                self.visit_new_band(targets, scorer)?;
+            }
         }
         Ok(())
     }
@@ -321,9 +323,15 @@ impl Walk {
         scorer: &mut Scorer<'a, '_>,
     ) -> Result<(), ReadError> {
         self.frontier.take(targets, clusters, &mut self.band)?;
-        for place in self.band.iter().map(|&entry| self.frontier.place(entry)) {
-            self.rows += targets[place.target as usize].index.rows_of(place.number).len();
-        }
+        self.visit_new_band(targets, scorer)
+    }
+
+    fn visit_new_band<'a>(
+        &mut self,
+        targets: &'a [Target<'a>],
+        scorer: &mut Scorer<'a, '_>,
+    ) -> Result<(), ReadError> {
+        self.rows += self.band.iter().map(|&entry| self.frontier.rows(entry).len()).sum::<usize>();
         self.occupied += self.visit_band(targets, scorer)?;
         Ok(())
     }
@@ -335,9 +343,8 @@ impl Walk {
         scorer: &mut Scorer<'a, '_>,
     ) -> Result<usize, ReadError> {
         let Self { frontier, evidence, band, deferred, .. } = self;
-        // In stored order. Entries of one group are so already, which this sort makes use of.
-        band.sort_by_key(|&entry| frontier.place(entry));
-        let target_of = |entry: &u32| frontier.place(*entry).target as usize;
+        frontier.sort(band);
+        let target_of = |entry: &u32| frontier.target(*entry);
         let mut occupied = 0;
         for entries in band.chunk_by(|left, right| target_of(left) == target_of(right)) {
             let target = &targets[target_of(&entries[0])];

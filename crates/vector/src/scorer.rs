@@ -1,23 +1,24 @@
 //! Estimates the distances of rows from their codes, and offers the near ones to the shortlist.
 
+use std::mem::replace;
 use std::ops::Range;
 
-use freshet_format::ReadError;
+use freshet_format::{ReadError, Round};
 
-use crate::candidates::list_range;
 use crate::codes::NEGLIGIBLE_LENGTH;
 use crate::frontier::Frontier;
-use crate::kernels::cosines::place_of_least;
-use crate::kernels::{Batch, floats, select};
+use crate::kernels::{Batch, floats, list_scattered_bits, runs, select};
 use crate::shortlist::{Entry, ROUNDING, Shortlist};
 use crate::stopping::Evidence;
 use crate::target::Target;
-use freshet_format::Round;
 
 /// Rows are scored when about this many are gathered: enough for their loads to overlap, and few
 /// enough for the work arrays to stay in the fastest cache.
 const BATCH_ROWS: usize = 1024;
-const FIRST_BATCH_ROWS: usize = 48;
+/// Under a thin filter, a batch covers no more words of rows than this.
+const MAX_BATCH_WORDS: usize = 512;
+/// Every row is a contender until there is a cutoff, so at first they are offered this few at a time.
+const FIRST_OFFER_ROWS: usize = 48;
 
 /// What scoring has come to, which is kept while a search waits for blocks.
 #[derive(Default)]
@@ -31,9 +32,14 @@ pub struct Tally {
     rows: Vec<u32>,
     /// For each of those, its centroid's distance and then its score.
     scores: Vec<f32>,
-    /// The clusters that those come from.
-    visits: Vec<Visit>,
     places: Vec<u32>,
+    /// The candidates of some clusters as bits, and for each word its first row.
+    words: Vec<u64>,
+    first_rows: Vec<u32>,
+    /// For each of those clusters, where its words end, and then where its rows do.
+    ends: Vec<u32>,
+    /// For each, its centroid's distance and then its least estimate.
+    distances: Vec<f32>,
 }
 
 impl Tally {
@@ -42,9 +48,6 @@ impl Tally {
         self.shortlist.reset(count);
         self.deviations = deviations;
         self.scored = 0;
-        self.rows.clear();
-        self.scores.clear();
-        self.visits.clear();
     }
 
     /// How many items its largest buffer has room for.
@@ -70,16 +73,6 @@ pub struct Scorer<'a, 't> {
     batch: Batch<'a>,
 }
 
-/// The candidates of one cluster.
-struct Visit {
-    /// The cluster's entry in the frontier.
-    entry: u32,
-    /// Their places among the rows that wait.
-    places: Range<usize>,
-    /// The least of their estimates.
-    nearest: f32,
-}
-
 impl<'a, 't> Scorer<'a, 't> {
     pub fn new(first: &Target<'_>, tally: &'t mut Tally) -> Self {
         let batch = Batch::new(first.index.directory.code_shape());
@@ -92,25 +85,32 @@ impl<'a, 't> Scorer<'a, 't> {
         target: &'a Target<'_>,
         most: usize,
     ) -> Result<Sparse, ReadError> {
-        if target.candidates.estimate() as usize > most {
+        if target.matches > most {
             return Ok(Sparse::TooMany);
         }
-        let outcome = if self.round.attempt(target.list_all(&mut self.tally.rows))?.is_none() {
-            Sparse::Deferred
-        } else if self.tally.rows.len() / 4 > most {
+        let Tally { rows, scores, .. } = &mut *self.tally;
+        rows.clear();
+        scores.clear();
+        if self.round.attempt(target.list_all(rows))?.is_none() {
+            return Ok(Sparse::Deferred);
+        }
+        if rows.len() / 4 > most {
             // The estimate was far too low.
-            Sparse::TooMany
-        } else if self.gather_all(target)? {
-            self.round
-                .attempt(target.measure_for_rows(&self.tally.rows, &mut self.tally.scores))?;
-            if self.score_gathered(target) { Sparse::Scored } else { Sparse::Deferred }
-        } else {
+            return Ok(Sparse::TooMany);
+        }
+        self.round.attempt(target.gather(rows, &mut self.batch))?;
+        if !self.round.is_complete() {
             target.want_centroids();
-            Sparse::Deferred
-        };
-        self.tally.rows.clear();
-        self.tally.scores.clear();
-        Ok(outcome)
+            return Ok(Sparse::Deferred);
+        }
+        self.batch.prefetch();
+        if self.round.attempt(target.measure_for_rows(rows, scores))?.is_none() {
+            return Ok(Sparse::Deferred);
+        }
+        let furthest = floats::largest(scores);
+        self.batch.score(target.query.weights(), scores);
+        self.offer_all(target, furthest);
+        Ok(Sparse::Scored)
     }
 
     /// Scores the candidates of the ascending clusters in `band`, and tells `evidence` the nearest
@@ -123,67 +123,97 @@ impl<'a, 't> Scorer<'a, 't> {
         evidence: &mut Evidence,
         deferred: &mut Vec<u32>,
     ) -> Result<usize, ReadError> {
-        let (mut occupied, mut first) = (0, 0);
-        for (at, &entry) in band.iter().enumerate() {
-            let rows = target.index.rows_of(frontier.place(entry).number);
-            let start = self.tally.rows.len();
-            self.round.attempt(list_range(target.candidates, rows, &mut self.tally.rows))?;
-            self.tally.scores.resize(self.tally.rows.len(), frontier.distance(entry));
-            if self.tally.rows.len() > start {
-                let places = start..self.tally.rows.len();
-                self.tally.visits.push(Visit { entry, places, nearest: f32::INFINITY });
-                occupied += 1;
+        let (rows, matches) = (target.index.directory.rows() as usize, target.matches.max(1));
+        let batch_words = (BATCH_ROWS / 64 * rows / matches).min(MAX_BATCH_WORDS);
+        let (mut occupied, mut rest) = (0, band);
+        while !rest.is_empty() {
+            let length = self.list(target, frontier, rest, batch_words)?;
+            let entries = rest.split_off(..length).expect("they are within the band");
+            let Tally { rows, scores, ends, distances, .. } = &mut *self.tally;
+            let counts = || ends.iter().scan(0, |start, &end| Some(end - replace(start, end)));
+            occupied += counts().filter(|&count| count > 0).count();
+            self.round.attempt(target.gather(rows, &mut self.batch))?;
+            if !self.round.is_complete() {
+                deferred.extend_from_slice(entries);
+                continue;
             }
-            if self.tally.rows.len() >= BATCH_ROWS || at + 1 == band.len() {
-                self.gather_all(target)?;
-                if !self.score_gathered(target) {
-                    deferred.extend_from_slice(&band[first..=at]);
+            let furthest = floats::largest(distances);
+            scores.resize(scores.len().max(rows.len() + floats::LANES), 0.0);
+            runs::fill(scores, ends, distances);
+            self.batch.score(target.query.weights(), &mut scores[..rows.len()]);
+            runs::least(scores, ends, distances);
+            for ((&entry, &nearest), count) in entries.iter().zip(&*distances).zip(counts()) {
+                if nearest.is_finite() {
+                    evidence.observe(nearest, frontier.cosine_reached(entry, nearest), count);
                 }
-                for visit in self.tally.visits.drain(..).filter(|visit| visit.nearest.is_finite()) {
-                    let cosine = frontier.cosine_reached(visit.entry, visit.nearest);
-                    evidence.observe(visit.nearest, cosine, visit.places.len());
-                }
-                first = at + 1;
-                self.tally.rows.clear();
-                self.tally.scores.clear();
             }
+            self.offer_all(target, furthest);
         }
         Ok(occupied)
     }
 
-    /// Sets the batch to the codes of all the waiting rows. Returns whether they can be scored.
-    fn gather_all(&mut self, target: &'a Target<'_>) -> Result<bool, ReadError> {
-        self.round.attempt(target.gather(&self.tally.rows, &mut self.batch))?;
-        Ok(self.round.is_complete())
+    /// Lists the candidates of the first few of `entries`, which cover about `batch_words` words of
+    /// rows. Returns how many entries that is.
+    fn list(
+        &mut self,
+        target: &Target<'_>,
+        frontier: &Frontier,
+        entries: &[u32],
+        batch_words: usize,
+    ) -> Result<usize, ReadError> {
+        let Tally { rows, words, first_rows, ends, distances, .. } = &mut *self.tally;
+        rows.clear();
+        ends.clear();
+        distances.clear();
+        let mut used = 0;
+        for &entry in entries {
+            let Range { start, end } = frontier.rows(entry);
+            let (first_word, last_word) = (start / 64, (end - 1) / 64);
+            let own = used..used + (last_word - first_word) as usize + 1;
+            if words.len() <= own.end {
+                words.resize(2 * own.end, 0);
+                first_rows.resize(2 * own.end, 0);
+            }
+            let filled = target.candidates.fill(first_word as usize, &mut words[own.clone()]);
+            if self.round.attempt(filled)?.is_none() {
+                words[own.clone()].fill(0);
+            }
+            words[own.start] &= u64::MAX << (start % 64);
+            words[own.end - 1] &= u64::MAX >> (end.wrapping_neg() % 64);
+            for (first_row, word) in first_rows[own.clone()].iter_mut().zip(first_word..) {
+                *first_row = word * 64;
+            }
+            used = own.end;
+            ends.push(used as u32);
+            distances.push(frontier.distance(entry));
+            if used >= batch_words {
+                break;
+            }
+        }
+        list_scattered_bits(&words[..used], &mut first_rows[..used], rows);
+        first_rows[used] = rows.len() as u32;
+        ends.iter_mut().for_each(|end| *end = first_rows[*end as usize]);
+        Ok(ends.len())
     }
 
-    /// Scores all the rows that have been gathered, or none if a block has been missing.
-    fn score_gathered(&mut self, target: &'a Target<'_>) -> bool {
-        if !self.round.is_complete() {
-            return false;
-        }
+    /// Offers the shortlist the rows that have just been scored. `furthest` is the greatest distance
+    /// of their centroids.
+    fn offer_all(&mut self, target: &Target<'_>, furthest: f32) {
         let mut start = 0;
         while start < self.tally.rows.len() {
-            // Every row of the first batch is a contender, so batches start small.
             let rest = self.tally.rows.len() - start;
-            let size = (2 * self.tally.scored).max(FIRST_BATCH_ROWS);
-            let part = start..start + if rest < 2 * size { rest } else { size };
-            if part.len() < self.tally.rows.len() {
-                let gathered = target.gather(&self.tally.rows[part.clone()], &mut self.batch);
-                gathered.expect("a target keeps the codes that it has found");
-            }
-            (start, self.tally.scored) = (part.end, self.tally.scored + part.len());
-            let margin = self.score(target, part.clone());
-            self.note_nearest(part, margin);
+            let size = (2 * self.tally.scored).max(FIRST_OFFER_ROWS);
+            let length = if rest < 2 * size { rest } else { size };
+            self.offer(target, start..start + length, furthest);
+            start += length;
+            self.tally.scored += length;
         }
-        true
     }
 
-    /// Scores the batch, which holds `part` of the waiting rows. A row's score is its estimate
-    /// less its scale times the margin that is returned.
-    fn score(&mut self, target: &Target<'_>, part: Range<usize>) -> f32 {
+    fn offer(&mut self, target: &Target<'_>, part: Range<usize>, furthest: f32) {
         let Target { segment, index, query, .. } = target;
-        let (rows, scores) = (&self.tally.rows[part.clone()], &mut self.tally.scores[part]);
+        let (rows, scales) = (&self.tally.rows[part.clone()], &self.batch.scales()[part.clone()]);
+        let scores = &mut self.tally.scores[part];
 
         // An error of unit length moves an estimate by this much for each unit of distance.
         let reach =
@@ -197,14 +227,14 @@ impl<'a, 't> Scorer<'a, 't> {
         // `slack`, plus this for each unit of its scale, and it stays whatever else is found.
         let own_margin = 2.0 * query.error * index.directory.worst_code_error.unwrap_or(0.0);
         let margin = (widening * reserve * code_uncertainty).max(own_margin);
-        let largest_terms = query.squared_length + floats::largest(scores) + reserve * reserve;
+        let largest_terms = query.squared_length + furthest + reserve * reserve;
         let slack = (query.error + NEGLIGIBLE_LENGTH).powi(2) + ROUNDING * largest_terms;
-        self.batch.score(query.weights(margin), scores);
+        floats::add_scaled(scores, scales, -margin);
         let limit = radius * (radius + widening * query_uncertainty) + slack;
         select(scores, (f32::NEG_INFINITY, limit), &mut self.tally.places);
         self.tally.shortlist.extend(self.tally.places.iter().map(|&place| {
             let place = place as usize;
-            let scale = self.batch.factors(place).scale;
+            let scale = scales[place];
             let estimate = scores[place] + margin * scale;
             let may_be_own = estimate <= slack + own_margin * scale;
             Entry {
@@ -215,19 +245,5 @@ impl<'a, 't> Scorer<'a, 't> {
                 slack: if may_be_own { slack.max(estimate) } else { slack },
             }
         }));
-        margin
-    }
-
-    /// Lowers each visit's nearest estimate to that of its best score in `part`.
-    fn note_nearest(&mut self, part: Range<usize>, margin: f32) {
-        for visit in &mut self.tally.visits {
-            let places = visit.places.start.max(part.start)..visit.places.end.min(part.end);
-            if places.is_empty() {
-                continue;
-            }
-            let best = places.start + place_of_least(&self.tally.scores[places]);
-            let scale = self.batch.factors(best - part.start).scale;
-            visit.nearest = visit.nearest.min(self.tally.scores[best] + margin * scale);
-        }
     }
 }

@@ -55,10 +55,10 @@ impl Evidence {
     }
 
     /// Adds a cluster with so many `matches`.
-    pub fn observe(&mut self, nearest: f32, cosine: f32, matches: usize) {
+    pub fn observe(&mut self, nearest: f32, cosine: f32, matches: u32) {
         self.nearest.push(nearest);
         self.cosines.push(cosine.clamp(-1.0, 1.0));
-        self.matches += matches;
+        self.matches += matches as usize;
     }
 
     /// Dates the clusters that have been added since it was last called.
@@ -67,18 +67,16 @@ impl Evidence {
         self.arrivals.resize(self.clusters(), middle);
     }
 
-    /// The greatest needed cosine of the clusters that must be visited to reach `confidence`.
-    pub fn reach(&mut self, confidence: f32) -> f32 {
-        if confidence.is_infinite() {
-            return f32::MAX;
-        }
+    /// For each of `confidences`, the greatest needed cosine of the clusters that must be visited.
+    pub fn reach<const N: usize>(&mut self, confidences: [f32; N]) -> [f32; N] {
         if self.clusters() < MIN_EVIDENCE {
-            return 1.0;
+            return [1.0; N];
         }
         least(&self.nearest, BEST_CLUSTERS, &mut self.best);
         let arrivals: f32 = self.best.iter().map(|&at| self.arrivals[at as usize]).sum();
         let lull = ((self.clusters() * self.best.len()) as f32 / arrivals).ln();
-        self.above_mean(confidence - lull).min(1.0)
+        let (mean, deviation) = self.spread();
+        confidences.map(|confidence| (mean + (confidence - lull) * deviation).min(1.0))
     }
 
     /// How well centroids have guided the search.
@@ -91,20 +89,21 @@ impl Evidence {
         if self.clusters() < MIN_EVIDENCE {
             return Guidance::Good;
         }
-        match self.above_mean(3.0) / (2.0 * (self.matches as f32).ln()).sqrt() {
+        let (mean, deviation) = self.spread();
+        match (mean + 3.0 * deviation) / (2.0 * (self.matches as f32).ln()).sqrt() {
             GOOD_ALIGNMENT.. => Guidance::Good,
             FAIR_ALIGNMENT.. => Guidance::Fair,
             _ => Guidance::Poor,
         }
     }
 
-    /// The cosine that is so many `deviations` above the mean.
-    fn above_mean(&self, deviations: f32) -> f32 {
+    /// The mean and the deviation of the cosines.
+    fn spread(&self) -> (f32, f32) {
         // The first clusters are the least like those that remain.
         let recent = &self.cosines[self.clusters() / 3..];
-        let mean = recent.iter().sum::<f32>() / recent.len() as f32;
+        let mean = floats::total(recent) / recent.len() as f32;
         let variance = floats::dot(recent, recent) / recent.len() as f32 - mean * mean;
         let widening = 1.0 + SMALL_SAMPLE_WIDENING / self.clusters() as f32;
-        mean + deviations * widening * variance.max(0.0).sqrt()
+        (mean, widening * variance.max(0.0).sqrt())
     }
 }

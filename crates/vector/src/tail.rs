@@ -19,6 +19,7 @@ use crate::codes::{Codes, NEGLIGIBLE_LENGTH, RoundedQuery};
 use crate::frame::{Frame, MAX_COORDINATE};
 use crate::kernels::MAX_DIMENSIONS;
 use crate::kernels::{Batch, CodeLayout, Width, floats, prefetch, select};
+use crate::recycled::Recycled;
 use crate::rotation::rotate;
 use crate::top_k::TopK;
 
@@ -114,30 +115,28 @@ pub struct TailScan<'a> {
     rotated: Option<Rotated>,
     /// The chunk in whose frame `query` is.
     prepared: Option<Part>,
-    point: Vec<f32>,
+    point: Recycled<f32>,
     query: RoundedQuery,
     /// For how many more windows the coarse prefilter is left out.
     windows_to_skip: u32,
-    rows: Vec<u32>,
+    rows: Recycled<u32>,
     batch: Batch<'a>,
-    scores: Vec<f32>,
-    places: Vec<u32>,
+    scores: Recycled<f32>,
+    places: Recycled<u32>,
 }
 
 impl<'a> TailScan<'a> {
     pub fn new() -> Self {
-        let (point, query, rows, scores, places) = Default::default();
-        let batch = Batch::new(CodeLayout::new(Width::Eight, 1));
         Self {
             rotated: None,
             prepared: None,
-            point,
-            query,
+            point: Recycled::default(),
+            query: RoundedQuery::default(),
             windows_to_skip: 0,
-            rows,
-            batch,
-            scores,
-            places,
+            rows: Recycled::default(),
+            batch: Batch::new(CodeLayout::new(Width::Eight, 1)),
+            scores: Recycled::default(),
+            places: Recycled::default(),
         }
     }
 
@@ -155,7 +154,8 @@ impl<'a> TailScan<'a> {
         // The tail is in memory, so this is never told to wait.
         list_range(candidates, window, &mut self.rows).map_err(Damaged::new)?;
         // A bound needs a full answer to compare with.
-        for row in self.rows.drain(..best.lacking().min(self.rows.len())) {
+        let lacking = best.lacking().min(self.rows.len());
+        for row in self.rows.drain(..lacking) {
             best.offer(part, row, &chunk.vectors[row as usize].0)?;
         }
         let [coarse, fine] = &chunk.prefilters;
@@ -175,7 +175,7 @@ impl<'a> TailScan<'a> {
         }
 
         let mut limit = self.prefilter(part, chunk, fine, best);
-        for (&row, &place) in self.rows.iter().zip(&self.places) {
+        for (&row, &place) in self.rows.iter().zip(self.places.iter()) {
             if self.scores[place as usize] <= limit {
                 best.offer(part, row, &chunk.vectors[row as usize].0)?;
                 // The radius only shrinks, so the margin in the scores stays wide enough.
@@ -197,7 +197,7 @@ impl<'a> TailScan<'a> {
             let rotated = self
                 .rotated
                 .get_or_insert_with(|| Rotated::new(&best.query.0, best.query_scale, shape));
-            self.point.clone_from(&rotated.values);
+            Vec::clone_from(&mut self.point, &rotated.values);
             floats::add_scaled(&mut self.point, &chunk.center.values, -1.0);
             self.query.set(&self.point);
             self.query.error += rotated.error + chunk.center.error;
@@ -205,10 +205,12 @@ impl<'a> TailScan<'a> {
         let (margin, limit) = self.bound(codes, best);
         self.scores.clear();
         self.scores.resize(self.rows.len(), 0.0);
-        self.batch.score(self.query.weights(margin), &mut self.scores);
+        self.batch.score(self.query.weights(), &mut self.scores);
+        floats::add_scaled(&mut self.scores, self.batch.scales(), -margin);
         select(&self.scores, (f32::NEG_INFINITY, limit), &mut self.places);
         for (kept, &place) in self.places.iter().enumerate() {
-            self.rows[kept] = self.rows[place as usize];
+            let row = self.rows[place as usize];
+            self.rows[kept] = row;
         }
         self.rows.truncate(self.places.len());
         limit

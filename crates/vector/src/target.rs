@@ -10,15 +10,17 @@ use crate::codes::RoundedQuery;
 use crate::index::Index;
 use crate::kernels::{Batch, CodeLayout, CodeRows};
 use crate::paged_array::PagedArray;
+use crate::recycled::Recycled;
 use crate::top_k::TopK;
 
 /// A search would ask the bucket for most of so few codes anyway, once it had ranked the centroids.
 const MAX_UNSEEN_CODE_BYTES: u64 = 32 << 20;
-
 pub struct Target<'a> {
     pub segment: u32,
     pub index: &'a Index,
     pub candidates: &'a dyn Candidates,
+    /// Roughly how many those are.
+    pub matches: usize,
     pub query: RoundedQuery,
     /// Each block of codes is looked up at most once.
     blocks: Vec<OnceCell<CodeBlock<'a>>>,
@@ -44,10 +46,12 @@ impl<'a> Target<'a> {
         reader: &'a Reader,
     ) -> Self {
         let mut query = RoundedQuery::default();
-        let mut point = vec![0.0; index.directory.code_shape().dimensions()];
+        let mut point = Recycled::<f32>::default();
+        point.resize(index.directory.code_shape().dimensions(), 0.0);
         query.set_vector(&index.directory.frame, &best.query.0, best.query_scale, &mut point);
         let blocks = vec![OnceCell::new(); index.codes.block_count()];
-        Self { segment, index, candidates, query, blocks, reader }
+        let matches = candidates.estimate() as usize;
+        Self { segment, index, candidates, matches, query, blocks, reader }
     }
 
     /// Appends the distance of the centroid of each of `clusters`, which never descend.
@@ -106,9 +110,12 @@ impl<'a> Target<'a> {
     ) -> Result<(), ReadError> {
         let ends = &self.index.directory.starts[1..];
         // The clusters that have any of the rows, and each row's place among those.
-        let (mut clusters, mut places) = (vec![0; rows.len().min(ends.len())], vec![0; rows.len()]);
+        let (mut clusters, mut places) = (Recycled::<u32>::default(), Recycled::<u32>::default());
+        clusters.resize(rows.len().min(ends.len()), 0);
+        places.resize(rows.len(), 0);
+        let clusters = &mut clusters[..];
         let (mut cluster, mut found) = (0, 0);
-        for (&row, place) in rows.iter().zip(&mut places) {
+        for (&row, place) in rows.iter().zip(places.iter_mut()) {
             found += usize::from(found == 0 || ends[cluster] <= row);
             // One step without a branch is usually enough. Counting several at once saves others.
             cluster += usize::from(ends[cluster] <= row);
@@ -118,7 +125,7 @@ impl<'a> Target<'a> {
             }
             (clusters[found - 1], *place) = (cluster as u32, found as u32 - 1);
         }
-        let mut measured = Vec::with_capacity(found);
+        let mut measured = Recycled::default();
         self.measure(&clusters[..found], &mut measured)?;
         distances.extend(places.iter().map(|&place| measured[place as usize]));
         Ok(())

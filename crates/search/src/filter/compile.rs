@@ -234,19 +234,18 @@ impl<'a> Compiler<'a> {
         let array = matches!(column.shape, Bitmaps::Array { .. });
         let is_short = bitmaps.is_empty() && listed <= rows / LISTED_ONE_IN;
         Ok(Plan::deferred(share, move || {
-            // Only a forged block has a row beyond the last, and evaluating cannot fail.
-            let runs =
-                runs.iter().filter(|run| run.iter().fold(true, |all, row| all & (*row < rows)));
+            // Only a forged block has a row beyond the last. Evaluating cannot fail, so it is ignored.
             if is_short {
-                let mut rows = Vec::with_capacity(listed as usize);
-                runs.for_each(|run| rows.extend_from_slice(run));
-                rows.sort_unstable();
-                rows.dedup();
-                return Rule::Listed(rows);
+                let mut listed = Vec::with_capacity(listed as usize);
+                runs.iter().for_each(|run| listed.extend_from_slice(run));
+                listed.sort_unstable();
+                listed.dedup();
+                listed.truncate(listed.partition_point(|row| *row < rows));
+                return Rule::Listed(listed);
             }
             let mut marked = vec![0; bitmap::words_for(rows)];
             let mark = if array { bitmap::set_each } else { bitmap::flip_each };
-            runs.for_each(|run| mark(&mut marked, run));
+            runs.iter().for_each(|run| mark(&mut marked, run));
             Rule::Parity { marked, stored }
         }))
     }

@@ -9,7 +9,7 @@ use super::layout::{LANE_BYTES, Weights};
 /// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`.
 #[target_feature(enable = "avx2")]
 pub unsafe fn score<const FIELDS: usize>(
-    batch: &Batch<'_>,
+    batch: &mut Batch<'_>,
     weights: Weights<'_>,
     scores: &mut [f32],
 ) {

@@ -7,18 +7,21 @@ use super::layout::{Factors, LANE_BYTES, LINE_BYTES, Weights};
 
 /// # Safety
 /// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`, and
-/// `scores` an element for each row.
+/// `scores` an element for each row. The batch must have room for the scales of whole steps.
 #[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vnni")]
 pub unsafe fn score<const FIELDS: usize>(
-    batch: &Batch<'_>,
+    batch: &mut Batch<'_>,
     weights: Weights<'_>,
     scores: &mut [f32],
 ) {
     // SAFETY: the caller vouches for the sizes.
     unsafe {
         // A constant size unrolls the loops and keeps the weights in registers. Codes of 128
-        // dimensions are short enough for that to matter.
+        // dimensions, and of one bit for each of 768, are short enough for that to matter.
         match batch.shape.code_bytes() {
+            bytes if FIELDS == 8 && bytes == 96 => {
+                score_sized::<FIELDS>(batch, 96, weights, scores)
+            }
             bytes if bytes == 128 / FIELDS => {
                 score_sized::<FIELDS>(batch, 128 / FIELDS, weights, scores)
             }
@@ -31,45 +34,39 @@ pub unsafe fn score<const FIELDS: usize>(
 /// As [`score`], and `code_bytes` must be the shape's.
 #[inline(always)]
 unsafe fn score_sized<const FIELDS: usize>(
-    batch: &Batch<'_>,
+    batch: &mut Batch<'_>,
     code_bytes: usize,
     weights: Weights<'_>,
     scores: &mut [f32],
 ) {
-    let (whole, rest) = batch.starts.as_chunks::<STEP_ROWS>();
-    let last = rest.first().map(|&first| std::array::from_fn(|at| *rest.get(at).unwrap_or(&first)));
-    let ahead = batch.rows_ahead();
+    let (rows, ahead) = (scores.len(), batch.rows_ahead());
+    let Some(&last) = batch.starts.last() else { return };
+    // Repeating the last row spares the loop any test for the end, also when it looks ahead.
+    batch.starts.resize(rows + ahead + STEP_ROWS, last);
+    let (all_starts, scales) = (batch.starts.as_ptr(), batch.scales.as_mut_ptr());
     // SAFETY: each start is that of a whole row, and the mask keeps stores within `scores`.
     unsafe {
         let offset = _mm512_set1_epi32(batch.shape.width.top() * weights.sum);
-        for (step, starts) in whole.iter().chain(&last).enumerate() {
-            let mut partial = [_mm512_setzero_si512(); 4];
-            for (quarter, four) in starts.as_chunks::<4>().0.iter().enumerate() {
-                let next = step * STEP_ROWS + 4 * quarter + ahead;
-                for &start in batch.starts.get(next..next + 4).unwrap_or(&[]) {
-                    prefetch_row(start, code_bytes + size_of::<Factors>());
-                }
-                partial[quarter] = if code_bytes.is_multiple_of(LINE_BYTES) {
-                    wide_sums::<FIELDS>(weights.values.as_ptr(), *four, code_bytes)
-                } else {
-                    lane_sums::<FIELDS>(weights.values.as_ptr(), *four, code_bytes)
-                };
-            }
-            let dots = add_within_lanes(partial);
+        let (gain, weights) = (_mm512_set1_ps(weights.gain), weights.values.as_ptr());
+        for first in (0..rows).step_by(STEP_ROWS) {
+            let starts: &[*const u8; STEP_ROWS] = &*all_starts.add(first).cast();
+            let later: &[*const u8; STEP_ROWS] = &*all_starts.add(first + ahead).cast();
+            let dots = add_within_lanes([
+                quarter_sums::<FIELDS, 0>(weights, starts, later, code_bytes),
+                quarter_sums::<FIELDS, 1>(weights, starts, later, code_bytes),
+                quarter_sums::<FIELDS, 2>(weights, starts, later, code_bytes),
+                quarter_sums::<FIELDS, 3>(weights, starts, later, code_bytes),
+            ]);
             let dots = _mm512_cvtepi32_ps(_mm512_sub_epi32(_mm512_add_epi32(dots, dots), offset));
             let (bias, scale) = factors(starts, code_bytes);
-            let gained = _mm512_mul_ps(_mm512_set1_ps(weights.gain), dots);
-            let gained = _mm512_add_ps(gained, _mm512_set1_ps(weights.margin));
-            let score = _mm512_sub_ps(bias, _mm512_mul_ps(scale, gained));
-            let mask = first_lanes(scores.len() - step * STEP_ROWS);
-            let out = scores.as_mut_ptr().add(step * STEP_ROWS);
-            _mm512_mask_storeu_ps(
-                out,
-                mask,
-                _mm512_add_ps(_mm512_maskz_loadu_ps(mask, out), score),
-            );
+            let score = _mm512_sub_ps(bias, _mm512_mul_ps(scale, _mm512_mul_ps(gain, dots)));
+            let (mask, out) = (first_lanes(rows - first), scores.as_mut_ptr().add(first));
+            let sum = _mm512_add_ps(_mm512_maskz_loadu_ps(mask, out), score);
+            _mm512_mask_storeu_ps(out, mask, sum);
+            _mm512_storeu_ps(scales.add(first), scale);
         }
     }
+    batch.starts.truncate(rows);
 }
 
 #[inline(always)]
@@ -77,12 +74,33 @@ fn first_lanes(count: usize) -> __mmask16 {
     ((1u32 << count.min(16)) - 1) as u16
 }
 
+/// Partial dot products for one quarter of `starts`. It begins to load that quarter of `later`.
+///
+/// # Safety
+/// As [`wide_sums`] or [`lane_sums`].
 #[inline(always)]
-fn prefetch_row(start: *const u8, row_bytes: usize) {
-    // SAFETY: a prefetch is only a hint, whatever the address.
-    let line = |at: usize| unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(at).cast()) };
-    (0..row_bytes / LINE_BYTES + 1).for_each(|index| line(index * LINE_BYTES));
-    line(row_bytes - 1);
+unsafe fn quarter_sums<const FIELDS: usize, const QUARTER: usize>(
+    weights: *const i8,
+    starts: &[*const u8; STEP_ROWS],
+    later: &[*const u8; STEP_ROWS],
+    code_bytes: usize,
+) -> __m512i {
+    let row_bytes = code_bytes + size_of::<Factors>();
+    for &start in &later.as_chunks::<4>().0[QUARTER] {
+        // SAFETY: a prefetch is only a hint, whatever the address.
+        let line = |at| unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(at).cast()) };
+        (0..row_bytes / LINE_BYTES + 1).for_each(|index| line(index * LINE_BYTES));
+        line(row_bytes - 1);
+    }
+    let four = starts.as_chunks().0[QUARTER];
+    // SAFETY: the caller vouches for the sizes.
+    unsafe {
+        if code_bytes.is_multiple_of(LINE_BYTES) {
+            wide_sums::<FIELDS>(weights, four, code_bytes)
+        } else {
+            lane_sums::<FIELDS>(weights, four, code_bytes)
+        }
+    }
 }
 
 /// The biases and the scales of 16 rows.
@@ -254,11 +272,17 @@ pub unsafe fn nearest(
 /// The most bits in a word that [`list_bits`] takes one by one.
 const SPARSE_BITS: usize = 3;
 
-/// See [`super::list_bits`].
+/// See [`super::list_scattered_bits`].
 #[target_feature(enable = "avx512f,popcnt")]
-pub fn list_bits(words: &[u64], first: u32, rows: &mut Vec<u32>) {
-    rows.reserve(words.len() * 64);
-    for (&word, first) in words.iter().zip((first..).step_by(64)) {
+pub fn list_bits(
+    words: &[u64],
+    firsts: impl Iterator<Item = u32>,
+    rows: &mut Vec<u32>,
+    mut note_start: impl FnMut(usize, u32),
+) {
+    for (place, (&word, first)) in words.iter().zip(firsts).enumerate() {
+        note_start(place, rows.len() as u32);
+        rows.reserve(64);
         let count = word.count_ones() as usize;
         if count > SPARSE_BITS {
             let masks = [0, 16, 32, 48].map(|bit| (word >> bit) as u16);
@@ -290,6 +314,24 @@ pub fn select(scores: &[f32], (low, high): (f32, f32), places: &mut Vec<u32>) {
     places.reserve(scores.len().next_multiple_of(16));
     // SAFETY: there is room for every bit.
     unsafe { append_ones(masks, 0, places) };
+}
+
+/// See [`super::runs::least`].
+#[target_feature(enable = "avx512f")]
+pub fn least_of_runs(values: &[f32], ends: &[u32], least: &mut [f32]) {
+    let mut start = 0;
+    for (&end, least) in ends.iter().zip(least) {
+        let (whole, rest) = values[start..end as usize].as_chunks::<16>();
+        let infinity = _mm512_set1_ps(f32::INFINITY);
+        // SAFETY: the mask keeps the load within `rest`.
+        let rest =
+            unsafe { _mm512_mask_loadu_ps(infinity, first_lanes(rest.len()), rest.as_ptr()) };
+        // Of a NaN and a number, this gives the second.
+        let lesser =
+            |least, values: &[f32; 16]| _mm512_min_ps(zerocopy::transmute!(*values), least);
+        *least = _mm512_reduce_min_ps(whole.iter().fold(_mm512_min_ps(rest, infinity), lesser));
+        start = end as usize;
+    }
 }
 
 /// See [`super::order::limit_of_least`].

@@ -8,6 +8,7 @@ use std::mem::MaybeUninit;
 
 use super::layout::{CodeLayout, CodeRows, Factors, Weights, prefetch, split_row};
 use super::simd::{Simd, vectorised};
+use crate::recycled::Recycled;
 
 /// The kernels take this many rows at a time.
 pub(super) const STEP_ROWS: usize = 16;
@@ -35,13 +36,15 @@ impl Gaps {
 pub struct Batch<'a> {
     pub(super) shape: CodeLayout,
     /// Each points to a whole row of `shape` that lives for `'a`.
-    pub(super) starts: Vec<*const u8>,
+    pub(super) starts: Recycled<*const u8>,
+    /// The scale of each row, once they have been scored.
+    pub(super) scales: Recycled<f32>,
     rows: PhantomData<&'a [u8]>,
 }
 
 impl<'a> Batch<'a> {
     pub fn new(shape: CodeLayout) -> Self {
-        Self { shape, starts: Vec::new(), rows: PhantomData }
+        Self { shape, starts: Recycled::default(), scales: Recycled::default(), rows: PhantomData }
     }
 
     /// Empties it, to take rows of `shape`.
@@ -64,14 +67,14 @@ impl<'a> Batch<'a> {
         let room = &mut self.starts.spare_capacity_mut()[..rows.len()];
         let end = locate(codes, gaps, rows, room);
         assert!(rows.is_empty() || end <= codes.bytes.len(), "row outside its codes");
+        let length = self.starts.len() + rows.len();
         // SAFETY: `locate` wrote a start for each row.
-        unsafe { self.starts.set_len(self.starts.len() + rows.len()) };
+        unsafe { self.starts.set_len(length) };
     }
 
-    /// The factors of the row that was pushed at `place`.
-    #[inline]
-    pub fn factors(&self, place: usize) -> Factors {
-        split_row(self.row(place)).1
+    /// The scale of each row, as of the last [scoring](Self::score).
+    pub fn scales(&self) -> &[f32] {
+        &self.scales[..self.starts.len()]
     }
 
     #[inline(always)]
@@ -93,7 +96,7 @@ impl<'a> Batch<'a> {
     /// Scores four rows at a time, given their fields' dot products with the weights.
     #[inline(always)]
     pub(super) fn score_fours(
-        &self,
+        &mut self,
         weights: Weights<'_>,
         scores: &mut [f32],
         dots: impl Fn([&[u8]; 4]) -> [i32; 4],
@@ -105,11 +108,10 @@ impl<'a> Batch<'a> {
             let row = |lane: usize| split_row(self.row((at + lane).min(rows - 1)));
             let four = [row(0), row(1), row(2), row(3)];
             let dots = dots([four[0].0, four[1].0, four[2].0, four[3].0]);
-            for ((score, dot), (_, Factors { bias, scale })) in
-                scores.iter_mut().zip(dots).zip(four)
-            {
-                *score +=
-                    bias - scale * (weights.gain * (2 * dot - offset) as f32 + weights.margin);
+            for (lane, score) in scores.iter_mut().enumerate() {
+                let Factors { bias, scale } = four[lane].1;
+                *score += bias - scale * (weights.gain * (2 * dots[lane] - offset) as f32);
+                self.scales[at + lane] = scale;
             }
         }
     }

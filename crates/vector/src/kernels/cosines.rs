@@ -37,15 +37,4 @@ vectorised! {
             *cosine = needed(distance, inner, outer, limit) + penalty;
         }
     }
-
-    /// The place of the least of `scores`, or of one very near it. There must be at least one.
-    pub fn place_of_least(scores: &[f32]) -> usize {
-        // Each place rides in the low bits of its score, so that one pass over integers finds it.
-        let mask = scores.len().next_power_of_two() as i32 - 1;
-        let keys = scores.iter().enumerate().map(|(place, score)| {
-            let bits = score.to_bits() as i32;
-            (bits ^ ((bits >> 31) & i32::MAX)) & !mask | place as i32
-        });
-        (keys.fold(i32::MAX, i32::min) & mask) as usize
-    }
 }

@@ -104,7 +104,7 @@ pub(super) fn split_row(row: &[u8]) -> (&[u8], Factors) {
     Factors::read_from_suffix(row).expect("a row ends with its factors")
 }
 
-/// The query's side of a score, which is `bias - scale * (gain * dot + margin)`.
+/// The query's side of a score, which is `bias - scale * gain * dot`.
 #[derive(Clone, Copy)]
 pub struct Weights<'a> {
     /// One for each dimension of the codes.
@@ -112,7 +112,6 @@ pub struct Weights<'a> {
     /// The sum of `values`.
     pub sum: i32,
     pub gain: f32,
-    pub margin: f32,
 }
 
 /// Starts to load `bytes` into the processor's cache.

@@ -15,6 +15,7 @@ pub mod floats;
 mod layout;
 pub mod order;
 mod panel;
+pub mod runs;
 mod score;
 mod select;
 mod simd;
@@ -24,6 +25,6 @@ mod tests;
 pub use batch::{Batch, Gaps};
 pub use layout::{CodeLayout, CodeRows, Factors, MAX_DIMENSIONS, Weights, Width, prefetch};
 pub use panel::Panel;
-pub use select::{list_bits, select};
+pub use select::{list_bits, list_scattered_bits, select};
 #[cfg(test)]
 pub use simd::for_each_instruction_set;

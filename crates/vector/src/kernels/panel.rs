@@ -41,7 +41,7 @@ impl<'a> Panel<'a> {
         Self { simd, centroids, interleaved, scores: vec![0.0; options.len()] }
     }
 
-    /// For each of `rows`, whose margins are zero, the place of the first option with the least score.
+    /// For each of `rows`, the place of the first option with the least score.
     pub fn nearest(&mut self, rows: &[Weights<'_>; Panel::ROWS]) -> [usize; Panel::ROWS] {
         let dimensions = self.centroids.shape.dimensions();
         assert!(rows.iter().all(|row| row.values.len() == dimensions));

@@ -1,21 +1,23 @@
 //! Scores a [`Batch`] with the kernel for its width of code and for this processor.
 
-use super::batch::Batch;
+use super::batch::{Batch, STEP_ROWS};
 use super::layout::{Weights, Width};
 use super::simd::Simd;
 
 impl Batch<'_> {
     /// Adds each row's score to its element of `scores`.
-    pub fn score(&self, weights: Weights<'_>, scores: &mut [f32]) {
+    pub fn score(&mut self, weights: Weights<'_>, scores: &mut [f32]) {
         crate::RowCounts::add_scored(scores.len());
         self.score_on(Simd::fastest(), weights, scores);
     }
 
-    pub(super) fn score_on(&self, simd: Simd, weights: Weights<'_>, scores: &mut [f32]) {
+    pub(super) fn score_on(&mut self, simd: Simd, weights: Weights<'_>, scores: &mut [f32]) {
         // The kernels' loads and stores rely on these.
         assert_eq!(weights.values.len(), self.shape.dimensions());
         assert_eq!(self.starts.len(), scores.len());
         self.prefetch();
+        let padded = scores.len().next_multiple_of(STEP_ROWS).max(self.scales.len());
+        self.scales.resize(padded, 0.0);
         match self.shape.width {
             Width::One => self.score_fields::<8>(simd, weights, scores),
             Width::Two => self.score_fields::<4>(simd, weights, scores),
@@ -25,7 +27,7 @@ impl Batch<'_> {
     }
 
     fn score_fields<const FIELDS: usize>(
-        &self,
+        &mut self,
         simd: Simd,
         weights: Weights<'_>,
         scores: &mut [f32],

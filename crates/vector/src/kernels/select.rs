@@ -1,23 +1,38 @@
 //! Kernels that turn a set of bits, or a test of scores, into a list of positions.
 
+use std::cell::Cell;
+
 #[cfg(target_arch = "x86_64")]
 use super::avx512;
 use super::simd::Simd;
 
 /// Appends `first` plus the position of each bit that is set in `words`.
 pub fn list_bits(words: &[u64], first: u32, rows: &mut Vec<u32>) {
-    list_bits_on(Simd::fastest(), words, first, rows);
+    list_bits_on(Simd::fastest(), words, (first..).step_by(64), rows, |_, _| {});
 }
 
-pub(super) fn list_bits_on(simd: Simd, words: &[u64], first: u32, rows: &mut Vec<u32>) {
-    // As much as the widest kernel needs, so that every processor allocates alike.
-    rows.reserve(words.len() * 64);
+/// The same for words that each have their own element of `firsts`. It replaces that with the length
+/// that `rows` had before the word.
+pub fn list_scattered_bits(words: &[u64], firsts: &mut [u32], rows: &mut Vec<u32>) {
+    let firsts = Cell::from_mut(firsts).as_slice_of_cells();
+    let note_start = |place: usize, start| firsts[place].set(start);
+    list_bits_on(Simd::fastest(), words, firsts.iter().map(Cell::get), rows, note_start);
+}
+
+pub(super) fn list_bits_on(
+    simd: Simd,
+    words: &[u64],
+    firsts: impl Iterator<Item = u32>,
+    rows: &mut Vec<u32>,
+    mut note_start: impl FnMut(usize, u32),
+) {
     match simd {
         // SAFETY: the processor has AVX-512, and with it POPCNT.
         #[cfg(target_arch = "x86_64")]
-        Simd::Avx512 => unsafe { avx512::list_bits(words, first, rows) },
+        Simd::Avx512 => unsafe { avx512::list_bits(words, firsts, rows, note_start) },
         _ => {
-            for (mut word, first) in words.iter().copied().zip((first..).step_by(64)) {
+            for (place, (mut word, first)) in words.iter().copied().zip(firsts).enumerate() {
+                note_start(place, rows.len() as u32);
                 rows.extend((0..word.count_ones()).map(|_| {
                     let bit = word.trailing_zeros();
                     word &= word - 1;

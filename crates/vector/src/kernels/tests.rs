@@ -29,14 +29,14 @@ fn sample(shape: CodeLayout, extreme: bool, random: &mut Xoshiro256PlusPlus) -> 
     (bytes, (0..shape.dimensions()).map(weight).collect())
 }
 
-fn weights(values: &[i8], margin: f32) -> Weights<'_> {
-    Weights { values, sum: values.iter().copied().map(i32::from).sum(), gain: 0.3, margin }
+fn weights(values: &[i8]) -> Weights<'_> {
+    Weights { values, sum: values.iter().copied().map(i32::from).sum(), gain: 0.3 }
 }
 
 fn scalar_score(codes: CodeRows<'_>, row: u32, weights: Weights<'_>) -> f32 {
     let (code, Factors { bias, scale }) = split_row(codes.row(row));
     let dot = scalar_dot(codes.shape.width, weights.values, code) as f32;
-    bias - scale * (weights.gain * dot + weights.margin)
+    bias - scale * (weights.gain * dot)
 }
 
 #[test]
@@ -48,7 +48,7 @@ fn every_instruction_set_scores_as_scalar_code_does() {
                 let shape = CodeLayout::new(width, dimensions);
                 let (bytes, values) = sample(shape, extreme, &mut random);
                 let (codes, weights) =
-                    (CodeRows { shape, first_row: 7, bytes: &bytes }, weights(&values, 0.1));
+                    (CodeRows { shape, first_row: 7, bytes: &bytes }, weights(&values));
                 for count in [0, 1, 3, 4, 15, 16, 17, 150] {
                     let rows: Vec<u32> =
                         (0..count).map(|_| random.random_range(7..7 + ROWS)).collect();
@@ -60,6 +60,8 @@ fn every_instruction_set_scores_as_scalar_code_does() {
                         let mut scores = vec![2.0; count];
                         batch.score_on(simd, weights, &mut scores);
                         assert_eq!(scores, expected, "{simd:?}, {shape:?}");
+                        let scales = rows.iter().map(|&row| split_row(codes.row(row)).1.scale);
+                        assert_eq!(batch.scales(), Vec::from_iter(scales), "{simd:?}");
                     }
                 }
             }
@@ -81,7 +83,7 @@ fn every_instruction_set_finds_the_first_nearest_centroid() {
         let shape = CodeLayout::new(Width::Eight, dimensions);
         let samples: [_; Panel::ROWS] = std::array::from_fn(|_| sample(shape, false, &mut random));
         let codes = CodeRows { shape, first_row: 0, bytes: &samples[0].0 };
-        let rows = samples.each_ref().map(|(_, values)| weights(values, 0.0));
+        let rows = samples.each_ref().map(|(_, values)| weights(values));
         let options: Vec<u32> = (0..count).map(|_| random.random_range(0..ROWS)).collect();
         let expected = rows.map(|row| {
             let score = |place: &usize| scalar_score(codes, options[*place], row);
@@ -123,7 +125,19 @@ fn every_instruction_set_lists_the_same_bits() {
     let expected: Vec<u32> = [7].into_iter().chain(set.map(|bit| bit + 640)).collect();
     for simd in Simd::available() {
         let mut rows = vec![7];
-        list_bits_on(simd, &words, 640, &mut rows);
+        list_bits_on(simd, &words, (640..).step_by(64), &mut rows, |_, _| {});
         assert_eq!(rows, expected, "{simd:?}");
     }
+}
+
+#[test]
+fn runs_of_any_length_are_filled_and_searched_apart() {
+    for_each_instruction_set(|| {
+        let (ends, mut values) = ([1, 1, 17, 20, 60], [-9.0; 60 + floats::LANES]);
+        runs::fill(&mut values, &ends, &[5.0, 4.0, 3.0, 2.0, 1.0]);
+        (values[16], values[17], values[59], values[60]) = (-1.0, -2.0, -3.0, -9.0);
+        let mut least = [0.0; 5];
+        runs::least(&values, &ends, &mut least);
+        assert_eq!(least, [5.0, f32::INFINITY, -1.0, -2.0, -3.0]);
+    });
 }

@@ -4,7 +4,7 @@ use freshet_format::Reader;
 use freshet_model::Metric;
 
 use super::fixture::*;
-use crate::{Effort, Efforts};
+use crate::{Effort, Efforts, check_placement};
 
 /// Passages that are each a subject and six words, and some of those words. A passage is clustered
 /// by its subject, so the few that hold a word lie in unrelated clusters.
@@ -88,8 +88,8 @@ fn checking_finds_a_row_that_is_not_in_its_home() {
     let vectors = topics(5000, 32, 3);
     let mut fixture = Fixture::new(attribute(32, Metric::EuclideanSquared), vectors, &[5000]);
     let (reader, index) = (Reader::new(fixture.blocks.clone()), &mut fixture.segments[0].0);
-    assert_eq!(index.check(&reader), Ok(()));
+    assert_eq!(check_placement(index, &reader), Ok(()));
     // The first row of the second cluster becomes the last of the first.
     index.directory.starts[1] += 1;
-    assert!(index.check(&reader).is_err());
+    assert!(check_placement(index, &reader).is_err());
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use freshet_format::{BlockRef, Damaged, ObjectId, ReadError, Reader, Round, RowTable};
 use freshet_model::{Document, Schema, VectorId};
-use freshet_vector::{AllVectors, Directory, Index};
+use freshet_vector::{AllVectors, Directory, Index, check_placement};
 
 use self::build::VectorsBuilder;
 use self::tail::TailVectorIndexes;
@@ -91,7 +91,7 @@ impl Kind for VectorIndexes {
     }
 
     fn check(&self, reader: &Reader) -> Result<(), ReadError> {
-        self.0.iter().try_for_each(|index| index.check(reader))
+        self.0.iter().try_for_each(|index| check_placement(index, reader))
     }
 
     fn tail(schema: &Schema, documents: &[Document]) -> Result<TailVectorIndexes, Damaged> {
