@@ -60,7 +60,8 @@ fn tick(registry: &Registry, actions: &Arc<Semaphore>, is_draining: bool) {
     if !context.cluster.is_ready() && !is_draining {
         return;
     }
-    let sweep_stay = if registry.has_room_for_sweep() { SWEEP_STAY } else { Duration::ZERO };
+    // Never less than a tick: a request that has just opened a namespace may not be counted yet.
+    let sweep_stay = if registry.has_room_for_sweep() { SWEEP_STAY } else { TICK };
     for (rank, (record, owned)) in namespaces.into_iter().enumerate() {
         let would_lose_work = record.visits > 0 || record.is_receiving_copy;
         if record.is_acting || now < record.next_action || would_lose_work && !is_draining {
