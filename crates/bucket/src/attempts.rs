@@ -45,6 +45,13 @@ impl Kind {
         Self { hedged: true, ..Self::unhedged(name, max_calls, Duration::from_secs(1)) }
     }
 
+    /// Calls that can fill the link. One that is slow may only be waiting behind the others, and a
+    /// second copy would lengthen that queue.
+    pub(crate) fn bulky(name: &'static str, max_calls: usize) -> Self {
+        let pace = Mutex::new(Pace::frugal(Duration::from_secs(3)));
+        Self { pace, ..Self::urgent(name, max_calls) }
+    }
+
     /// Calls that are sent again only if they fail, or take longer than `hanging`.
     pub(crate) fn unhedged(name: &'static str, max_calls: usize, hanging: Duration) -> Self {
         Self {

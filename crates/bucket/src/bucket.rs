@@ -53,7 +53,7 @@ impl Bucket {
         let kinds = Kinds {
             get: Kind::urgent("get", 768),
             range: Kind::urgent("range", 2048),
-            download: Kind::urgent("download", 384),
+            download: Kind::bulky("download", 384),
             conditional: Kind::urgent("conditional_put", 768),
             put: Kind::urgent("put", 128),
             large_put: Kind::unhedged("large_put", 8, Duration::from_secs(10)),

@@ -76,6 +76,7 @@ pub(crate) struct Pace {
     classes: [Latencies; SIZE_CLASSES.len() + 1],
     /// In calls: a hedge costs [`CALLS_PER_HEDGE`].
     credit: u32,
+    max_credit: u32,
 }
 
 impl Pace {
@@ -85,14 +86,21 @@ impl Pace {
             least_hanging,
             classes: Default::default(),
             credit: MAX_SAVED_HEDGES * CALLS_PER_HEDGE,
+            max_credit: MAX_SAVED_HEDGES * CALLS_PER_HEDGE,
         }
+    }
+
+    /// The same, but it saves up only the reserve, so only overdue attempts are hedged.
+    pub(crate) fn frugal(least_hanging: Duration) -> Self {
+        let credit = RESERVED_HEDGES * CALLS_PER_HEDGE;
+        Self { credit, max_credit: credit, ..Self::new(least_hanging) }
     }
 
     /// Notes that the bucket answered a call after `latency`.
     pub(crate) fn record(&mut self, bytes: u64, latency: Duration) {
         let latency = latency.saturating_sub(transfer(bytes, USUAL_BYTES_PER_SECOND));
         self.classes[size_class(bytes)].record(latency);
-        self.credit = (self.credit + 1).min(MAX_SAVED_HEDGES * CALLS_PER_HEDGE);
+        self.credit = (self.credit + 1).min(self.max_credit);
     }
 
     /// The waits for a call that moves `bytes`.

@@ -5,10 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_host::{Host, Instant, Lane};
 use freshet_model::Name;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join, join_all, try_join_all};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, oneshot};
 
@@ -19,9 +20,10 @@ use crate::holdings::OnDisk;
 use crate::keeper::{Keeper, Occasion, start_fills};
 use crate::namespace::NamespaceCache;
 use crate::part::FileName;
-use crate::plan::Level;
+use crate::plan::{Heat, Level};
 use crate::report::Load;
 use crate::tiers::Tiers;
+use crate::usage;
 
 /// The pause between passes, unless somebody is waiting for one.
 const PASS_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,6 +32,8 @@ const MIN_PAUSE_PER_NAMESPACE: Duration = Duration::from_micros(100);
 /// A process starts, or stops, after this long even if its disk is still busy.
 const MAX_LISTING_WAIT: Duration = Duration::from_secs(2);
 const MAX_CLOSING_TIME: Duration = Duration::from_secs(10);
+/// How often the namespaces' heat is left on the disk, in case the process dies.
+const USAGE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Segments in memory and on disk, within hard limits. Cheap to clone.
 #[derive(Clone)]
@@ -70,6 +74,7 @@ impl Cache {
             recovering.forget();
         }
         host.detach(keep(Arc::downgrade(&cache.0), Keeper::new(cache.0.tiers.clone())));
+        host.detach(save_usage_regularly(Arc::downgrade(&cache.0)));
         cache
     }
 
@@ -88,7 +93,11 @@ impl Cache {
         self.0.waiting.lock().push(sender);
         self.0.wake.notify_one();
         passed.await.map_err(|_| FetchError::stopping())?;
-        try_join_all(start_fills(&namespace.0, Occasion::Requested, None)).await.map(drop)
+        // What the first round brings into memory, the second writes to disk.
+        for _ in 0..2 {
+            try_join_all(start_fills(&namespace.0, Occasion::Requested, None)).await?;
+        }
+        Ok(())
     }
 
     /// The namespaces that have something cached and are not open here, and whose segments have not
@@ -96,7 +105,7 @@ impl Cache {
     pub fn unconfirmed(&self, period: Duration) -> Vec<Name> {
         let now = self.0.tiers.host.now();
         let is_due = |entry: &Arc<Entry>| {
-            let holdings = entry.holdings.read();
+            let holdings = entry.holdings();
             holdings.confirmed_at.is_none_or(|then| now >= then + period) && holdings.has_parts()
         };
         self.0.entries().into_iter().filter(is_due).map(|entry| entry.name.clone()).collect()
@@ -106,12 +115,13 @@ impl Cache {
     pub async fn close(&self) {
         let mut fillings = Vec::new();
         for entry in self.0.entries() {
-            let mut holdings = entry.holdings.write();
+            let mut holdings = entry.holdings_mut();
             holdings.segments.values_mut().for_each(|it| it.young_until = Instant::default());
             drop(holdings);
             fillings.extend(start_fills(&entry, Occasion::Closing, None));
         }
-        let _ = self.0.tiers.host.timeout(MAX_CLOSING_TIME, join_all(fillings)).await;
+        let saved = join(self.0.clone().save_usage(None), join_all(fillings));
+        let _ = self.0.tiers.host.timeout(MAX_CLOSING_TIME, saved).await;
     }
 
     /// The memory limit.
@@ -130,11 +140,19 @@ impl Cache {
     }
 
     /// Takes over the files of an earlier process. They keep their places until others need them.
+    /// The use that it saw of them counts as ours, so the keeper starts to read the busiest into
+    /// memory while the node is still joining its cluster.
     async fn recover(self) {
         let disk = &self.0.tiers.disk;
         let files = disk.list().await;
+        let usage = disk.load_usage().await;
         let cache = self.clone();
-        let adopt_all = move || files.into_iter().for_each(|file| cache.adopt(file));
+        let adopt_all = move || {
+            files.into_iter().for_each(|file| cache.adopt(file));
+            for (name, Heat(heat)) in usage::decode(&usage) {
+                cache.namespace(&name).0.holdings_mut().note_uses(heat.round() as u64, 0);
+            }
+        };
         self.0.tiers.host.compute(Lane::Write, adopt_all).await;
         disk.update_capacity();
         self.0.is_disk_known.store(true, Ordering::Release);
@@ -142,7 +160,7 @@ impl Cache {
 
     fn adopt(&self, file: FileName) {
         let (disk, NamespaceCache(entry)) = (&self.0.tiers.disk, self.namespace(&file.namespace));
-        let mut holdings = entry.holdings.write();
+        let mut holdings = entry.holdings_mut();
         holdings.disk.level = holdings.disk.level.max(Level::of(file.part));
         // If the namespace has been opened already, its list of segments is the better one.
         let is_list_unknown = holdings.confirmed_at.is_none();
@@ -166,6 +184,28 @@ impl Shared {
         self.entries.read().values().cloned().collect()
     }
 
+    /// Saves the heat of the namespaces that are cached and not idle, unless `saved` says the same.
+    /// Gives what the disk should now have.
+    async fn save_usage(self: Arc<Self>, saved: Option<Bytes>) -> Option<Bytes> {
+        // Until then the earlier process's record has not been read.
+        if !self.is_disk_known.load(Ordering::Acquire) {
+            return None;
+        }
+        let entries = self.entries();
+        let encode = move || {
+            usage::encode(entries.iter().filter_map(|entry| {
+                let holdings = entry.holdings();
+                let is_in_use = holdings.has_parts() && !holdings.heat.is_idle();
+                is_in_use.then_some((&entry.name, holdings.heat))
+            }))
+        };
+        let usage = self.tiers.host.compute(Lane::Write, encode).await;
+        if saved.as_ref() != Some(&usage) {
+            self.tiers.disk.save_usage(usage.clone()).await;
+        }
+        Some(usage)
+    }
+
     /// Gives the number of entries that it went over.
     fn pass(&self, keeper: &mut Keeper) -> usize {
         let waiting = std::mem::take(&mut *self.waiting.lock());
@@ -177,12 +217,12 @@ impl Shared {
         // One handle is the map's, and one is ours.
         let unused = entries
             .into_iter()
-            .filter(|entry| Arc::strong_count(entry) == 2 && entry.holdings.read().is_unused());
+            .filter(|entry| Arc::strong_count(entry) == 2 && entry.holdings().is_unused());
         for name in unused.map(|entry| entry.name.clone()).collect::<Vec<_>>() {
             let mut entries = self.entries.write();
             // Under this lock nobody can get a new handle, so the count cannot rise.
             let is_unused =
-                |it: &Arc<Entry>| Arc::strong_count(it) == 1 && it.holdings.read().is_unused();
+                |it: &Arc<Entry>| Arc::strong_count(it) == 1 && it.holdings().is_unused();
             if entries.get(&name).is_some_and(is_unused) {
                 entries.remove(&name);
             }
@@ -201,5 +241,14 @@ async fn keep(cache: Weak<Shared>, mut keeper: Keeper) {
             host.compute(Lane::Write, move || (shared.pass(&mut keeper), keeper)).await;
         host.sleep(MIN_PAUSE_PER_NAMESPACE * count as u32).await;
         let _ = host.timeout(PASS_INTERVAL, wake.notified()).await;
+    }
+}
+
+async fn save_usage_regularly(cache: Weak<Shared>) {
+    let mut saved = None;
+    while let Some(host) = cache.upgrade().map(|shared| shared.tiers.host.clone()) {
+        host.sleep(USAGE_INTERVAL).await;
+        let Some(shared) = cache.upgrade() else { return };
+        saved = shared.save_usage(saved).await;
     }
 }

@@ -13,9 +13,9 @@ use freshet_host::{Backoff, Host, Instant, planted_cost};
 use metrics::counter;
 use parking_lot::Mutex;
 
-use crate::budget::{Reservation, Space};
 use crate::part::{FileName, whole_pages};
 use crate::read::{Accepted, Read};
+use crate::space::{Reservation, Space};
 
 /// The bucket would have answered several times over.
 const MAX_READ_TIME: Duration = Duration::from_secs(1);
@@ -39,6 +39,10 @@ pub trait Disk: Send + Sync + 'static {
     async fn create(&self, file: &FileName) -> io::Result<Box<dyn NewFile>>;
     /// Removes a file, ahead of any later `create`. Does not wait.
     fn remove(&self, file: &FileName);
+    /// Replaces the record of how much each namespace is used, which is kept beside the files.
+    async fn save_usage(&self, usage: Bytes);
+    /// The last such record that any process saved. Empty if there is none.
+    async fn load_usage(&self) -> Bytes;
 }
 
 /// A file that is being written. Dropped unfinished, it leaves nothing behind.
@@ -75,6 +79,17 @@ impl DiskTier {
     pub(crate) async fn list(&self) -> Vec<FileName> {
         let Some(disk) = &self.disk else { return Vec::new() };
         disk.list().await
+    }
+
+    pub(crate) async fn load_usage(&self) -> Bytes {
+        let Some(disk) = &self.disk else { return Bytes::new() };
+        disk.load_usage().await
+    }
+
+    pub(crate) async fn save_usage(&self, usage: Bytes) {
+        if let Some(disk) = &self.disk {
+            let _ = self.host.timeout(MAX_WRITE_TIME, disk.save_usage(usage)).await;
+        }
     }
 
     pub(crate) fn update_capacity(&self) {

@@ -1,12 +1,15 @@
-//! One namespace's entry in the cache: its holdings behind a lock, as the source of readers' blocks.
+//! One namespace's entry in the cache: its holdings behind a lock, and the view of them that is the
+//! source of readers' blocks.
 
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use arc_swap::{ArcSwap, Guard};
 use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Tier};
 use freshet_model::Name;
 use metrics::counter;
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use tokio::sync::watch;
 
 use crate::fetched::Blocks;
@@ -14,11 +17,13 @@ use crate::holdings::Holdings;
 use crate::part::FileName;
 use crate::single_flight::Loads;
 use crate::tiers::{Keys, Tiers};
+use crate::view::View;
 
 pub(crate) struct Entry {
     pub name: Name,
     pub tiers: Arc<Tiers>,
-    pub holdings: RwLock<Holdings>,
+    holdings: RwLock<Holdings>,
+    view: ArcSwap<View>,
     /// Not shared with other namespaces, whose copies of a segment may be gone or damaged.
     pub loads: Loads,
     /// Told whenever a part has reached a tier.
@@ -27,14 +32,40 @@ pub(crate) struct Entry {
     pub new_queries: AtomicU64,
 }
 
+/// The holdings, locked for a change. Queries see the change once this is dropped.
+pub(crate) struct HoldingsMut<'a> {
+    entry: &'a Entry,
+    holdings: RwLockWriteGuard<'a, Holdings>,
+}
+
 impl Entry {
     pub(crate) fn new(name: Name, tiers: Arc<Tiers>) -> Self {
-        let (holdings, loads, filled, new_queries) = Default::default();
-        Self { name, tiers, holdings, loads, filled, new_queries }
+        Self {
+            name,
+            tiers,
+            holdings: RwLock::default(),
+            view: ArcSwap::default(),
+            loads: Loads::default(),
+            filled: watch::Sender::default(),
+            new_queries: AtomicU64::new(0),
+        }
+    }
+
+    /// For queries: it takes no lock.
+    pub(crate) fn view(&self) -> Guard<Arc<View>> {
+        self.view.load()
+    }
+
+    pub(crate) fn holdings(&self) -> RwLockReadGuard<'_, Holdings> {
+        self.holdings.read()
+    }
+
+    pub(crate) fn holdings_mut(&self) -> HoldingsMut<'_> {
+        HoldingsMut { entry: self, holdings: self.holdings.write() }
     }
 
     pub(crate) fn keys(&self, segment: ObjectId) -> Keys {
-        self.holdings.read().segments.get(&segment).map(|it| it.keys.clone()).unwrap_or_default()
+        self.view().segments.get(&segment).map(|it| it.keys.clone()).unwrap_or_default()
     }
 
     /// The block if it is in memory, without counting this as a use of it.
@@ -50,7 +81,7 @@ impl Entry {
         for (key, block) in blocks {
             self.tiers.memory.blocks.insert(*key, block.clone());
         }
-        let mut holdings = self.holdings.write();
+        let mut holdings = self.holdings_mut();
         for (key, _) in blocks {
             holdings.segments.entry(key.object).or_default().loose_blocks.insert(key.offset);
         }
@@ -59,7 +90,7 @@ impl Entry {
     /// Gives up a file that turned out to be missing or damaged. It is downloaded again if the
     /// namespace is still in use.
     pub(crate) fn lose(&self, file: &Arc<FileName>) {
-        let mut holdings = self.holdings.write();
+        let mut holdings = self.holdings_mut();
         let Some(segment) = holdings.segments.get_mut(&file.segment) else { return };
         // The file may have been evicted, or even replaced, since it was read.
         if segment.part_mut(file.part).file.take_if(|it| Arc::ptr_eq(&it.name, file)).is_some() {
@@ -70,7 +101,37 @@ impl Entry {
     }
 
     fn mapped_block(&self, key: BlockKey) -> Option<Block> {
-        self.holdings.read().segments.get(&key.object)?.mapped_block(key.offset)
+        self.view().segments.get(&key.object)?.mapped_block(key.offset)
+    }
+}
+
+impl Deref for HoldingsMut<'_> {
+    type Target = Holdings;
+
+    fn deref(&self) -> &Holdings {
+        &self.holdings
+    }
+}
+
+impl DerefMut for HoldingsMut<'_> {
+    fn deref_mut(&mut self) -> &mut Holdings {
+        &mut self.holdings
+    }
+}
+
+impl Drop for HoldingsMut<'_> {
+    fn drop(&mut self) {
+        if self.entry.view().shows(self) {
+            return;
+        }
+        let old = self.entry.view.swap(Arc::new(View::of(self)));
+        for (id, segment) in &old.segments {
+            let Some(block_map) = &segment.block_map else { continue };
+            let current = self.segments.get(id).and_then(|it| it.block_map.as_ref());
+            if !current.is_some_and(|current| Arc::ptr_eq(current, block_map)) {
+                self.entry.tiers.memory.retire(block_map.clone());
+            }
+        }
     }
 }
 
@@ -80,12 +141,11 @@ impl BlockSource for Entry {
     }
 
     fn block_map(&self, object: ObjectId) -> Option<Arc<BlockMap>> {
-        self.holdings.read().segments.get(&object)?.block_map.clone()
+        self.view().segments.get(&object)?.block_map.clone()
     }
 
     fn tier(&self, object: ObjectId, offset: u64) -> Tier {
-        let holdings = self.holdings.read();
-        match holdings.segments.get(&object).map(|it| it.part(it.part_at(offset)).tier()) {
+        match self.view().segments.get(&object).map(|it| it.part(it.part_at(offset)).tier) {
             Some(Tier::Memory) => Tier::Memory,
             Some(Tier::Disk) if self.tiers.disk.is_readable() => Tier::Disk,
             _ => Tier::Bucket,

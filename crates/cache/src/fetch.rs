@@ -3,21 +3,26 @@
 //! All that is on disk is read in one batch, across segments. Everything read is verified, from
 //! disk as from the bucket, and what the disk fails to supply comes from the bucket instead.
 //!
+//! A request first waits for its turn in the devices' [queues](crate::queue). Whenever a part of its
+//! namespace reaches a faster tier meanwhile, it looks again, and may then need no turn at all.
+//!
 //! Records are not admitted to memory: the next query will want others, and they would only push
 //! out the index blocks that every query reads. The exception is a [dry run](dry_run).
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Add, Range};
 use std::sync::Arc;
 
+use freshet_bucket::PART_BYTES;
 use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId, RecordRef, Tier};
 use futures::future::{BoxFuture, try_join, try_join_all};
 use tokio::sync::oneshot;
 
-use crate::budget::Loan;
 use crate::entry::Entry;
 use crate::fetched::{Blocks, FetchError, Fetched};
+use crate::holdings::Arrival;
 use crate::part::{FileName, Part, length};
+use crate::queue::{Cost, Permit, Priority, Ticket};
 use crate::read::{Accepted, Read, verify};
 use crate::runs::{BUCKET_GAP_BYTES, DISK_GAP_BYTES, runs, span};
 use crate::single_flight::{Load, Offer, Wanted};
@@ -34,7 +39,16 @@ struct Group {
     /// Where to read them, if not in the bucket.
     file: Option<Arc<FileName>>,
     are_records: bool,
+    /// Set if a fill is bringing the whole part to a faster tier.
+    arrival: Option<Arc<Arrival>>,
     pieces: Vec<BlockRef>,
+}
+
+/// A request's leave to read its groups. Blocks in the bucket are left out, since their
+/// [loads](load) are shared and queue by themselves.
+struct Permits {
+    disk: Option<Permit>,
+    bucket: Option<Permit>,
 }
 
 /// The blocks and records, both sorted, in one parallel round.
@@ -43,26 +57,10 @@ pub(crate) async fn fetch(
     blocks: &[(ObjectId, BlockRef)],
     records: &[(ObjectId, RecordRef)],
 ) -> Result<Fetched, FetchError> {
-    let mut fetched = Fetched::default();
-    let mut filled = entry.filled.subscribe();
-    let mut groups = locate(entry, blocks, records, &mut fetched.blocks);
-    let in_bucket = |groups: &[Group]| Cost::of(groups.iter().filter(|it| it.file.is_none()));
-    let (mut turn, mut loan) = (Box::pin(in_bucket(&groups).borrow(entry)), None);
-    // On a node that has just taken over, the wait can be longer than the namespace's download.
-    while loan.is_none() && in_bucket(&groups).requests > 0 {
-        tokio::select! {
-            biased;
-            taken = &mut turn => loan = Some(taken),
-            _ = filled.changed() => {}
-        }
-        fetched.blocks.clear();
-        groups = locate(entry, blocks, records, &mut fetched.blocks);
-    }
-    drop(turn);
-    read(entry, groups, loan, fetched).await
+    read_in_turn(entry, |at_hand| locate(entry, blocks, records, at_hand)).await
 }
 
-/// As [`fetch`], from memory and the disk alone.
+/// As [`fetch`], from memory and the disk alone. No client waits for it, so it hurries no fill.
 pub(crate) async fn fetch_cached(
     entry: &Arc<Entry>,
     blocks: &[(ObjectId, BlockRef)],
@@ -73,29 +71,12 @@ pub(crate) async fn fetch_cached(
     if groups.iter().any(|group| group.file.is_none()) {
         return Err(FetchError::not_cached());
     }
+    let Some(cost) = disk_cost(groups.iter()) else { return Ok(fetched) };
+    let queue = &entry.tiers.disk_queue;
+    let _permit = queue.enter(Priority::Deferrable, queue.ticket(0), cost).await;
     let (found, lost) = read_disk(entry, groups).await;
     fetched.blocks.extend(found);
     if lost.is_empty() { Ok(fetched) } else { Err(FetchError::not_cached()) }
-}
-
-/// Adds the groups to `fetched`.
-async fn read(
-    entry: &Arc<Entry>,
-    groups: Vec<Group>,
-    loan: Option<[Loan; 2]>,
-    mut fetched: Fetched,
-) -> Result<Fetched, FetchError> {
-    let (on_disk, in_bucket): (Vec<_>, _) = groups.into_iter().partition(|it| it.file.is_some());
-    let from_disk = async {
-        let (found, lost) = read_disk(entry, on_disk).await;
-        Ok((found, read_bucket(entry, lost, None).await?))
-    };
-    let ((found, replaced), from_bucket) =
-        try_join(from_disk, read_bucket(entry, in_bucket, loan)).await?;
-    fetched.blocks.extend(found);
-    fetched.add_from_bucket(replaced);
-    fetched.add_from_bucket(from_bucket);
-    Ok(fetched)
 }
 
 /// As [`fetch`], for a query that is about to be run again. What it reads from the bucket is shared
@@ -105,11 +86,102 @@ pub(crate) async fn dry_run(
     blocks: &[(ObjectId, BlockRef)],
     records: &[(ObjectId, RecordRef)],
 ) -> Result<Fetched, FetchError> {
-    let mut fetched = Fetched::default();
-    let groups = locate(entry, blocks, records, &mut fetched.blocks);
-    let as_blocks =
-        |group: Group| Group { are_records: group.are_records && group.file.is_some(), ..group };
-    read(entry, groups.into_iter().map(as_blocks).collect(), None, fetched).await
+    let locate_as_blocks = |at_hand: &mut Blocks| {
+        let mut groups = locate(entry, blocks, records, at_hand);
+        groups.iter_mut().for_each(|group| group.are_records &= group.file.is_some());
+        groups
+    };
+    read_in_turn(entry, locate_as_blocks).await
+}
+
+async fn read_in_turn(
+    entry: &Arc<Entry>,
+    locate: impl Fn(&mut Blocks) -> Vec<Group>,
+) -> Result<Fetched, FetchError> {
+    let mut filled = entry.filled.subscribe();
+    let disk_ticket = entry.tiers.disk_queue.ticket(0);
+    let bucket_ticket = entry.tiers.bucket_queue.ticket(0);
+    loop {
+        let mut fetched = Fetched::default();
+        let groups = locate(&mut fetched.blocks);
+        groups.iter().flat_map(|group| &group.arrival).for_each(|arrival| arrival.note_miss());
+        let turn = async {
+            // In this order, so that no turn at the disk is held while waiting for the bucket.
+            let bucket = enter_bucket(entry, bucket_ticket, &groups).await;
+            Permits { disk: enter_disk(entry, disk_ticket, &groups).await, bucket }
+        };
+        let permits = tokio::select! {
+            biased;
+            permits = turn => permits,
+            _ = filled.changed() => continue,
+        };
+        return read(entry, groups, permits, fetched).await;
+    }
+}
+
+/// Waits until those of the groups that are on disk may be read, if there are any.
+async fn enter_disk(entry: &Entry, ticket: Ticket, groups: &[Group]) -> Option<Permit> {
+    let groups = groups.iter().filter(|group| group.file.is_some());
+    let cost = disk_cost(groups.clone())?;
+    Some(entry.tiers.disk_queue.enter(priority(groups), ticket, cost).await)
+}
+
+/// The same for the records that are only in the bucket.
+async fn enter_bucket(entry: &Entry, ticket: Ticket, groups: &[Group]) -> Option<Permit> {
+    let groups = groups.iter().filter(|group| group.file.is_none() && group.are_records);
+    let cost_of = |run: &[BlockRef]| {
+        let kept_bytes: u64 = run.iter().map(|record| length(&record.range())).sum();
+        Cost::of_bytes(kept_bytes.max(length(&span(run)) / GAP_DISCOUNT))
+    };
+    let runs = groups.clone().flat_map(|group| runs(&group.pieces, BUCKET_GAP_BYTES));
+    let cost = runs.map(cost_of).reduce(Cost::add)?;
+    Some(entry.tiers.bucket_queue.enter(priority(groups), ticket, cost).await)
+}
+
+fn disk_cost<'a>(groups: impl Iterator<Item = &'a Group>) -> Option<Cost> {
+    let runs = groups.flat_map(|group| runs(&group.pieces, DISK_GAP_BYTES));
+    runs.map(|run| Cost::of_bytes(length(&span(run)))).reduce(Cost::add)
+}
+
+fn priority<'a>(mut groups: impl Iterator<Item = &'a Group> + Clone) -> Priority {
+    if groups.clone().all(Group::is_kept) {
+        Priority::Blocks
+    } else if groups.all(|group| group.arrival.as_ref().is_some_and(|it| it.is_soon)) {
+        Priority::Deferrable
+    } else {
+        Priority::Records
+    }
+}
+
+impl Group {
+    /// Whether it goes into the block cache when it is read from disk. Whole blocks of rows are read
+    /// by scans, which the disk serves well enough.
+    fn is_kept(&self) -> bool {
+        self.part == Part::Index && !self.are_records
+    }
+}
+
+/// Adds the groups to `fetched`.
+async fn read(
+    entry: &Arc<Entry>,
+    groups: Vec<Group>,
+    permits: Permits,
+    mut fetched: Fetched,
+) -> Result<Fetched, FetchError> {
+    let (on_disk, in_bucket): (Vec<_>, _) = groups.into_iter().partition(|it| it.file.is_some());
+    let from_disk = async {
+        let (found, mut lost) = read_disk(entry, on_disk).await;
+        drop(permits.disk);
+        lost.iter_mut().for_each(|group| group.file = None);
+        let permit = enter_bucket(entry, entry.tiers.bucket_queue.ticket(0), &lost).await;
+        Ok((found, read_bucket(entry, lost, permit).await?))
+    };
+    let ((found, replaced), from_bucket) =
+        try_join(from_disk, read_bucket(entry, in_bucket, permits.bucket)).await?;
+    fetched.blocks.extend(found);
+    fetched.add_from_bucket(replaced);
+    fetched.add_from_bucket(from_bucket);
+    Ok(fetched)
 }
 
 /// Every block in some whole-block ranges, whose boundaries are not yet known, in one round trip.
@@ -120,8 +192,7 @@ pub(crate) async fn read_ahead(
 ) -> Result<Fetched, FetchError> {
     let (mut fetched, mut loads) = (Fetched::default(), Vec::new());
     for (object, mut range) in ranges {
-        let index =
-            entry.holdings.read().segments.get(&object).map(|it| it.part(Part::Index).tier());
+        let index = entry.view().segments.get(&object).map(|it| it.part(Part::Index).tier);
         if index.is_some_and(|tier| tier != Tier::Bucket) {
             continue;
         }
@@ -158,12 +229,12 @@ fn locate(
     records: &[(ObjectId, RecordRef)],
     at_hand: &mut Blocks,
 ) -> Vec<Group> {
-    let holdings = entry.holdings.read();
+    let view = entry.view();
     let blocks = blocks.iter().map(|(object, block)| (*object, *block, None));
     let records = records.iter().map(|(object, it)| (*object, it.block, Some(it.record)));
     let mut groups = BTreeMap::new();
     for (object, block, record) in blocks.chain(records) {
-        let (key, segment) = (block.key(object), holdings.segments.get(&object));
+        let (key, segment) = (block.key(object), view.segments.get(&object));
         let mapped = segment.and_then(|segment| segment.mapped_block(block.offset));
         if let Some(found) = mapped.or_else(|| entry.tiers.memory.blocks.peek(&key)) {
             at_hand.push((key, found));
@@ -173,7 +244,7 @@ fn locate(
         let file = segment.and_then(|segment| segment.part(part).file.as_ref());
         let is_within =
             |file: Range<u64>| file.start <= block.offset && block.range().end <= file.end;
-        let file = file.map(|file| &file.name).filter(|file| is_within(file.range()));
+        let file = file.filter(|file| is_within(file.range()));
         // From the bucket, a block of the index costs no more requests than its records would,
         // and can be kept for the next query.
         let record = record.filter(|_| part == Part::Rows || file.is_some());
@@ -185,8 +256,14 @@ fn locate(
             continue;
         }
         let are_records = record.is_some();
-        let new =
-            || Group { segment: object, part, file: file.cloned(), are_records, pieces: vec![] };
+        let new = || Group {
+            segment: object,
+            part,
+            file: file.cloned(),
+            are_records,
+            arrival: segment.and_then(|segment| segment.part(part).arrival.clone()),
+            pieces: Vec::new(),
+        };
         let group = groups.entry((object, part, are_records, file.is_some())).or_insert_with(new);
         group.pieces.push(record.unwrap_or(block));
     }
@@ -209,7 +286,6 @@ async fn read_disk(entry: &Entry, groups: Vec<Group>) -> (Blocks, Vec<Group>) {
         return Default::default();
     }
     let (tiers, bytes) = (&entry.tiers, reads.iter().map(|read| length(&read.range)).sum());
-    let _loan = tiers.disk_reads.take(bytes).await;
     let Some(found) = tiers.disk.read(reads).await else { return (Vec::new(), groups) };
     count_loaded("disk", bytes);
     sort_out(entry, groups, found)
@@ -231,8 +307,7 @@ fn sort_out(
             lost.push(group);
             continue;
         }
-        // Whole blocks of rows are read by scans, which the disk serves well enough.
-        if group.part == Part::Index && !group.are_records {
+        if group.is_kept() {
             entry.admit(&blocks);
         }
         intact.append(&mut blocks);
@@ -240,11 +315,11 @@ fn sort_out(
     (intact, lost)
 }
 
-/// `loan` is for the records, if it has been taken already.
+/// `permit` is for the records.
 async fn read_bucket(
     entry: &Arc<Entry>,
     groups: Vec<Group>,
-    loan: Option<[Loan; 2]>,
+    permit: Option<Permit>,
 ) -> Result<Blocks, FetchError> {
     let (mut loads, mut of_records) = (Vec::new(), Vec::new());
     for mut group in groups {
@@ -252,53 +327,21 @@ async fn read_bucket(
         of_records.extend(group.are_records.then_some(group));
     }
     let (blocks, records) =
-        try_join(try_join_all(loads), read_records(entry, &of_records, loan)).await?;
+        try_join(try_join_all(loads), read_records(entry, &of_records, permit)).await?;
     Ok(blocks.into_iter().chain(records).flatten().collect())
 }
 
 async fn read_records(
     entry: &Entry,
     groups: &[Group],
-    loan: Option<[Loan; 2]>,
+    _permit: Option<Permit>,
 ) -> Result<Vec<Blocks>, FetchError> {
-    if groups.is_empty() {
-        return Ok(Vec::new());
-    }
-    let _loan = match loan {
-        Some(taken) => taken,
-        None => Cost::of(groups.iter()).borrow(entry).await,
-    };
     let mut reads = Vec::new();
     for &Group { segment, ref pieces, .. } in groups {
         let read = |run| read_verified(entry, segment, span(run), verifier(segment, run.to_vec()));
         reads.extend(runs(pieces, BUCKET_GAP_BYTES).map(read));
     }
     try_join_all(reads).await
-}
-
-/// What it takes to read some records from the bucket.
-#[derive(Default)]
-struct Cost {
-    requests: u64,
-    bytes: u64,
-}
-
-impl Cost {
-    fn of<'a>(groups: impl Iterator<Item = &'a Group>) -> Self {
-        let mut cost = Self::default();
-        let of_records = groups.filter(|group| group.are_records);
-        for run in of_records.flat_map(|group| runs(&group.pieces, BUCKET_GAP_BYTES)) {
-            let kept_bytes: u64 = run.iter().map(|record| length(&record.range())).sum();
-            cost.requests += 1;
-            cost.bytes += kept_bytes.max(length(&span(run)) / GAP_DISCOUNT);
-        }
-        cost
-    }
-
-    async fn borrow(self, entry: &Entry) -> [Loan; 2] {
-        let tiers = &entry.tiers;
-        [tiers.record_requests.take(self.requests).await, tiers.bucket_reads.take(self.bytes).await]
-    }
 }
 
 /// Joins the loads under way that will bring any of the group's pieces, and takes those pieces out of
@@ -319,7 +362,7 @@ fn share_loads(entry: &Arc<Entry>, group: &mut Group) -> Vec<Load> {
     awaited.into_values().collect()
 }
 
-/// Waits for memory to read into, then reads in a task of its own: once a read is paid for, it
+/// Waits for its turn, then reads in a task of its own: once a read is paid for, it
 /// ends in the block cache even if its callers have gone.
 fn load(
     entry: &Arc<Entry>,
@@ -330,13 +373,15 @@ fn load(
 ) -> BoxFuture<'static, Result<Blocks, FetchError>> {
     let entry = entry.clone();
     Box::pin(async move {
-        let loan = entry.tiers.bucket_reads.take(length(&range)).await;
+        let (queue, bytes) = (&entry.tiers.bucket_queue, length(&range));
+        let cost = Cost { requests: bytes.div_ceil(PART_BYTES).max(1), bytes };
+        let permit = queue.enter(Priority::Blocks, queue.ticket(0), cost).await;
         let (sender, receiver) = oneshot::channel();
         entry.tiers.host.clone().detach(async move {
             let loaded = read_verified(&entry, segment, range, split).await;
             loaded.iter().for_each(|blocks| entry.admit(blocks));
             // Only now, so that a later caller finds either the load or its blocks.
-            drop((offer, loan));
+            drop((offer, permit));
             let _ = sender.send(loaded);
         });
         receiver.await.unwrap_or_else(|_| Err(FetchError::stopping()))

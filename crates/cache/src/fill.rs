@@ -1,8 +1,9 @@
-//! Bringing one part of a segment into memory, onto the disk, or both, from wherever it is.
+//! Bringing one part of a segment into memory or onto the disk, from wherever it is.
 //!
 //! A fill reserves its space first, streams the part in order and verifies every block, so a tier
-//! never exceeds its limit and never gets a damaged copy from the bucket. No query waits for a fill:
-//! one that needs bytes which are still on their way reads them itself.
+//! never exceeds its limit and never gets a damaged copy from the bucket. Each piece takes a turn in
+//! its device's [queue](crate::queue): behind queries at first, and ahead of them once one has missed
+//! the part. All work on the bytes is done off the async threads.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,36 +11,43 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::PART_BYTES;
-use freshet_format::{Block, ObjectId};
+use freshet_format::{Block, HEADER_BYTES, ObjectId};
+use freshet_host::{Lane, Task};
 use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::budget::Reservation;
 use crate::disk::NewFile;
 use crate::entry::Entry;
 use crate::fetch::take_at_hand;
 use crate::fetched::{Blocks, FetchError};
-use crate::holdings::{CachedPart, Filling, InMemory, OnDisk};
+use crate::holdings::{Arrival, CachedPart, Filling, InMemory, OnDisk};
 use crate::part::{FileName, Part, length};
+use crate::queue::{Cost, Permit, Priority, Queue, Ticket};
 use crate::read::{Accepted, Read};
+use crate::space::Reservation;
 use crate::splitter::Splitter;
-use crate::tiers::{ReadFor, count_loaded, latest};
+use crate::tiers::{Keys, ReadFor, Tiers, count_loaded, latest};
 
-/// A small read is charged as this much, so that the budget bounds requests as well as bytes.
-const MIN_CHARGE_BYTES: u64 = 256 << 10;
 /// A file is read back this much at a time, so that queries' reads get in between.
 const DISK_PIECE_BYTES: u64 = 1 << 20;
+/// The calls to the bucket for one piece. Each retries for 15 s by itself, so a download
+/// keeps what it has through an outage of over half a minute.
+const CALLS_PER_PIECE: usize = 3;
 /// The pauses before a part is tried again, after the bucket gave no answer or a bad one.
 const UNREACHABLE_BACK_OFF: Duration = Duration::from_secs(2);
 const DAMAGED_BACK_OFF: Duration = Duration::from_secs(600);
 
-/// A part, and the space reserved for it in the tiers that it is to go to.
+/// A part, and the space reserved for it in the tier that it is to go to.
 pub(crate) struct Fill {
     pub segment: ObjectId,
     pub part: Part,
+    /// Among fills of the same priority, the lowest goes first.
+    pub rank: u64,
+    /// See [`Arrival::is_soon`].
+    pub is_soon: bool,
     pub memory: Option<InMemory>,
     pub disk: Option<Reservation>,
-    /// Its turn among the fills that nobody is waiting for.
+    /// Its turn among the fills that the keeper starts.
     pub turn: Option<Reservation>,
 }
 
@@ -49,61 +57,135 @@ pub(crate) fn start(entry: &Arc<Entry>, cached: &mut CachedPart, fill: Fill) -> 
     if cached.filling.is_none() && (fill.memory.is_some() || fill.disk.is_some()) {
         let (sender, receiver) = oneshot::channel();
         let ended = receiver.map(|ended| ended.unwrap_or_else(|_| Err(FetchError::stopping())));
-        cached.filling = Some(ended.boxed().shared());
-        let (entry, range) = (entry.clone(), cached.range.clone());
-        let file = cached.file.as_ref().map(|file| file.name.clone());
-        entry.tiers.host.clone().detach(async move {
-            let _ = sender.send(run(&entry, fill, range, file).await);
-            entry.filled.send_replace(());
+        let arrival = Arc::new(Arrival::new(fill.is_soon));
+        cached.filling = Some((ended.boxed().shared(), arrival.clone()));
+        let name = FileName {
+            segment: fill.segment,
+            part: fill.part,
+            start: cached.range.start,
+            bytes: cached.bytes(),
+            namespace: entry.name.clone(),
+        };
+        let job = Job { entry: entry.clone(), name: Arc::new(name), rank: fill.rank, arrival };
+        let source = cached.file_name().cloned();
+        entry.tiers.host.detach(async move {
+            let _ = sender.send(run(&job, fill, source).await);
+            job.entry.filled.send_replace(());
         });
     }
-    cached.filling.clone()
+    cached.filling.as_ref().map(|(ended, _)| ended.clone())
 }
 
-async fn run(
-    entry: &Arc<Entry>,
-    fill: Fill,
-    range: Range<u64>,
-    source: Option<Arc<FileName>>,
-) -> Result<(), FetchError> {
-    let (tiers, Fill { segment, part, memory, disk, turn: _turn }) = (&entry.tiers, fill);
-    tiers.memory.resize_block_cache();
-    let (start, bytes, namespace) = (range.start, length(&range), entry.name.clone());
-    let name = Arc::new(FileName { segment, part, start, bytes, namespace });
-    let draft = if disk.is_some() { tiers.disk.create(&name).await } else { None };
-    let mut copy = Copy { entry, name: &name, keeps_blocks: memory.is_some(), draft };
-    let copied = copy.run(range.clone(), source).await;
+async fn run(job: &Job, fill: Fill, source: Option<Arc<FileName>>) -> Result<(), FetchError> {
+    let disk = &job.entry.tiers.disk;
+    let draft = if fill.disk.is_some() { disk.create(&job.name).await } else { None };
+    let mut copy = Copy { job, keeps_blocks: fill.memory.is_some(), draft };
+    let copied = copy.run(source).await;
     let is_on_disk = match (&copied, copy.draft) {
-        (Ok(Some(_)), Some(draft)) => tiers.disk.finish(draft, &name).await,
+        (Ok(Some(_)), Some(draft)) => disk.finish(draft, &job.name).await,
         _ => false,
     };
+    job.compute(move |job| job.conclude(fill, copied, is_on_disk)).await
+}
 
-    let mut holdings = entry.holdings.write();
-    let cached = holdings.segments.get_mut(&segment).expect("a segment outlasts its fills");
-    cached.part_mut(part).filling = None;
-    let blocks = copied.inspect_err(|error| {
-        tracing::debug!(%error, "could not cache a segment");
-        let is_brief = matches!(error, FetchError::Unreachable(_));
-        let back_off = if is_brief { UNREACHABLE_BACK_OFF } else { DAMAGED_BACK_OFF };
-        cached.part_mut(part).retry_at = tiers.host.now() + back_off;
-    })?;
-    if let Some(_reservation) = disk.filter(|_| is_on_disk) {
-        cached.part_mut(part).file = Some(OnDisk { name, _reservation });
+/// What the steps of one fill share. Cheap to clone.
+#[derive(Clone)]
+struct Job {
+    entry: Arc<Entry>,
+    name: Arc<FileName>,
+    rank: u64,
+    arrival: Arc<Arrival>,
+}
+
+/// The pieces of a part, in order. Each is being read, and keeps its turn until it is dropped.
+struct Pieces<T> {
+    /// The device's queue bounds this one.
+    started: mpsc::UnboundedReceiver<(Task<T>, Permit)>,
+    _starting: Task<()>,
+}
+
+impl Job {
+    /// Once queries wait for the fill, its work must not wait for a core behind theirs.
+    async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let lane = if self.arrival.is_awaited() { Lane::Write } else { Lane::Background };
+        let job = self.clone();
+        self.entry.tiers.host.compute(lane, move || work(&job)).await
     }
-    if let Some((memory, blocks)) = memory.zip(blocks) {
+
+    /// Starts reading `ranges`, each when its turn comes. A fill waits for one turn at a time, so its
+    /// earliest piece is always under way, whatever else it holds.
+    fn read_ahead<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        queue: &Queue,
+        ranges: impl Iterator<Item = Range<u64>> + Send + 'static,
+        read: impl Fn(Range<u64>) -> F + Send + 'static,
+    ) -> Pieces<T> {
+        let (sender, started) = mpsc::unbounded_channel();
+        let (job, queue) = (self.clone(), queue.clone());
+        let _starting = self.entry.tiers.host.spawn(async move {
+            let ticket = queue.ticket(job.rank);
+            for range in ranges {
+                let permit = job.enter(&queue, ticket, Cost::of_bytes(length(&range))).await;
+                let _ = sender.send((job.entry.tiers.host.spawn(read(range)), permit));
+            }
+        });
+        Pieces { started, _starting }
+    }
+
+    async fn enter(&self, queue: &Queue, ticket: Ticket, cost: Cost) -> Permit {
+        if !self.arrival.is_awaited() {
+            tokio::select! {
+                biased;
+                permit = queue.enter(Priority::Fill, ticket, cost) => return permit,
+                () = self.arrival.until_awaited() => {}
+            }
+        }
+        queue.enter(Priority::AwaitedFill, ticket, cost).await
+    }
+
+    /// Whether the rest is worth its cost. The segment may have died, or its namespace been evicted.
+    fn is_wanted(&self) -> bool {
+        let holdings = self.entry.holdings();
+        holdings.wants(self.name.part)
+            && holdings.segments.get(&self.name.segment).is_some_and(|it| it.is_live())
+    }
+
+    /// Records what the fill has achieved.
+    fn conclude(
+        &self,
+        fill: Fill,
+        copied: Result<Option<Blocks>, FetchError>,
+        is_on_disk: bool,
+    ) -> Result<(), FetchError> {
+        let (tiers, Fill { segment, part, memory, disk, .. }) = (&self.entry.tiers, fill);
+        let mut holdings = self.entry.holdings_mut();
+        let cached = holdings.segments.get_mut(&segment).expect("a segment outlasts its fills");
+        cached.part_mut(part).filling = None;
+        let blocks = copied.inspect_err(|error| {
+            tracing::debug!(%error, "could not cache a segment");
+            let is_brief = matches!(error, FetchError::Unreachable(_));
+            let back_off = if is_brief { UNREACHABLE_BACK_OFF } else { DAMAGED_BACK_OFF };
+            cached.part_mut(part).retry_at = tiers.host.now() + back_off;
+        })?;
+        if let Some(_reservation) = disk.filter(|_| is_on_disk) {
+            cached.part_mut(part).file = Some(OnDisk { name: self.name.clone(), _reservation });
+        }
+        let Some((memory, blocks)) = memory.zip(blocks) else { return Ok(()) };
         cached.add_to_memory(part, blocks, memory);
-        cached
-            .take_loose(segment, range)
-            .iter()
-            .for_each(|key| drop(tiers.memory.blocks.remove(key)));
+        let loose = cached.take_loose(segment, self.name.range());
+        // Queries must see the whole part before its blocks leave the block cache.
+        drop(holdings);
+        loose.iter().for_each(|key| drop(tiers.memory.blocks.remove(key)));
+        Ok(())
     }
-    Ok(())
 }
 
 /// The stream of a part's bytes, and where they go.
 struct Copy<'a> {
-    entry: &'a Arc<Entry>,
-    name: &'a FileName,
+    job: &'a Job,
     keeps_blocks: bool,
     /// Given up if a write fails.
     draft: Option<Box<dyn NewFile>>,
@@ -111,14 +193,15 @@ struct Copy<'a> {
 
 impl Copy<'_> {
     /// Gives the blocks if they are to be kept, or `None` if the copy was abandoned.
-    async fn run(
-        &mut self,
-        mut range: Range<u64>,
-        source: Option<Arc<FileName>>,
-    ) -> Result<Option<Blocks>, FetchError> {
-        let mut blocks = take_at_hand(self.entry, self.name.segment, &mut range);
+    async fn run(&mut self, source: Option<Arc<FileName>>) -> Result<Option<Blocks>, FetchError> {
+        let begin = |Job { entry, name, .. }: &Job| {
+            entry.tiers.memory.resize_block_cache();
+            let mut rest = name.range();
+            (take_at_hand(entry, name.segment, &mut rest), rest)
+        };
+        let (mut blocks, range) = self.job.compute(begin).await;
         self.write_blocks(&blocks).await;
-        let splitter = Splitter::new(self.name.segment, range.clone(), self.keeps_blocks);
+        let splitter = Splitter::new(self.job.name.segment, range.clone(), self.keeps_blocks);
         let rest = match source {
             Some(file) => self.read_file(&file, range, splitter).await,
             None => self.download(range, splitter).await?,
@@ -129,21 +212,15 @@ impl Copy<'_> {
         }))
     }
 
-    /// Whether the rest is worth its cost. The segment may have died, or its namespace been evicted.
-    fn is_wanted(&self) -> bool {
-        let holdings = self.entry.holdings.read();
-        (self.keeps_blocks || self.draft.is_some())
-            && holdings.wants(self.name.part)
-            && holdings.segments.get(&self.name.segment).is_some_and(|it| it.is_live())
-    }
-
     async fn write(&mut self, bytes: Bytes) {
         if let Some(draft) = self.draft.take() {
-            self.draft = self.entry.tiers.disk.append(draft, bytes).await;
+            self.draft = self.job.entry.tiers.disk.append(draft, bytes).await;
         }
     }
 
     async fn write_blocks(&mut self, blocks: &Blocks) {
+        let queue = &self.job.entry.tiers.disk_queue;
+        let ticket = queue.ticket(self.job.rank);
         let mut blocks = blocks.iter().peekable();
         while self.draft.is_some() && blocks.peek().is_some() {
             let (mut batch, mut bytes) = (Vec::new(), 0);
@@ -151,13 +228,13 @@ impl Copy<'_> {
                 bytes += block.len() as u64;
                 batch.push((*key, block.clone()));
             }
-            let store = move || {
-                let mut stored = Vec::new();
+            let store = move |_: &Job| {
+                let mut stored = Vec::with_capacity(bytes as usize + batch.len() * HEADER_BYTES);
                 batch.iter().for_each(|(key, block)| Block::store(*key, block, &mut stored));
                 Bytes::from(stored)
             };
-            let _loan = self.entry.tiers.filling.take(bytes).await;
-            self.write(self.entry.tiers.process_in_background(bytes, store).await).await;
+            let _permit = queue.enter(Priority::WriteBack, ticket, Cost::of_bytes(bytes)).await;
+            self.write(self.job.compute(store).await).await;
         }
     }
 
@@ -167,26 +244,31 @@ impl Copy<'_> {
         range: Range<u64>,
         mut splitter: Splitter,
     ) -> Option<Blocks> {
-        let (entry, tiers) = (self.entry, &self.entry.tiers);
-        let or_lose = |is_sound: bool| {
-            is_sound.then_some(()).or_else(|| {
-                entry.lose(file);
-                None
-            })
-        };
-        or_lose(file.range() == self.name.range())?;
-        for piece in pieces(range, DISK_PIECE_BYTES) {
-            let (bytes, range) = (length(&piece), piece.start - file.start..piece.end - file.start);
-            let found = tiers.disk.read(vec![Read::of_bytes(file.clone(), range)]).await?.pop()?;
-            let found = found.and_then(Accepted::into_bytes);
-            count_loaded("disk", bytes);
-            let push = move || (found.is_some_and(|body| splitter.push(&body).is_ok()), splitter);
-            let is_sound;
-            (is_sound, splitter) = tiers.process_in_background(bytes, push).await;
-            or_lose(is_sound)?;
-            self.is_wanted().then_some(())?;
+        let Job { entry, name, .. } = self.job;
+        if file.range() != name.range() {
+            entry.lose(file);
+            return None;
         }
-        splitter.finish().inspect_err(|_| self.entry.lose(file)).ok()
+        let (tiers, source) = (entry.tiers.clone(), file.clone());
+        let read = move |piece| read_piece(tiers.clone(), source.clone(), piece);
+        let ranges = pieces(range, DISK_PIECE_BYTES);
+        let mut reads = self.job.read_ahead(&entry.tiers.disk_queue, ranges, read);
+        while let Some((read, _permit)) = reads.started.recv().await {
+            let found = read.await?;
+            let push = move |job: &Job| {
+                let is_sound = found.is_some_and(|body| splitter.push(&body).is_ok());
+                (is_sound, job.is_wanted(), splitter)
+            };
+            let (is_sound, is_wanted);
+            (is_sound, is_wanted, splitter) = self.job.compute(push).await;
+            if !is_sound {
+                entry.lose(file);
+            }
+            if !is_sound || !is_wanted {
+                return None;
+            }
+        }
+        splitter.finish().inspect_err(|_| entry.lose(file)).ok()
     }
 
     async fn download(
@@ -194,33 +276,55 @@ impl Copy<'_> {
         range: Range<u64>,
         mut splitter: Splitter,
     ) -> Result<Option<Blocks>, FetchError> {
-        let (tiers, keys) = (self.entry.tiers.clone(), self.entry.keys(self.name.segment));
+        let Job { entry, name, .. } = self.job;
+        let keys = entry.keys(name.segment);
         let damaged = |error| FetchError::Damaged(latest(&keys), error);
-        // The budget bounds this queue. A fill asks for one loan at a time, so fills take turns,
-        // and each has its earliest piece under way whatever else it holds.
-        let (sender, mut requests) = mpsc::unbounded_channel();
-        let (requester, segment_keys) = (tiers.clone(), keys.clone());
-        let _requesting = tiers.host.spawn(async move {
-            for piece in pieces(range, PART_BYTES) {
-                let loan = requester.filling.take(length(&piece).max(MIN_CHARGE_BYTES)).await;
-                let (tiers, keys) = (requester.clone(), segment_keys.clone());
-                let request = async move { tiers.read_bucket(ReadFor::Fill, &keys, piece).await };
-                let _ = sender.send((requester.host.spawn(request), loan));
-            }
-        });
-        while let Some((request, _loan)) = requests.recv().await {
-            let (_, body) = request.await?;
+        let (tiers, source) = (entry.tiers.clone(), keys.clone());
+        let read = move |piece| download_piece(tiers.clone(), source.clone(), piece);
+        let ranges = pieces(range, PART_BYTES);
+        let mut reads = self.job.read_ahead(&entry.tiers.bucket_queue, ranges, read);
+        while let Some((read, _permit)) = reads.started.recv().await {
+            let body = read.await?;
             let piece = body.clone();
-            let pushed;
-            let push = move || (splitter.push(&piece), splitter);
-            (pushed, splitter) = tiers.process_in_background(body.len() as u64, push).await;
+            let push = move |job: &Job| (splitter.push(&piece), job.is_wanted(), splitter);
+            let (pushed, is_wanted);
+            (pushed, is_wanted, splitter) = self.job.compute(push).await;
             pushed.map_err(damaged)?;
             self.write(body).await;
-            if !self.is_wanted() {
+            if !is_wanted || (!self.keeps_blocks && self.draft.is_none()) {
                 return Ok(None);
             }
         }
         splitter.finish().map(Some).map_err(damaged)
+    }
+}
+
+/// `None` if the disk gave no answer, and `Some(None)` if the file lacks these bytes of its segment.
+async fn read_piece(
+    tiers: Arc<Tiers>,
+    file: Arc<FileName>,
+    piece: Range<u64>,
+) -> Option<Option<Vec<u8>>> {
+    let in_file = piece.start - file.start..piece.end - file.start;
+    let found = tiers.disk.read(vec![Read::of_bytes(file, in_file)]).await?.pop()?;
+    count_loaded("disk", length(&piece));
+    Some(found.and_then(Accepted::into_bytes))
+}
+
+async fn download_piece(
+    tiers: Arc<Tiers>,
+    keys: Keys,
+    piece: Range<u64>,
+) -> Result<Bytes, FetchError> {
+    let mut calls = 0;
+    loop {
+        let began = tiers.host.now();
+        let read = tiers.read_bucket(ReadFor::Fill, &keys, piece.clone()).await;
+        tiers.note_download(length(&piece), tiers.host.now() - began);
+        calls += 1;
+        if calls == CALLS_PER_PIECE || !matches!(read, Err(FetchError::Unreachable(_))) {
+            return read.map(|(_, body)| body);
+        }
     }
 }
 

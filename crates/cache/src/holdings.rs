@@ -7,17 +7,19 @@
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
-use freshet_format::{Block, BlockKey, BlockMap, ObjectId, Tier};
+use freshet_format::{BlockKey, BlockMap, ObjectId, Tier};
 use freshet_host::Instant;
 use futures::future::{BoxFuture, Shared};
+use tokio::sync::Notify;
 
-use crate::budget::Reservation;
 use crate::fetched::{Blocks, FetchError};
 use crate::part::{FileName, Part, SegmentRef, length};
 use crate::plan::{Heat, Level, Place};
 use crate::report::{Residency, State};
+use crate::space::Reservation;
 use crate::tiers::Keys;
 
 /// Older keys of a segment are needed only by queries that began before it was replaced.
@@ -59,9 +61,17 @@ pub(crate) struct CachedPart {
     pub range: Range<u64>,
     pub memory: Option<InMemory>,
     pub file: Option<OnDisk>,
-    pub filling: Option<Filling>,
+    pub filling: Option<(Filling, Arc<Arrival>)>,
     /// Set after the bucket failed to supply it.
     pub retry_at: Instant,
+}
+
+/// What a fill and the queries that miss its part know of each other.
+pub(crate) struct Arrival {
+    /// Whether it should end within seconds, so that queries may as well wait for it.
+    pub is_soon: bool,
+    is_awaited: AtomicBool,
+    became_awaited: Notify,
 }
 
 pub(crate) struct InMemory {
@@ -73,6 +83,29 @@ pub(crate) struct InMemory {
 pub(crate) struct OnDisk {
     pub name: Arc<FileName>,
     pub _reservation: Reservation,
+}
+
+impl Arrival {
+    pub(crate) fn new(is_soon: bool) -> Self {
+        Self { is_soon, is_awaited: AtomicBool::new(false), became_awaited: Notify::new() }
+    }
+
+    /// Says that a query has missed the part, which makes the rest of the fill urgent.
+    pub(crate) fn note_miss(&self) {
+        if !self.is_awaited() {
+            self.is_awaited.store(true, Ordering::Relaxed);
+            self.became_awaited.notify_one();
+        }
+    }
+
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.is_awaited.load(Ordering::Relaxed)
+    }
+
+    /// Ends at the first miss. Only the fill waits for this.
+    pub(crate) async fn until_awaited(&self) {
+        self.became_awaited.notified().await;
+    }
 }
 
 impl Holdings {
@@ -158,7 +191,7 @@ impl CachedSegment {
     }
 
     /// The part that holds `offset`.
-    pub(crate) fn part_at(&self, offset: u64) -> Part {
+    fn part_at(&self, offset: u64) -> Part {
         if self.part(Part::Rows).range.contains(&offset) { Part::Rows } else { Part::Index }
     }
 
@@ -179,10 +212,6 @@ impl CachedSegment {
         self.parts.iter().any(|part| part.filling.is_some())
     }
 
-    pub(crate) fn mapped_block(&self, offset: u64) -> Option<Block> {
-        self.block_map.as_ref()?.get(&offset).cloned()
-    }
-
     /// Adds a part's blocks. A block map never changes, so this makes a new one.
     pub(crate) fn add_to_memory(&mut self, part: Part, blocks: Blocks, memory: InMemory) {
         let mut block_map = self.block_map.as_deref().cloned().unwrap_or_default();
@@ -191,14 +220,14 @@ impl CachedSegment {
         self.part_mut(part).memory = Some(memory);
     }
 
-    /// Takes a part out of memory. Gives the old block map, which is slow to free.
-    pub(crate) fn remove_from_memory(&mut self, part: Part) -> Option<Arc<BlockMap>> {
-        self.part_mut(part).memory.take()?;
-        let old = self.block_map.take()?;
+    pub(crate) fn remove_from_memory(&mut self, part: Part) {
+        if self.part_mut(part).memory.take().is_none() {
+            return;
+        }
+        let old = self.block_map.take().unwrap_or_default();
         let kept = old.iter().filter(|(offset, _)| self.part_at(**offset) != part);
         let kept: BlockMap = kept.map(|(offset, block)| (*offset, block.clone())).collect();
         self.block_map = (!kept.is_empty()).then(|| Arc::new(kept));
-        Some(old)
     }
 
     /// Forgets which blocks of `range` are in the block cache, and gives their keys.
@@ -211,6 +240,14 @@ impl CachedSegment {
 impl CachedPart {
     pub(crate) fn bytes(&self) -> u64 {
         length(&self.range)
+    }
+
+    pub(crate) fn file_name(&self) -> Option<&Arc<FileName>> {
+        self.file.as_ref().map(|file| &file.name)
+    }
+
+    pub(crate) fn arrival(&self) -> Option<&Arc<Arrival>> {
+        self.filling.as_ref().map(|(_, arrival)| arrival)
     }
 
     /// The fastest tier that has it.

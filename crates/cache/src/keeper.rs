@@ -7,24 +7,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use freshet_format::{BlockMap, ObjectId};
+use freshet_format::{ObjectId, Tier};
 use freshet_host::Instant;
 use metrics::{counter, gauge};
 
-use crate::budget::Space;
 use crate::entry::Entry;
 use crate::fill::{self, Fill};
 use crate::holdings::{CachedPart, CachedSegment, Filling, Holdings, InMemory};
 use crate::part::Part;
 use crate::plan::{Candidate, Heat, Level, Place, Rent, allot, usable_bytes};
 use crate::report::{Load, State, TierLoad};
+use crate::space::Space;
 use crate::tiers::Tiers;
 
-/// Fills in the background take turns, so that the busiest namespaces are done first instead of all
-/// being done last. At most 4 large parts or 64 small ones of each kind are under way.
-const TURNS_BYTES: u64 = 128 << 20;
-const MIN_TURN_BYTES: u64 = 2 << 20;
-const MAX_TURN_BYTES: u64 = 32 << 20;
+/// The fills that a pass may leave under way from each tier, for each kind of part. Each has a task,
+/// and may have a file open. Which of them goes first is for the [queues](crate::queue) to say.
+const MAX_FILLS: u64 = 128;
+/// A few seconds of reading. The queries of a namespace that lacks more do not wait for it.
+const MAX_SOON_BYTES: u64 = 2 << 30;
 
 /// A namespace that is no longer open here loses its heat this many times as fast.
 const DEPARTED_COOLING: i32 = 24;
@@ -33,15 +33,17 @@ const DEPARTED_COOLING: i32 = 24;
 pub(crate) struct Keeper {
     tiers: Arc<Tiers>,
     last_pass: Instant,
-    /// One for each kind of part, so that an index never waits for rows.
-    turns: [Space; 2],
+    turns: Turns,
 }
+
+/// By the tier that a fill reads from and by its part, so that nothing waits for a slower kind.
+pub(crate) type Turns = [[Space; 2]; 3];
 
 /// Who a fill is for.
 #[derive(Clone, Copy)]
 pub(crate) enum Occasion<'a> {
     /// It must have been paid for, and waits for one of these turns.
-    Background(&'a [Space; 2]),
+    Background(&'a Turns),
     /// Somebody has asked for it and is waiting.
     Requested,
     /// The process is stopping. Only what is in memory is worth writing to disk.
@@ -50,7 +52,7 @@ pub(crate) enum Occasion<'a> {
 
 impl Keeper {
     pub(crate) fn new(tiers: Arc<Tiers>) -> Self {
-        let turns = Part::BOTH.map(|_| Space::new(TURNS_BYTES));
+        let turns = [(); 3].map(|()| Part::BOTH.map(|_| Space::new(MAX_FILLS)));
         Self { last_pass: tiers.host.now(), tiers, turns }
     }
 
@@ -69,12 +71,12 @@ impl Keeper {
         let mut states = BTreeMap::from(State::ALL.map(|state| (state, 0_u32)));
         let mut load = idle_load(tiers);
         for (index, entry) in entries.iter().enumerate() {
-            let mut holdings = entry.holdings.write();
+            let mut holdings = entry.holdings_mut();
             assign(&mut holdings.memory, for_memory[index].place.level, memory_levels[index]);
             if let Some(levels) = &disk_levels {
                 assign(&mut holdings.disk, for_disk[index].place.level, levels[index]);
             }
-            let evicted = evict(tiers, &mut holdings);
+            evict(tiers, &mut holdings);
             if holdings.is_held() {
                 holdings.confirmed_at = Some(now);
                 let residency = holdings.residency();
@@ -83,9 +85,8 @@ impl Keeper {
                     load.add(&residency);
                 }
             }
-            drop(holdings);
-            drop(evicted);
         }
+        tiers.memory.free_retired();
         tiers.memory.resize_block_cache();
 
         let mut busiest_first: Vec<_> = entries.iter().zip(&for_disk).collect();
@@ -102,7 +103,7 @@ impl Keeper {
 /// of memory and of the disk.
 fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
     let mut dead = Vec::new();
-    let mut holdings = entry.holdings.write();
+    let mut holdings = entry.holdings_mut();
     // A busy namespace that has moved to another node must soon make way for those that stayed.
     let [index_bytes, row_bytes] = Part::BOTH.map(|part| holdings.bytes(part, |_| true));
     let expected_heat = Rent::price(index_bytes.saturating_add(row_bytes)) as f64;
@@ -115,7 +116,8 @@ fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
     }
     dead.extend(holdings.segments.extract_if(.., |_, it| !it.is_live() && !it.is_filling()));
     if holdings.heat.is_idle() {
-        (holdings.memory.rent, holdings.disk.rent) = Default::default();
+        holdings.memory.rent = Rent::default();
+        holdings.disk.rent = Rent::default();
     }
     let candidate = |place| Candidate { place, heat: holdings.heat, index_bytes, row_bytes };
     let candidates = (candidate(holdings.memory), candidate(holdings.disk));
@@ -144,10 +146,9 @@ fn assign(place: &mut Place, surveyed: Level, allotted: Level) {
     }
 }
 
-/// Takes out of each tier what has no place there. Gives old block maps, to be freed without the lock.
-fn evict(tiers: &Tiers, holdings: &mut Holdings) -> Vec<Arc<BlockMap>> {
+/// Takes out of each tier what has no place there.
+fn evict(tiers: &Tiers, holdings: &mut Holdings) {
     let (memory, disk) = (holdings.memory.level, holdings.disk.level);
-    let mut block_maps = Vec::new();
     for segment in holdings.segments.values_mut() {
         for part in Part::BOTH {
             let cached = segment.part_mut(part);
@@ -163,11 +164,10 @@ fn evict(tiers: &Tiers, holdings: &mut Holdings) -> Vec<Arc<BlockMap>> {
                 && cached.file.is_none()
                 && (cached.filling.is_some() || tiers.disk.reserve(cached.bytes()).is_some());
             if !memory.includes(part) && !awaits_disk {
-                block_maps.extend(segment.remove_from_memory(part));
+                segment.remove_from_memory(part);
             }
         }
     }
-    block_maps
 }
 
 /// Starts bringing the listed segments, or `only` one, into the tiers where their namespace has a place, as far as
@@ -178,21 +178,25 @@ pub(crate) fn start_fills(
     only: Option<ObjectId>,
 ) -> Vec<Filling> {
     let (tiers, now) = (&*entry.tiers, entry.tiers.host.now());
-    let mut holdings = entry.holdings.write();
+    let mut holdings = entry.holdings_mut();
     let mut fillings = Vec::new();
     let is_chosen = |id, it: &CachedSegment| only.map_or(it.is_listed, |only| only == id);
     for part in Part::BOTH {
         let wanted = Wanted::of(&holdings, part, occasion);
+        // Indexing waits for a new segment, whose fill would otherwise be overtaken for ever.
+        let rank = if only.is_some() { 0 } else { rank(&holdings, part) };
+        let is_soon = wanted.lacking_bytes(&holdings, part) <= MAX_SOON_BYTES;
         for (id, segment) in holdings.segments.iter_mut().filter(|(id, it)| is_chosen(**id, it)) {
             let (is_young, is_described) = (now < segment.young_until, !segment.keys.is_empty());
             let cached = segment.part_mut(part);
-            let mut fill = Fill { segment: *id, part, memory: None, disk: None, turn: None };
-            if is_described && cached.filling.is_none() && !cached.range.is_empty() {
+            let mut fill =
+                Fill { segment: *id, part, rank, is_soon, memory: None, disk: None, turn: None };
+            let has_source = is_described || cached.file.is_some();
+            if has_source && cached.filling.is_none() && !cached.range.is_empty() {
                 wanted.reserve(tiers, cached, is_young, &mut fill);
             }
             if let Occasion::Background(turns) = occasion {
-                let turn_bytes = cached.bytes().clamp(MIN_TURN_BYTES, MAX_TURN_BYTES);
-                fill.turn = turns[part as usize].reserve(turn_bytes);
+                fill.turn = turns[cached.tier() as usize][part as usize].reserve(1);
                 if fill.turn.is_none() || now < cached.retry_at {
                     continue;
                 }
@@ -203,45 +207,70 @@ pub(crate) fn start_fills(
     fillings
 }
 
+/// Orders fills by the misses that they end for each byte: indexes, and then the busiest rows.
+fn rank(holdings: &Holdings, part: Part) -> u64 {
+    let queries_a_byte = holdings.heat.0 / holdings.bytes(part, |_| true).max(1) as f64;
+    // The bits of a float that is not negative sort as it does.
+    let idleness = u32::MAX - (queries_a_byte as f32).to_bits();
+    (part as u64) << u32::BITS | u64::from(idleness)
+}
+
 /// Where one part of a namespace's segments belongs.
 struct Wanted {
     in_memory: bool,
     on_disk: bool,
-    /// Whether what each tier lacks is worth reading. A namespace may have kept its place while
+    /// Whether what each tier lacks is worth downloading. A namespace may have kept its place while
     /// another node replaced its segments, and one query must not then download them all.
     is_memory_paid: bool,
     is_disk_paid: bool,
+    may_read_disk: bool,
 }
 
 impl Wanted {
     fn of(holdings: &Holdings, part: Part, occasion: Occasion<'_>) -> Self {
-        let is_paid = |place: Place, lacks: fn(&CachedPart) -> bool| match occasion {
-            Occasion::Background(_) => place.rent.pays_for(part, holdings.bytes(part, lacks)),
+        let download_bytes = holdings.bytes(part, |it| it.tier() == Tier::Bucket);
+        let is_paid = |place: Place| match occasion {
+            Occasion::Background(_) => place.rent.pays_for(part, download_bytes),
             Occasion::Requested => true,
             Occasion::Closing => false,
         };
         Self {
             in_memory: holdings.memory.level.includes(part),
             on_disk: holdings.disk.level.includes(part),
-            is_memory_paid: is_paid(holdings.memory, |it| it.memory.is_none()),
-            is_disk_paid: is_paid(holdings.disk, |it| it.memory.is_none() && it.file.is_none()),
+            is_memory_paid: is_paid(holdings.memory),
+            is_disk_paid: is_paid(holdings.disk),
+            may_read_disk: !matches!(occasion, Occasion::Closing),
         }
+    }
+
+    /// How much has yet to reach the fastest tier where it belongs.
+    fn lacking_bytes(&self, holdings: &Holdings, part: Part) -> u64 {
+        let fastest = if self.in_memory { Tier::Memory } else { Tier::Disk };
+        holdings.bytes(part, |it| it.tier() > fastest)
     }
 
     fn reserve(&self, tiers: &Tiers, cached: &CachedPart, is_young: bool, fill: &mut Fill) {
         let lacks_file = self.on_disk && cached.file.is_none();
-        if cached.memory.is_none() {
-            if self.in_memory && self.is_memory_paid {
-                fill.memory = reserve_resident(tiers, cached);
+        if let Some(memory) = &cached.memory {
+            let can_wait = is_young && (self.in_memory || memory.is_young);
+            if lacks_file && !can_wait {
+                fill.disk = tiers.disk.reserve(cached.bytes());
             }
-            if fill.memory.is_none() && lacks_file && is_young && self.is_disk_paid {
-                let reserved = tiers.memory.young.reserve(cached.bytes());
-                fill.memory = reserved.map(|_reservation| InMemory { _reservation, is_young });
-            }
+            return;
         }
-        let memory = fill.memory.as_ref().or(cached.memory.as_ref());
-        let can_wait = is_young && memory.is_some_and(|it| self.in_memory || it.is_young);
-        if lacks_file && !can_wait && (memory.is_some() || self.is_disk_paid) {
+        let may_read = if cached.file.is_some() { self.may_read_disk } else { self.is_memory_paid };
+        if self.in_memory && may_read {
+            fill.memory = reserve_resident(tiers, cached);
+        }
+        // What goes into memory is written to disk by a later fill, so that its misses end sooner.
+        if fill.memory.is_some() || !lacks_file || !self.is_disk_paid {
+            return;
+        }
+        if is_young {
+            let reserved = tiers.memory.young.reserve(cached.bytes());
+            fill.memory = reserved.map(|_reservation| InMemory { _reservation, is_young });
+        }
+        if fill.memory.is_none() {
             fill.disk = tiers.disk.reserve(cached.bytes());
         }
     }

@@ -10,7 +10,6 @@
 //! invalidated, and whatever a disk returns is either the right bytes or refused. The state of the
 //! caches can therefore cost time, but never change an answer.
 
-mod budget;
 mod cache;
 mod disk;
 mod entry;
@@ -24,12 +23,17 @@ mod memory;
 mod namespace;
 mod part;
 mod plan;
+mod queue;
 mod read;
 mod report;
 mod runs;
 mod single_flight;
+mod space;
 mod splitter;
 mod tiers;
+mod usage;
+mod view;
+mod window;
 
 pub use cache::Cache;
 pub use disk::{Disk, NewFile};

@@ -7,13 +7,15 @@
 //!
 //! Hashing is unseeded, so that a simulation replays; keys are random and not a client's to choose.
 
+use std::sync::Arc;
+
 use foldhash::fast::FixedState;
-use freshet_format::{Block, BlockKey};
+use freshet_format::{Block, BlockKey, BlockMap};
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
-use crate::budget::Space;
+use crate::space::Space;
 
 /// Each shard has its own share of the block cache, which even at its smallest must hold several
 /// of the largest blocks.
@@ -47,6 +49,8 @@ pub(crate) struct Memory {
     pub blocks: Cache<BlockKey, Block, Footprint, FixedState>,
     limit_bytes: u64,
     resizing: Mutex<()>,
+    /// Block maps that only queries under way can still be reading.
+    retired: Mutex<Vec<Arc<BlockMap>>>,
 }
 
 impl Memory {
@@ -66,6 +70,7 @@ impl Memory {
             blocks: Cache::with_options(options, Footprint, hasher, lifecycle),
             limit_bytes,
             resizing: Mutex::new(()),
+            retired: Mutex::default(),
         }
     }
 
@@ -77,6 +82,19 @@ impl Memory {
         if capacity_bytes.abs_diff(self.blocks.capacity()) >= self.blocks.num_shards() as u64 {
             self.blocks.set_capacity(capacity_bytes);
         }
+    }
+
+    /// Keeps a block map that has been replaced. It may hold gigabytes, and the last query to use it
+    /// must not be the one to free them.
+    pub(crate) fn retire(&self, block_map: Arc<BlockMap>) {
+        self.retired.lock().push(block_map);
+    }
+
+    /// Frees the retired maps that nothing reads any more. It can take long.
+    pub(crate) fn free_retired(&self) {
+        let is_unused = |block_map: &mut Arc<BlockMap>| Arc::strong_count(block_map) == 1;
+        let unused: Vec<_> = self.retired.lock().extract_if(.., is_unused).collect();
+        drop(unused);
     }
 
     pub(crate) fn used_bytes(&self) -> u64 {

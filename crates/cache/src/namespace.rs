@@ -42,7 +42,7 @@ impl NamespaceCache {
 
     /// Says which segments the namespace now has. Any others leave the cache once nothing holds them.
     pub fn set_segments(&self, segments: &[SegmentRef]) {
-        let mut holdings = self.0.holdings.write();
+        let mut holdings = self.0.holdings_mut();
         holdings.segments.values_mut().for_each(|segment| segment.is_listed = false);
         segments.iter().for_each(|segment| holdings.describe(segment).is_listed = true);
         holdings.confirmed_at = Some(self.0.tiers.host.now());
@@ -51,7 +51,7 @@ impl NamespaceCache {
     /// Drops the segments that a head no longer lists, and learns of no new ones. It does nothing if
     /// the namespace is open here, because the head may then be out of date.
     pub fn retain_segments(&self, listed: &[ObjectId]) {
-        let mut holdings = self.0.holdings.write();
+        let mut holdings = self.0.holdings_mut();
         if !holdings.is_held() {
             holdings.segments.iter_mut().for_each(|(id, it)| it.is_listed &= listed.contains(id));
             holdings.confirmed_at = Some(self.0.tiers.host.now());
@@ -60,7 +60,7 @@ impl NamespaceCache {
 
     /// Keeps a segment readable through this cache for as long as `holder` lives, listed or not.
     pub fn hold(&self, segment: &SegmentRef, holder: Holder) {
-        self.0.holdings.write().describe(segment).hold(holder);
+        self.0.holdings_mut().describe(segment).hold(holder);
     }
 
     /// Brings a new segment, which is [held](Self::hold), into the tiers where its namespace is, so
@@ -68,7 +68,7 @@ impl NamespaceCache {
     pub async fn prepare(&self, segment: &SegmentRef) -> Result<(), FetchError> {
         let host = &self.0.tiers.host;
         {
-            let mut holdings = self.0.holdings.write();
+            let mut holdings = self.0.holdings_mut();
             // A namespace that starts here has nothing to download, and so is wholly cached. It
             // stays so as it grows, until it loses its place.
             if holdings.listed().next().is_none() {
@@ -87,7 +87,7 @@ impl NamespaceCache {
 
     /// Says that queries are expected: counts as just enough of them to pay for all the segments.
     pub fn expect_queries(&self) {
-        let mut holdings = self.0.holdings.write();
+        let mut holdings = self.0.holdings_mut();
         let queries = Rent::price(holdings.residency().bytes());
         holdings.note_uses(queries, 0);
     }
@@ -131,6 +131,6 @@ impl NamespaceCache {
 
     /// What the cache holds of the namespace.
     pub fn residency(&self) -> Residency {
-        self.0.holdings.read().residency()
+        self.0.holdings().residency()
     }
 }

@@ -1,26 +1,27 @@
-//! What all of a cache's namespaces share: the three tiers, and the bounds on bytes between them.
+//! What all of a cache's namespaces share: the three tiers, and the queues in front of the slower two.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_format::Damaged;
 use freshet_host::{Host, Lane};
-use metrics::counter;
+use metrics::{counter, gauge};
+use parking_lot::Mutex;
 
-use crate::budget::{Budget, Shares};
 use crate::disk::{Disk, DiskTier};
 use crate::fetched::FetchError;
 use crate::memory::Memory;
 use crate::part::length;
+use crate::queue::{Cost, Priority, Queue};
+use crate::window::Window;
+
+const MIB: u64 = 1 << 20;
 
 /// Checking and copying this much takes about as long as handing it to another thread and back.
-const INLINE_BYTES: u64 = 512 << 10;
-
-/// Fewer than the bucket allows in flight. An excess of queries then waits here, where it can change
-/// to a faster tier, and does not hold up the opening of namespaces.
-const MAX_RECORD_REQUESTS: u64 = 1792;
+const INLINE_BYTES: u64 = 128 << 10;
 
 /// The keys under which the bucket has had a segment, the latest first. There is more than one
 /// only if a namespace was given a copy of the same segment twice.
@@ -37,12 +38,68 @@ pub(crate) struct Tiers {
     bucket: Bucket,
     pub disk: DiskTier,
     pub memory: Memory,
-    // Apart, so that a read from disk never waits for the bucket, nor a query for a download.
-    pub bucket_reads: Budget,
-    pub disk_reads: Budget,
-    /// Counts requests, not bytes.
-    pub record_requests: Budget,
-    pub filling: Budget,
+    pub disk_queue: Queue,
+    pub bucket_queue: Queue,
+    downloads: Mutex<Window>,
+}
+
+/// The parts of a memory limit, in bytes.
+struct Shares {
+    /// What requests may be reading from the bucket.
+    bucket_reads: u64,
+    /// The largest [window](Window) of downloads.
+    downloads: u64,
+    disk_reads: u64,
+    /// What is left for blocks.
+    blocks: u64,
+}
+
+impl Shares {
+    fn of(limit: u64) -> Self {
+        // The floor lets one cold query take one round trip; the ceilings fill a network card.
+        let bucket_reads = (limit / 8).clamp(32 * MIB, 512 * MIB);
+        let downloads = (limit / 4).clamp(16 * MIB, 256 * MIB);
+        let disk_reads = (limit / 64).clamp(8 * MIB, 16 * MIB);
+        // Under a small limit the floors would leave nothing for blocks. The queues are seldom
+        // both full, so no more than three sixteenths are set aside for them.
+        let in_transit = (bucket_reads + downloads + disk_reads).min(limit / 16 * 3);
+        Self { bucket_reads, downloads, disk_reads, blocks: limit - in_transit }
+    }
+
+    /// A drive is kept busy by a few hundred small reads, or by a few megabytes. More would only
+    /// queue inside it, where there are no priorities.
+    fn disk_queue(&self) -> Queue {
+        let bytes = self.disk_reads;
+        Queue::new(Cost { requests: 512, bytes }, |priority| match priority {
+            Priority::AwaitedFill => Cost { requests: 64, bytes: bytes / 2 },
+            Priority::Blocks => Cost { requests: 256, bytes: bytes / 2 },
+            Priority::Records => Cost { requests: 512, bytes },
+            Priority::Fill => Cost { requests: 32, bytes: bytes / 2 },
+            Priority::Deferrable => Cost { requests: 128, bytes: bytes / 8 },
+            Priority::WriteBack => Cost { requests: 2, bytes: bytes / 4 },
+        })
+    }
+
+    /// The requests are fewer than the bucket allows in flight. An excess then waits here, where a
+    /// query can still change to a faster tier. The roster and the log do not pass this way at all.
+    fn bucket_queue(&self, window_bytes: u64) -> Queue {
+        let bytes = self.bucket_reads;
+        let limit = Cost { requests: 2048, bytes: bytes + self.downloads };
+        Queue::new(limit, |priority| match priority {
+            Priority::AwaitedFill => Cost { requests: 256, bytes: window_bytes },
+            Priority::Blocks => Cost { requests: 1536, bytes },
+            Priority::Records => Cost { requests: 1792, bytes },
+            Priority::Fill => Cost { requests: 128, bytes: unawaited_bytes(window_bytes) },
+            Priority::Deferrable => Cost { requests: 256, bytes: bytes / 4 },
+            Priority::WriteBack => Cost::default(),
+        })
+    }
+}
+
+/// What downloads that no query waits for may have of the window. Receiving takes CPU too, so they
+/// are kept to about 500 MB/s at 150 ms a round trip.
+fn unawaited_bytes(window_bytes: u64) -> u64 {
+    window_bytes.min(96 * MIB)
 }
 
 impl Tiers {
@@ -53,16 +110,27 @@ impl Tiers {
         disk: Option<Arc<dyn Disk>>,
     ) -> Self {
         let shares = Shares::of(memory_bytes);
+        let window = Window::new(shares.downloads);
         Self {
             disk: DiskTier::new(host.clone(), disk),
             host,
             bucket,
             memory: Memory::new(shares.blocks),
-            bucket_reads: Budget::new(shares.bucket_reads),
-            disk_reads: Budget::new(shares.disk_reads),
-            record_requests: Budget::new(MAX_RECORD_REQUESTS),
-            filling: Budget::new(shares.filling),
+            disk_queue: shares.disk_queue(),
+            bucket_queue: shares.bucket_queue(window.bytes()),
+            downloads: Mutex::new(window),
         }
+    }
+
+    /// Adjusts the window of downloads to how long a piece has just taken.
+    pub(crate) fn note_download(&self, bytes: u64, took: Duration) {
+        let queue = &self.bucket_queue;
+        let in_flight = queue.in_flight(Priority::AwaitedFill) + queue.in_flight(Priority::Fill);
+        let mut window = self.downloads.lock();
+        window.note_piece(bytes, took, in_flight.bytes);
+        queue.set_bytes_limit(Priority::AwaitedFill, window.bytes());
+        queue.set_bytes_limit(Priority::Fill, unawaited_bytes(window.bytes()));
+        gauge!("freshet_cache_download_window_bytes").set(window.bytes() as f64);
     }
 
     /// Exactly `range` of a segment, not yet verified, and the key that it was found under.
@@ -85,15 +153,6 @@ impl Tiers {
             return Ok((key.clone(), body));
         }
         Err(FetchError::Gone(latest(keys)))
-    }
-
-    /// As [`Self::process`] for a fill, which no query waits for and so gives way to queries.
-    pub(crate) async fn process_in_background<T: Send + 'static>(
-        &self,
-        bytes: u64,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        if bytes <= INLINE_BYTES { work() } else { self.host.compute(Lane::Background, work).await }
     }
 
     /// Does `work` on `bytes` bytes, off the async threads unless they are few.

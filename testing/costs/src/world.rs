@@ -130,6 +130,12 @@ impl Disk for CountingDisk {
     fn remove(&self, file: &FileName) {
         self.files.lock().remove(file);
     }
+
+    async fn save_usage(&self, _: Bytes) {}
+
+    async fn load_usage(&self) -> Bytes {
+        Bytes::new()
+    }
 }
 
 struct Draft {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Listed, MemoryStore, Object, Precondition, Store, StoreError, Tag};
-use freshet_host::Host;
+use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 
 pub const ROUND_TRIP: Duration = ms(150);
@@ -49,6 +49,13 @@ pub struct Scripted {
     pub bytes_read: AtomicU64,
     next_puts: Mutex<VecDeque<Fate>>,
     weather: Mutex<Weather>,
+    link: Mutex<Option<Link>>,
+}
+
+/// Carries one body after another, even if nobody waits for it any more.
+struct Link {
+    bytes_per_second: f64,
+    free_at: Instant,
 }
 
 impl Scripted {
@@ -60,6 +67,7 @@ impl Scripted {
             puts: 0.into(),
             bytes_read: 0.into(),
             next_puts: Mutex::default(),
+            link: Mutex::default(),
             weather: Mutex::new(Box::new(|_| Fate::Takes(ROUND_TRIP))),
         });
         (store.clone(), Bucket::new(host, store))
@@ -76,6 +84,11 @@ impl Scripted {
     /// Decides the fate of every other request.
     pub fn weather(&self, fate: impl Fn(&Host) -> Fate + Send + 'static) {
         *self.weather.lock() = Box::new(fate);
+    }
+
+    /// Makes all requests share one link.
+    pub fn limit_link(&self, bytes_per_second: f64) {
+        *self.link.lock() = Some(Link { bytes_per_second, free_at: self.host.now() });
     }
 
     /// Another client's write, made at once.
@@ -118,6 +131,14 @@ impl Scripted {
     }
 
     async fn transfer(&self, bytes: usize) {
+        let carried_at = self.link.lock().as_mut().map(|link| {
+            let start = link.free_at.max(self.host.now());
+            link.free_at = start + Duration::from_secs_f64(bytes as f64 / link.bytes_per_second);
+            link.free_at
+        });
+        if let Some(carried_at) = carried_at {
+            return self.host.sleep_until(carried_at).await;
+        }
         self.host.sleep(ms((bytes as f64 / BYTES_PER_SECOND * 1000.0) as u64)).await;
     }
 

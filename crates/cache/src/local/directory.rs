@@ -49,6 +49,10 @@ impl Directory {
         self.path.join(file.to_string())
     }
 
+    pub(super) fn usage_path(&self) -> PathBuf {
+        self.path.with_file_name("usage")
+    }
+
     pub(super) fn is_direct(&self) -> bool {
         self.direct_alignment.is_some()
     }

@@ -17,6 +17,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 
 use self::directory::Directory;
 use self::readers::Readers;
@@ -86,5 +87,13 @@ impl Disk for LocalDisk {
 
     fn remove(&self, file: &FileName) {
         self.writer.remove(file.clone());
+    }
+
+    async fn save_usage(&self, usage: Bytes) {
+        self.writer.save_usage(usage).await;
+    }
+
+    async fn load_usage(&self) -> Bytes {
+        self.writer.load_usage().await
     }
 }

@@ -79,6 +79,21 @@ impl Writer {
         self.queue(move |files| files.remove(&name));
     }
 
+    /// A failure is ignored: the next process then starts with older figures, or none.
+    pub(super) async fn save_usage(&self, usage: Bytes) {
+        let save = move |files: &mut Files| {
+            let path = files.directory.usage_path();
+            let draft = path.with_extension("partial");
+            fs::write(&draft, usage)?;
+            fs::rename(draft, path)
+        };
+        let _ = self.run(save).await;
+    }
+
+    pub(super) async fn load_usage(&self) -> Bytes {
+        self.run(|files| fs::read(files.directory.usage_path())).await.unwrap_or_default().into()
+    }
+
     fn queue(&self, step: impl FnOnce(&mut Files) + Send + 'static) {
         let _ = self.steps.send(Box::new(step));
     }

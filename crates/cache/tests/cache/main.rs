@@ -4,5 +4,6 @@
 mod disk;
 mod fetching;
 mod map_disk;
+mod recovery;
 mod residency;
 mod segment;

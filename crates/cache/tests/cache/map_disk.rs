@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_cache::{Accepted, Cache, Disk, FileName, NewFile, Read};
-use freshet_host::Host;
+use freshet_host::{Host, Instant};
 use freshet_scripted::{Scripted, ms};
 use parking_lot::Mutex;
 
@@ -19,8 +19,12 @@ pub const DISK_TIME: Duration = ms(1);
 pub struct Platter {
     pub capacity_bytes: u64,
     pub files: BTreeMap<FileName, Bytes>,
+    pub usage: Bytes,
     /// What each call takes beyond [`DISK_TIME`].
     pub delay: Duration,
+    /// If set, reads are served one after another, at 20,000 a second or 500 MB a second.
+    pub clock: Option<Host>,
+    pub free_at: Instant,
     pub batches: u64,
     pub read_bytes: u64,
     pub written_bytes: u64,
@@ -59,6 +63,18 @@ impl Machine {
 }
 
 impl MapDisk {
+    async fn wait_for_the_drive(&self, reads: &[Read]) {
+        let Some(host) = self.0.lock().clock.clone() else { return };
+        let nanoseconds = |read: &Read| (2 * (read.range.end - read.range.start)).max(50_000);
+        let work = Duration::from_nanos(reads.iter().map(nanoseconds).sum());
+        let done_at = {
+            let mut platter = self.0.lock();
+            platter.free_at = platter.free_at.max(host.now()) + work;
+            platter.free_at
+        };
+        host.sleep_until(done_at).await;
+    }
+
     async fn call(&self) {
         let delay = self.0.lock().delay;
         Host::virtual_time(0).sleep(DISK_TIME + delay).await;
@@ -78,6 +94,7 @@ impl Disk for MapDisk {
 
     async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Accepted>>> {
         self.call().await;
+        self.wait_for_the_drive(&reads).await;
         let mut platter = self.0.lock();
         platter.batches += 1;
         let read = |read: Read| {
@@ -94,6 +111,14 @@ impl Disk for MapDisk {
 
     fn remove(&self, file: &FileName) {
         self.0.lock().files.remove(file);
+    }
+
+    async fn save_usage(&self, usage: Bytes) {
+        self.0.lock().usage = usage;
+    }
+
+    async fn load_usage(&self) -> Bytes {
+        self.0.lock().usage.clone()
     }
 }
 

@@ -29,6 +29,7 @@ pub struct CacheDisk {
 #[derive(Default)]
 struct State {
     files: BTreeMap<FileName, Bytes>,
+    usage: Bytes,
     stalled_until: Option<Instant>,
     failing_until: Option<Instant>,
 }
@@ -115,6 +116,14 @@ impl Disk for CacheDisk {
 
     fn remove(&self, file: &FileName) {
         self.state.lock().files.remove(file);
+    }
+
+    async fn save_usage(&self, usage: Bytes) {
+        self.state.lock().usage = usage;
+    }
+
+    async fn load_usage(&self) -> Bytes {
+        self.state.lock().usage.clone()
     }
 }
 
