@@ -77,3 +77,6 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A node's allocator asked for huge pages, and any thread could be the first to touch one ([memory.md](memory.md#huge-pages)). | Threads that serve connections stalled for 3-38 ms whenever memory grew. | A profile of the slow seconds | `a_node_with_a_large_cache_does_without_huge_pages`, in `crates/freshet` |
 | A node short of cache could shed a namespace that only a sweep had opened, which released it in the middle of a merge. | The abandoned merge left a marker, so the next sweep started it again, for ever. A purge could be put off the same way. | Simulation: 1 of 32,000 seeds, as a live row stored twice | `a_namespace_that_only_a_sweep_has_opened_stays_to_finish_its_merges` |
 | `ContainsNear` tried every subset of its phrases at every start. | Eight copies of a common word took 22 s of CPU on 644,000 paragraphs. | A trial on legal text | No test asserts speed. `benchmarks/against_tantivy.py` times that query, and `proximity_agrees_with_trying_every_placement`, in `crates/model`, checks the new pass |
+| After a restart, queries' reads of the disk queued in front of the fill that would have ended them ([restarts.md](restarts.md)). | Under load the cluster stayed seconds behind, and refused queries. | Measuring from the first second | `more_queries_than_the_drive_can_serve_do_not_starve_the_fill_that_ends_them`, in `crates/cache` |
+| Downloads kept 96 MiB in flight on any link, and one failed piece discarded its whole part. | A slow link never drained, and starved the reads of the roster. | Independent testing | `a_slow_link_carries_a_download_once_and_stays_usable` and `a_download_keeps_what_it_has_through_an_outage`, in `crates/cache` |
+| A tick between the opening of a namespace and the counting of its request took it for one that only a sweep wanted. | On a full node it was released at once, and claimed again. | A scenario, once another change had moved its timing | `idle_pinned_namespaces_stay_open_but_do_not_push_a_busy_one_out`, in `regressions.rs` |

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -35,6 +36,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Makes the reads side by side, and has each [accept](Read::accept) its bytes. `None` is for a file
     /// that is missing, short, unreadable or damaged. An error says nothing about the files.
     async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Accepted>>>;
+    /// Whether [`Self::read_in_place`] is worth trying.
+    fn can_read_in_place(&self) -> bool;
+    /// As `read`, on the calling thread, which it may block for some milliseconds. It may decline,
+    /// or give up, for any reason.
+    fn read_in_place(&self, reads: &[Read]) -> Option<Vec<Option<Accepted>>>;
     /// Starts a file.
     async fn create(&self, file: &FileName) -> io::Result<Box<dyn NewFile>>;
     /// Removes a file, ahead of any later `create`. Does not wait.
@@ -61,6 +67,8 @@ pub(crate) struct DiskTier {
     /// Has no capacity until the old files have been accounted for.
     pub space: Space,
     health: Mutex<Health>,
+    /// The threads that are reading in place.
+    waiting: AtomicUsize,
 }
 
 struct Health {
@@ -73,7 +81,13 @@ impl DiskTier {
     pub(crate) fn new(host: Host, disk: Option<Arc<dyn Disk>>) -> Self {
         let (reads_resume, writes_resume) = Default::default();
         let health = Health { reads_resume, writes_resume, write_back_off: WRITE_BACK_OFF };
-        Self { host, disk, space: Space::new(0), health: Mutex::new(health) }
+        Self {
+            host,
+            disk,
+            space: Space::new(0),
+            health: Mutex::new(health),
+            waiting: AtomicUsize::new(0),
+        }
     }
 
     pub(crate) async fn list(&self) -> Vec<FileName> {
@@ -112,9 +126,6 @@ impl DiskTier {
     /// As [`Disk::read`], but `None` if the disk as a whole gave no answer.
     pub(crate) async fn read(&self, reads: Vec<Read>) -> Option<Vec<Option<Accepted>>> {
         let disk = self.disk.as_ref().filter(|_| self.is_readable())?;
-        if planted_cost("read-disk-twice") {
-            let _ = disk.read(reads[..1].to_vec()).await;
-        }
         let count = reads.len();
         match self.host.timeout(MAX_READ_TIME, disk.read(reads)).await {
             Ok(Ok(found)) if found.len() == count => Some(found),
@@ -124,6 +135,26 @@ impl DiskTier {
                 None
             }
         }
+    }
+
+    pub(crate) fn can_read_in_place(&self) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.can_read_in_place())
+    }
+
+    /// As [`Disk::read_in_place`], unless `max_waiting` threads are in there already.
+    pub(crate) fn read_in_place(
+        &self,
+        reads: &[Read],
+        max_waiting: usize,
+    ) -> Option<Vec<Option<Accepted>>> {
+        let disk = self.disk.as_ref().filter(|_| self.is_readable())?;
+        if planted_cost("read-disk-twice") {
+            let _ = disk.read_in_place(&reads[..1]);
+        }
+        let others = self.waiting.fetch_add(1, Ordering::Relaxed);
+        let found = if others < max_waiting { disk.read_in_place(reads) } else { None };
+        self.waiting.fetch_sub(1, Ordering::Relaxed);
+        found.filter(|found| found.len() == reads.len())
     }
 
     pub(crate) async fn create(&self, file: &FileName) -> Option<Box<dyn NewFile>> {

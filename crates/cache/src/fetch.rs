@@ -94,6 +94,28 @@ pub(crate) async fn dry_run(
     read_in_turn(entry, locate_as_blocks).await
 }
 
+/// As [`fetch`], on this thread, if that takes only one batch of reads which can start at once.
+pub(crate) fn fetch_in_place(
+    entry: &Entry,
+    blocks: &[(ObjectId, BlockRef)],
+    records: &[(ObjectId, RecordRef)],
+    max_waiting: usize,
+) -> Option<Fetched> {
+    let mut fetched = Fetched::default();
+    let groups = locate(entry, blocks, records, &mut fetched.blocks);
+    if groups.iter().any(|group| group.file.is_none()) {
+        return None;
+    }
+    note_misses(&groups);
+    let Some(cost) = disk_cost(groups.iter()) else { return Some(fetched) };
+    let _permit = entry.tiers.disk_queue.try_enter(priority(groups.iter()), cost)?;
+    let found = entry.tiers.disk.read_in_place(&disk_reads(&groups), max_waiting)?;
+    count_loaded("disk", cost.bytes);
+    let (found, lost) = sort_out(entry, groups, found);
+    fetched.blocks.extend(found);
+    lost.is_empty().then_some(fetched)
+}
+
 async fn read_in_turn(
     entry: &Arc<Entry>,
     locate: impl Fn(&mut Blocks) -> Vec<Group>,
@@ -104,7 +126,7 @@ async fn read_in_turn(
     loop {
         let mut fetched = Fetched::default();
         let groups = locate(&mut fetched.blocks);
-        groups.iter().flat_map(|group| &group.arrival).for_each(|arrival| arrival.note_miss());
+        note_misses(&groups);
         let turn = async {
             // In this order, so that no turn at the disk is held while waiting for the bucket.
             let bucket = enter_bucket(entry, bucket_ticket, &groups).await;
@@ -117,6 +139,10 @@ async fn read_in_turn(
         };
         return read(entry, groups, permits, fetched).await;
     }
+}
+
+fn note_misses(groups: &[Group]) {
+    groups.iter().flat_map(|group| &group.arrival).for_each(|arrival| arrival.note_miss());
 }
 
 /// Waits until those of the groups that are on disk may be read, if there are any.
@@ -275,13 +301,18 @@ fn locate(
     groups
 }
 
-/// What the disk holds intact, and the groups that it failed to supply.
-async fn read_disk(entry: &Entry, groups: Vec<Group>) -> (Blocks, Vec<Group>) {
+fn disk_reads(groups: &[Group]) -> Vec<Read> {
     let mut reads = Vec::new();
-    for Group { file, pieces, .. } in &groups {
+    for Group { file, pieces, .. } in groups {
         let file = file.as_ref().expect("these groups are on disk");
         reads.extend(runs(pieces, DISK_GAP_BYTES).map(|run| Read::of_run(file.clone(), run)));
     }
+    reads
+}
+
+/// What the disk holds intact, and the groups that it failed to supply.
+async fn read_disk(entry: &Entry, groups: Vec<Group>) -> (Blocks, Vec<Group>) {
+    let reads = disk_reads(&groups);
     if reads.is_empty() {
         return Default::default();
     }

@@ -111,6 +111,23 @@ impl NamespaceCache {
         fetch::fetch_cached(&self.0, blocks, records).await
     }
 
+    /// Whether some of the namespace is only on a disk that can be [read in place](Self::fetch_in_place).
+    pub fn is_read_in_place(&self) -> bool {
+        self.0.view().has_parts_only_on_disk && self.0.tiers.disk.can_read_in_place()
+    }
+
+    /// As `fetch`, but on this thread, which blocks for some milliseconds at most. It gives `None`
+    /// unless all is cached, the drive has room at once, and fewer than `max_waiting` threads are
+    /// doing the same.
+    pub fn fetch_in_place(
+        &self,
+        blocks: &[(ObjectId, BlockRef)],
+        records: &[(ObjectId, RecordRef)],
+        max_waiting: usize,
+    ) -> Option<Fetched> {
+        fetch::fetch_in_place(&self.0, blocks, records, max_waiting)
+    }
+
     /// As `fetch`, for a query that is about to be run again and will then want the same.
     pub async fn dry_run(
         &self,

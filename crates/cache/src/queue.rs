@@ -159,6 +159,12 @@ impl Queue {
         granted.await.expect("a waiter is removed only by its caller, or to be given a permit")
     }
 
+    /// A turn, if there is no need to wait for it.
+    pub(crate) fn try_enter(&self, priority: Priority, cost: Cost) -> Option<Permit> {
+        let mut state = self.0.state.lock();
+        state.is_unopposed(priority, cost).then(|| state.grant(self, priority, cost))
+    }
+
     /// Changes the bytes that one priority may have in flight.
     pub(crate) fn set_bytes_limit(&self, priority: Priority, bytes: u64) {
         let mut state = self.0.state.lock();

@@ -17,6 +17,7 @@ use crate::tiers::Keys;
 #[derive(Default)]
 pub(crate) struct View {
     pub segments: BTreeMap<ObjectId, SegmentView>,
+    pub has_parts_only_on_disk: bool,
 }
 
 pub(crate) struct SegmentView {
@@ -36,7 +37,10 @@ pub(crate) struct PartView {
 impl View {
     pub(crate) fn of(holdings: &Holdings) -> Self {
         let segments = holdings.segments.iter().map(|(id, it)| (*id, SegmentView::of(it)));
-        Self { segments: segments.collect() }
+        let mut parts =
+            holdings.segments.values().flat_map(|it| Part::BOTH.map(|part| it.part(part)));
+        let has_parts_only_on_disk = parts.any(|part| part.tier() == Tier::Disk);
+        Self { segments: segments.collect(), has_parts_only_on_disk }
     }
 
     /// Whether this is still what [`Self::of`] would give. It allocates nothing.

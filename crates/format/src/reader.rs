@@ -210,6 +210,16 @@ impl Reader {
         missing
     }
 
+    /// Puts back what was taken as missing, if it has not been fetched after all.
+    pub fn restore_missing(
+        &self,
+        blocks: Vec<(ObjectId, BlockRef)>,
+        records: Vec<(ObjectId, RecordRef)>,
+    ) {
+        self.missing.replace(blocks);
+        self.missing_records.replace(records);
+    }
+
     /// Lets go of the block maps, which would otherwise hold whole segments while blocks are fetched.
     pub fn release_block_maps(&mut self) {
         self.block_maps.fill_with(OnceCell::new);

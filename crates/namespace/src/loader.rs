@@ -12,10 +12,12 @@ use freshet_storage::paths::{self, Part};
 
 use crate::context::Context;
 use crate::failure::fetch_failed;
-use crate::pins::Charge;
+use crate::pins::{Charge, MAX_UNCHARGED_BYTES};
 
 /// Every round fetches something new, so only a scan of terabytes could come near this.
 const MAX_ROUNDS: usize = 1 << 20;
+/// A usual query reads the disk two or three times. One that goes on must queue for a thread again.
+const MAX_ROUNDS_IN_PLACE: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Task {
@@ -69,6 +71,12 @@ impl<'a> Loader<'a> {
         lane: Option<Lane>,
         step: impl FnMut(&Reader) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
+        // Handing each round of reads to another thread and back would cost more than the search.
+        if self.task == Task::Query && lane.is_some() && self.cache.is_read_in_place() {
+            let max_waiting = self.context.settings.search_threads.div_ceil(2);
+            let step = reading_in_place(self.cache.clone(), max_waiting, step);
+            return Box::pin(self.run_with(self.reader(), Some(Lane::Query), step)).await;
+        }
         self.run_with(self.reader(), lane, step).await
     }
 
@@ -190,6 +198,37 @@ impl<'a> Loader<'a> {
         self.from_bucket += from_bucket;
         reader.pin(blocks);
         Ok(())
+    }
+}
+
+/// Makes `step` read what it lacks from the disk by itself, and go on. Its thread waits for the drive
+/// meanwhile, which at most `max_waiting` threads do at once, so that the others can still search.
+fn reading_in_place<T>(
+    cache: NamespaceCache,
+    max_waiting: usize,
+    mut step: impl FnMut(&Reader) -> Result<T, ReadError>,
+) -> impl FnMut(&Reader) -> Result<T, ReadError> {
+    let read_missing = move |reader: &Reader| {
+        if reader.pinned_bytes() + reader.missing_cost() > MAX_UNCHARGED_BYTES {
+            return false;
+        }
+        let records = reader.take_missing_records();
+        let blocks = reader.take_missing();
+        let Some(fetched) = cache.fetch_in_place(&blocks, &records, max_waiting) else {
+            reader.restore_missing(blocks, records);
+            return false;
+        };
+        reader.pin(fetched.blocks);
+        true
+    };
+    move |reader| {
+        for _ in 0..MAX_ROUNDS_IN_PLACE {
+            match step(reader) {
+                Err(ReadError::Missing) if read_missing(reader) => {}
+                ended => return ended,
+            }
+        }
+        step(reader)
     }
 }
 

@@ -17,7 +17,7 @@ const CACHE_FRACTION: u64 = 8;
 /// Even a tiny cache should have some cold queries in flight.
 const MIN_LIMIT_BYTES: u64 = 64 << 20;
 /// A query may pin this much without a turn.
-const MAX_UNCHARGED_BYTES: u64 = 2 << 20;
+pub(crate) const MAX_UNCHARGED_BYTES: u64 = 2 << 20;
 /// About what the rows of one query come to.
 const MIN_CHARGE_BYTES: u64 = 256 << 10;
 /// No query is charged more than this fraction of the limit, so one long scan cannot shut out all.

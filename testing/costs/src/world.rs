@@ -112,15 +112,23 @@ impl Disk for CountingDisk {
     }
 
     async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Accepted>>> {
+        Ok(self.read_in_place(&reads).expect("it never declines"))
+    }
+
+    fn can_read_in_place(&self) -> bool {
+        true
+    }
+
+    fn read_in_place(&self, reads: &[Read]) -> Option<Vec<Option<Accepted>>> {
         self.meter.add("disk_rounds", 1);
         self.meter.add("disk_reads", reads.len());
         let files = self.files.lock();
-        let read = |read: Read| {
+        let read = |read: &Read| {
             let range = read.range.start as usize..read.range.end as usize;
             self.meter.add("disk_read_bytes", range.len());
             read.accept(files.get(&read.file)?.get(range)?)
         };
-        Ok(reads.into_iter().map(read).collect())
+        Some(reads.iter().map(read).collect())
     }
 
     async fn create(&self, file: &FileName) -> io::Result<Box<dyn NewFile>> {

@@ -67,13 +67,18 @@ impl Directory {
     }
 
     pub(super) fn for_reading(&self, name: &FileName) -> io::Result<Arc<File>> {
-        self.was_read.store(true, Ordering::Relaxed);
-        if let Some(file) = self.open_files.get(name) {
+        if let Some(file) = self.if_open(name) {
             return Ok(file);
         }
         let file = Arc::new(self.options().read(true).open(self.path_of(name))?);
         self.open_files.insert(name.clone(), file.clone());
         Ok(file)
+    }
+
+    /// As `for_reading`, for a thread that must not wait for the drive without a time limit.
+    pub(super) fn if_open(&self, name: &FileName) -> Option<Arc<File>> {
+        self.was_read.store(true, Ordering::Relaxed);
+        self.open_files.get(name)
     }
 
     /// Closes a file whose name is about to mean another file, or none.

@@ -1,8 +1,8 @@
 //! The real cache disk: a directory with one file for each part of each segment.
 //!
 //! Files are read and written directly, past the page cache, which would hold rows that are unlikely
-//! to be read again and would write gigabytes back in bursts. All I/O runs on threads of its own,
-//! so a drive that hangs holds up nothing else.
+//! to be read again and would write gigabytes back in bursts. A query may wait for its own reads
+//! briefly. All other I/O runs on threads of its own, so a drive that hangs holds up nothing else.
 //!
 //! Nothing is synced. A file has its name only once it is whole, and what a loss of power damages
 //! all the same fails its checksums when it is read.
@@ -79,6 +79,14 @@ impl Disk for LocalDisk {
 
     async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Accepted>>> {
         self.readers.read(reads).await
+    }
+
+    fn can_read_in_place(&self) -> bool {
+        self.readers.has_rings()
+    }
+
+    fn read_in_place(&self, reads: &[Read]) -> Option<Vec<Option<Accepted>>> {
+        readers::read_in_place(&self.directory, reads)
     }
 
     async fn create(&self, file: &FileName) -> io::Result<Box<dyn NewFile>> {

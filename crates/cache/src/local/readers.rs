@@ -2,11 +2,17 @@
 //!
 //! With io_uring, one thread submits a whole batch. Without, a thread can only wait for one read
 //! at a time, so a batch is cut up among many.
+//!
+//! A thread that searches can also [read in place](read_in_place), through a ring of its own. That
+//! covers only the usual case, and leaves whatever is large, slow or in doubt to these threads.
 
+use std::cell::RefCell;
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use metrics::counter;
@@ -15,6 +21,7 @@ use tokio::sync::oneshot;
 
 use super::directory::{Aligned, Directory};
 use super::ring::{self, Ring, Transfer};
+use crate::part::FileName;
 use crate::read::{Accepted, Read};
 
 /// With a few dozen reads each, these fill a drive's queue.
@@ -27,7 +34,13 @@ const READS_PER_PLAIN_JOB: usize = 4;
 const MAX_QUEUED_JOBS: usize = 16 << 10;
 
 /// Each thread keeps a buffer of this size, which holds a wave of rows. A larger batch gets its own.
-const KEPT_BUFFER_BYTES: usize = 256 << 10;
+const KEPT_BUFFER_BYTES: usize = 512 << 10;
+/// Several times what a busy drive takes over a wave of rows.
+const MAX_WAIT_IN_PLACE: Duration = Duration::from_millis(20);
+
+thread_local! {
+    static OWN_RING: RefCell<Option<Ring>> = RefCell::new(Ring::new(KEPT_BUFFER_BYTES));
+}
 
 type Found = Vec<Option<Accepted>>;
 
@@ -43,11 +56,11 @@ pub(super) struct Readers {
 
 impl Readers {
     pub(super) fn start(directory: &Arc<Directory>, may_use_rings: bool) -> io::Result<Self> {
-        let has_rings = may_use_rings && directory.is_direct() && Ring::new().is_some();
+        let has_rings = may_use_rings && directory.is_direct() && Ring::new(0).is_some();
         let (jobs, queue) = crossbeam_channel::bounded(MAX_QUEUED_JOBS);
         for _ in 0..if has_rings { RING_THREADS } else { PLAIN_THREADS } {
             let (directory, queue) = (directory.clone(), queue.clone());
-            let run = move || serve(&directory, &queue, has_rings.then(Ring::new).flatten());
+            let run = move || serve(&directory, &queue, has_rings);
             std::thread::Builder::new().name("disk-read".into()).spawn(run)?;
         }
         Ok(Self { jobs, has_rings })
@@ -74,24 +87,49 @@ impl Readers {
     }
 }
 
-fn serve(directory: &Directory, queue: &Receiver<Job>, mut ring: Option<Ring>) {
-    let read_count = counter!("freshet_cache_disk_reads_total");
-    let read_bytes = counter!("freshet_cache_disk_read_bytes_total");
-    let mut kept = Aligned::new(KEPT_BUFFER_BYTES);
+fn serve(directory: &Directory, queue: &Receiver<Job>, has_ring: bool) {
+    let mut ring = has_ring.then(|| Ring::new(KEPT_BUFFER_BYTES)).flatten();
+    let mut kept = Aligned::new(0);
+    let open = |name: &FileName| match directory.for_reading(name) {
+        Err(error) if is_shortage(&error) => Err(error),
+        opened => Ok(opened.ok()),
+    };
     for Job { reads, reply } in queue.iter().filter(|job| !job.reply.is_closed()) {
-        let found = Batch::plan(directory, &reads).map(|batch| {
-            read_count.increment(batch.transfers.len() as u64);
-            read_bytes.increment(batch.buffer_bytes as u64);
-            let mut own =
-                (batch.buffer_bytes > KEPT_BUFFER_BYTES).then(|| Aligned::new(batch.buffer_bytes));
-            batch.read(&reads, &mut ring, own.as_mut().unwrap_or(&mut kept))
+        let found = Batch::plan(&reads, directory.alignment(), open).map(|mut batch| {
+            batch.count();
+            if let Some(buffer) = ring.as_mut().and_then(|ring| batch.read_through(ring, None)) {
+                return batch.accept(&reads, buffer);
+            }
+            // No file is blamed for a ring's failure, so each read is tried once more by itself.
+            if kept.as_ref().len() < batch.buffer_bytes {
+                kept = Aligned::new(batch.buffer_bytes);
+            }
+            batch.read_one_by_one(kept.as_mut());
+            batch.accept(&reads, kept.as_ref())
         });
         let _ = reply.send(found);
+        if kept.as_ref().len() > KEPT_BUFFER_BYTES {
+            kept = Aligned::new(0);
+        }
+        ring.iter_mut().for_each(|ring| ring.trim(KEPT_BUFFER_BYTES));
     }
 }
 
+/// Makes the reads on this thread, unless they are many, need a file opened, fail or take long.
+pub(super) fn read_in_place(directory: &Directory, reads: &[Read]) -> Option<Found> {
+    let open = |name: &FileName| directory.if_open(name).map(Some).ok_or(());
+    let mut batch = Batch::plan(reads, directory.alignment(), open).ok()?;
+    if reads.len() > ring::MAX_READS || batch.buffer_bytes > KEPT_BUFFER_BYTES {
+        return None;
+    }
+    OWN_RING.with_borrow_mut(|ring| {
+        let buffer = batch.read_through(ring.as_mut()?, Some(MAX_WAIT_IN_PLACE))?;
+        batch.count();
+        Some(batch.accept(reads, buffer))
+    })
+}
+
 /// Reads that share one buffer.
-#[derive(Default)]
 struct Batch {
     transfers: Vec<Transfer>,
     /// For each read whose file could be opened: its transfer, and its own bytes in the buffer.
@@ -100,13 +138,19 @@ struct Batch {
 }
 
 impl Batch {
-    fn plan(directory: &Directory, reads: &[Read]) -> io::Result<Self> {
-        let (mut batch, alignment) = (Self::default(), directory.alignment());
+    /// `open` gives no file for one that is missing.
+    fn plan<E>(
+        reads: &[Read],
+        alignment: usize,
+        open: impl Fn(&FileName) -> Result<Option<Arc<File>>, E>,
+    ) -> Result<Self, E> {
+        let mut batch = Self {
+            transfers: Vec::with_capacity(reads.len()),
+            wanted: Vec::with_capacity(reads.len()),
+            buffer_bytes: 0,
+        };
         for of_one_file in reads.chunk_by(|left, right| Arc::ptr_eq(&left.file, &right.file)) {
-            let file = match directory.for_reading(&of_one_file[0].file) {
-                Err(error) if is_shortage(&error) => return Err(error),
-                opened => opened.ok(),
-            };
+            let file = open(&of_one_file[0].file)?;
             for Read { range, .. } in of_one_file {
                 let wanted = file.clone().map(|file| {
                     let (start, lead) = (batch.buffer_bytes, range.start as usize % alignment);
@@ -122,16 +166,33 @@ impl Batch {
         Ok(batch)
     }
 
-    fn read(mut self, reads: &[Read], ring: &mut Option<Ring>, buffer: &mut Aligned) -> Found {
-        *ring = ring.take().and_then(|ring| ring.read(&mut self.transfers, buffer));
-        // A read that failed in the ring is tried again too, so that no file is blamed for the ring.
-        for transfer in self.transfers.iter_mut().filter(|transfer| !transfer.is_done) {
-            let target = &mut buffer.as_mut()[transfer.target.clone()];
+    fn count(&self) {
+        counter!("freshet_cache_disk_reads_total").increment(self.transfers.len() as u64);
+        counter!("freshet_cache_disk_read_bytes_total").increment(self.buffer_bytes as u64);
+    }
+
+    /// The ring's buffer, if every transfer succeeded within the limit.
+    fn read_through<'a>(
+        &mut self,
+        ring: &'a mut Ring,
+        limit: Option<Duration>,
+    ) -> Option<&'a [u8]> {
+        let buffer = ring.read(&self.transfers, self.buffer_bytes, limit)?;
+        self.transfers.iter_mut().for_each(|transfer| transfer.is_done = true);
+        Some(buffer)
+    }
+
+    fn read_one_by_one(&mut self, buffer: &mut [u8]) {
+        for transfer in &mut self.transfers {
+            let target = &mut buffer[transfer.target.clone()];
             transfer.is_done = transfer.file.read_exact_at(target, transfer.offset).is_ok();
         }
+    }
+
+    fn accept(self, reads: &[Read], buffer: &[u8]) -> Found {
         let accept = |(read, wanted): (&Read, Option<(usize, Range<usize>)>)| {
             let (_, bytes) = wanted.filter(|(transfer, _)| self.transfers[*transfer].is_done)?;
-            read.accept(&buffer.as_ref()[bytes])
+            read.accept(&buffer[bytes])
         };
         reads.iter().zip(self.wanted).map(accept).collect()
     }

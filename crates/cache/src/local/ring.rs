@@ -24,6 +24,7 @@ pub(super) use linux::Ring;
 mod linux {
     use std::io;
     use std::os::fd::AsRawFd;
+    use std::time::Duration;
 
     use io_uring::{IoUring, opcode, types};
     use rustix::io::Errno;
@@ -31,63 +32,112 @@ mod linux {
     use crate::local::directory::Aligned;
     use crate::local::ring::{MAX_READS, Transfer};
 
-    pub(crate) struct Ring(IoUring);
+    /// A ring, and the buffer that its reads go to.
+    pub(crate) struct Ring {
+        ring: IoUring,
+        /// While any read is outstanding, this is the kernel's: it is neither read nor freed.
+        buffer: Aligned,
+        outstanding: usize,
+    }
 
     impl Ring {
         /// A ring for the calling thread alone, if the system allows one.
-        pub(crate) fn new() -> Option<Self> {
+        pub(crate) fn new(buffer_bytes: usize) -> Option<Self> {
             // From Linux 6.1, these flags spare the thread a wake-up for each read that completes.
             let mut quiet = IoUring::builder();
             quiet.setup_single_issuer().setup_defer_taskrun();
             let entries = MAX_READS as u32;
-            quiet.build(entries).or_else(|_| IoUring::new(entries)).ok().map(Self)
+            let ring = quiet.build(entries).or_else(|_| IoUring::new(entries)).ok()?;
+            Some(Self { ring, buffer: Aligned::new(buffer_bytes), outstanding: 0 })
         }
 
-        /// Makes the reads, and marks those that succeeded in full. Gives the ring back unless it
-        /// has failed, in which case no read is done.
+        /// Makes the reads, and gives the buffer if all of them succeeded in full within `limit`.
+        /// After a call that ran out of time, the ring declines until those reads have ended.
         pub(crate) fn read(
-            mut self,
-            transfers: &mut [Transfer],
-            buffer: &mut Aligned,
-        ) -> Option<Self> {
+            &mut self,
+            transfers: &[Transfer],
+            buffer_bytes: usize,
+            limit: Option<Duration>,
+        ) -> Option<&[u8]> {
             assert!(transfers.len() <= MAX_READS);
-            let (length, start) = (buffer.as_ref().len(), buffer.as_mut().as_mut_ptr());
-            let mut queue = self.0.submission();
-            for (index, Transfer { file, offset, target, .. }) in transfers.iter().enumerate() {
-                assert!(target.start <= target.end && target.end <= length);
-                let (file, address) =
-                    (types::Fd(file.as_raw_fd()), start.wrapping_add(target.start));
-                let read = opcode::Read::new(file, address, target.len() as u32).offset(*offset);
-                // SAFETY: the target lies within the buffer. The buffer and the file are borrowed
-                // until every read has completed, and if we cannot wait for that, it is leaked.
-                unsafe { queue.push(&read.build().user_data(index as u64)) }
-                    .expect("the queue was empty, and holds a whole batch");
-            }
-            drop(queue);
-            if let Err(error) = self.complete(transfers) {
-                tracing::warn!(%error, "io_uring failed, and is no longer used by this thread");
-                std::mem::forget(std::mem::replace(buffer, Aligned::new(length)));
-                transfers.iter_mut().for_each(|transfer| transfer.is_done = false);
+            // A time limit needs Linux 5.11.
+            if limit.is_some() && !self.ring.params().is_feature_ext_arg() {
                 return None;
             }
-            Some(self)
+            // Reads that a failed call never submitted name descriptors that may have been closed
+            // since. They must never be, so such a ring is of no more use.
+            if !self.ring.submission().is_empty() {
+                return None;
+            }
+            if self.outstanding > 0 {
+                self.wait(Some(Duration::ZERO))?;
+            }
+            if self.buffer.as_ref().len() < buffer_bytes {
+                self.buffer = Aligned::new(buffer_bytes);
+            }
+            self.push(transfers);
+            let is_whole = self.wait(limit)?;
+            is_whole.then(|| self.buffer.as_ref())
         }
 
-        fn complete(&mut self, transfers: &mut [Transfer]) -> io::Result<()> {
-            let mut outstanding = transfers.len();
-            while outstanding > 0 {
-                if let Err(error) = self.0.submit_and_wait(outstanding)
-                    && !matches!(Errno::from_io_error(&error), Some(Errno::INTR | Errno::AGAIN))
-                {
-                    return Err(error);
+        /// Frees a buffer that has grown beyond `bytes`.
+        pub(crate) fn trim(&mut self, bytes: usize) {
+            if self.outstanding == 0 && self.buffer.as_ref().len() > bytes {
+                self.buffer = Aligned::new(bytes);
+            }
+        }
+
+        fn push(&mut self, transfers: &[Transfer]) {
+            assert_eq!(self.outstanding, 0);
+            let length = self.buffer.as_ref().len();
+            let start = self.buffer.as_mut().as_mut_ptr();
+            let mut queue = self.ring.submission();
+            for Transfer { file, offset, target, .. } in transfers {
+                assert!(target.start <= target.end && target.end <= length);
+                let file = types::Fd(file.as_raw_fd());
+                let address = start.wrapping_add(target.start);
+                let read = opcode::Read::new(file, address, target.len() as u32).offset(*offset);
+                self.outstanding += 1;
+                // SAFETY: the target lies within the buffer, which nothing touches or frees until
+                // `outstanding` is zero again. The kernel holds the file from submission on.
+                unsafe { queue.push(&read.build().user_data(target.len() as u64)) }
+                    .expect("the queue was empty, and holds a whole batch");
+            }
+        }
+
+        /// Submits what has been pushed, and waits for every read to end. Says whether each had all
+        /// of its bytes, or gives `None` if some are still outstanding.
+        fn wait(&mut self, limit: Option<Duration>) -> Option<bool> {
+            let mut is_whole = true;
+            while self.outstanding > 0 {
+                let entered = self.enter(limit);
+                for completion in self.ring.completion() {
+                    is_whole &= completion.result().try_into() == Ok(completion.user_data());
+                    self.outstanding -= 1;
                 }
-                for completion in self.0.completion() {
-                    let transfer = &mut transfers[completion.user_data() as usize];
-                    transfer.is_done = completion.result().try_into() == Ok(transfer.target.len());
-                    outstanding -= 1;
+                let errno = entered.as_ref().err().and_then(Errno::from_io_error);
+                let may_go_on =
+                    entered.is_ok() || matches!(errno, Some(Errno::INTR | Errno::AGAIN));
+                if self.outstanding > 0 && (limit.is_some() || !may_go_on) {
+                    return None;
                 }
             }
-            Ok(())
+            Some(is_whole)
+        }
+
+        fn enter(&mut self, limit: Option<Duration>) -> io::Result<usize> {
+            let Some(limit) = limit else { return self.ring.submit_and_wait(self.outstanding) };
+            let limit = types::Timespec::from(limit);
+            let arguments = types::SubmitArgs::new().timespec(&limit);
+            self.ring.submitter().submit_with_args(self.outstanding, &arguments)
+        }
+    }
+
+    impl Drop for Ring {
+        fn drop(&mut self) {
+            if self.outstanding > 0 {
+                std::mem::forget(std::mem::replace(&mut self.buffer, Aligned::new(0)));
+            }
         }
     }
 }
@@ -98,15 +148,18 @@ pub(super) enum Ring {}
 
 #[cfg(not(target_os = "linux"))]
 impl Ring {
-    pub(super) fn new() -> Option<Self> {
+    pub(super) fn new(_: usize) -> Option<Self> {
         None
     }
 
     pub(super) fn read(
-        self,
-        _: &mut [Transfer],
-        _: &mut super::directory::Aligned,
-    ) -> Option<Self> {
-        match self {}
+        &mut self,
+        _: &[Transfer],
+        _: usize,
+        _: Option<std::time::Duration>,
+    ) -> Option<&[u8]> {
+        match *self {}
     }
+
+    pub(super) fn trim(&mut self, _: usize) {}
 }

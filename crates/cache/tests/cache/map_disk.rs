@@ -105,6 +105,14 @@ impl Disk for MapDisk {
         Ok(reads.into_iter().map(read).collect())
     }
 
+    fn can_read_in_place(&self) -> bool {
+        false
+    }
+
+    fn read_in_place(&self, _reads: &[Read]) -> Option<Vec<Option<Accepted>>> {
+        None
+    }
+
     async fn create(&self, file: &FileName) -> io::Result<Box<dyn NewFile>> {
         Ok(Box::new(Draft(self.clone(), file.clone(), Vec::new())))
     }

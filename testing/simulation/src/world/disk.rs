@@ -76,6 +76,15 @@ impl CacheDisk {
         }
     }
 
+    fn contents(&self, reads: &[Read]) -> Vec<Option<Accepted>> {
+        let state = self.state.lock();
+        let read = |read: &Read| {
+            let range = read.range.start as usize..read.range.end as usize;
+            read.accept(state.files.get(&read.file)?.get(range)?)
+        };
+        reads.iter().map(read).collect()
+    }
+
     /// Takes as long as one call does, and says whether the call works.
     async fn call(&self) -> io::Result<()> {
         sleep(self.world.dice.span(ms(10))).await;
@@ -101,12 +110,16 @@ impl Disk for CacheDisk {
 
     async fn read(&self, reads: Vec<Read>) -> io::Result<Vec<Option<Accepted>>> {
         self.call().await?;
-        let state = self.state.lock();
-        let read = |read: Read| {
-            let range = read.range.start as usize..read.range.end as usize;
-            read.accept(state.files.get(&read.file)?.get(range)?)
-        };
-        Ok(reads.into_iter().map(read).collect())
+        Ok(self.contents(&reads))
+    }
+
+    fn can_read_in_place(&self) -> bool {
+        true
+    }
+
+    fn read_in_place(&self, reads: &[Read]) -> Option<Vec<Option<Accepted>>> {
+        // Half of the time it gives up, as a real disk does when the drive is slow.
+        (self.world.dice.within(0..=1) == 0).then(|| self.contents(reads))
     }
 
     async fn create(&self, file: &FileName) -> io::Result<Box<dyn NewFile>> {

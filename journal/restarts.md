@@ -1,0 +1,53 @@
+# Restarts: the reads that end misses go first
+
+## The problem
+After all nodes of the headline restarted on their disks, the cluster fell seconds behind. In one run of `freshet bench scorecard` at `998813d`, no second of the
+first twelve had a p99 at all, and 112,000 of 240,000 queries were refused or never sent. The first version took 5 s to recover. Nobody had seen either, because
+every benchmark began with 5 s of load that it did not report.
+
+Memory starts empty, and a query reads a few dozen records from disk without keeping them. That held the drive at 65,000-105,000 reads a second, while as few as 400-2,500 queries
+a second were answered. The fill that would have ended this read 1 MiB at a time, in the same queue, behind up to 64 MiB of those reads. Reads then passed their limit of 1 s and went to the
+bucket, where the same happened to the downloads. The drive could have read the whole cache in 2 s.
+
+A full link to the bucket had a like fault. Downloads kept 96 MiB in flight, each piece counted as hung after 1-2 s and was sent again, and one failed piece discarded its whole part.
+Over a link of 20 MB/s a namespace of 230 MB was still cold after 60 s, though the link had carried 1,040 MB.
+
+## What was tried first
+Single changes, at half the headline's rates, counting the queries missed in 25 s. Without any, 35,000-54,000 were.
+
+| Change | Missed |
+|---|--:|
+| Fills read further ahead | 44,427 |
+| No huge pages | 28,118 |
+| No purge after the change of owner | 60,306 |
+| No disk at all | 35,650 |
+| A disk large enough for everything | 15,105 |
+| **Queries' reads are bounded while their part is being filled** | 0 |
+| **Files are read into memory at start** | 0 |
+
+An experiment that combined these worked, but it brought the cache from four budgets to eight, and had ownership ask the cache whether it was catching up.
+
+## The design
+**One queue for each device** ([`queue.rs`](../crates/cache/src/queue.rs)) replaces the four budgets. It has six priorities, and counts both requests and bytes.
+
+| Question | Chosen | Rather than |
+|---|---|---|
+| When a fill is urgent | From the moment a query misses its part | By who started it. A follower's warming is harmless to delay until its owner dies, and then it is not |
+| What a query does while its part arrives | It reads for itself at the lowest priority, and looks again whenever a fill ends | Always waiting. A lone query would wait a second for what it could read in 2 ms |
+| Starvation | Each priority has its own limit, and may always have one read in flight | Strict priority, under which one download of 10 GB stops every cold query |
+| The order of fills | Indexes, then queries for each byte | Four large fills at a time, chosen four times a second |
+| A download for memory and disk | Memory first. A second fill writes it out | Both at once, which ran at the speed of the drive's paced writes |
+| What to read at start | The heat of each namespace is saved every 10 s and at a stop, and counts as this process's own | Everything if it fits, and otherwise only indexes. That needs no file, but a node with more data than memory learns nothing from it |
+
+Saved heat needed no code in the keeper: a namespace that has had queries gets a place by the usual ranking. The one new rule is that reading the node's own disk pays no rent.
+
+**Downloads have a congestion window** ([`window.rs`](../crates/cache/src/window.rs)), which starts at 16 MiB, and doubles or halves by how long pieces take. A piece that fails is
+asked for again, and the part keeps what it has. A piece still counts as hung by its age, now 3 s, and not by whether bytes are arriving. That would need the store to report progress, and with the
+window no piece comes near the limit on a link of 10 MB/s.
+
+Two guesses were wrong, and tests on virtual time showed both. The window first grew only while a fill was waiting in the queue. But a fill asks for one turn at a time, so it is
+seldom seen waiting, and 300 MB took 1.2 s where they had taken under one. It now grows while at least half of it is in use. And hedges looked harmless, since they have a budget. But the 32 that
+can be saved up are 64 MiB, all spent just when the link is full: 210 MB cost 281. Downloads now save up 8.
+
+**Queries take no lock that the keeper holds.** They read an [immutable view](../crates/cache/src/view.rs) of where each part is. Verifying a fill's pieces, building its block map and freeing an old
+one all used to happen on network threads at times, and are now done on the lanes.
