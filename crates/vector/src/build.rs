@@ -23,10 +23,12 @@ const MAX_FRONT_CODE_BYTES: u64 = 4 << 20;
 /// How many blocks of codes are encoded before they are written, to bound memory.
 const BLOCKS_AT_ONCE: usize = 128;
 
-/// The rows to aim for in each cluster. A query pays for every centroid and for the rows of the
-/// clusters that it probes, and these balance near a multiple of the square root.
+/// The rows to aim for in each cluster. A query pays for every centroid that it ranks and for the
+/// rows of the clusters that it visits, and these balance near a multiple of the square root. Once
+/// groups spare it most centroids, smaller clusters pay (journal/cluster-size.md).
 fn cluster_rows(rows: usize) -> usize {
-    (rows.isqrt() / 2).clamp(64, 1024)
+    let while_all_are_ranked = (rows.isqrt() / 2).clamp(64, 256);
+    while_all_are_ranked.max(rows.isqrt() / 4).min(1024)
 }
 
 /// Scanning is bound by memory, so codes are as short as will keep the shortlist to a few times the

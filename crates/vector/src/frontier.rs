@@ -25,7 +25,7 @@ use crate::target::Target;
 /// enough for a row's own vector, and the others are for its near copies.
 const HOME_CLUSTERS: usize = 2;
 /// Groups are opened until this many of their clusters are ranked for each that is taken.
-const CHOICE: usize = 8;
+const CHOICE: usize = 10;
 /// A step opens at least this many groups.
 const MIN_OPENED_GROUPS: usize = 4;
 /// The order is worked out again once the limit has fallen below this share of what it was.

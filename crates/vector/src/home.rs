@@ -21,7 +21,7 @@ use crate::points::map_tasks;
 use crate::ranking::least;
 
 /// A search opens this many of each segment's groups at once. It is part of the stored format.
-const FIRST_GROUPS: usize = 12;
+const FIRST_GROUPS: usize = 16;
 
 /// The clusters with which the search of one segment starts.
 #[derive(Clone, Default)]
