@@ -8,6 +8,7 @@ Start a cluster and set TURBOPUFFER_API_KEY as the README says, and then:
 `wordllama` is a small embedding model that comes inside its package. Any other will do.
 """
 
+import logging
 import sys
 from pathlib import Path
 
@@ -15,6 +16,8 @@ import wordllama
 from turbopuffer import Turbopuffer
 
 MODEL = wordllama.WordLlama.load(cache_dir=Path(wordllama.__file__).parent, disable_download=True)
+# Importing the model turns on a log line for every request.
+logging.getLogger().setLevel(logging.WARNING)
 SCHEMA = {"text": {"type": "string", "full_text_search": {"tokenizer": "legal", "stemming": True}}}
 ONE_FOR_EACH_CONTRACT = {"total": 5, "per": {"attributes": ["contract"], "limit": 1}}
 AMENDMENT = "The parties waive any claim under 15 USC 78j(b). All other terms stay in force."
