@@ -89,6 +89,30 @@ scenario("a query shows its rows, its aggregates or its error", async (page) => 
   assert.match(await page.textContent("#outcome.error"), /<img src=x>.*HTTP 400/);
 });
 
+scenario("keywords are highlighted, and with a similar row make a hybrid query", async (page) => {
+  const texts = [`😀 Nothing here! ${MARKUP} gave notice.`, "Rent is due."];
+  const schema = { text: { type: "string", full_text_search: true } };
+  const rows = texts.map((text, id) => ({ id, text, vector: [id, 1] }));
+  await post("clauses", { upsert_rows: rows, schema, distance_metric: "euclidean_squared" });
+  await browse(page, "clauses");
+  await page.fill("#query-words", "Notice");
+  await page.press("#query-words", "Enter");
+  await page.waitForSelector("#results mark");
+  assert.deepEqual(await page.locator("#results mark").allTextContents(), ["notice"]);
+  assert.equal(await page.textContent("#results td p"), `${MARKUP} gave notice.`);
+  assert.equal((await cells(page, "#results")).length, 2);
+
+  await page.getByRole("button", { name: "Find similar" }).click();
+  await page.locator("#results").getByText("Rent is due.").waitFor();
+  assert.match(await page.inputValue("#query-body"), /BM25[^]*ANN[^]*RRF/);
+  assert.equal(await page.locator("#results mark").count(), 1);
+
+  await page.fill("#query-body", `{"aggregate_by": {"rows": ["Count"]}, "group_by": ["id"]}`);
+  await page.click("#query button");
+  await page.locator("#results").getByText("rows").waitFor();
+  assert.deepEqual(await cells(page, "#results"), [["id", "rows"], ["0", "1"], ["1", "1"]]);
+});
+
 scenario("markup in attributes stays text, and large ids keep their digits", async (page) => {
   await browse(page, "hostile");
   const [names, plain, hostile] = await cells(page, "#results");
