@@ -76,7 +76,13 @@ fn run(dimensions: usize, encode: Encode) -> Result<(), Box<dyn std::error::Erro
         Row::new(document, Some(0.123_456_7))
     });
     let answers = vec![Answer::Rows(rows.collect())];
-    let outcome = QueryOutcome { schema, answers, size: Size::default(), cache_hit_ratio: 1.0 };
+    let outcome = QueryOutcome {
+        schema,
+        answers,
+        size: Size::default(),
+        cache_hit_ratio: 1.0,
+        updated_at: 0,
+    };
     let reply = || render_query(&outcome, ReplyOptions::default(), Timing::default());
     time("reply of 10 rows, 3 attributes: render", reply);
     Ok(())

@@ -21,7 +21,7 @@ use crate::ReplyOptions;
 use crate::schema::{describe, summarise};
 
 /// Enough for a reply's fixed fields.
-const FIXED_BYTES: usize = 384;
+const FIXED_BYTES: usize = 448;
 /// Enough for a row's punctuation, id and distance.
 const ROW_BYTES: usize = 48;
 
@@ -97,6 +97,7 @@ pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timin
     out.text(r#","server_total_ms":"#).json(&whole_ms(timing.total));
     out.text(r#","cache_hit_ratio":"#).json(&ratio);
     out.text(r#","cache_temperature":"#).json(temperature(ratio));
+    out.text(r#","last_included_write_at":"#).quoted(format_datetime(outcome.updated_at));
     out.text("}}");
     out.0
 }

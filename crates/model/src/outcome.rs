@@ -102,6 +102,8 @@ pub struct QueryOutcome {
     pub size: Size,
     /// The share of the blocks needed that did not have to come from the bucket.
     pub cache_hit_ratio: f64,
+    /// When the last write in the snapshot was made, in milliseconds since 1970.
+    pub updated_at: i64,
 }
 
 /// How much a namespace holds.

@@ -76,6 +76,7 @@ def test_the_reply_has_every_field(namespace):
     assert set(reply) == {"rows", "billing", "performance"}
     performance = reply["performance"]
     assert performance.pop("cache_temperature") in ("hot", "warm", "cold")
+    assert performance.pop("last_included_write_at").endswith("Z")
     assert 0 <= performance.pop("cache_hit_ratio") <= 1
     assert all(type(value) is int for value in (performance | reply["billing"]).values())
     assert set(reply["billing"]) == {"billable_logical_bytes_queried", "billable_logical_bytes_returned"}

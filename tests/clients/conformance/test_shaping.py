@@ -99,3 +99,8 @@ def test_i8_vectors_hold_only_whole_numbers(namespace):
     for vector in [[128, 0], [0.5, 0]]:
         namespace.try_write(upsert_rows=[{"id": 2, "vector": vector}]).refused(saying="whole numbers")
         namespace.try_query(top_k=1, rank_by=["vector", "ANN", vector]).refused(saying="whole numbers")
+
+
+def test_a_query_says_when_the_last_write_that_it_saw_was_made(plain):
+    plain.write(upsert_rows=[{"id": 1}])
+    assert plain.query(top_k=1)["performance"]["last_included_write_at"] == plain.metadata()["last_write_at"]

@@ -72,6 +72,7 @@ fn found() -> Value {
         total_time(),
         ("cache_hit_ratio", number(), "The share of reads that did not go to the bucket."),
         ("cache_temperature", one_of(&["hot", "warm", "cold"]), "The ratio, in a word."),
+        ("last_included_write_at", with(string(), "format", "date-time"), "The last write that it saw."),
     ]);
     let rest = [
         ("results", array(object(&[], answer.clone())), "For a multi-query, in its order."),

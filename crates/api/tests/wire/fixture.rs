@@ -64,7 +64,13 @@ impl Namespace {
 
     pub fn outcome(&self, answers: Vec<Answer>) -> QueryOutcome {
         let size = Size { rows: 7, logical_bytes: 700, unindexed_rows: 2, unindexed_bytes: 200 };
-        QueryOutcome { schema: self.schema().clone(), answers, size, cache_hit_ratio: 1.0 }
+        QueryOutcome {
+            schema: self.schema().clone(),
+            answers,
+            size,
+            cache_hit_ratio: 1.0,
+            updated_at: 1500,
+        }
     }
 
     /// The text of the documents, as a query that asked for every attribute returns them.

@@ -43,15 +43,15 @@ pub(super) async fn answer(
     }
     let doubts: Option<Vec<Doubt>> = in_doubt.iter().map(|entry| entry.doubt.clone()).collect();
     let doubts = doubts.ok_or_else(|| refusal("schema"))?;
-    let snapshot = live.ok_or_else(|| freshet_storage::errors::not_found(name))?.snapshot;
-    let queries = request.bind(snapshot.schema())?;
+    let live = live.ok_or_else(|| freshet_storage::errors::not_found(name))?;
+    let queries = request.bind(live.snapshot.schema())?;
     if doubts.is_empty() {
-        return replica.answer(probe, deadline, snapshot, request, queries, false).await;
+        return replica.answer(probe, deadline, live, request, queries, false).await;
     }
     let widened: Option<Vec<Widened>> = queries.into_iter().map(Widened::new).collect();
     let widened = widened.ok_or_else(|| refusal("query"))?;
     let queries = widened.iter().map(|widened| widened.query().clone()).collect();
-    let mut outcome = replica.answer(probe, deadline, snapshot, request, queries, false).await?;
+    let mut outcome = replica.answer(probe, deadline, live, request, queries, false).await?;
     let answers = std::mem::take(&mut outcome.answers);
     let judge = move || {
         let answers = widened.into_iter().zip(answers);

@@ -47,9 +47,9 @@ impl Replica {
         request: &QueryRequest,
         was_cold: bool,
     ) -> Result<QueryOutcome, Failure> {
-        let snapshot = self.fresh(freshness, deadline).await?.snapshot;
-        let queries = request.bind(snapshot.schema())?;
-        self.answer(freshness, deadline, snapshot, request, queries, was_cold).await
+        let live = self.fresh(freshness, deadline).await?;
+        let queries = request.bind(live.snapshot.schema())?;
+        self.answer(freshness, deadline, live, request, queries, was_cold).await
     }
 
     /// Answers `queries`, which are bound from `request`. The caller vouches for `snapshot`.
@@ -57,7 +57,7 @@ impl Replica {
         self: &Arc<Self>,
         freshness: &impl Freshness,
         deadline: Instant,
-        snapshot: Snapshot,
+        Live { snapshot, updated_at, .. }: Live,
         request: &QueryRequest,
         queries: Vec<Query>,
         was_cold: bool,
@@ -84,6 +84,7 @@ impl Replica {
             answers,
             size: snapshot.size(),
             cache_hit_ratio,
+            updated_at,
         })
     }
 
