@@ -35,11 +35,7 @@ cluster that has never lost a node makes no listing in its first quarter of an h
   earlier epoch is an orphan for ever, and one of a later epoch is none of our business.
 - **An output is kept from the moment a head naming it is *sent*.** If the swap's outcome is unknown, nothing is
   cleaned up; a successor's sweep decides by the head that it finds.
-- **Purging is by elapsed time, not by a wall clock in the head.** A successor cannot know how long inherited rows have
-  waited, so it purges them after an eighth of the promised time where an owner takes half. That eighth used to start afresh
-  with every owner, so owners that kept dying put the purge off for ever. Now only the first heir of a segment waits, which the
-  epoch in the segment's id tells without storing anything. It costs no extra rewriting for a single move, but an old segment with
-  deleted rows is rewritten straight after a move rather than minutes later.
+- **When deleted rows are purged** has [a page of its own](purging.md). Here, `purge-within` stands for an hour if it is longer.
 
 ## PUTs that land late
 

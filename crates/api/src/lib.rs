@@ -13,6 +13,7 @@ mod list;
 mod metadata;
 mod openapi;
 mod pattern;
+mod purge;
 mod query;
 mod reply;
 mod rows;
@@ -28,6 +29,7 @@ pub use fusion::Fusion;
 pub use list::{ListRequest, parse_list};
 pub use metadata::parse_metadata_update;
 pub use openapi::openapi;
+pub use purge::{parse_purge_settings, render_purge};
 pub use query::{ReplyOptions, parse_query, parse_recall};
 pub use reply::{
     Timing, describe_recall, render_branch, render_delete, render_error, render_list,

@@ -61,7 +61,7 @@ impl Host {
         self.0.now()
     }
 
-    /// Milliseconds since 1970. For display only: no decision may depend on it.
+    /// Milliseconds since 1970. It may be wrong or jump, so no answer may depend on it.
     pub fn wall_time(&self) -> i64 {
         self.0.wall_time()
     }

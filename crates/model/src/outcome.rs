@@ -1,6 +1,7 @@
 //! What successful requests return, before it is put into JSON.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -147,6 +148,26 @@ pub struct MetadataUpdate {
     pub pinned_replicas: Option<u16>,
     /// Whether writes and deletion are refused.
     pub read_only: Option<bool>,
+}
+
+/// What an administrator can ask of a namespace's purging.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PurgeChange {
+    /// Purge within this time from now on, or with `None` within the operator's.
+    Within(Option<Duration>),
+    /// Purge all that has been deleted or overwritten so far.
+    Now,
+}
+
+/// How the purging of a namespace's deleted and overwritten rows stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PurgeStatus {
+    /// Each leaves the bucket within about this time.
+    pub within: Duration,
+    /// When that runs out for the oldest that a segment holds, in milliseconds since 1970.
+    pub deadline: Option<i64>,
+    /// Whether a purge that was asked for has yet to finish.
+    pub is_purging: bool,
 }
 
 /// What was asked for a pinned namespace, and what it has.

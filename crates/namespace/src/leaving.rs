@@ -11,7 +11,7 @@ use freshet_storage::position::Position;
 use tokio::sync::MutexGuard;
 
 use crate::failure::no_longer_owner;
-use crate::tenure::Tenure;
+use crate::tenure::{Ending, Tenure};
 use crate::write::{PausedWrites, Writer};
 
 /// An owner whose log and head stand still, and which still answers queries.
@@ -37,9 +37,9 @@ impl<'a> Leaving<'a> {
         self.paused.end
     }
 
-    /// Whether nothing is left to index, purge or expire.
-    pub fn is_tidy(&self) -> bool {
-        self.tenure.is_tidy(&self.saved.head)
+    /// How a release would end the tenure.
+    pub fn ending_by_release(&self) -> Ending {
+        self.tenure.ending_by_release(&self.saved.head)
     }
 
     /// The next head, naming no owner.

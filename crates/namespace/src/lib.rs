@@ -28,6 +28,7 @@ mod loader;
 mod owner;
 mod pins;
 mod planted;
+mod purge;
 mod replica;
 mod save_hint;
 mod settings;

@@ -9,7 +9,8 @@ use freshet_cluster::Incarnation;
 use freshet_host::{Instant, planted};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
-    CopyRequest, Error, Metadata, MetadataUpdate, QueryOutcome, Recall, WriteOutcome,
+    CopyRequest, Error, Metadata, MetadataUpdate, PurgeChange, PurgeStatus, QueryOutcome, Recall,
+    WriteOutcome,
 };
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
@@ -22,6 +23,7 @@ use crate::feed::{Applied, News, Pull};
 use crate::head_change::{HeadChange, change_head};
 use crate::index::{self, PublisherHandle};
 use crate::leaving::Leaving;
+use crate::purge;
 use crate::replica::{Freshness, Replica, Update, measure_recall};
 use crate::save_hint::keep_hint_saved;
 use crate::state::{Documents, State};
@@ -110,6 +112,22 @@ impl Owner {
         self.writer.update_metadata(call, identity, update).await
     }
 
+    /// Says how the purging of deleted rows stands.
+    pub async fn purge_status(&self, call: &Call) -> Result<PurgeStatus, Failure> {
+        purge::status(&self.tenure, call.deadline).await
+    }
+
+    /// Saves `change` in the head. The publisher then acts on it, under this owner or a later one.
+    pub async fn change_purging(
+        &self,
+        call: &Call,
+        identity: &Identity,
+        change: PurgeChange,
+    ) -> Result<(), Failure> {
+        purge::check_change(change, &self.tenure.context.settings)?;
+        self.writer.change_purging(call, identity, change).await
+    }
+
     /// Compares approximate with exact search, on one snapshot.
     pub async fn recall(&self, call: &Call, request: &RecallRequest) -> Result<Recall, Failure> {
         measure_recall(&self.replica, &*self.tenure, call.deadline, request).await
@@ -191,7 +209,7 @@ impl Owner {
         Ok(())
     }
 
-    /// Whether the publisher has been asked to compact the namespace without its usual delays.
+    /// Whether the publisher has been asked to index the tail without its usual delays.
     pub fn is_retiring(&self) -> bool {
         self.publisher.is_retiring()
     }
@@ -201,14 +219,18 @@ impl Owner {
         self.publisher.set_retiring(is_retiring);
     }
 
-    /// Whether all is indexed, no deleted row is left to purge, and no merge is worth doing.
+    /// Whether all is indexed, no purge is due yet, and no merge is worth doing.
     pub fn is_compacted(&self) -> bool {
+        let Ok(saved) = self.tenure.head.try_lock() else { return false };
+        let now = self.tenure.context.host.wall_time();
+        let can_wait = |due: Option<i64>| due.is_none_or(|due| due > now);
         let look = |state: &State| {
             let is_merged =
                 |snapshot| index::is_merged(snapshot, index::merge_limit_bytes(&self.tenure));
-            state.is_purged() && state.documents.snapshot().is_none_or(is_merged)
+            state.tail.is_empty() && state.documents.snapshot().is_none_or(is_merged)
         };
-        self.replica.read(look) == Ok(true)
+        self.tenure.purge_due(&saved.head).is_ok_and(can_wait)
+            && self.replica.read(look) == Ok(true)
     }
 
     /// Settles the writes in flight and holds back all changes, as the first step of giving the

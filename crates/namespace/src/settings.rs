@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// See [`Settings::collect_within`].
+const MAX_COLLECT_WITHIN: Duration = Duration::from_secs(3600);
+
 /// A node's settings for the namespaces that it owns.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -11,7 +14,7 @@ pub struct Settings {
     pub node_backlog_limit_bytes: u64,
     /// How long replaced objects stay in the bucket, for queries and jobs that still read them.
     pub grace: Duration,
-    /// Deleted rows leave the bucket within this time.
+    /// Deleted rows leave the bucket within this time, or sooner in a namespace that asks for that.
     pub purge_within: Duration,
     /// An unused namespace is released after this time.
     pub idle_release: Duration,
@@ -30,13 +33,21 @@ pub struct Settings {
     pub idempotency_window: Duration,
 }
 
+impl Settings {
+    /// What can be deleted without rewriting anything, such as orphans and deleted namespaces, leaves
+    /// the bucket and the caches within this time.
+    pub fn collect_within(&self) -> Duration {
+        self.purge_within.min(MAX_COLLECT_WITHIN)
+    }
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
             backlog_limit_bytes: 256 << 20,
             node_backlog_limit_bytes: 1 << 30,
             grace: Duration::from_secs(30),
-            purge_within: Duration::from_secs(3600),
+            purge_within: Duration::from_secs(24 * 3600),
             idle_release: Duration::from_secs(900),
             max_open_namespaces: 8192,
             steady_requests_per_second: 10.0,

@@ -4,8 +4,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
-use freshet_format::Damaged;
+use freshet_format::{Damaged, ObjectId};
 use freshet_host::{Instant, Lane};
 use freshet_model::{Document, Error, Id, Name, Properties, Schema};
 use freshet_search::{Checkpoint, Chunk, Purpose, Segment, SegmentInfo, Snapshot};
@@ -15,6 +16,7 @@ use freshet_storage::head::{Contents, Generation, Head};
 use freshet_storage::log::{Entry, Logged};
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
+use freshet_storage::purging::{AT_ONCE, Purging};
 use freshet_storage::receipts::Receipt;
 use futures::future::try_join_all;
 
@@ -131,6 +133,25 @@ impl Documents {
             }
         };
         try_join_all(head.segments().iter().map(open)).await
+    }
+
+    /// The segments that hold deleted or overwritten rows, oldest first.
+    pub(crate) fn with_hidden_rows(&self) -> Vec<ObjectId> {
+        let segments = self.snapshot().into_iter().flat_map(Snapshot::segments);
+        segments.filter(|(_, hidden)| *hidden > 0).map(|(it, _)| it.info().object).collect()
+    }
+
+    /// Whether a segment lacks a text index, or holds the values of an attribute that was dropped.
+    fn lags_behind_schema(&self) -> bool {
+        let Some(snapshot) = self.snapshot() else { return false };
+        snapshot.segments().any(|(segment, _)| segment.needs_text_index(snapshot.schema()))
+    }
+
+    /// Whether a segment has tombstones although no older one has a row that they could hide.
+    fn has_needless_tombstones(&self) -> bool {
+        let mut segments = self.snapshot().into_iter().flat_map(Snapshot::segments);
+        let first = segments.find(|(it, hidden)| *hidden > 0 || it.info().tombstones > 0);
+        first.is_some_and(|(segment, _)| segment.info().tombstones > 0)
     }
 
     /// Oldest first.
@@ -353,10 +374,19 @@ impl State {
         self.tail.iter().flat_map(|entry| entry.receipts.iter())
     }
 
-    /// Whether the tail is empty and no segment holds a deleted or overwritten row.
-    pub(crate) fn is_purged(&self) -> bool {
-        let mut segments = self.documents.snapshot().into_iter().flat_map(Snapshot::segments);
-        self.tail.is_empty()
-            && segments.all(|(segment, hidden)| hidden == 0 && segment.info().tombstones == 0)
+    /// When a segment next has to be rewritten, as a time of day. `None` if none holds anything that
+    /// was deleted or overwritten. Whatever `purging` has no date for is due at once.
+    pub(crate) fn purge_due(&self, purging: &Purging, ceiling: Duration, now: i64) -> Option<i64> {
+        if purging.request.is_some()
+            || self.documents.has_needless_tombstones()
+            || self.documents.lags_behind_schema()
+        {
+            return Some(AT_ONCE);
+        }
+        let due = |segment| match purging.since(segment, now) {
+            Some(_) => purging.due(segment, ceiling, now),
+            None => AT_ONCE,
+        };
+        self.documents.with_hidden_rows().into_iter().map(due).min()
     }
 }

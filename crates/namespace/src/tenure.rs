@@ -38,8 +38,11 @@ use crate::state::{Documents, State};
 /// How a tenure ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// Given up in good order, with nothing left to index or purge.
-    Tidy,
+    /// Given up in good order, with nothing left to index or expire.
+    Tidy {
+        /// When someone must come back to purge deleted rows, in milliseconds since 1970.
+        purge_due: Option<i64>,
+    },
     /// Given up with work left, lost or abandoned.
     Untidy,
     /// Handed over to this successor.
@@ -219,11 +222,20 @@ impl Tenure {
         Ok(())
     }
 
-    /// Whether nothing is left to index, purge or expire. The caller holds the head's lock.
-    pub(crate) fn is_tidy(&self, head: &Head) -> bool {
-        head.receipts.is_empty()
-            && self.backlog.lock().is_empty()
-            && self.replica.read(State::is_purged) == Ok(true)
+    /// When a purge is next due, as a time of day. The caller holds the head's lock.
+    pub(crate) fn purge_due(&self, head: &Head) -> Result<Option<i64>, Error> {
+        let (ceiling, now) = (self.context.settings.purge_within, self.context.host.wall_time());
+        self.replica.read(|state| state.purge_due(&head.purging, ceiling, now))
+    }
+
+    /// How the tenure would end if the namespace were released now. The caller holds the head's lock.
+    pub(crate) fn ending_by_release(&self, head: &Head) -> Ending {
+        let is_indexed = self.backlog.lock().is_empty()
+            && self.replica.read(|state| state.tail.is_empty()) == Ok(true);
+        match self.purge_due(head) {
+            Ok(purge_due) if is_indexed && head.receipts.is_empty() => Ending::Tidy { purge_due },
+            _ => Ending::Untidy,
+        }
     }
 }
 

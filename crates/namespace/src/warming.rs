@@ -18,10 +18,9 @@ use crate::loader::{Loader, segment_ref};
 use crate::settings::Settings;
 
 /// A cached namespace that is not open here has its head read this many times in the period within
-/// which deleted rows are purged, and at least once in the longest interval.
-const AUDITS_PER_PURGE: u32 = 4;
+/// which garbage is collected.
+const AUDITS_PER_COLLECTION: u32 = 4;
 const MIN_AUDIT_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_AUDIT_INTERVAL: Duration = Duration::from_secs(900);
 /// How late an audit may start, as a fraction of its interval.
 const AUDIT_DELAY_FRACTION: u32 = 8;
 const MAX_CONCURRENT_AUDITS: usize = 16;
@@ -60,7 +59,7 @@ pub(crate) async fn load_built(
 
 /// For how long a node may keep a segment that it does not know any head to name.
 pub(crate) fn audit_interval(settings: &Settings) -> Duration {
-    (settings.purge_within / AUDITS_PER_PURGE).clamp(MIN_AUDIT_INTERVAL, MAX_AUDIT_INTERVAL)
+    (settings.collect_within() / AUDITS_PER_COLLECTION).max(MIN_AUDIT_INTERVAL)
 }
 
 /// Drops cached segments that were merged away or deleted while this node was down, or while another

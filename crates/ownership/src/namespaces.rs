@@ -11,7 +11,7 @@ use freshet_host::Host;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
     CopyRequest, Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Pinning,
-    QueryOutcome, Recall, Size, WriteOutcome,
+    PurgeChange, PurgeStatus, QueryOutcome, Recall, Size, WriteOutcome,
 };
 use freshet_namespace::{
     Call, Context, Failure, FirstBinding, Identity, Settings, no_longer_owner,
@@ -254,6 +254,24 @@ impl Namespaces {
         // The update is done, so no failure from here on may say that nothing was.
         let unread = |_| Error::Unsettled("the new metadata could not be read back".into()).into();
         self.metadata(call).await.map_err(unread)
+    }
+
+    /// Says how the purging of deleted rows stands.
+    pub async fn purge_status(&self, call: &Call) -> Result<PurgeStatus, Failure> {
+        self.open(call).await?.for_request().purge_status(call).await
+    }
+
+    /// Changes when deleted rows are purged, and then says how that stands.
+    pub async fn change_purging(
+        &self,
+        call: &Call,
+        change: PurgeChange,
+        identity: Identity,
+    ) -> Result<PurgeStatus, Failure> {
+        self.open(call).await?.for_request().change_purging(call, &identity, change).await?;
+        // The change is done, so no failure from here on may say that nothing was.
+        let unread = |_| Error::Unsettled("the new status could not be read back".into()).into();
+        self.purge_status(call).await.map_err(unread)
     }
 
     /// Opens the namespace, and starts bringing the rest of it into the caches.

@@ -2,14 +2,13 @@
 //! sweeping and following.
 
 use freshet_cluster::{Incarnation, Service};
-use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
 use freshet_namespace::{Applied, Context, Description, News, Pull};
 use freshet_search::SegmentInfo;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
-use freshet_storage::paths::Part;
+use freshet_storage::paths::{Marker, Part};
 use freshet_storage::position::Position;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +29,7 @@ pub(crate) enum Message {
     /// Say how full your caches are, if you will take namespaces from a node that lacks room.
     Room,
     /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
-    Visit(Name, Vec<ObjectId>),
+    Visit(Name, Vec<Marker>),
     /// Say, under your lease, how far you have applied the log.
     Confirm { name: Name, may_claim: bool },
     /// Send what your feed has for me.

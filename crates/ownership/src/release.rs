@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use freshet_model::Error;
-use freshet_namespace::{Ending, Leaving, Owner};
+use freshet_namespace::{Leaving, Owner};
 
 /// Writes that do not settle in this time keep the namespace here for now.
 pub(crate) const PAUSE_LIMIT: Duration = Duration::from_secs(5);
@@ -18,7 +18,7 @@ pub(crate) async fn release(owner: &Owner) -> Result<(), Error> {
 
 pub(crate) async fn finish_release(owner: &Owner, mut leaving: Leaving<'_>) -> Result<(), Error> {
     // Asked first, since a replica that has stopped cannot say.
-    let ending = if leaving.is_tidy() { Ending::Tidy } else { Ending::Untidy };
+    let ending = leaving.ending_by_release();
     leaving.stop_and_swap(leaving.released_head()).await?;
     owner.tenure().end(ending);
     metrics::counter!("freshet_releases_total", "kind" => "free").increment(1);

@@ -4,9 +4,11 @@
 //! This is the only collection that lists the bucket.
 //!
 //! A sweep runs after the cluster has lost a node, and otherwise rarely. It *visits* each namespace
-//! that has a marker other than its owner's: it opens it, which gets its tail indexed and its deleted
-//! rows purged, and hands the owner whatever orphans a listing shows. A marker is deleted only by a
+//! that has a marker other than its owner's: it opens it, which gets its tail indexed and whatever is
+//! due purged, and hands the owner the orphans that a listing shows. A marker is deleted only by a
 //! second visit, one watch period after the first, which finds the PUTs that landed late.
+//!
+//! A reminder gets one visit, when it is due. Until then its namespace costs only a line in the listing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,8 +21,9 @@ use freshet_namespace::{Failure, no_longer_owner};
 use freshet_storage::errors::unreachable;
 use freshet_storage::list::list_all;
 use freshet_storage::marker::watch_period;
-use freshet_storage::paths;
+use freshet_storage::paths::{self, Marker};
 use freshet_storage::position::Epoch;
+use freshet_storage::purging::wait_ms;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
@@ -64,7 +67,7 @@ impl Sweeper {
                     while roster.changed().await.is_ok() && !roster.borrow().roster.has_lost_nodes {
                     }
                 };
-                let _ = host.timeout(settings.purge_within / 4, lost_node).await;
+                let _ = host.timeout(settings.collect_within() / 4, lost_node).await;
             }
             // The lost node's last requests land or lapse meanwhile, and a burst of changes passes.
             host.sleep(settings.grace.max(MIN_PAUSE)).await;
@@ -77,17 +80,23 @@ impl Sweeper {
     async fn sweep(&self) -> Result<bool, Error> {
         let (registry, context) = (&self.registry, &self.registry.context);
         let listed = list_all(&context.bucket, paths::MARKERS).await?;
-        let listed: Vec<_> = listed.iter().filter_map(|it| paths::parse_marker(&it.key)).collect();
-        let present: BTreeSet<ObjectId> = listed.iter().map(|(_, marker)| *marker).collect();
+        let listed: Vec<_> = listed.iter().filter_map(|it| Marker::parse(&it.key)).collect();
+        let present: BTreeSet<ObjectId> = listed.iter().map(|(_, marker)| marker.id).collect();
         self.first_visits.lock().retain(|marker, _| present.contains(marker));
 
         let view = context.cluster.view();
         let is_preferred = |name: &Name| {
             view.preferred(name).is_some_and(|node| Some(node.incarnation) == view.me)
         };
-        let mut markers: BTreeMap<Name, Vec<ObjectId>> = BTreeMap::new();
+        // A reminder that is further ahead than any wait was set by another clock, or under a longer
+        // `purge_within`, so it is visited now.
+        let now = context.host.wall_time();
+        let ahead =
+            now.saturating_add(1)..=now.saturating_add(wait_ms(context.settings.purge_within));
+        let mut markers: BTreeMap<Name, Vec<Marker>> = BTreeMap::new();
         for (name, marker) in listed {
-            if registry.holds(&name) || is_preferred(&name) {
+            let can_wait = marker.due.is_some_and(|due| ahead.contains(&due));
+            if !can_wait && (registry.holds(&name) || is_preferred(&name)) {
                 markers.entry(name).or_default().push(marker);
             }
         }
@@ -110,22 +119,23 @@ impl Sweeper {
         Ok(sweeps.buffer_unordered(CONCURRENT_SWEEPS).fold(true, async |all, one| all && one).await)
     }
 
-    /// Visits the namespace if one of its `markers` is new, or has been watched for long enough.
+    /// Visits the namespace if one of its `markers` is new, is a reminder, or has been watched for long enough.
     pub async fn visit(
         &self,
         name: &Name,
-        mut markers: Vec<ObjectId>,
+        mut markers: Vec<Marker>,
         may_claim: bool,
     ) -> Result<(), Failure> {
         let Self { registry, first_visits } = self;
         let context = &registry.context;
-        let (host, period) = (&context.host, watch_period(context.settings.purge_within));
+        let (host, period) = (&context.host, watch_period(context.settings.collect_within()));
         if let Some(owned) = registry.serving(name) {
             let kept = owned.owner.collector().marker_unless_in_doubt();
-            markers.retain(|marker| Some(*marker) != kept);
+            markers.retain(|marker| Some(marker.id) != kept);
         }
-        let has_waited = |marker: &ObjectId| {
-            first_visits.lock().get(marker).map(|first| *first + period <= host.now())
+        let has_waited = |marker: &Marker| match marker.due {
+            Some(_) => Some(true),
+            None => first_visits.lock().get(&marker.id).map(|first| *first + period <= host.now()),
         };
         if markers.iter().all(|marker| has_waited(marker) == Some(false)) {
             return Ok(());
@@ -144,7 +154,7 @@ impl Sweeper {
             return Ok(());
         }
         let kept = collector.marker();
-        markers.retain(|marker| Epoch::of(*marker) <= tenure.epoch && Some(*marker) != kept);
+        markers.retain(|marker| Epoch::of(marker.id) <= tenure.epoch && Some(marker.id) != kept);
         let (watched, others): (Vec<_>, Vec<_>) =
             markers.into_iter().partition(|marker| has_waited(marker) == Some(true));
         let began = host.now();
@@ -152,14 +162,14 @@ impl Sweeper {
         tokio::select! {
             biased;
             _ = tenure.ended() => return Err(no_longer_owner().into()),
-            adopted = collector.adopt_orphans() => adopted?,
+            adopted = collector.adopt_orphans() => drop(adopted?),
         }
         // An owner that has been replaced judges orphans by an old head.
         tenure.prove(host.now() + OPEN_LIMIT).await?;
         for marker in others {
-            first_visits.lock().entry(marker).or_insert(began);
+            first_visits.lock().entry(marker.id).or_insert(began);
         }
-        let keys: Vec<String> = watched.iter().map(|marker| paths::marker(name, *marker)).collect();
+        let keys: Vec<String> = watched.iter().map(|marker| marker.key(name)).collect();
         Ok(context.bucket.delete(&keys).await.map_err(unreachable)?)
     }
 }

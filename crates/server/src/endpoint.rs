@@ -22,12 +22,28 @@ pub(crate) enum Operation {
     Recall,
     UpdateMetadata,
     Explain,
+    PurgeStatus,
+    PurgeNow,
+    SetPurge,
 }
 
 impl Operation {
     /// Whether doing it twice, or late, could do harm.
     pub(crate) fn changes_state(self) -> bool {
-        matches!(self, Self::Write | Self::Delete | Self::UpdateSchema | Self::UpdateMetadata)
+        matches!(
+            self,
+            Self::Write
+                | Self::Delete
+                | Self::UpdateSchema
+                | Self::UpdateMetadata
+                | Self::PurgeNow
+                | Self::SetPurge
+        )
+    }
+
+    /// Purging costs a rewrite of the namespace, so it is not for every key that can write.
+    fn is_about_purging(self) -> bool {
+        matches!(self, Self::PurgeStatus | Self::PurgeNow | Self::SetPurge)
     }
 
     pub(crate) fn label(self) -> &'static str {
@@ -42,6 +58,7 @@ impl Operation {
             Self::Warm => "warm",
             Self::Recall => "recall",
             Self::Explain => "explain",
+            Self::PurgeStatus | Self::PurgeNow | Self::SetPurge => "purge",
         }
     }
 }
@@ -72,6 +89,7 @@ impl Endpoint {
 
     pub(crate) fn access(&self) -> Access {
         match self {
+            Self::Namespace(_, operation) if operation.is_about_purging() => Access::Admin,
             Self::Namespace(_, operation) if operation.changes_state() => Access::Write,
             Self::Namespace(..) | Self::List => Access::Read,
             Self::Status => Access::Admin,
@@ -98,6 +116,9 @@ fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, 
         ("/v1", "/schema", "POST") => (Method::POST, Operation::UpdateSchema),
         ("/v1", "/schema", _) => (Method::GET, Operation::Schema),
         ("/v1", "/hint_cache_warm" | "/_debug/warm_cache", _) => (Method::GET, Operation::Warm),
+        ("/v1", "/purge", "POST") => (Method::POST, Operation::PurgeNow),
+        ("/v1", "/purge", "PATCH") => (Method::PATCH, Operation::SetPurge),
+        ("/v1", "/purge", _) => (Method::GET, Operation::PurgeStatus),
         ("/v1", "/_debug/recall", _) => (Method::POST, Operation::Recall),
         ("/v2", "/explain_query", _) => (Method::POST, Operation::Explain),
         ("/v1", "/_debug/purge_cache", _) | ("/v2", "/async", _) => {

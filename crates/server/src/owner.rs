@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshet_api as api;
 use freshet_cluster::Cluster;
 use freshet_host::{Host, Instant, Machine, planted_cost};
-use freshet_model::{Answer, CopyRequest, Error, QueryOutcome};
+use freshet_model::{Answer, CopyRequest, Error, PurgeChange, QueryOutcome};
 use freshet_namespace::{Call, Failure, Identity};
 use freshet_ownership::{Namespaces, ReplicaSet};
 use futures::FutureExt;
@@ -170,6 +170,19 @@ impl Owner {
                 let metadata =
                     namespaces.update_metadata(call, update, self.identity(work)).await?;
                 api::render_metadata(&metadata)
+            }
+            Operation::PurgeStatus => api::render_purge(&namespaces.purge_status(call).await?),
+            Operation::PurgeNow => {
+                self.check_writable(work)?;
+                let asked = namespaces.change_purging(call, PurgeChange::Now, self.identity(work));
+                api::render_purge(&asked.await?)
+            }
+            Operation::SetPurge => {
+                let (change, _memory) = self.parse(work, api::parse_purge_settings).await?;
+                self.check_writable(work)?;
+                api::render_purge(
+                    &namespaces.change_purging(call, change, self.identity(work)).await?,
+                )
             }
             Operation::Schema => api::render_schema(&namespaces.metadata(call).await?.schema),
             Operation::Metadata => api::render_metadata(&namespaces.metadata(call).await?),

@@ -21,6 +21,7 @@ use crate::checkpoint::CheckpointInfo;
 use crate::errors::{unreachable, unreadable};
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position};
+use crate::purging::Purging;
 
 /// Each open epoch costs a takeover one seal. A head with more than this is not one of ours.
 const MAX_OPEN_EPOCHS: u32 = 1 << 20;
@@ -52,6 +53,9 @@ pub struct Head {
     /// The hidden rows of some of the segments, if working them out would slow an open.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<CheckpointInfo>,
+    /// When deleted and overwritten rows are to leave the segments.
+    #[serde(default, skip_serializing_if = "Purging::is_empty")]
+    pub purging: Purging,
     /// The namespace's age when an owner last revised the head.
     pub age: Age,
     /// The least number of replicas to keep warm, or zero if the namespace is not pinned.
@@ -151,6 +155,7 @@ impl Head {
             contents: None,
             receipts: vec![],
             checkpoint: None,
+            purging: Purging::default(),
             age: Age::default(),
             pinned_replicas: 0,
             effort_hint: None,
@@ -168,6 +173,8 @@ impl Head {
     pub fn replace_contents(&mut self, contents: Option<Contents>) {
         self.contents = contents;
         self.checkpoint = None;
+        // A purge that was asked for is not done until the old contents have been collected.
+        self.purging = Purging { request: self.purging.request.take(), ..Purging::default() };
         self.pinned_replicas = 0;
         self.effort_hint = None;
         self.properties = Properties::default();

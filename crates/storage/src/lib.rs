@@ -16,6 +16,7 @@ pub mod log;
 pub mod marker;
 pub mod paths;
 pub mod position;
+pub mod purging;
 pub mod receipts;
 #[cfg(test)]
 mod stored_tests;

@@ -18,15 +18,15 @@ use freshet_host::{Host, Instant};
 use freshet_model::{Error, Name};
 
 use crate::errors::unreachable;
-use crate::paths;
+use crate::paths::{self, Marker};
 use crate::position::Epoch;
 
-/// However soon rows are to be purged, a quarter of the period must be ample for saving a marker.
+/// However soon orphans are to be collected, a quarter of the period must be ample for saving a marker.
 const MIN_WATCH_PERIOD: Duration = Duration::from_secs(20);
 
 /// The least time between a sweep's first and last looks at a marker's namespace.
-pub fn watch_period(purge_within: Duration) -> Duration {
-    (purge_within / 2).max(MIN_WATCH_PERIOD)
+pub fn watch_period(collect_within: Duration) -> Duration {
+    (collect_within / 2).max(MIN_WATCH_PERIOD)
 }
 
 /// Until when data may be sent, if no sweep could start to watch before `start`.
@@ -44,6 +44,18 @@ pub async fn put_marker(
     let marker = epoch.object_id(host.token());
     bucket.put(&paths::marker(name, marker), Bytes::new()).await.map_err(unreachable)?;
     Ok(marker)
+}
+
+/// Saves a marker that no sweep acts on before `due`. It watches for no PUT, so one visit is enough.
+pub async fn put_reminder(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    epoch: Epoch,
+    due: i64,
+) -> Result<(), Error> {
+    let reminder = Marker { id: epoch.object_id(host.token()), due: Some(due) };
+    bucket.put(&reminder.key(name), Bytes::new()).await.map_err(unreachable)
 }
 
 /// Runs `put`, but only before `allowed_until`. After that it is held back, retries and further parts

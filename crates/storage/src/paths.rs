@@ -10,6 +10,8 @@ use crate::position::{Epoch, Position, Slot};
 pub const HEADS: &str = freshet_cluster::HEADS_PREFIX;
 /// Holds every marker.
 pub const MARKERS: &str = "chores/";
+/// Precedes the time in a reminder's key.
+const DUE: &str = ".due-";
 
 /// The namespace's head.
 pub fn head(name: &Name) -> String {
@@ -21,10 +23,33 @@ pub fn marker(name: &Name, id: ObjectId) -> String {
     format!("{MARKERS}{name}/{}", file_name(id))
 }
 
-/// The inverse of [`marker`].
-pub fn parse_marker(key: &str) -> Option<(Name, ObjectId)> {
-    let (name, file) = key.strip_prefix(MARKERS)?.split_once('/')?;
-    Some((Name::new(name).ok()?, parse_file_name(file)?))
+/// What the key of a marker says, besides its namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marker {
+    /// No other marker has it.
+    pub id: ObjectId,
+    /// Makes it a *reminder*: nothing is left to do but a purge at this time, in milliseconds since 1970.
+    pub due: Option<i64>,
+}
+
+impl Marker {
+    /// Where it is in the bucket.
+    pub fn key(self, name: &Name) -> String {
+        match self.due {
+            Some(due) => format!("{}{DUE}{due}", marker(name, self.id)),
+            None => marker(name, self.id),
+        }
+    }
+
+    /// The inverse of [`Self::key`].
+    pub fn parse(key: &str) -> Option<(Name, Self)> {
+        let (name, file) = key.strip_prefix(MARKERS)?.split_once('/')?;
+        let (file, due) = match file.split_once(DUE) {
+            Some((file, due)) => (file, Some(due.parse().ok()?)),
+            None => (file, None),
+        };
+        Some((Name::new(name).ok()?, Self { id: parse_file_name(file)?, due }))
+    }
 }
 
 /// Holds every [`Part`] of the namespace.
@@ -99,6 +124,8 @@ mod tests {
             assert_eq!(Part::parse(&name, &part.key(&name)), Some(part));
             assert_eq!(Part::parse(&name, &part.key(&longer)), None);
         }
-        assert_eq!(parse_marker(&marker(&name, id)), Some((name, id)));
+        for marker in [None, Some(1_800_000_000_000), Some(-1)].map(|due| Marker { id, due }) {
+            assert_eq!(Marker::parse(&marker.key(&name)), Some((name.clone(), marker)));
+        }
     }
 }

@@ -79,6 +79,11 @@ fn paths() -> Value {
             "get": read("schema", "Read the schema.", None, "Schema"),
             "post": change("updateSchema", "Update the schema.", Some("Declarations"), "Schema"),
         },
+        "/v1/namespaces/{namespace}/purge": {
+            "get": read("purgeStatus", "See how purging stands. For admin keys.", None, "Purge"),
+            "post": read("purge", "Purge deleted rows now. For admin keys.", None, "Purge"),
+            "patch": read("setPurge", "Set how soon to purge. For admin keys.", Some("PurgeSettings"), "Purge"),
+        },
         "/v1/namespaces/{namespace}/hint_cache_warm": {
             "get": read("warm", "Start filling the cache.", None, "Warming"),
         },

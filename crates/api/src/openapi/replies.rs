@@ -17,6 +17,7 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Schema", schema()),
         ("Metadata", metadata()),
         ("Page", page()),
+        ("Purge", purge()),
         ("Recall", recall()),
     ];
     schemas.map(|(name, schema)| (name.into(), schema)).into()
@@ -99,7 +100,6 @@ fn schema() -> Value {
 
 #[rustfmt::skip]
 fn metadata() -> Value {
-    let time = || with(string(), "format", "date-time");
     let index = object(&["status"], [
         ("status", one_of(&["up-to-date", "updating"]), "Whether every write is indexed."),
         ("unindexed_bytes", unsigned(), "The backlog, while updating."),
@@ -142,6 +142,19 @@ fn metadata() -> Value {
         ("read_only", boolean(), "Only if it is true."),
         ("branching", branching, "Only if it was made as a branch."),
         ("sharding", named("Sharding"), "Only if that was asked for."),
+    ])
+}
+
+fn time() -> Value {
+    with(string(), "format", "date-time")
+}
+
+#[rustfmt::skip]
+fn purge() -> Value {
+    record([
+        ("within_seconds", unsigned(), "Deleted and overwritten rows leave the bucket within this time."),
+        ("deadline", either(&[time(), null()]), "When that runs out for the oldest that is indexed."),
+        ("is_purging", boolean(), "Whether a purge that was asked for has yet to finish."),
     ])
 }
 

@@ -43,8 +43,14 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Search", either(&[named("Query"), named("MultiQuery")])),
         ("RecallTest", recall()),
         ("MetadataUpdate", metadata_update()),
+        ("PurgeSettings", purge_settings()),
     ];
     schemas.map(|(name, schema)| (name.into(), schema)).into()
+}
+
+fn purge_settings() -> Value {
+    let meaning = "From an hour to the cluster's `--purge-within`, which null restores.";
+    record([("within_seconds", either(&[unsigned(), null()]), meaning)])
 }
 
 fn metadata_update() -> Value {

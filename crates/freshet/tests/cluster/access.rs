@@ -117,6 +117,10 @@ async fn each_endpoint_answers_each_kind_of_key_as_it_should() {
             );
             assert_eq!(status(with(&writer)).await, 200, "{method} {path}");
         }
+        for method in ["GET", "POST", "PATCH"] {
+            let reply = send(&with(&writer), method, "/v1/namespaces/acme-a/purge", "{}").await;
+            assert_eq!(reply.status, 403, "only an admin may ask about purging");
+        }
         let callers =
             [keyless, with("wrong"), with(&reader), with(&rival), tenants.cluster.client(node)];
         for (path, expected) in [

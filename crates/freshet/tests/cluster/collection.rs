@@ -96,3 +96,42 @@ async fn an_idle_namespace_is_released_and_opens_again() {
         table.check(&client).await;
     }
 }
+
+#[tokio::test]
+async fn a_release_after_one_overwrite_rewrites_nothing_and_a_request_to_purge_does() {
+    const SECRET: &str = "q7Zx-93kV-forget-Lm20";
+    let cluster = Cluster::start(1, &["--grace=500", "--idle-release=1500"]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("large", 256));
+    let until_released = || {
+        until_true("no node holds it", async || {
+            client.get("/admin/status").await.unwrap().ok().unwrap()["namespaces"] == json!([])
+        })
+    };
+    let mut batch = table.batch(0..10_000, 1);
+    batch["upsert_rows"][7]["secret"] = SECRET.into();
+    table.write(&client, &batch).await;
+    table.expect(0..10_000, 1);
+    until_released().await;
+
+    let uploaded_bytes = async || cluster.stats().await.unwrap().all.total.put_bytes;
+    let before = uploaded_bytes().await;
+    table.upsert(&client, [7], 2).await;
+    until_released().await;
+    let (uploaded, stored) = (uploaded_bytes().await - before, cluster.stored_bytes("large").await);
+    println!("{uploaded} bytes were uploaded for a namespace of {stored}");
+    assert!(uploaded < 1_000_000 && stored > 10_000_000);
+    assert!(bucket_holds(&cluster, "", SECRET).await);
+
+    let purge = async |method, body: &'static str| {
+        settled(async || client.send(method, "/v1/namespaces/large/purge", body).await).await
+    };
+    for refused in [r#"{"within_seconds": 3599}"#, r#"{"within_seconds": 86401}"#] {
+        assert_eq!(purge("PATCH", refused).await.status, 400);
+    }
+    assert!(purge("GET", "").await.ok().unwrap()["deadline"].is_string());
+    assert_eq!(purge("POST", "").await.ok().unwrap()["is_purging"], true);
+    let done = json!({"within_seconds": 86_400, "deadline": null, "is_purging": false});
+    until_true("the purge is done", async || purge("GET", "").await.ok().unwrap() == done).await;
+    assert!(!bucket_holds(&cluster, "namespaces/", SECRET).await);
+    table.check(&client).await;
+}

@@ -11,9 +11,11 @@ use freshet_bucket::{Bucket, Doubt};
 use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
 use freshet_model::Error;
-use freshet_storage::errors::unavailable;
+use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Head, ReceiptsInfo};
-use freshet_storage::marker::{last_time_to_put, put_marker, put_while_watched, watch_period};
+use freshet_storage::marker::{
+    last_time_to_put, put_marker, put_reminder, put_while_watched, watch_period,
+};
 use freshet_storage::paths::{self, Part};
 use freshet_storage::receipts::{Receipt, put_receipts};
 use parking_lot::Mutex;
@@ -181,7 +183,7 @@ impl Collector {
             let asked = context.host.now();
             let proof = context.cluster.prove(self.tenure.incarnation, asked + PROOF_LIMIT).await;
             proof.map_err(unavailable)?;
-            let until = last_time_to_put(asked, watch_period(context.settings.purge_within));
+            let until = last_time_to_put(asked, watch_period(context.settings.collect_within()));
             self.ledger.lock().may_put_until = until;
             Ok(until)
         };
@@ -255,15 +257,34 @@ impl Collector {
         self.schedule(context.host.now() + context.settings.grace, markers);
     }
 
-    /// Gives up the marker if nothing is left to do.
-    async fn take_needless_marker(&self) -> Option<ObjectId> {
+    /// Gives up the marker if nothing is left to do, or after a release, nothing but to purge. It then
+    /// also says when that is due.
+    async fn take_needless_marker(&self) -> Option<(ObjectId, Option<i64>)> {
         let saved = self.tenure.head.lock().await;
         let _marking = self.marking.lock().await;
-        let tidy = self.tenure.ending() == Some(Ending::Tidy) || self.tenure.is_tidy(&saved.head);
+        let purge_due = match (self.tenure.ending(), self.tenure.ending_by_release(&saved.head)) {
+            (Some(Ending::Tidy { purge_due }), _) => purge_due,
+            (None, Ending::Tidy { purge_due: None }) => None,
+            _ => return None,
+        };
         let mut ledger = self.ledger.lock();
-        let needless = tidy && ledger.garbage.is_empty() && ledger.open_outputs.is_empty();
+        let needless = ledger.garbage.is_empty() && ledger.open_outputs.is_empty();
         // One that is given up in doubt stays in the bucket, for a sweep.
-        ledger.marker.take_if(|_| needless).filter(|_| !self.doubt.take())
+        let marker = ledger.marker.take_if(|_| needless).filter(|_| !self.doubt.take())?;
+        Some((marker, purge_due))
+    }
+
+    /// Deletes the marker, once a reminder has taken its place if rows wait to be purged.
+    async fn remove_marker(&self, marker: ObjectId, purge_due: Option<i64>) -> Result<(), Error> {
+        let Tenure { context, name, epoch, .. } = &*self.tenure;
+        let mut purge_due = purge_due;
+        if planted("release-forgets-purge") {
+            purge_due = None;
+        }
+        if let Some(due) = purge_due {
+            put_reminder(&context.host, &context.bucket, name, *epoch, due).await?;
+        }
+        context.bucket.delete(&[paths::marker(name, marker)]).await.map_err(unreachable)
     }
 }
 
@@ -295,9 +316,9 @@ async fn run(collector: Arc<Collector>) {
             .await;
             continue;
         }
-        if let Some(marker) = collector.take_needless_marker().await {
+        if let Some((marker, purge_due)) = collector.take_needless_marker().await {
             // A marker that stays behind only costs a sweep one listing.
-            let _ = Box::pin(context.bucket.delete(&[paths::marker(name, marker)])).await;
+            let _ = Box::pin(collector.remove_marker(marker, purge_due)).await;
         }
         if ending.is_some() {
             return;

@@ -1,14 +1,15 @@
 //! Finding orphans: objects that no head needs, and that no owner's list of garbage knows of.
 //!
 //! They are left by owners and indexers that died, and by PUTs that landed late. Only a listing can
-//! find them, so this runs only when a sweep asks for it.
+//! find them, so this runs only when a sweep or an administrator asks for it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use freshet_bucket::{Listed, parse_upload_note};
 use freshet_host::planted;
 use freshet_model::Error;
-use freshet_storage::errors::unreachable;
+use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::Head;
 use freshet_storage::list::list_all;
 use freshet_storage::log::SEAL_BYTES;
@@ -18,9 +19,13 @@ use freshet_storage::position::{Epoch, Position};
 use super::collector::Collector;
 use crate::tenure::Tenure;
 
+/// Ample for one request that deletes garbage.
+const DELETION_TIME: Duration = Duration::from_secs(2);
+
 impl Collector {
     /// Lists the namespace, and makes its orphans the owner's garbage, under the owner's own marker.
-    pub async fn adopt_orphans(&self) -> Result<(), Error> {
+    /// Gives them, with the rest of the garbage that it listed.
+    pub async fn adopt_orphans(&self) -> Result<BTreeSet<Part>, Error> {
         let Tenure { context, name, epoch, replica, head, .. } = &*self.tenure;
         let listed = list_all(&context.bucket, &paths::prefix(name)).await?;
         let saved = head.lock().await;
@@ -35,7 +40,8 @@ impl Collector {
             Part::Log(_) if *bytes == SEAL_BYTES && !planted("collect-seals") => None,
             part => Some(part),
         });
-        self.discard(context.host.now() + context.settings.grace, orphans.collect::<Vec<_>>());
+        let orphans = BTreeSet::from_iter(orphans);
+        self.discard(context.host.now() + context.settings.grace, orphans.iter().copied());
 
         // Whether its segment was published or given up, an upload that is not awaited is of no use.
         let is_stale_upload = |key: &String| {
@@ -46,7 +52,24 @@ impl Collector {
         let uploads: Vec<String> =
             listed.into_iter().map(|it| it.key).filter(is_stale_upload).collect();
         drop(saved);
-        context.bucket.delete(&uploads).await.map_err(unreachable)
+        context.bucket.delete(&uploads).await.map_err(unreachable)?;
+        Ok(orphans)
+    }
+
+    /// Succeeds once a listing shows that all that is garbage now, whoever left it, has been deleted.
+    pub(crate) async fn collect_all(&self) -> Result<(), Error> {
+        let Tenure { context, name, .. } = &*self.tenure;
+        let garbage = self.adopt_orphans().await?;
+        if garbage.is_empty() {
+            return Ok(());
+        }
+        context.host.sleep(context.settings.grace * 5 / 4 + DELETION_TIME).await;
+        let listed = list_all(&context.bucket, &paths::prefix(name)).await?;
+        let mut parts = listed.iter().filter_map(|it| Part::parse(name, &it.key));
+        if parts.any(|part| garbage.contains(&part)) {
+            return Err(unavailable("some garbage has yet to be deleted"));
+        }
+        Ok(())
     }
 
     /// Whether no head can come to need `part`, which is not a seal. The caller holds the head's lock,

@@ -65,7 +65,7 @@ pub(crate) async fn run_job(
         target: tenure.name.clone(),
         output: output.id(),
         work,
-        watch_period: watch_period(context.settings.purge_within),
+        watch_period: watch_period(context.settings.collect_within()),
     };
     let result = context.host.timeout(time_limit, send(tenure, job, run_on)).await;
     let result = result.unwrap_or_else(|_| Err(unavailable("the indexer took too long")));

@@ -12,6 +12,8 @@ mod policy;
 mod publish;
 mod publisher;
 mod schedule;
+#[cfg(test)]
+mod write_cost;
 
 pub(crate) use dispatch::{RunOn, run_job};
 pub(crate) use merge::merge_limit_bytes;

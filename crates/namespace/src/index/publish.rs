@@ -14,7 +14,9 @@ use freshet_model::Error;
 use freshet_search::SegmentInfo;
 use freshet_storage::checkpoint::CheckpointInfo;
 use freshet_storage::head::{Contents, Head, ReceiptsInfo};
+use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
+use freshet_storage::purging::PurgeRequest;
 
 use super::dispatch::Product;
 use crate::collect::{Collector, Output};
@@ -30,16 +32,20 @@ pub(super) enum Replaces {
         first: Position,
         count: usize,
     },
-    /// `known` lists all the segments that there were when the merge started.
+    /// `known` lists all the segments that there were when the merge started, and `indexed_to` is
+    /// where the log that they covered ended.
     Segments {
         inputs: Vec<ObjectId>,
         known: Vec<ObjectId>,
+        indexed_to: Position,
     },
     /// The head's checkpoint, with one that was taken when the log ended at `taken_at`.
     Checkpoint {
         info: CheckpointInfo,
         taken_at: Position,
     },
+    /// The head's request to purge, which is done.
+    PurgeRequest,
 }
 
 impl Replaces {
@@ -92,7 +98,7 @@ impl Publication {
                     steps.push(Step::Fold(count, built.pop()));
                 }
                 Replaces::Entries { .. } => continue,
-                Replaces::Segments { inputs, known } => {
+                Replaces::Segments { inputs, known, .. } => {
                     let Some(run) = find_run(&segments, &inputs) else { continue };
                     segments.splice(run.clone(), infos);
                     steps.push(Step::Merge { run, outputs: built, known });
@@ -103,6 +109,10 @@ impl Publication {
                         continue;
                     }
                     head.checkpoint = Some(info);
+                }
+                // A request that was made meanwhile has yet to be indexed, and stays.
+                Replaces::PurgeRequest => {
+                    head.purging.request.take_if(|it| matches!(it, PurgeRequest::Rewrite(_)));
                 }
             }
             outputs.extend(products.into_iter().map(|product| product.output));
@@ -131,25 +141,35 @@ fn find_run(segments: &[SegmentInfo], inputs: &[ObjectId]) -> Option<Range<usize
     segments.get(run.clone())?.iter().map(|info| &info.object).eq(inputs).then_some(run)
 }
 
-/// Publishes what still applies of `finished`, and drops the `expired` receipts. Even with neither,
-/// it moves the head's position past sealed epochs that hold no more of the tail.
+/// Publishes what still applies of `finished`, drops the `expired` receipts, and moves an
+/// `indexed_request` to purge on. In any case it dates the segments that have hidden rows, and moves
+/// the head's position past sealed epochs that hold no more of the tail.
 pub(super) async fn publish(
     tenure: &Tenure,
     collector: &Collector,
     finished: Vec<Finished>,
     expired: &[ObjectId],
+    indexed_request: Option<PurgeRequest>,
 ) -> Result<(), Error> {
     let mut saved = tenure.head.lock().await;
     let state = tenure.replica.read(State::clone)?;
     let Publication { mut head, steps, outputs } =
         Publication::plan(tenure.revise(&saved), &state, finished);
+    let mut with_hidden_rows = state.documents.with_hidden_rows();
+    with_hidden_rows.retain(|segment| head.needs(Part::Segment(*segment)));
+    let now = tenure.context.host.wall_time();
+    head.purging.hidden_since = head.purging.dates_of(&with_hidden_rows, now);
+    if indexed_request.is_some() && head.purging.request == indexed_request {
+        head.purging.request = Some(PurgeRequest::Rewrite(with_hidden_rows));
+    }
     // The swap takes long, and the state would keep a whole tail in memory.
     drop(state);
     head.receipts.retain(|info| !expired.contains(&info.object));
     let old = &saved.head;
     let is_unchanged = head.position == old.position
         && head.receipts == old.receipts
-        && head.checkpoint == old.checkpoint;
+        && head.checkpoint == old.checkpoint
+        && head.purging == old.purging;
     if steps.is_empty() && is_unchanged {
         return Ok(());
     }

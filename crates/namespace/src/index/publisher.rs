@@ -20,6 +20,7 @@ use freshet_storage::head::Head;
 use freshet_storage::job::{Work, time_limit};
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
+use freshet_storage::purging::{PurgeRequest, Purging};
 use freshet_storage::receipts::Receipt;
 use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use tokio::sync::watch;
@@ -76,7 +77,7 @@ struct Publisher {
     schedule: Schedule,
     /// In log order.
     folds: Vec<Running>,
-    /// And the storing of a checkpoint, which like them need not be published in order.
+    /// And the other jobs that need not be published in order: a checkpoint, and the end of a purge.
     merges: Vec<Running>,
     updates: watch::Receiver<()>,
     is_retiring: watch::Receiver<bool>,
@@ -114,43 +115,54 @@ impl Publisher {
         let saved = self.tenure.head.lock().await;
         let (position, receipts) = (saved.head.position, saved.head.receipts.clone());
         let checkpointed = saved.head.checkpoint.clone().map_or(Vec::new(), |info| info.segments);
+        let purging = saved.head.purging.clone();
         self.updates.mark_unchanged();
         let state = self.tenure.replica.read(State::clone)?;
         drop(saved);
         if state.documents.existing().is_err() {
             return Ok(Next::Wait(None));
         }
-        let now = self.tenure.context.host.now();
-        self.cancel_overtaken(&state);
+        let (now, wall_time) =
+            (self.tenure.context.host.now(), self.tenure.context.host.wall_time());
+        self.cancel_overtaken(&state, &purging);
         let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
-        let is_checkpointing =
-            self.merges.iter().any(|job| matches!(job.replaces, Replaces::Checkpoint { .. }));
+        let indexed_to = state.position_after(0);
+        let running = || self.merges.iter().map(|job| &job.replaces);
+        let merges = running().filter_map(|replaces| match replaces {
+            Replaces::Segments { indexed_to, .. } => Some(*indexed_to),
+            _ => None,
+        });
         let merge_limit_bytes = merge_limit_bytes(&self.tenure);
         let is_retiring = *self.is_retiring.borrow_and_update();
-        let Plan { jobs, expired_receipts, alarm } = self.schedule.plan(&Facts {
+        let Plan { jobs, expired_receipts, indexed_request, alarm } = self.schedule.plan(&Facts {
             now,
-            generation: state.generation,
+            wall_time,
+            purging: &purging,
+            merges_know_of: merges.clone().fold(indexed_to, Ord::min),
             tail: &state.tail,
             segments: &self.shapes(&state, &checkpointed),
             receipts: &receipts,
             running_folds: &self.folds.iter().map(Running::entries).collect::<Vec<_>>(),
-            running_merges: self.merges.len() - usize::from(is_checkpointing),
-            is_checkpointing,
+            running_merges: merges.count(),
+            is_checkpointing: running().any(|it| matches!(it, Replaces::Checkpoint { .. })),
+            is_finishing_purge: running().any(|it| matches!(it, Replaces::PurgeRequest)),
             backlog_limit_bytes,
             merge_limit_bytes,
             is_retiring,
         });
-        if let Some(snapshot) = state.documents.snapshot() {
-            jobs.into_iter().for_each(|job| self.start(job, &state, snapshot, merge_limit_bytes));
-        }
-        let is_behind_seals = state.tail.is_empty() && position != state.end;
-        let indexed_to = state.position_after(0);
+        jobs.into_iter().for_each(|job| self.start(job, &state, merge_limit_bytes));
+        // While there is a tail, its fold will bring the head up to date.
+        let dates = purging.dates_of(&state.documents.with_hidden_rows(), wall_time);
+        let is_head_behind =
+            state.tail.is_empty() && (position != state.end || dates != purging.hidden_since);
         drop(state);
         let (finished, any_failed) = self.take_finished(now, indexed_to);
-        if finished.is_empty() && expired_receipts.is_empty() && !is_behind_seals {
+        let has_news = !finished.is_empty() || !expired_receipts.is_empty();
+        if !has_news && indexed_request.is_none() && !is_head_behind {
             return Ok(if any_failed { Next::Step } else { Next::Wait(alarm) });
         }
-        publish(&self.tenure, &self.collector, finished, &expired_receipts).await?;
+        publish(&self.tenure, &self.collector, finished, &expired_receipts, indexed_request)
+            .await?;
         Ok(Next::Step)
     }
 
@@ -172,8 +184,8 @@ impl Publisher {
         }
     }
 
-    /// Stops jobs whose inputs a deletion or a copy has replaced.
-    fn cancel_overtaken(&mut self, state: &State) {
+    /// Stops jobs whose inputs a deletion or a copy has replaced, or that a new request to purge has.
+    fn cancel_overtaken(&mut self, state: &State, purging: &Purging) {
         let segments = state.documents.segments();
         let is_current = |job: &Running| match &job.replaces {
             Replaces::Entries { first, .. } => *first >= state.position_after(0),
@@ -181,6 +193,7 @@ impl Publisher {
                 segments.iter().any(|segment| segment.info().object == inputs[0])
             }
             Replaces::Checkpoint { .. } => true,
+            Replaces::PurgeRequest => matches!(purging.request, Some(PurgeRequest::Rewrite(_))),
         };
         self.folds.retain(is_current);
         self.merges.retain(is_current);
@@ -198,11 +211,11 @@ impl Publisher {
         shapes.collect()
     }
 
-    fn start(&mut self, job: NewJob, state: &State, snapshot: &Snapshot, merge_limit_bytes: u64) {
+    fn start(&mut self, job: NewJob, state: &State, merge_limit_bytes: u64) {
         let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
         let timeout_factor = self.schedule.timeout_factor();
-        match job {
-            NewJob::Fold { entries, keep_tombstones } => {
+        match (job, state.documents.snapshot()) {
+            (NewJob::Fold { entries, keep_tombstones }, Some(snapshot)) => {
                 let (first, count) = (state.position_after(entries.start), entries.len());
                 let entries = state.tail.range(entries);
                 let receipts = entries.clone().flat_map(|entry| entry.receipts.to_vec()).collect();
@@ -215,16 +228,23 @@ impl Publisher {
                     async move { Ok(vec![build(&tenure, &collector, work, RunOn::Any).await?]) };
                 self.folds.push(self.spawn(replaces, time_limit, fold, receipts));
             }
-            NewJob::Merge { run, keep_tombstones } => {
+            (NewJob::Merge { run, keep_tombstones }, Some(snapshot)) => {
                 let known = Vec::from_iter(snapshot.segments().map(|(it, _)| it.info().object));
-                let replaces = Replaces::Segments { inputs: known[run.clone()].to_vec(), known };
+                let (inputs, indexed_to) = (known[run.clone()].to_vec(), state.position_after(0));
+                let replaces = Replaces::Segments { inputs, known, indexed_to };
                 let merge =
                     Merge::new(snapshot, run, keep_tombstones, merge_limit_bytes, timeout_factor);
                 let time_limit = merge.time_limit();
                 let merge = async move { merge.run(&tenure, &collector).await };
                 self.merges.push(self.spawn(replaces, time_limit, merge, Vec::new()));
             }
-            NewJob::Checkpoint => self.start_checkpoint(snapshot, state.end),
+            (NewJob::Checkpoint, Some(snapshot)) => self.start_checkpoint(snapshot, state.end),
+            (NewJob::FinishPurge, _) => {
+                let limit = tenure.context.settings.collect_within();
+                let collect = async move { collector.collect_all().await.map(|()| Vec::new()) };
+                self.merges.push(self.spawn(Replaces::PurgeRequest, limit, collect, Vec::new()));
+            }
+            (_, None) => {}
         }
     }
 
@@ -315,7 +335,7 @@ impl Running {
     fn entries(&self) -> usize {
         match self.replaces {
             Replaces::Entries { count, .. } => count,
-            Replaces::Segments { .. } | Replaces::Checkpoint { .. } => 0,
+            Replaces::Segments { .. } | Replaces::Checkpoint { .. } | Replaces::PurgeRequest => 0,
         }
     }
 

@@ -2,7 +2,7 @@
 //! reads no clock.
 //!
 //! The [`policy`] judges sizes. This adds what depends on the past: which jobs are running, which
-//! have failed, and for how long each segment's deleted rows have waited to be purged.
+//! have failed, and which segments are due to be [purged](freshet_storage::purging).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -11,8 +11,9 @@ use std::time::Duration;
 use freshet_format::ObjectId;
 use freshet_host::{Backoff, Instant, planted};
 use freshet_storage::age::AgeClock;
-use freshet_storage::head::{Generation, ReceiptsInfo};
-use freshet_storage::position::Epoch;
+use freshet_storage::head::ReceiptsInfo;
+use freshet_storage::position::{Epoch, Position};
+use freshet_storage::purging::{PurgeRequest, Purging};
 
 use super::policy::{self, QUIET_AFTER, Shape, Unfolded};
 use crate::settings::Settings;
@@ -39,7 +40,11 @@ const MAX_TIMEOUT_FACTOR: u32 = 32;
 #[derive(Clone, Copy)]
 pub(super) struct Facts<'a> {
     pub now: Instant,
-    pub generation: Generation,
+    /// The same as a time of day, in milliseconds.
+    pub wall_time: i64,
+    pub purging: &'a Purging,
+    /// How far the log is indexed, or was when the oldest running merge started.
+    pub merges_know_of: Position,
     pub tail: &'a VecDeque<TailEntry>,
     /// Oldest first. Whether each is overdue is for the schedule to say.
     pub segments: &'a [(ObjectId, Shape)],
@@ -48,19 +53,28 @@ pub(super) struct Facts<'a> {
     pub running_folds: &'a [usize],
     pub running_merges: usize,
     pub is_checkpointing: bool,
+    pub is_finishing_purge: bool,
     pub backlog_limit_bytes: u64,
     /// The most memory that one job of a merge may take.
     pub merge_limit_bytes: u64,
-    /// The namespace is about to be released, so nothing should wait for a better time.
+    /// The namespace is about to be released, so its tail should not wait for a better time.
     pub is_retiring: bool,
 }
 
 /// A job to start. Its ranges are of the facts' tail and segments.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum NewJob {
-    Fold { entries: Range<usize>, keep_tombstones: bool },
-    Merge { run: Range<usize>, keep_tombstones: bool },
+    Fold {
+        entries: Range<usize>,
+        keep_tombstones: bool,
+    },
+    Merge {
+        run: Range<usize>,
+        keep_tombstones: bool,
+    },
     Checkpoint,
+    /// The last step of a purge that was asked for: seeing all garbage deleted.
+    FinishPurge,
 }
 
 /// What is due.
@@ -69,6 +83,8 @@ pub(super) struct Plan {
     /// Folds are in log order.
     pub jobs: Vec<NewJob>,
     pub expired_receipts: Vec<ObjectId>,
+    /// The request to purge is indexed, so the head should now list the segments to rewrite.
+    pub indexed_request: Option<PurgeRequest>,
     /// When something else falls due, if nothing happens before.
     pub alarm: Option<Instant>,
 }
@@ -90,11 +106,8 @@ pub(super) struct Schedule {
     clock: AgeClock,
     /// When the receipts of earlier owners may go at the latest.
     inherited_expiry: Instant,
-    /// When each segment's deleted rows should be purged.
-    purge_times: BTreeMap<ObjectId, Instant>,
-    /// That of the last plan. Whatever the first plan of a generation finds was left by earlier
-    /// owners, or came with a copy.
-    generation: Option<Generation>,
+    /// When each segment that lacks a text index should get it.
+    text_index_times: BTreeMap<ObjectId, Instant>,
     last_write: Instant,
     retry_from: Instant,
     backoff: Backoff,
@@ -114,8 +127,7 @@ impl Schedule {
             epoch,
             clock,
             inherited_expiry,
-            purge_times: BTreeMap::new(),
-            generation: None,
+            text_index_times: BTreeMap::new(),
             last_write: now,
             retry_from: Instant::default(),
             backoff: RETRY_BACKOFF,
@@ -134,12 +146,12 @@ impl Schedule {
             self.plan_merges(facts, shapes.clone(), &mut plan);
             self.plan_checkpoint(facts, &shapes, &mut plan);
         }
+        self.plan_request(facts, &shapes, &mut plan);
         for info in facts.receipts {
             if plan.is_due(self.expiry(info), facts.now) {
                 plan.expired_receipts.push(info.object);
             }
         }
-        self.generation = Some(facts.generation);
         plan
     }
 
@@ -161,31 +173,44 @@ impl Schedule {
     }
 
     fn mark_overdue(&mut self, facts: &Facts, plan: &mut Plan) -> Vec<Shape> {
-        let known = std::mem::take(&mut self.purge_times);
+        let Facts { now, wall_time, purging, .. } = *facts;
+        let known = std::mem::take(&mut self.text_index_times);
         let mark = |&(object, mut shape): &(ObjectId, Shape)| {
-            if shape.hidden > 0 || shape.tombstones > 0 || shape.needs_text_index {
-                let first_seen = || facts.now + self.purge_delay(object, facts.generation);
-                let mut time = known.get(&object).copied().unwrap_or_else(first_seen);
-                if shape.needs_text_index {
-                    time = time.min(facts.now + TEXT_INDEX_DELAY);
-                }
-                self.purge_times.insert(object, time);
-                shape.overdue = plan.is_due(time, facts.now) || facts.is_retiring;
+            if shape.hidden > 0 {
+                let due = purging.due(object, self.settings.purge_within, wall_time);
+                let wait = Duration::from_millis(due.saturating_sub(wall_time).max(0) as u64);
+                shape.overdue = plan.is_due(now + wait, now);
+            }
+            if shape.needs_text_index {
+                let time = known.get(&object).copied().unwrap_or(now + TEXT_INDEX_DELAY);
+                self.text_index_times.insert(object, time);
+                shape.overdue |= plan.is_due(time, now);
             }
             shape
         };
         facts.segments.iter().map(mark).collect()
     }
 
-    /// How long a segment's deleted rows may wait, from when this owner first sees them.
-    fn purge_delay(&self, segment: ObjectId, generation: Generation) -> Duration {
-        // A new owner cannot know how long inherited rows have waited. It hurries, and waits not at
-        // all if another heir may have waited before it, or constant moves would put the purge off.
-        // The same goes for the rows that a copy has brought.
-        match self.generation {
-            Some(known) if known == generation => self.settings.purge_within / 2,
-            None if Epoch::of(segment).next() == self.epoch => self.settings.purge_within / 8,
-            _ => Duration::ZERO,
+    /// Takes a request to purge to its next step.
+    fn plan_request(&self, facts: &Facts, shapes: &[Shape], plan: &mut Plan) {
+        match &facts.purging.request {
+            // A merge that started earlier would bring rows that it did not know to be deleted.
+            Some(request @ PurgeRequest::Index(end)) if facts.merges_know_of >= *end => {
+                plan.indexed_request = Some(request.clone());
+            }
+            Some(PurgeRequest::Rewrite(asked)) => {
+                let is_rewritten = facts.segments.iter().all(|(it, _)| !asked.contains(it))
+                    && !policy::has_needless_tombstones(shapes)
+                    // Such a segment may hold the values of an attribute that was dropped.
+                    && shapes.iter().all(|shape| !shape.needs_text_index);
+                if is_rewritten
+                    && !facts.is_finishing_purge
+                    && plan.is_due(self.retry_from, facts.now)
+                {
+                    plan.jobs.push(NewJob::FinishPurge);
+                }
+            }
+            Some(PurgeRequest::Index(_)) | None => {}
         }
     }
 
@@ -255,12 +280,13 @@ mod tests {
     use super::*;
 
     const EPOCH: Epoch = Epoch(5);
+    static NO_PURGING: Purging = Purging { within: None, hidden_since: Vec::new(), request: None };
 
     fn at(second: u64) -> Instant {
         Instant::after_boot(Duration::from_secs(second))
     }
 
-    /// Starts at second 0. It purges within 3600 s, and keeps inherited receipts until second 100.
+    /// Starts at second 0. It purges within a day, and keeps inherited receipts until second 100.
     fn schedule() -> Schedule {
         Schedule::new(
             Settings::default(),
@@ -285,13 +311,16 @@ mod tests {
     fn facts(second: u64, tail: &VecDeque<TailEntry>) -> Facts<'_> {
         Facts {
             now: at(second),
-            generation: Generation(1),
+            wall_time: second as i64 * 1000,
+            purging: &NO_PURGING,
+            merges_know_of: EPOCH.start(),
             tail,
             segments: &[],
             receipts: &[],
             running_folds: &[],
             running_merges: 0,
             is_checkpointing: false,
+            is_finishing_purge: false,
             backlog_limit_bytes: 256 << 20,
             merge_limit_bytes: 4 << 30,
             is_retiring: false,
@@ -344,17 +373,32 @@ mod tests {
     }
 
     #[test]
-    fn deleted_rows_wait_less_the_more_owners_may_have_waited_for_them() {
-        let (tail, purge) = (tail(&[]), [NewJob::Merge { run: 0..1, keep_tombstones: false }]);
-        let plan = |schedule: &mut Schedule, second, epoch| {
-            schedule.plan(&Facts { segments: &with_a_deleted_row(epoch), ..facts(second, &tail) })
+    fn deleted_rows_wait_for_half_a_day_from_their_date_whoever_owns_or_releases_them() {
+        let (tail, segments) = (tail(&[]), &with_a_deleted_row(1));
+        let purging =
+            &Purging { hidden_since: vec![(segments[0].0, 10_000)], ..Purging::default() };
+        let plan = |second| {
+            schedule().plan(&Facts { segments, purging, is_retiring: true, ..facts(second, &tail) })
         };
-        assert_eq!(plan(&mut schedule(), 10, 3).jobs, purge);
-        let schedule = &mut schedule();
-        assert_eq!(plan(schedule, 10, 4).alarm, Some(at(10 + 450)));
-        assert_eq!(plan(schedule, 20, 5).alarm, Some(at(20 + 1800)));
-        assert_eq!(plan(schedule, 1819, 5).jobs, []);
-        assert_eq!(plan(schedule, 1820, 5).jobs, purge);
+        assert_eq!(plan(43_209), Plan { alarm: Some(at(43_210)), ..Plan::default() });
+        assert_eq!(plan(43_210).jobs, [NewJob::Merge { run: 0..1, keep_tombstones: false }]);
+    }
+
+    #[test]
+    fn a_request_to_purge_waits_for_indexing_and_earlier_merges_and_then_for_rewriting() {
+        let (tail, segments) = (tail(&[]), &with_a_deleted_row(1));
+        let plan = |request: &PurgeRequest, segments| {
+            let purging = &Purging { request: Some(request.clone()), ..Purging::default() };
+            schedule().plan(&Facts { segments, purging, ..facts(10, &tail) })
+        };
+        let [indexed, unindexed] = [EPOCH.start(), EPOCH.start().next()].map(PurgeRequest::Index);
+        assert_eq!(plan(&unindexed, segments).indexed_request, None);
+        assert_eq!(plan(&indexed, segments).indexed_request, Some(indexed));
+        let rewrite = PurgeRequest::Rewrite(vec![segments[0].0]);
+        let merge = NewJob::Merge { run: 0..1, keep_tombstones: false };
+        assert_eq!(plan(&rewrite, segments).jobs, [merge]);
+        let later = &with_a_deleted_row(2);
+        assert_eq!(plan(&rewrite, later).jobs, [NewJob::FinishPurge]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Changes that are not written to the log: deletion, the end of a copy, and updates of metadata.
+//! Changes that are not written to the log: deletion, the end of a copy, and changes of settings.
 //!
 //! Each pauses writes and swaps the head, within the owner's epoch. So every write is either committed
 //! before it, or judged after it. Each also leaves a receipt as a write does, or a late duplicate could
@@ -8,8 +8,9 @@
 //! seals and collection need no special case.
 
 use freshet_host::planted;
-use freshet_model::{Error, MetadataUpdate, Properties, WriteOutcome};
+use freshet_model::{Error, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::not_found;
+use freshet_storage::purging::{AT_ONCE, PurgeRequest};
 use freshet_storage::receipts::Receipt;
 use tokio::sync::oneshot;
 
@@ -38,6 +39,7 @@ pub(crate) struct Replacement {
 enum Change {
     Replace(Box<Replacement>),
     Metadata(MetadataUpdate),
+    Purging(PurgeChange),
 }
 
 impl Writer {
@@ -87,6 +89,17 @@ impl Writer {
         self.change(call, identity, allowed, || Change::Metadata(update)).await.map(drop)
     }
 
+    /// Changes when deleted rows are purged.
+    pub async fn change_purging(
+        &self,
+        call: &Call,
+        identity: &Identity,
+        change: PurgeChange,
+    ) -> Result<(), Failure> {
+        let allowed = |state: &State| state.documents.clone().into_live(&call.name).map(drop);
+        self.change(call, identity, allowed, || Change::Purging(change)).await.map(drop)
+    }
+
     async fn change(
         &self,
         call: &Call,
@@ -111,7 +124,7 @@ impl Writer {
         let change = change();
         let outcome = match &change {
             Change::Replace(replacement) => replacement.outcome.clone(),
-            Change::Metadata(_) => WriteOutcome::default(),
+            Change::Metadata(_) | Change::Purging(_) => WriteOutcome::default(),
         };
         let receipt = paused.group_commit.sequencer.receipts.issue(attempt, &outcome, tenure.age());
         // In its own task, so that a client hanging up cannot leave the head and the replica apart.
@@ -146,11 +159,21 @@ async fn swap(
             head.position = paused.end;
             head.replace_contents(documents.existing()?.map(Live::contents));
             head.properties = properties;
+            // The hidden rows that a copy brings have already waited in its source.
+            let waiting = documents.with_hidden_rows().into_iter();
+            head.purging.hidden_since = waiting.map(|segment| (segment, AT_ONCE)).collect();
             (Update::Replace(documents), outputs)
         }
         Change::Metadata(update) => {
             if !head.update_metadata(update) && receipt.is_none() {
                 return Ok(());
+            }
+            (Update::Publish(Vec::new()), Vec::new())
+        }
+        Change::Purging(change) => {
+            match change {
+                PurgeChange::Within(time) => head.purging.within = time,
+                PurgeChange::Now => head.purging.request = Some(PurgeRequest::Index(paused.end)),
             }
             (Update::Publish(Vec::new()), Vec::new())
         }

@@ -33,7 +33,7 @@ pub(super) struct Facts<'a> {
     pub idle_from: Instant,
     /// Its publisher has been asked to compact it.
     pub is_retiring: bool,
-    /// It is idle, and nothing is left to index, purge or merge.
+    /// It is idle, nothing is left to index or merge, and no purge is due yet.
     pub is_compacted: bool,
 }
 
@@ -44,7 +44,7 @@ pub(super) enum Action {
         successor: Incarnation,
         as_guest: bool,
     },
-    /// An idle namespace is first compacted, so that it leaves nothing to sweep and opens quickly.
+    /// An idle namespace is first compacted, so that it opens quickly and needs no sweep for now.
     SetRetiring(bool),
 }
 

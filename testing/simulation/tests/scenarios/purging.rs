@@ -1,6 +1,7 @@
 //! Deleted rows leave the bucket by the documented deadline, whoever dies and whenever a PUT lands.
 
 use freshet_simulation::purge_deadline;
+use serde_json::{Value, json};
 
 use super::*;
 
@@ -241,4 +242,175 @@ fn a_deletion_that_an_eviction_interrupts_does_not_hold_up_the_sweep() {
         expect_purge(client).await;
         assert_eq!(world.storage.read(&marker), None);
     });
+}
+
+/// Deletes row 7 from a segment that is too large to be merged for any other reason. No write has a key,
+/// so no receipt keeps sweeps coming.
+async fn delete_from_a_large_segment(client: &Client) {
+    succeed(client, 0, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+    client.await_index(NAME).await;
+    succeed(client, 0, remove(7)).await;
+    client.await_index(NAME).await;
+}
+
+async fn purge(client: &Client, method: &str, body: Value) -> Value {
+    client.manage(method, format!("/v1/namespaces/{NAME}/purge"), body).await
+}
+
+fn release_soon(plan: &mut Plan) {
+    (plan.settings.purge_within, plan.settings.idle_release) = (ms(1_200_000), ms(5_000));
+}
+
+#[test]
+fn a_released_namespace_costs_no_request_until_its_purge_is_due() {
+    tell(release_soon, async |client| {
+        let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+        delete_from_a_large_segment(client).await;
+        let deadline = fleet.world.now() + purge_deadline(&fleet.plan.settings);
+        sleep(ms(30_000)).await;
+        assert_eq!((fleet.holders(NAME).len(), traces(client).len()), (0, 1));
+        // Its former owner would otherwise check what it has cached.
+        fleet.replace_all().await;
+        storage.take_requests();
+        sleep(ms(500_000)).await;
+        // A hedged PUT leaves a marker, which costs two visits. Nothing else may be asked for.
+        let is_marker = |key: &String| key.starts_with("chores/") && !key.contains(".due-");
+        let is_watched = storage.objects.contents().keys().any(is_marker);
+        let requests = storage.take_requests();
+        assert!(is_watched || requests.iter().all(|it| !it.key.contains(NAME)));
+        assert_eq!(traces(client).len(), 1);
+        sleep(deadline - fleet.world.now()).await;
+        assert_eq!(traces(client), [""; 0]);
+    });
+}
+
+#[test]
+fn stops_crashes_and_releases_neither_hasten_a_purge_nor_put_it_off() {
+    tell(release_soon, async |client| {
+        let (fleet, world) = (&client.fleet, &client.fleet.world);
+        delete_from_a_large_segment(client).await;
+        sleep(ms(5_000)).await;
+        let (deleted, segment) = (world.now(), traces(client));
+        for round in 0.. {
+            if traces(client) != segment {
+                break;
+            }
+            // The wait is half of the time, and then one round.
+            assert!(world.now() - deleted < ms(660_000), "the purge was put off");
+            client.perform(NAME, READ).await;
+            let owner = fleet.holders(NAME)[0];
+            match round % 3 {
+                0 => fleet.kill(owner),
+                1 => fleet.stop(owner).await,
+                _ => {}
+            }
+            fleet.start(owner);
+            fleet.settle().await;
+            sleep(ms(20_000)).await;
+        }
+        assert!(world.now() - deleted > ms(590_000), "the segment was rewritten early");
+        expect_purge(client).await;
+    });
+}
+
+#[test]
+fn a_clock_that_is_years_ahead_does_not_put_the_purge_off() {
+    tell(
+        |plan| (plan.settings.purge_within, plan.settings.idle_release) = (ms(240_000), ms(5_000)),
+        async |client| {
+            let fleet = &client.fleet;
+            (0..3).for_each(|node| fleet.computer(node).unwrap().set_wall_error(1 << 36));
+            delete_from_a_large_segment(client).await;
+            sleep(ms(30_000)).await;
+            assert_eq!((fleet.holders(NAME).len(), traces(client).len()), (0, 1));
+            (0..3).for_each(|node| fleet.computer(node).unwrap().set_wall_error(0));
+            expect_purge(client).await;
+        },
+    );
+}
+
+#[test]
+fn a_namespace_can_be_given_an_hour_where_the_default_is_a_day() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        plan.settings.idle_release = ms(5_000);
+        let client = &Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        delete_from_a_large_segment(client).await;
+        sleep(HOUR * 2).await;
+        assert_eq!(traces(client).len(), 1);
+        let status = purge(client, "GET", Value::Null).await;
+        assert!(status["within_seconds"] == 86_400 && status["deadline"].is_string(), "{status}");
+
+        // That applies to the rows that are waiting, and to later ones.
+        purge(client, "PATCH", json!({"within_seconds": 3_600})).await;
+        sleep(ms(60_000)).await;
+        assert_eq!(traces(client), [""; 0]);
+        succeed(client, 0, upsert(client, [7, BALLAST_ID], 0)).await;
+        client.await_index(NAME).await;
+        sleep(ms(60_000)).await;
+        succeed(client, 0, remove(7)).await;
+        sleep(HOUR / 4).await;
+        assert_eq!((client.fleet.holders(NAME).len(), traces(client).len()), (0, 1));
+        sleep(HOUR * 3 / 4).await;
+        assert_eq!(traces(client), [""; 0]);
+        client.check();
+    });
+    told.unwrap();
+}
+
+/// Asks for a purge, and overwrites other rows until it is said to be done. The owner dies after `dies_after`.
+async fn purge_now(client: &Client, dies_after: Option<Duration>) {
+    let (fleet, began) = (&client.fleet, client.fleet.world.now());
+    assert_eq!(purge(client, "POST", Value::Null).await["is_purging"], true);
+    if let Some(time) = dies_after {
+        sleep(time).await;
+        let owner = fleet.holders(NAME)[0];
+        fleet.kill(owner);
+        fleet.start(owner);
+        fleet.settle().await;
+    }
+    while purge(client, "GET", Value::Null).await["is_purging"] == true {
+        assert!(fleet.world.now() - began < ms(120_000), "the purge never ended");
+        client.perform(NAME, upsert(client, [8 + client.unique() % 12], 0)).await;
+    }
+    assert_eq!(traces(client), [""; 0], "the purge was said to be done");
+}
+
+#[test]
+fn a_purge_that_was_asked_for_is_done_only_once_the_row_has_left_the_bucket() {
+    for dies_after in [None, Some(ms(0)), Some(ms(3_000)), Some(ms(6_000))] {
+        tell(
+            |plan| plan.settings.grace = ms(5_000),
+            async |client| {
+                succeed(client, 0, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+                client.await_index(NAME).await;
+                // One version of the row is in a segment, and one in the log.
+                succeed(client, 0, upsert(client, [7], 1)).await;
+                succeed(client, 0, remove(7)).await;
+                purge_now(client, dies_after).await;
+            },
+        );
+    }
+}
+
+#[test]
+fn a_purge_that_was_asked_for_waits_for_a_merge_that_began_before_the_deletion() {
+    tell(
+        |plan| plan.indexers = 2,
+        async |client| {
+            let world = &client.fleet.world;
+            for ids in [vec![7, BALLAST_ID], vec![8, BALLAST_ID + 1]] {
+                succeed(client, 0, upsert(client, ids, 0)).await;
+                client.await_index(NAME).await;
+            }
+            // The merge's indexer is held up, and the other folds the deletion.
+            sleep(ms(1_000)).await;
+            await_request(client, Verb::Put, "chores/tenant/").await;
+            let slow = world.hold_uploads(INDEXER);
+            succeed(client, 0, remove(7)).await;
+            let heal = async { (sleep(ms(8_000)).await, drop(slow)) };
+            tokio::join!(purge_now(client, None), heal);
+        },
+    );
 }

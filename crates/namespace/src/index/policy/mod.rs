@@ -45,7 +45,7 @@ const NEGLIGIBLE_BYTES: u64 = 256 << 10;
 const MAX_UNMERGED_SEGMENTS: usize = 32;
 
 /// Segments are rewritten once one part in this many is hidden.
-const WASTE_PARTS: u64 = 5;
+const WASTE_PARTS: u64 = 3;
 
 /// While it is being written, a namespace gets a checkpoint only for this many times the usual
 /// look-ups, and for one in this many of its rows. That keeps checkpoints small beside the writes.
@@ -93,7 +93,7 @@ pub(super) struct Shape {
     pub merging: bool,
     /// It lacks a text index that the schema asks for, so keyword searches must read its rows.
     pub needs_text_index: bool,
-    /// It is time for its deleted rows to leave the bucket, or for it to get that index.
+    /// It is time for its hidden rows to leave the bucket, or for it to get that index.
     pub overdue: bool,
 }
 
@@ -159,6 +159,14 @@ pub(super) fn needs_checkpoint(segments: &[Shape], is_quiet: bool, least_lookups
 /// A tombstone is needed only while an older segment holds a row that it might be hiding.
 pub(super) fn needs_tombstones(older: &[Shape]) -> bool {
     older.iter().any(|shape| shape.hidden > 0)
+}
+
+/// Whether some segment's tombstones are no longer needed.
+pub(super) fn has_needless_tombstones(segments: &[Shape]) -> bool {
+    let is_needless = |(index, shape): (usize, &Shape)| {
+        shape.tombstones > 0 && !needs_tombstones(&segments[..index])
+    };
+    segments.iter().enumerate().any(is_needless)
 }
 
 /// The adjacent segments to merge next: the oldest that is worth rewriting, with those after it.
@@ -243,7 +251,8 @@ fn run_length(segments: &[Shape], limit_bytes: u64) -> usize {
 
 fn is_worth_merging(older: &[Shape], run: &[Shape], is_quiet: bool) -> bool {
     let Some((first, newer)) = run.split_first() else { return false };
-    let can_purge = first.hidden > 0 || (first.tombstones > 0 && !needs_tombstones(older));
+    // Tombstones have waited for the purge of the rows that they hid, and need no wait of their own.
+    let has_needless_tombstones = first.tombstones > 0 && !needs_tombstones(older);
     let wasted_bytes = total(run, Shape::hidden_bytes);
     let is_wasteful = first.hidden > 0
         && wasted_bytes * WASTE_PARTS > total(run, |shape| shape.bytes)
@@ -253,7 +262,7 @@ fn is_worth_merging(older: &[Shape], run: &[Shape], is_quiet: bool) -> bool {
     let newer_bytes = total(newer, Shape::live_bytes);
     let (least_newer, ratio) = if is_quiet { (1, 4) } else { (2, 1) };
     let is_outgrown = newer.len() >= least_newer && first.live_bytes() <= ratio * newer_bytes;
-    (first.overdue && (can_purge || first.needs_text_index)) || is_wasteful || is_outgrown
+    first.overdue || has_needless_tombstones || is_wasteful || is_outgrown
 }
 
 #[cfg(test)]

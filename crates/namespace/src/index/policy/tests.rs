@@ -39,7 +39,7 @@ fn a_small_change_does_not_rewrite_a_large_segment() {
 
 #[test]
 fn hidden_rows_are_rewritten_away_when_many_or_overdue() {
-    let many = [Shape { hidden: 300, ..megabytes(500) }, megabytes(1)];
+    let many = [Shape { hidden: 400, ..megabytes(500) }, megabytes(1)];
     let overdue = [Shape { hidden: 1, overdue: true, ..megabytes(500) }, megabytes(1)];
     assert_eq!(choose_merge(&many, false), Some(0..2));
     assert_eq!(choose_merge(&overdue, false), Some(0..2));
@@ -53,9 +53,9 @@ fn small_merges_go_on_behind_a_running_one() {
 }
 
 #[test]
-fn tombstones_that_may_still_hide_a_row_are_not_purged() {
+fn tombstones_are_purged_as_soon_as_they_can_hide_no_row() {
     let hiding = Shape { hidden: 1, ..megabytes(2040) };
-    let tombstones = Shape { tombstones: 1, overdue: true, ..megabytes(100) };
+    let tombstones = Shape { tombstones: 1, ..megabytes(100) };
     assert_eq!(choose_merge(&[hiding, tombstones], false), None);
     assert_eq!(choose_merge(&[megabytes(2040), tombstones], false), Some(1..2));
 }
@@ -108,7 +108,8 @@ fn a_family_that_has_lost_most_of_its_rows_is_merged_by_itself() {
 #[test]
 fn tombstones_are_never_gathered_beyond_what_one_job_can_hold() {
     let tombstones = Shape { tombstones: 1, tombstone_bytes: 3 << 30, ..megabytes(1536) };
-    assert_eq!(choose_merge(&[tombstones; 8], true), None);
+    let hiding = Shape { hidden: 1, ..megabytes(1536) };
+    assert_eq!(choose_merge(&[vec![hiding], vec![tombstones; 8]].concat(), true), None);
 }
 
 #[test]

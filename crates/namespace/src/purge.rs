@@ -1,0 +1,38 @@
+//! What an administrator may ask about [purging](freshet_storage::purging), and is told of it.
+
+use freshet_host::Instant;
+use freshet_model::{Error, PurgeChange, PurgeStatus, refuse};
+use freshet_storage::errors::unavailable;
+use freshet_storage::purging::wait_ms;
+
+use crate::failure::Failure;
+use crate::settings::Settings;
+use crate::tenure::Tenure;
+
+/// Refuses a time that is over the operator's, or that sweeps could not keep to for a namespace that
+/// nobody owns.
+pub(crate) fn check_change(change: PurgeChange, settings: &Settings) -> Result<(), Error> {
+    let (least, most) = (settings.collect_within(), settings.purge_within);
+    if matches!(change, PurgeChange::Within(Some(time)) if !(least..=most).contains(&time)) {
+        refuse!("`within_seconds` must be from {} to {}", least.as_secs(), most.as_secs());
+    }
+    Ok(())
+}
+
+/// How purging stands, with every change that has been acknowledged.
+pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeStatus, Failure> {
+    let (host, settings) = (&tenure.context.host, &tenure.context.settings);
+    let saved = host.until(deadline, tenure.head.lock()).await;
+    let saved = saved.map_err(|_| unavailable("the namespace's head is being changed"))?;
+    let (purging, documents) = (saved.head.purging.clone(), tenure.replica.documents()?);
+    drop(saved);
+    tenure.prove(deadline).await?;
+    let dates = purging.dates_of(&documents.with_hidden_rows(), host.wall_time());
+    documents.into_live(&tenure.name)?;
+
+    let within = purging.within(settings.purge_within);
+    let oldest = dates.into_iter().map(|(_, since)| since).min();
+    let deadline = oldest
+        .map(|since| since.saturating_add(wait_ms(within).saturating_mul(2)).max(host.wall_time()));
+    Ok(PurgeStatus { within, deadline, is_purging: purging.request.is_some() })
+}

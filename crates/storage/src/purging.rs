@@ -1,0 +1,99 @@
+//! What a head says about purging: since when each segment has held deleted or overwritten rows.
+//!
+//! Purging a row means rewriting its segment, so it waits in order to serve many rows at once. The
+//! dates are in the head so that the wait neither ends nor starts again when the owner changes.
+//!
+//! They are times of day, since the wait must go on while nobody owns the namespace. No answer depends
+//! on them. A date that lies in the future is brought back to the present, so however wrong a clock
+//! is, it can at most double the wait. That is why the wait is half of the time that is promised.
+
+use std::time::Duration;
+
+use freshet_format::ObjectId;
+use serde::{Deserialize, Serialize};
+
+use crate::position::Position;
+
+/// Times are in milliseconds since 1970.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Purging {
+    /// The namespace's own limit on the time to purge, if it was given one.
+    pub within: Option<Duration>,
+    /// The segments that have hidden rows, each with the time when an owner first saw one.
+    pub hidden_since: Vec<(ObjectId, i64)>,
+    /// A purge that was asked for, until it is done.
+    pub request: Option<PurgeRequest>,
+}
+
+/// How far a request to purge at once has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PurgeRequest {
+    /// The log ended here when it was made. That much must first be indexed.
+    Index(Position),
+    /// These segments must be rewritten, and then all garbage deleted.
+    Rewrite(Vec<ObjectId>),
+}
+
+/// A time that has passed by every clock.
+pub const AT_ONCE: i64 = 0;
+
+/// How long hidden rows wait to be rewritten, if they are to be gone `within` this time.
+pub fn wait_ms(within: Duration) -> i64 {
+    i64::try_from((within / 2).as_millis()).unwrap_or(i64::MAX)
+}
+
+impl Purging {
+    /// Whether it says nothing.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// The time to purge within, under the operator's `ceiling`.
+    pub fn within(&self, ceiling: Duration) -> Duration {
+        self.within.map_or(ceiling, |own| own.min(ceiling))
+    }
+
+    /// Since when `segment` has had hidden rows. `None` if no owner has recorded that yet.
+    pub fn since(&self, segment: ObjectId, now: i64) -> Option<i64> {
+        let (_, since) = self.hidden_since.iter().find(|(dated, _)| *dated == segment)?;
+        Some(now.min(*since))
+    }
+
+    /// When `segment`, which has hidden rows, should be rewritten.
+    pub fn due(&self, segment: ObjectId, ceiling: Duration, now: i64) -> i64 {
+        if matches!(&self.request, Some(PurgeRequest::Rewrite(asked)) if asked.contains(&segment)) {
+            return AT_ONCE;
+        }
+        self.since(segment, now).unwrap_or(now).saturating_add(wait_ms(self.within(ceiling)))
+    }
+
+    /// What `hidden_since` should be, if just these segments have hidden rows.
+    pub fn dates_of(&self, segments: &[ObjectId], now: i64) -> Vec<(ObjectId, i64)> {
+        segments.iter().map(|&segment| (segment, self.since(segment, now).unwrap_or(now))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SEGMENT: ObjectId = ObjectId(1);
+    const CEILING: Duration = Duration::from_secs(100);
+
+    #[test]
+    fn a_date_is_kept_unless_it_lies_in_the_future() {
+        let dated = Purging { hidden_since: vec![(SEGMENT, 5_000)], ..Purging::default() };
+        let both = [SEGMENT, ObjectId(2)];
+        assert_eq!(dated.dates_of(&both, 9_000), [(SEGMENT, 5_000), (ObjectId(2), 9_000)]);
+        assert_eq!(dated.dates_of(&[SEGMENT], 1_000), [(SEGMENT, 1_000)]);
+        assert_eq!(dated.due(SEGMENT, CEILING, 9_000), 55_000);
+        assert_eq!(dated.due(SEGMENT, CEILING, 1_000), 51_000);
+    }
+
+    #[test]
+    fn a_namespace_can_shorten_the_wait_but_not_lengthen_it() {
+        let within = |it| Purging { within: Some(Duration::from_secs(it)), ..Purging::default() };
+        assert_eq!(within(10).due(SEGMENT, CEILING, 0), 5_000);
+        assert_eq!(within(1_000).due(SEGMENT, CEILING, 0), 50_000);
+    }
+}
