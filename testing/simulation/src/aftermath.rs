@@ -7,11 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_cache::FileName;
 use freshet_namespace::Settings;
+use freshet_server::Node;
 use freshet_storage::head::Head;
 use freshet_storage::paths;
 use tokio::time::sleep;
 
-use crate::client::Client;
+use crate::client::{CALM_PATIENCE, Client};
 use crate::fleet::Fleet;
 use crate::reference::{Answer, Batch, Operation, Query};
 use crate::workload::Workload;
@@ -54,6 +55,10 @@ pub(crate) async fn check(workload: &Workload) {
         // and the history, which gets this read too, must explain the difference.
         let earlier = std::mem::replace(&mut marks, read_everything(workload).await);
         assert!(marks != earlier, "garbage: {garbage}");
+    }
+
+    if is_thorough {
+        check_purge_of_a_last_row(workload, &marks).await;
     }
 
     // A namespace ages only while it has an owner.
@@ -106,11 +111,30 @@ async fn check_unprompted_purge(workload: &Workload) {
     let client = &workload.client;
     sleep(latest_purge_deadline(&client.fleet.plan)).await;
     let objects = client.fleet.world.storage.plain_contents();
+    // A process that was started without a disk cannot clean up after one that had it.
+    let has_disk = |node: Node| node.namespaces().cache_load().disk.capacity_bytes > 0;
+    let running =
+        client.fleet.addresses().filter(|it| client.fleet.node(*it).is_some_and(has_disk));
+    let dead_files = Vec::from_iter(running.flat_map(|it| dead_cache_files(&client.fleet, it)));
     let live = read_everything(workload).await;
-    if let Some(garbage) = find_stale_row(client, &objects, &live) {
+    if let Some(garbage) = find_stale_rows(client, &objects, &live) {
         panic!("garbage: at the deadline, with no request since the faults, {garbage}");
     }
+    assert!(dead_files.is_empty(), "garbage: at the deadline, cache disks hold {dead_files:?}");
     metrics::counter!("unprompted purges").increment(1);
+}
+
+/// Call it once receipts have expired. Nothing but the row that it deletes then brings a sweep back to a
+/// namespace that is released.
+async fn check_purge_of_a_last_row(workload: &Workload, live: &Marks) {
+    let client = &workload.client;
+    for namespace in &workload.namespaces {
+        let Some(&(_, id)) = live[namespace].first() else { continue };
+        let delete = Operation::Write(Batch { deletes: vec![id], ..workload.empty_batch() });
+        // With no key, it leaves no receipt.
+        client.try_once(client.any_node(), namespace, delete, CALM_PATIENCE).await;
+    }
+    check_unprompted_purge(workload).await;
 }
 
 async fn read_everything(workload: &Workload) -> Marks {
@@ -143,7 +167,7 @@ async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> R
             key.starts_with("chores/") || key.contains("/receipts/") && !is_stray(client, key)
         };
         let chore = objects.keys().find(is_chore).filter(|_| is_thorough);
-        let (garbage, limit) = match (find_stale_row(client, &objects, live), chore) {
+        let (garbage, limit) = match (find_stale_rows(client, &objects, live), chore) {
             (Some(garbage), _) => (garbage, deadline),
             (None, Some(key)) => (format!("{key} is still there"), chores_end),
             (None, None) => return Ok(()),
@@ -155,23 +179,33 @@ async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> R
     }
 }
 
-/// The bucket must hold each live row once, in a segment, and no trace of any other row.
-fn find_stale_row(client: &Client, objects: &Objects, live: &Marks) -> Option<String> {
-    let mut unseen = live.clone();
+/// The bucket must hold each live row once, in a segment, and no trace of any other row. Gives every
+/// way in which it does not, a line each, so that a harmless finding cannot hide a deleted row.
+fn find_stale_rows(client: &Client, objects: &Objects, live: &Marks) -> Option<String> {
+    let (mut unseen, mut findings) = (live.clone(), Vec::new());
     let mut objects: Vec<_> = objects.iter().collect();
     // Strays come last, so that a copy in one is not held against the segment in use.
     objects.sort_by_key(|(key, _)| is_stray(client, key));
     for (key, body) in objects {
-        let is_excused = is_stray(client, key);
         let Some(unseen) = unseen.get_mut(owner(key)) else { continue };
-        for mark in wire::marks(body).collect::<BTreeSet<_>>() {
-            if !(key.contains("/segments/") && unseen.remove(&mark) || is_excused) {
-                return Some(format!("{key} still holds row {mark:?}"));
-            }
+        let mut marks = BTreeSet::from_iter(wire::marks(body));
+        marks.retain(|mark| !(key.contains("/segments/") && unseen.remove(mark)));
+        if is_stray(client, key) {
+            continue;
+        }
+        let (copies, dead): (Vec<_>, Vec<_>) =
+            marks.into_iter().partition(|mark| live[owner(key)].contains(mark));
+        if !dead.is_empty() {
+            findings.push(format!("{key} still holds the dead rows {dead:?}"));
+        }
+        if !copies.is_empty() {
+            findings.push(format!("{key} holds spare copies of the live rows {copies:?}"));
         }
     }
-    let lost = unseen.iter().find(|(_, marks)| !marks.is_empty());
-    lost.map(|(namespace, marks)| format!("no segment of `{namespace}` holds rows {marks:?}"))
+    for (namespace, marks) in unseen.iter().filter(|(_, marks)| !marks.is_empty()) {
+        findings.push(format!("no segment of `{namespace}` holds rows {marks:?}"));
+    }
+    (!findings.is_empty()).then(|| findings.join("\n"))
 }
 
 /// The files on the cache disk at `address` whose segments no head names.
