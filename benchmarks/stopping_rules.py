@@ -154,15 +154,15 @@ def compare(folder):
     classes = {path.name: pickle.loads(path.read_bytes()) for path in sorted(Path(folder).iterdir())}
     names = next(iter(classes.values()))[1]
     rules = {name: (lambda walk, at=at: walk[:, 4 + at]) for at, name in enumerate(names)}
-    risk, late = rules["risk"], rules["late-16"]
-    rules["both"] = lambda walk: np.minimum((risk(walk) - 2.5) / 3, late(walk) - 1.2)
-    rules["sum"] = lambda walk: np.minimum(risk(walk), 20) / 3 + late(walk) + 99 * (late(walk) > 98)
+    margin, risk, late = rules["margin"], rules["risk"], rules["late-16"]
+    rules["risk and late"] = lambda walk: np.minimum((risk(walk) - 2.5) / 3, late(walk) - 1.2)
+    rules["margin + late"] = lambda walk: margin(walk) + late(walk)
     thresholds = np.linspace(-8, 25, 2000)
     mean = lambda values: np.exp(np.mean(np.log(values)))
     for count in DEPTHS:
         print(f"top {count}: rows at 0.95 if tuned | one threshold for 0.92: rows, on topics, recall of rare words")
         chosen = [name for name in classes if name.endswith(f".{count}")]
-        ordinary = [name for name in chosen if "terms" not in name]
+        ordinary = [name for name in chosen if "terms" not in name and (count == 1 or "copies" not in name)]
         for rule, column in rules.items():
             curves = {name: curve(classes[name][0], column, thresholds) for name in chosen}
             reaches = lambda name, recall: np.argmax(curves[name][0] >= recall)
@@ -171,7 +171,7 @@ def compare(folder):
             at = reaches(hardest, 0.92)
             rows, on_topics = (mean([curves[name][1][at] for name in ordinary if part in name]) for part in ("", "topics"))
             rare = " ".join(f"{curves[name][0][at]:.2f}" for name in chosen if "terms.none" in name)
-            print(f"  {rule:12} {tuned:6.0f} | {thresholds[at]:5.2f} {rows:6.0f} {on_topics:6.0f}  {rare}  set by {hardest}")
+            print(f"  {rule:14} {tuned:6.0f} | {thresholds[at]:5.2f} {rows:6.0f} {on_topics:6.0f}  {rare}  set by {hardest}")
 
 
 if __name__ == "__main__":

@@ -82,7 +82,7 @@ without groups missed none of 10,000, and those with groups but no copies none o
 
 One seed can hide a defect. `unequal-clusters` missed at four of six seeds until `4d5f1f2`, with 0.78 at top 1. `dimensions-2` missed more than 1 row in 1,000 at four of 21
 seeds, and 73 of 1,961 at worst, until `1d58765`. At `ed1cb9e` it misses none at those four, nor at the two that a first fix had left.
-[The journal](search-effort.md) has both causes.
+[The journal](fitted-stopping-rule.md) has both causes.
 
 The same benchmark, given the program of `db8f05e` with `--binary`, shows what the search used to get wrong:
 

@@ -42,7 +42,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A router hung up the moment it learned that its callee was evicted, though a live callee was about to reply. | A write that was refused with a 429 was reported as of unknown outcome. | Simulation: 3 of 200 seeds of the test | `writers_at_the_backlog_limit_are_refused_at_once_before_and_after_a_takeover`, though only on some seeds |
 | Evicted members that nobody could hear returned too often. | A split that the smaller side won changed the roster over 40 times in two minutes. | Simulation: 39 of 300 seeds of the test | `the_two_sides_of_a_split_do_not_churn_and_reunite`, though only on some seeds |
 | Evicted members on one side of a split followed each other back into the roster. | Six swaps for each futile return, and now and then the sides changed places. | Simulation: 2 of 600 seeds of the same test | `the_losers_of_a_split_seldom_return_together`, in `testing/simulation/tests/membership` |
-| How far a search went was measured on stored rows, whose neighbours were their own copies, and copies counted as evidence that it had gone far enough. | With ten copies of each passage, recall was 0.72 warm and 0.66 cold, and over a quarter of queries got nothing right ([the new rule](search-effort.md)). | Searching real passages with copies added | `recall_holds_when_every_passage_has_a_dozen_copies`, in `crates/vector` |
+| How far a search went was measured on stored rows, whose neighbours were their own copies, and copies counted as evidence that it had gone far enough. | With ten copies of each passage, recall was 0.72 warm and 0.66 cold, and over a quarter of queries got nothing right ([the new rule](fitted-stopping-rule.md)). | Searching real passages with copies added | `recall_holds_when_every_passage_has_a_dozen_copies`, in `crates/vector` |
 | The clusters of all segments were ranked together by their centroids' distances. | A row indexed among a bulk import on another subject is far from its own centroid, so a search by its own vector could end before it reached that cluster. | Searching for each row after it was indexed | `a_row_that_was_indexed_among_an_import_on_another_subject_is_found_by_its_own_vector`, in `crates/vector` |
 | The shortlist was cut at about a thousand rows, even when codes could not tell them apart. | Dense points in few dimensions lost neighbours, and paging through identical vectors repeated some rows and skipped others. | Searching points on a map, and paging | `recall_holds_for_points_that_are_closer_together_than_codes_can_tell`, `thousands_of_identical_rows_all_tie` and `paging_through_identical_vectors_neither_repeats_nor_skips`, in `crates/vector` and `crates/search` |
 | A row with a very doubtful estimate could push nearer rows, whose estimates were good, off the shortlist. | Far from tight groups of very different sizes, recall at top 1 fell to 0.71-0.80. | `freshet bench recall`, on unequal clusters | `recall_holds_far_from_tight_groups_of_very_different_sizes`, in `crates/vector` |

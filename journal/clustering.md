@@ -26,7 +26,7 @@ A whole fold of a million rows, attributes included, is 5 to 8 s of CPU.
 - Clusters of half the square root of the rows, against a quarter: filters of 1% were 10-25% faster (fewer clusters to test), and
   unfiltered queries about the same.
 - Adding a share of a cluster's squared radius to its distance, to be fair to the wide clusters of small segments, did nothing:
-  recall 0.946, 0.949 and 0.951 for shares of -0.2, 0 and 0.2 on four segments. That was on distinct rows; among copies [radii matter](search-effort.md).
+  recall 0.946, 0.949 and 0.951 for shares of -0.2, 0 and 0.2 on four segments. That was on distinct rows; among copies [radii matter](fitted-stopping-rule.md).
 - Ranking was flat. At 10 million 768-d rows it read 8 MB a query; a second level pays there, and [was built later](large-namespaces.md).
 
 ## Independent segments, or shared centroids (SPFresh)

@@ -71,7 +71,7 @@ delayed a little meets its rows in the index. That is the likely cause of the ni
 
 ## What it found in the new search
 
-The search that [replaced the fixed budget](search-effort.md) was written without this benchmark's data. It passed 19 of the 20 classes
+The search that [replaced the fixed budget](fitted-stopping-rule.md) was written without this benchmark's data. It passed 19 of the 20 classes
 at first sight. On `unequal-clusters` the first seed passed too, but only just (0.922), so we ran five more, and four of them missed.
 The fault was in the shortlist. After its fix, four seeds all got 0.97 or more, warm.
 One seed for each class is thin: a class near the target needs several.

@@ -18,7 +18,7 @@ of the hot namespace's 2,670 queries a second, on 21-23 cores, and took a fifth 
 
 The second row fixed the wrong thing first: it protected the other namespaces and the writes, but a hot query still cost
 about 20 ms. The cause was the probe budget. Each segment contributed twice its calibrated budget, in bytes, whatever the filter.
-[vector-codes.md](vector-codes.md) and [search-effort.md](search-effort.md) tell how that went down.
+[vector-codes.md](vector-codes.md) and [fitted-stopping-rule.md](search-effort.md) tell how that went down.
 
 ## Looking blocks up cost more than scoring them
 

@@ -1,10 +1,12 @@
 # What a search costs
 
+This is the search of 998813d. [search-effort.md](search-effort.md) and [cluster-size.md](cluster-size.md) have what came after.
+
 `search` is `cargo run --release -p freshet-bench --example search --`, here built without link-time optimisation. Times are from idle 8-core
-AMD EPYC virtual machines. "Passages" and "legal" are the real embeddings of [search-effort.md](search-effort.md), and the rest is generated.
+AMD EPYC virtual machines. "Passages" and "legal" are the real embeddings of [fitted-stopping-rule.md](fitted-stopping-rule.md), and the rest is generated.
 
 ## The problem
-The stopping rule of [search-effort.md](search-effort.md) made recall hold on hard data. On ordinary data it gave 0.97-0.99 where 0.92 is wanted, and the
+The stopping rule of [fitted-stopping-rule.md](fitted-stopping-rule.md) made recall hold on hard data. On ordinary data it gave 0.97-0.99 where 0.92 is wanted, and the
 search of a large namespace cost 1.5 to 1.8 times what it had. The profile was flat: the scoring kernels took about a fifth of it, and nothing else over 6%.
 
 ## What was kept
@@ -53,7 +55,7 @@ With seed 1 the near copies had 0.965 at top 1, and 0.8% of poor answers. At 64 
 slack, so the tolerance went from 0.05 to 0.035. A second run had 0.938 or more in every class but one, and there it found a bug.
 
 **Dense points.** In two dimensions recall fell to 0.88 in one run out of five, presumably by the luck of the clustering. The answer lay within the query's rounding error, so
-the evidence described the wrong point. [search-effort.md](search-effort.md) has the fix. We had first blamed the change that was being tested.
+the evidence described the wrong point. [fitted-stopping-rule.md](fitted-stopping-rule.md) has the fix. We had first blamed the change that was being tested.
 The figures on this page are from before that fix.
 
 **Not explained.** Among passages with thousands of near copies, 3 distinct rows of 980 were not found by their own vector, in both runs and both layouts.
