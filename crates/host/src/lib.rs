@@ -61,6 +61,11 @@ impl Host {
         self.0.now()
     }
 
+    /// The processor time that the calling thread has used, which leaves out its waits for a core.
+    pub fn thread_time(&self) -> Duration {
+        self.0.thread_time()
+    }
+
     /// Milliseconds since 1970. It may be wrong or jump, so no answer may depend on it.
     pub fn wall_time(&self) -> i64 {
         self.0.wall_time()

@@ -10,6 +10,11 @@ use crate::Instant;
 pub trait Machine: Send + Sync + 'static {
     /// Elapsed time, counting any suspension.
     fn now(&self) -> Instant;
+    /// The processor time that the calling thread has used. A machine that does not keep track of it
+    /// gives elapsed time.
+    fn thread_time(&self) -> Duration {
+        self.now() - Instant::default()
+    }
     /// Milliseconds since 1970.
     fn wall_time(&self) -> i64;
     /// Completes once `duration` has elapsed.

@@ -46,6 +46,11 @@ impl Machine for System {
         Instant::after_boot(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
     }
 
+    fn thread_time(&self) -> Duration {
+        let time = clock_gettime(ClockId::ThreadCPUTime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
     fn wall_time(&self) -> i64 {
         SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).map_or(0, |d| d.as_millis() as i64)
     }

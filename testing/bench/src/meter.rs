@@ -1,9 +1,11 @@
 //! What a stretch of work cost: CPU, memory, and the traffic of the cache disk and the bucket.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use freshet_local::{Counts, KeyKind, LocalCluster, Process, Stats, Usage};
+use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::clock::{self, Micros};
@@ -12,6 +14,8 @@ use crate::report::Run;
 use crate::target::Target;
 
 const MEBIBYTE: f64 = (1 << 20) as f64;
+const AUDIT_METRIC: &str = "freshet_recall_audit_microseconds_total";
+const SCRAPE_LIMIT: Duration = Duration::from_millis(250);
 
 /// Names of the figures that scenarios read back from a run. Freshness probes count as queries, and
 /// the work done for writes is included.
@@ -42,6 +46,7 @@ struct ClusterReading {
     /// The nodes' requests for segments, which leaves out the indexers'.
     segments: Counts,
     device: Option<DeviceReads>,
+    audit_seconds: Option<f64>,
 }
 
 /// What the nodes have asked of segments in the bucket. Only the GETs are filled in.
@@ -52,6 +57,18 @@ pub fn segment_reads(cluster: &LocalCluster, stats: &Stats) -> Counts {
         sum.get_bytes += traffic.of(KeyKind::Segments).get_bytes;
     }
     sum
+}
+
+/// The time that the nodes have spent auditing recall. `None` if one is down or paused.
+async fn audit_seconds(cluster: &LocalCluster) -> Option<f64> {
+    let scrape = async |node| {
+        let reply = cluster.client(node).with_timeout(SCRAPE_LIMIT).get("/metrics").await.ok()?;
+        let mut lines = std::str::from_utf8(&reply.body).ok()?.lines();
+        let total = lines.find_map(|line| line.strip_prefix(AUDIT_METRIC));
+        total.map_or(Some(0.0), |micros| micros.trim().parse::<f64>().ok())
+    };
+    let micros = join_all((0..cluster.nodes().len()).map(scrape)).await;
+    Some(micros.into_iter().sum::<Option<f64>>()? / 1e6)
 }
 
 /// Each live process's id and usage.
@@ -93,6 +110,7 @@ impl Reading {
                 emulator: Group::read(&[cluster.bucket()]),
                 bucket,
                 hot_log_puts: cluster.traffic(&target.wire.name(0)).await?.of(KeyKind::Log).put,
+                audit_seconds: audit_seconds(cluster).await,
             });
         }
         Ok(reading)
@@ -121,6 +139,8 @@ impl Reading {
         let (nodes, indexers) =
             (cores(&now.nodes, &then.nodes), cores(&now.indexers, &then.indexers));
         run.note(NODE_CORES, nodes);
+        let audits = now.audit_seconds.zip(then.audit_seconds).filter(|_| nodes.is_some());
+        run.note("of those, auditing recall", audits.map(|(now, then)| (now - then) / seconds));
         run.note(INDEXER_CORES, indexers);
         let answered = run.per_second(run.queries_in_time);
         run.note("queries/s per core", nodes.zip(indexers).map(|(a, b)| answered / (a + b)));

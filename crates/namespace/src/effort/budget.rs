@@ -15,7 +15,7 @@ use std::time::Duration;
 use freshet_host::Instant;
 
 /// Audits may take one part in so many of one core,
-const CORE_PARTS: u32 = 25;
+const CORE_PARTS: u32 = 33;
 /// and beside that, one part in so many of the time that searches take.
 const SEARCH_PARTS: u32 = 100;
 /// Each such overdraft doubles the price.

@@ -25,7 +25,9 @@ const POOL_STANDARD_ERRORS: f32 = 0.5;
 
 /// A class with this many audits would have every query audited, if audits were free.
 const EAGER_AUDITS: f32 = 8.0;
-/// The eagerness of a class that has none.
+/// Each step of effort costs about this much more, so there is this much more for audits to save.
+const STEP_COST: f32 = 1.3;
+/// The eagerness of a class that has no audit.
 const NEW_CLASS_EAGERNESS: f32 = 16.0;
 /// The eagerness where a few audits will save the most, or may mend the most.
 const URGENT_EAGERNESS: f32 = 256.0;
@@ -100,7 +102,12 @@ impl Controller {
             _ if self.is_starting() => URGENT_EAGERNESS,
             None => NEW_CLASS_EAGERNESS,
             Some(evidence) if evidence.is_in_doubt() => URGENT_EAGERNESS,
-            Some(evidence) => EAGER_AUDITS / evidence.losses().weight,
+            Some(evidence) => {
+                let step = evidence.held()[RecallTarget::DEFAULT.number()];
+                let eagerness =
+                    STEP_COST.powi(step.into()) * EAGER_AUDITS / evidence.losses().weight;
+                eagerness.min(NEW_CLASS_EAGERNESS)
+            }
         }
     }
 

@@ -277,8 +277,8 @@ fn audits_settle_at_their_allowance_and_leave_a_reserve_for_an_eager_class() {
     let (budget, minute) =
         (Budget::default(), |n: u64| Instant::default() + Duration::from_secs(60 * n));
     let routine = |count| 0.25 / super::budget::ticket(count);
-    assert!(audit_for_a_minute(&budget, minute(0), routine) < 3.5);
-    assert!((2.2..2.6).contains(&audit_for_a_minute(&budget, minute(1), routine)));
+    assert!(audit_for_a_minute(&budget, minute(0), routine) < 3.0);
+    assert!((1.6..2.0).contains(&audit_for_a_minute(&budget, minute(1), routine)));
     assert!(!budget.accepts(2.0, minute(2)) && budget.accepts(64.0, minute(2)));
 
     budget.earn(Duration::from_secs(200));

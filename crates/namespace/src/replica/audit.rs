@@ -18,7 +18,7 @@ use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
 
 use super::Replica;
-use super::recall::{distances, rows, share_found};
+use super::overlap::{distances, share_found};
 use crate::effort::{Audit, Subject};
 use crate::loader::Loader;
 
@@ -97,8 +97,11 @@ fn only_distances(mut query: Query) -> Query {
 
 impl Running {
     async fn run(mut self, subject: Subject, query: Query, served: Effort) {
-        let outcome = match self.audit(&query, served).await {
-            Ok(audit) if self.replica.tuning.add(subject, &audit, self.cost) => "surprise",
+        let audit = self.audit(&query, served).await;
+        let (namespace, class, cost) = (&self.replica.name, subject.class, self.cost);
+        tracing::debug!(%namespace, %class, ?cost, ?audit, "audited a query");
+        let outcome = match audit {
+            Ok(audit) if self.replica.tuning.add(subject, &audit, cost) => "surprise",
             Ok(_) => "as_expected",
             Err(_) => "abandoned",
         };
@@ -128,7 +131,8 @@ impl Running {
         let (spent, mut search) = (Arc::new(Mutex::new(SEARCH_OVERHEAD)), None);
         let spending = spent.clone();
         let step = move |reader: &_| {
-            let began = host.now();
+            // Elapsed time would make audits look costly, and so rare, on a busy machine.
+            let began = host.thread_time();
             // Planned here, since a long filter would hold up an async thread.
             let search = search.get_or_insert_with(|| {
                 let mut search = Box::new(Search::new(snapshot.clone(), query.clone()));
@@ -136,13 +140,13 @@ impl Running {
                 search
             });
             let answer = search.run(reader);
-            *spending.lock() += host.now() - began;
+            *spending.lock() += host.thread_time().saturating_sub(began);
             answer
         };
         let mut loader = Loader::for_audit(context, name, cache.clone());
         let answer = loader.run(Some(Lane::Background), step).await;
         self.cost += *spent.lock() + READ_OVERHEAD * loader.fetched as u32;
-        Ok(distances(&rows(answer?)))
+        Ok(distances(&answer?.into_rows()))
     }
 }
 

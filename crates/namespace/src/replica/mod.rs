@@ -14,6 +14,7 @@
 //! Only the last two have a `Freshness` to give, so only they ever answer.
 
 mod audit;
+mod overlap;
 mod query;
 mod recall;
 mod shared_scan;

@@ -10,12 +10,13 @@ use std::sync::Arc;
 use freshet_host::{Instant, Lane};
 use freshet_model::request::RecallRequest;
 use freshet_model::{
-    Answer, Field, Filter, GroundTruth, Output, Projection, Query, Ranking, Recall, RecallQuery,
-    Row, Vector, VectorId,
+    Field, Filter, GroundTruth, Output, Projection, Query, Ranking, Recall, RecallQuery, Row,
+    Vector, VectorId,
 };
 use freshet_search::Snapshot;
 
 use super::Replica;
+use super::overlap::{distances, share_found};
 use super::query::Freshness;
 use crate::failure::Failure;
 use crate::loader::Loader;
@@ -48,7 +49,7 @@ pub(crate) async fn measure_recall(
         let query = nearest(*attribute, vector, true, max_copies + request.top_k, filter.clone());
         let (exact, _) =
             replica.search(freshness, deadline, &mut loader, &snapshot, query, None).await?;
-        let mut exact = rows(exact);
+        let mut exact = exact.into_rows();
         let copies = count_copies(&distances(&exact), request.top_k);
         let others = without(filter.clone(), exact.drain(..copies));
         exact.truncate(request.top_k);
@@ -56,7 +57,7 @@ pub(crate) async fn measure_recall(
         let query = nearest(*attribute, vector, false, request.top_k, others);
         let (found, _) =
             replica.search(freshness, deadline, &mut loader, &snapshot, query, None).await?;
-        let found = rows(found);
+        let found = found.into_rows();
         recall += share_found(&distances(&found), &distances(&exact));
         ann_rows += found.len();
         exact_rows += exact.len();
@@ -105,14 +106,6 @@ fn nearest(
     Query { filter, output }
 }
 
-pub(super) fn rows(answer: Answer) -> Vec<Row> {
-    answer.into_rows()
-}
-
-pub(super) fn distances(rows: &[Row]) -> Vec<f32> {
-    rows.iter().filter_map(|row| row.distance).collect()
-}
-
 /// Narrows `filter` so that it matches none of `rows`.
 fn without(filter: Option<Filter>, rows: impl Iterator<Item = Row>) -> Option<Filter> {
     let mut ids: Vec<_> = rows.map(|row| row.document.id).collect();
@@ -131,26 +124,9 @@ fn count_copies(distances: &[f32], top_k: usize) -> usize {
     (1..=distances.len().saturating_sub(top_k)).rev().find(is_gap).unwrap_or(0)
 }
 
-/// The share of the `exact` distances, which ascend, that are among those `found`. Any row that ties
-/// for last place may stand in for another such row, but not for a nearer one that was missed.
-pub(super) fn share_found(found: &[f32], exact: &[f32]) -> f64 {
-    let Some(&last) = exact.last() else { return 1.0 };
-    let nearer = found.iter().filter(|&&distance| distance < last).count();
-    let ties = |distances: &[f32]| distances.iter().filter(|&&distance| distance == last).count();
-    (nearer + ties(found).min(ties(exact))) as f64 / exact.len() as f64
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_tie_for_last_place_is_no_miss_and_hides_none() {
-        assert_eq!(share_found(&[1.0, 2.0, 2.0, 2.0], &[1.0, 2.0, 2.0, 2.0]), 1.0);
-        assert_eq!(share_found(&[2.0, 2.0, 2.0, 2.0], &[1.0, 1.5, 1.5, 2.0]), 0.25);
-        assert_eq!(share_found(&[1.5, 2.0, 3.0, 3.0], &[1.0, 1.5, 1.5, 2.0]), 0.5);
-        assert_eq!(share_found(&[], &[]), 1.0);
-    }
 
     #[test]
     fn copies_end_at_the_last_wide_gap_that_leaves_a_full_answer() {

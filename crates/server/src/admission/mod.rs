@@ -190,6 +190,10 @@ impl Machine for Admission {
         self.machine.now()
     }
 
+    fn thread_time(&self) -> Duration {
+        self.machine.thread_time()
+    }
+
     fn wall_time(&self) -> i64 {
         self.machine.wall_time()
     }
