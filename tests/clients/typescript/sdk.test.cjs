@@ -50,6 +50,15 @@ test("conditional and by-filter writes", async () => {
   assert.deepEqual([reply.rows_affected, reply.upserted_ids, reply.deleted_ids], [2, [1], [3]]);
 });
 
+test("a recall target for an attribute and for a query", async () => {
+  const { namespace } = await filled();
+  await namespace.updateSchema({ schema: { vector: { type: "[2]f32", ann: { recall_target: 0.98 } } } });
+  assert.equal((await namespace.metadata()).recall.vector.target, 0.98);
+  const nearest = { rank_by: ["vector", "ANN", [0, 1]], top_k: 1 };
+  assert.equal((await namespace.query({ ...nearest, recall_target: 0.99 })).rows[0].id, 3);
+  await assert.rejects(namespace.query({ ...nearest, recall_target: 1 }), { status: 400, message: /recall_target/ });
+});
+
 test("managing a namespace", async () => {
   const { name, namespace } = await filled();
   const schema = await namespace.updateSchema({ schema: { court: { type: "string", filterable: false } } });

@@ -41,6 +41,13 @@ async fn query_until_audited(table: &Table, client: &Client, audits: u64) {
     .await;
 }
 
+async fn until_counted(client: &Client, metric: &str) {
+    until_true(metric, async || {
+        String::from_utf8_lossy(&client.get("/metrics").await.unwrap().body).contains(metric)
+    })
+    .await;
+}
+
 /// The mean recall of queries with their own `target`, if it is not null.
 async fn true_recall(table: &Table, client: &Client, target: Value) -> f64 {
     let ids = async |query: &Value| -> BTreeSet<u64> {
@@ -85,13 +92,7 @@ async fn evidence_outlives_a_stop_and_a_crash_but_not_the_rows() {
 
     // Nothing is written from here on, so only the hint's own swap can save it.
     query_until_audited(&table, client, 100).await;
-    let key = format!("Bearer {}", cluster.api_key());
-    let scraper = Client::new(&cluster.node(0).url()).with_header("authorization", &key);
-    until_true("the hint is saved", async || {
-        let metrics = scraper.get("/metrics").await.unwrap().body;
-        String::from_utf8_lossy(&metrics).contains("freshet_effort_hints_saved_total")
-    })
-    .await;
+    until_counted(&cluster.client(0), "freshet_effort_hints_saved_total").await;
     cluster.restart_nodes(|_| {}).await;
     let inherited = audits(&table).await;
     assert!(inherited > 0 && reported(&table, client).await["measured"].is_null());
@@ -104,6 +105,17 @@ async fn evidence_outlives_a_stop_and_a_crash_but_not_the_rows() {
     table.delete_namespace(client).await;
     table.upsert(client, 0..10, 1).await;
     assert_eq!(audits(&table).await, 0);
+}
+
+#[tokio::test]
+async fn a_follower_is_given_what_the_owner_has_learned() {
+    let cluster = Cluster::start(2, &[]).await;
+    let table = noise(&cluster).await;
+    let cast = cluster.cast(&table.name).await;
+    query_until_audited(&table, &cast.through_owner, 20).await;
+    let (path, pinning) = ("/v1/namespaces/noise/metadata", r#"{"pinning": {"replicas": 2}}"#);
+    cast.through_owner.send("PATCH", path, pinning).await.unwrap().ok().unwrap();
+    until_counted(&cast.through_other, "freshet_effort_hints_followed_total").await;
 }
 
 #[tokio::test]

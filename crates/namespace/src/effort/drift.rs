@@ -11,13 +11,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// What is normal for a class is learned from about this many queries, and trusted from this many.
 const NORM_MEMORY: f32 = 1024.0;
-const MIN_NORM_QUERIES: f32 = 32.0;
+const MIN_NORM_QUERIES: f32 = 64.0;
 /// A distance counts as no more than this many standard deviations from normal.
 const MAX_DEVIATIONS: f32 = 2.5;
 /// The drift is the mean deviation of about this many queries.
-const DRIFT_MEMORY: f32 = 32.0;
-/// Independent queries hardly ever reach this: it is five and a half of that mean's standard errors.
-const ALARMING_DRIFT: f32 = 0.7;
+const DRIFT_MEMORY: f32 = 64.0;
+/// Independent queries hardly ever reach this: it is five of that mean's standard errors.
+const ALARMING_DRIFT: f32 = 0.45;
 
 /// A number that threads share without a lock.
 #[derive(Default)]

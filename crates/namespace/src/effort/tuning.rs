@@ -148,6 +148,7 @@ impl Tuning {
             let attribute = self.attribute(number);
             let mut learned = attribute.learned.lock();
             if !learned.controller.is_audited_here() {
+                metrics::counter!("freshet_effort_hints_followed_total").increment(1);
                 learned.controller = controller;
                 attribute.publish(&learned);
             }
