@@ -1,6 +1,6 @@
 # Required: the bucket, the image and the Secret with the keys. See docs/operations.md.
 
-# s3://bucket or s3://bucket/prefix. One release is one cluster, and needs a prefix of its own.
+# s3://bucket/prefix, or the same with az:// or gs://. One release is one cluster, and needs a prefix of its own.
 bucket: ""
 # Whether `helm install` creates a cluster if the bucket holds none. `helm upgrade` never does.
 # Set it to false to install on existing data. Tools that use `helm template` always seem to

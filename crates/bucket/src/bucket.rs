@@ -12,8 +12,10 @@ use freshet_host::{Host, Lane};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
+use parking_lot::Mutex;
 
 use crate::attempts::{Attempts, Kind, NO_REPLY, Unreachable};
+use crate::rewrites::RecentSwaps;
 use crate::{Doubt, Listed, Object, Precondition, Store, StoreError};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
@@ -45,6 +47,7 @@ pub struct Bucket {
     pub(crate) store: Arc<dyn Store>,
     pub(crate) kinds: Arc<Kinds>,
     pub(crate) doubt: Doubt,
+    pub(crate) recent_swaps: Arc<Mutex<RecentSwaps>>,
 }
 
 impl Bucket {
@@ -61,7 +64,8 @@ impl Bucket {
             delete: Kind::unhedged("delete", 64, Duration::from_secs(2)),
             list: Kind::unhedged("list", 64, Duration::from_secs(4)),
         };
-        Self { host, store, kinds: Arc::new(kinds), doubt: Doubt::default() }
+        let recent_swaps = Arc::new(Mutex::new(RecentSwaps::new(store.rewrite_interval())));
+        Self { host, store, kinds: Arc::new(kinds), doubt: Doubt::default(), recent_swaps }
     }
 
     /// The same bucket, raising `doubt` whenever one of its PUTs may yet land unobserved.

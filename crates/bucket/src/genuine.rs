@@ -22,6 +22,7 @@ use serde::de::DeserializeOwned;
 const MAX_QUOTED_BYTES: usize = 300;
 /// We store nothing of these types, and they are what web servers and gateways answer with.
 const PAGE_TYPES: [&str; 4] = ["text/", "html", "json", "xml"];
+const COPY_HEADERS: [&str; 2] = ["x-amz-copy-source", "x-goog-copy-source"];
 
 /// The words that one kind of store uses. Each store's error is `<Error><Code>..</Code></Error>`.
 #[derive(Debug)]
@@ -32,17 +33,24 @@ pub(crate) struct Dialect {
     pub refusals: &'static [&'static str],
     /// The root element of a listing.
     pub listing: &'static str,
-    /// The header that makes a PUT a copy, and the root element of its reply.
-    pub copy_source: &'static str,
-    pub copied: &'static str,
+    /// The status of a PUT that was saved.
+    pub saved: u16,
 }
 
 pub(crate) const S3: Dialect = Dialect {
     no_such_key: "NoSuchKey",
     refusals: &["PreconditionFailed", "ConditionalRequestConflict", "OperationAborted"],
     listing: "ListBucketResult",
-    copy_source: "x-amz-copy-source",
-    copied: "CopyObjectResult",
+    saved: 200,
+};
+
+pub(crate) const GOOGLE: Dialect = Dialect { refusals: &["PreconditionFailed"], ..S3 };
+
+pub(crate) const AZURE: Dialect = Dialect {
+    no_such_key: "BlobNotFound",
+    refusals: &["ConditionNotMet", "BlobAlreadyExists"],
+    listing: "EnumerationResults",
+    saved: 201,
 };
 
 /// Marks a request whose reply is to be checked. The client's requests for credentials share its
@@ -60,6 +68,15 @@ impl Call {
         let mut extensions = Extensions::new();
         extensions.insert(self);
         extensions
+    }
+
+    /// The library passes no mark on with a copy, or with the PUT that joins an Azure blob's parts.
+    fn of(request: &HttpRequest) -> Option<Self> {
+        if COPY_HEADERS.iter().any(|header| request.headers().contains_key(*header)) {
+            return Some(Self::Copy);
+        }
+        let joins_parts = request.uri().query().is_some_and(|it| it.contains("comp=blocklist"));
+        request.extensions().get::<Self>().copied().or(joins_parts.then_some(Self::Put))
     }
 }
 
@@ -83,9 +100,7 @@ struct CheckedClient {
 #[async_trait]
 impl HttpService for CheckedClient {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        // The library passes no mark on with a copy, so that is known by its header.
-        let is_copy = request.headers().contains_key(self.dialect.copy_source);
-        let call = request.extensions().get::<Call>().copied().or(is_copy.then_some(Call::Copy));
+        let call = Call::of(&request);
         let response = self.client.execute(request).await?;
         let Some(call) = call else { return Ok(response) };
         let status = response.status();
@@ -129,10 +144,10 @@ impl Dialect {
     fn accepts(&self, call: Call, status: u16, has_tag: bool, body: &[u8]) -> bool {
         let code = || parse::<ErrorDocument>("Error", body).map(|error| error.code);
         match (status, call) {
-            (200, Call::Put) => has_tag && body.trim_ascii().is_empty(),
+            (_, Call::Put) if status == self.saved => has_tag && body.trim_ascii().is_empty(),
             // S3 sends its 200 before it copies, so a failure has that status too.
             (200, Call::Copy) => {
-                parse::<Copied>(self.copied, body).is_some_and(|it| !it.e_tag.is_empty())
+                parse::<Copied>("CopyObjectResult", body).is_some_and(|it| !it.e_tag.is_empty())
             }
             // A page that is cut short with no way to go on would pass for the last one.
             (200, Call::List) => parse::<Listing>(self.listing, body)
@@ -178,6 +193,18 @@ fn parse<T: DeserializeOwned>(root: &str, body: &[u8]) -> Option<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Azure begins its documents with a byte order mark, which Azurite leaves out.
+    #[test]
+    fn azures_documents_may_begin_with_a_byte_order_mark() {
+        let accepts = |call, status, root: &str| {
+            let body = format!("\u{feff}<?xml version=\"1.0\" encoding=\"utf-8\"?>{root}");
+            AZURE.accepts(call, status, false, body.as_bytes())
+        };
+        assert!(accepts(Call::Get, 404, "<Error><Code>BlobNotFound</Code></Error>"));
+        assert!(!accepts(Call::Get, 404, "<Error><Code>ContainerNotFound</Code></Error>"));
+        assert!(accepts(Call::List, 200, "<EnumerationResults><Blobs/></EnumerationResults>"));
+    }
 
     #[test]
     fn a_copy_counts_only_if_the_body_of_its_200_says_so() {

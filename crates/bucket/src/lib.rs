@@ -5,23 +5,24 @@
 
 mod attempts;
 mod bucket;
+mod cloud;
 pub mod doctor;
 mod doubt;
 mod genuine;
 mod memory_store;
 mod pace;
 mod probe;
-mod s3;
+mod rewrites;
 mod settle;
 mod store;
 mod upload_note;
 
 pub use attempts::Unreachable;
 pub use bucket::{Bucket, PART_BYTES};
+pub use cloud::{BadSettings, CloudStore};
 pub use doubt::Doubt;
 pub use memory_store::MemoryStore;
 pub use probe::ProbeError;
-pub use s3::{BadSettings, S3Store};
 pub use settle::{Created, Swapped};
 pub use store::{Listed, Object, Precondition, Store, StoreError, Tag};
 pub use upload_note::parse_upload_note;

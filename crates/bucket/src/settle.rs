@@ -79,8 +79,16 @@ impl Bucket {
     /// the attempts of one call, so the earlier call's outcome stays unknown.
     pub async fn swap(&self, key: &str, expected: Option<&Tag>, body: Bytes) -> Swapped {
         let when = expected.cloned().map_or(Precondition::Absent, Precondition::Matches);
+        // The wait comes before the first attempt, so that it is not taken for slowness and hedged.
+        let ready_at = self.recent_swaps.lock().ready_at(key, self.host.now());
+        if let Some(ready_at) = ready_at {
+            self.host.sleep_until(ready_at).await;
+        }
         match self.settle(key, &body, &when, Written::Repeatedly).await {
-            Ok(Settled::Saved(tag)) => Swapped::Saved(tag),
+            Ok(Settled::Saved(tag)) => {
+                self.recent_swaps.lock().note_saved(key, self.host.now());
+                Swapped::Saved(tag)
+            }
             Ok(Settled::Superseded { all_refused: true, .. }) => Swapped::NotSaved,
             Ok(Settled::Superseded { .. }) => Swapped::Unknown(unknown(Unreachable(
                 "a reply was lost, and another has written since".into(),

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 
-/// An object's ETag. Equal bodies may have equal tags, so every swapped body must be unique.
+/// An object's ETag, or on Google its generation. Equal bodies may have equal tags, so every swapped body must be unique.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Tag(pub String);
 
@@ -67,6 +68,10 @@ pub trait Store: Send + Sync + 'static {
     /// The bucket's name and prefix as a URL, without the endpoint. Empty for a store with no name.
     fn location(&self) -> String {
         String::new()
+    }
+    /// How long the store wants between two writes of one key.
+    fn rewrite_interval(&self) -> Duration {
+        Duration::ZERO
     }
     /// The object, or a range that starts within it and is cut short at its end; `None` if the key
     /// is absent.

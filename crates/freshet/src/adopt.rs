@@ -1,14 +1,15 @@
 //! `freshet adopt`: makes a copy of a cluster's objects into a cluster of its own.
 
 use anyhow::{Context, Result};
-use freshet_bucket::{Bucket, S3Store};
+use freshet_bucket::{Bucket, CloudStore};
 use freshet_host::Host;
 use freshet_server::net::Peers;
 
 /// The flags of `freshet adopt`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The copy: s3://bucket or s3://bucket/prefix. The usual AWS_* variables say how to reach it.
+    /// The copy: s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     // Not read from FRESHET_BUCKET, which is likely to name the original.
     #[arg(long, value_name = "URL")]
     bucket: String,
@@ -22,7 +23,7 @@ pub struct Arguments {
 pub fn run(Arguments { bucket: url, force }: Arguments) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let host = Host::system(1);
-        let bucket = Bucket::new(host.clone(), S3Store::from_env(&url)?);
+        let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
         let adopting =
             freshet_cluster::adopt(&host, &bucket, &Peers::new(host.clone()), force).await;
         adopting.with_context(|| format!("cannot adopt {url}"))?;

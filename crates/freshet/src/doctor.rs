@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use freshet_bucket::doctor::{Check, Doctor, Finding, Timing};
-use freshet_bucket::{Bucket, S3Store};
+use freshet_bucket::{Bucket, CloudStore};
 use freshet_host::Host;
 
 use crate::process;
@@ -20,7 +20,8 @@ const CHECKS: [(Check, &str); 5] = [
 /// The flags of `freshet doctor`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// s3://bucket or s3://bucket/prefix. The usual AWS_* variables say how to reach it.
+    /// s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
     /// How many times to repeat the races and the reads. More rounds find rarer faults.
@@ -34,7 +35,7 @@ pub struct Arguments {
 /// Prints a report. It is an error unless the store passes every check.
 pub fn run(Arguments { bucket: url, rounds, clients }: Arguments) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
-        let bucket = Bucket::new(Host::system(1), S3Store::from_env(&url)?);
+        let bucket = Bucket::new(Host::system(1), CloudStore::from_env(&url)?);
         let doctor = Doctor::new(bucket, rounds as usize, clients.into());
         println!("Testing {url}, with {clients} clients on each key\n");
         let findings = tokio::select! {

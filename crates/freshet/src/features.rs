@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use freshet_bucket::{Bucket, S3Store};
+use freshet_bucket::{Bucket, CloudStore};
 use freshet_cluster::{Roster, read_roster, turn_on};
 use freshet_host::Host;
 use freshet_storage::features::ALL;
@@ -11,7 +11,8 @@ use freshet_storage::features::ALL;
 /// The flags of `freshet features`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// s3://bucket or s3://bucket/prefix. The usual AWS_* variables say how to reach it.
+    /// s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
     /// Turn this feature on, if every member has it. This cannot be undone: from then on, a build
@@ -24,7 +25,7 @@ pub struct Arguments {
 pub fn run(Arguments { bucket: url, enable }: Arguments) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let host = Host::system(1);
-        let bucket = Bucket::new(host.clone(), S3Store::from_env(&url)?);
+        let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
         if let Some(name) = enable {
             let feature = ALL.iter().find(|feature| feature.name == name);
             let feature = feature.with_context(|| format!("this build has no feature `{name}`"))?;

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
-use freshet_bucket::{Bucket, Listed, S3Store};
+use freshet_bucket::{Bucket, CloudStore, Listed};
 use freshet_host::Host;
 use freshet_model::Name;
 use freshet_storage::verify::{Verification, Verifier};
@@ -18,7 +18,8 @@ pub struct Arguments {
     /// The namespaces to check [default: all].
     #[arg(value_parser = Name::new)]
     namespaces: Vec<Name>,
-    /// s3://bucket or s3://bucket/prefix. The usual AWS_* variables say how to reach it.
+    /// s3://bucket, az://container or gs://bucket, with or without a /prefix. The usual
+    /// AWS_*, AZURE_* or GOOGLE_* variables say how to reach it.
     #[arg(long, env = "FRESHET_BUCKET", value_name = "URL")]
     bucket: String,
     /// Name every object that is not in use, instead of counting them.
@@ -37,7 +38,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 async fn verify(arguments: Arguments) -> Result<()> {
     let Arguments { namespaces, bucket: url, list_unused, concurrency } = arguments;
     let host = Host::system(process::cores());
-    let bucket = Bucket::new(host.clone(), S3Store::from_env(&url)?);
+    let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
     let (bar, is_alone) = (freshet_tools::progress::bar("verifying"), namespaces.len() == 1);
     let progress = |done_bytes, total_bytes| {
         if is_alone {

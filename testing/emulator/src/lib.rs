@@ -21,6 +21,7 @@ mod access;
 mod call;
 mod control;
 mod faults;
+mod google;
 mod operations;
 mod server;
 mod stats;

@@ -20,6 +20,7 @@ use crate::access::Access;
 use crate::call::{Client, HANG_UP_HEADER, Shared};
 use crate::control;
 use crate::faults::{Faults, Latency};
+use crate::google;
 use crate::operations::Operations;
 use crate::stats::Stats;
 use crate::store::Store;
@@ -177,16 +178,24 @@ async fn route(site: &Site, mut request: Request<Incoming>) -> io::Result<Respon
         return refuse(s3_error!(NotImplemented, "aws-chunked bodies are not supported"));
     }
     let access_key = request.headers().get(AUTHORIZATION).and_then(access_key);
+    // Google's clients carry a bearer token, where S3's sign with an access key.
+    let is_bearer = access_key.is_none();
     let client = Client(access_key.unwrap_or("anonymous").into());
     request.extensions_mut().insert(client);
     let s3 = if is_trusted {
         request.headers_mut().remove(AUTHORIZATION);
+        google::translate_request(request.headers_mut());
         &site.trusting
     } else {
         &site.checking
     };
     match s3.call(request.map(Body::from)).await {
-        Ok(response) if !response.headers().contains_key(HANG_UP_HEADER) => Ok(response),
+        Ok(mut response) if !response.headers().contains_key(HANG_UP_HEADER) => {
+            if is_bearer {
+                google::translate_response(response.headers_mut());
+            }
+            Ok(response)
+        }
         _ => Err(io::ErrorKind::ConnectionAborted.into()),
     }
 }

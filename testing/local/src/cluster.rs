@@ -46,21 +46,46 @@ pub struct Options {
     pub indexer_flags: Vec<String>,
     /// Further variables for every process.
     pub environment: Vec<(String, String)>,
-    /// An S3 server to use in place of the emulator.
+    /// A store to use in place of the emulator.
     pub external_bucket: Option<ExternalBucket>,
 }
 
-/// An S3 server that something else runs.
+/// A store that something else runs.
 #[derive(Clone, Debug)]
 pub struct ExternalBucket {
-    /// `s3://bucket[/prefix]`
+    /// `s3://bucket[/prefix]`, or the same with `az` or `gs`
     pub location: String,
     /// `http://host:port`
     pub endpoint: String,
-    /// The access key.
+    /// The access key, or on Azure the account.
     pub access_key: String,
     /// Its secret.
     pub secret_key: String,
+}
+
+impl ExternalBucket {
+    /// The variables that lead a process to it. They always hold a secret, since a client without
+    /// one would ask the cloud's metadata service.
+    pub fn variables(&self) -> Vec<(&'static str, &str)> {
+        match self.location.split_once("://") {
+            Some(("az", _)) => vec![
+                ("AZURE_STORAGE_ENDPOINT", &self.endpoint),
+                ("AZURE_STORAGE_ACCOUNT_NAME", &self.access_key),
+                ("AZURE_STORAGE_ACCOUNT_KEY", &self.secret_key),
+            ],
+            Some(("gs", _)) => vec![
+                ("GOOGLE_BASE_URL", &self.endpoint),
+                ("GOOGLE_BEARER_TOKEN", &self.secret_key),
+                // The emulator lacks Google's JSON API, in which deletions are batched.
+                ("GOOGLE_DISABLE_BULK_DELETE", "true"),
+            ],
+            _ => vec![
+                ("AWS_ENDPOINT_URL", &self.endpoint),
+                ("AWS_ACCESS_KEY_ID", &self.access_key),
+                ("AWS_SECRET_ACCESS_KEY", &self.secret_key),
+            ],
+        }
+    }
 }
 
 impl Options {
@@ -303,16 +328,14 @@ impl LocalCluster {
         let flags = ["--name", &name, "--bucket", &bucket.location];
         recipe.arguments.extend(flags.map(OsString::from));
         let variables = [
-            ("AWS_ENDPOINT_URL", bucket.endpoint.as_str()),
-            ("AWS_ACCESS_KEY_ID", &bucket.access_key),
-            ("AWS_SECRET_ACCESS_KEY", &bucket.secret_key),
-            ("FRESHET_API_KEY", &self.api_key),
+            ("FRESHET_API_KEY", self.api_key.as_str()),
             ("AWS_REGION", "us-east-1"),
             ("AWS_ALLOW_HTTP", "true"),
             ("NO_PROXY", "127.0.0.1"),
             // A variable, not a flag, so that benchmarks can start builds that predate it.
             ("FRESHET_CREATE_CLUSTER", "true"),
         ];
+        let variables = bucket.variables().into_iter().chain(variables);
         recipe.environment.extend(variables.map(|(name, value)| (name.into(), value.into())));
         Ok(recipe)
     }

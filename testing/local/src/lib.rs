@@ -6,12 +6,14 @@
 
 #![allow(clippy::disallowed_methods, reason = "real processes never run under simulation")]
 
+mod azurite;
 mod cluster;
 mod identity;
 mod launch;
 mod process;
 mod seaweed;
 
+pub use azurite::Azurite;
 pub use cluster::{BUCKET_NAME, ExternalBucket, LocalCluster, Options};
 pub use freshet_client::{Client, Reply};
 pub use freshet_emulator::{Counts, EVERYONE, Faults, KeyKind, Latency, Profile, Stats, Traffic};

@@ -224,9 +224,10 @@ impl Process {
     fn command(&self) -> Result<Command> {
         let log = std::fs::File::options().create(true).append(true).open(self.log())?;
         let mut command = Command::new(&*self.binary.lock());
-        // The user's own AWS settings must not steer a local cluster to a real bucket.
+        // The user's own cloud settings must not steer a local cluster to a real bucket.
         for (name, _) in std::env::vars_os() {
-            if name.as_encoded_bytes().starts_with(b"AWS_") {
+            let has_prefix = |prefix: &str| name.as_encoded_bytes().starts_with(prefix.as_bytes());
+            if ["AWS_", "AZURE_", "GOOGLE_"].into_iter().any(has_prefix) {
                 command.env_remove(name);
             }
         }

@@ -47,6 +47,7 @@ pub struct Scripted {
     pub gets: AtomicU64,
     pub puts: AtomicU64,
     pub bytes_read: AtomicU64,
+    rewrite_interval: Duration,
     next_puts: Mutex<VecDeque<Fate>>,
     weather: Mutex<Weather>,
     link: Mutex<Option<Link>>,
@@ -60,12 +61,18 @@ struct Link {
 
 impl Scripted {
     pub fn on(host: Host) -> (Arc<Self>, Bucket) {
+        Self::asking_for(Duration::ZERO, host)
+    }
+
+    /// A store that wants this long between two writes of one key.
+    pub fn asking_for(rewrite_interval: Duration, host: Host) -> (Arc<Self>, Bucket) {
         let store = Arc::new(Self {
             host: host.clone(),
             objects: Arc::default(),
             gets: 0.into(),
             puts: 0.into(),
             bytes_read: 0.into(),
+            rewrite_interval,
             next_puts: Mutex::default(),
             link: Mutex::default(),
             weather: Mutex::new(Box::new(|_| Fate::Takes(ROUND_TRIP))),
@@ -165,6 +172,10 @@ pub fn take(counter: &AtomicU64) -> u64 {
 
 #[async_trait]
 impl Store for Scripted {
+    fn rewrite_interval(&self) -> Duration {
+        self.rewrite_interval
+    }
+
     async fn get(
         &self,
         key: &str,

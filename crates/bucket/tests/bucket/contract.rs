@@ -1,15 +1,16 @@
 //! What Freshet assumes of a store, checked alike on every store we can run.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{
-    Bucket, Created, MemoryStore, Precondition, S3Store, Store, StoreError, Swapped,
+    Bucket, CloudStore, Created, MemoryStore, Precondition, Store, StoreError, Swapped,
     parse_upload_note,
 };
 use freshet_emulator::{Config, Emulator, Faults, Latency, Profile};
 use freshet_host::Host;
-use freshet_local::{ExternalBucket, Seaweed};
+use freshet_local::{Azurite, ExternalBucket, Seaweed};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tempfile::TempDir;
@@ -18,13 +19,8 @@ use tempfile::TempDir;
 const RACERS: usize = 2;
 const RACES: usize = 30;
 
-fn s3(bucket: &ExternalBucket, prefix: &str) -> Arc<dyn Store> {
-    let settings = [
-        ("AWS_ENDPOINT_URL", &bucket.endpoint),
-        ("AWS_ACCESS_KEY_ID", &bucket.access_key),
-        ("AWS_SECRET_ACCESS_KEY", &bucket.secret_key),
-    ];
-    S3Store::with_settings(&format!("{}{prefix}", bucket.location), settings).unwrap()
+fn connect(bucket: &ExternalBucket, prefix: &str) -> Arc<dyn Store> {
+    CloudStore::with_settings(&format!("{}{prefix}", bucket.location), bucket.variables()).unwrap()
 }
 
 async fn emulator(data: &TempDir) -> (Emulator, ExternalBucket) {
@@ -43,9 +39,9 @@ async fn the_store_in_memory_keeps_the_contract() {
 async fn the_emulator_keeps_the_contract() {
     let data = TempDir::new().unwrap();
     let (_emulator, bucket) = emulator(&data).await;
-    keeps_the_contract(s3(&bucket, "")).await;
-    keeps_the_contract(s3(&bucket, "/under/a-prefix")).await;
-    an_unfinished_upload_is_listed_and_can_be_aborted(&*s3(&bucket, "/uploads")).await;
+    keeps_the_contract(connect(&bucket, "")).await;
+    keeps_the_contract(connect(&bucket, "/under/a-prefix")).await;
+    an_unfinished_upload_is_listed_and_can_be_aborted(&*connect(&bucket, "/uploads")).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -53,10 +49,37 @@ async fn the_emulator_keeps_the_contract() {
 async fn seaweedfs_keeps_the_contract() {
     let data = TempDir::new().unwrap();
     let server = Seaweed::start(data.path()).await.unwrap();
-    keeps_the_contract(s3(&server.bucket(), "/under/a-prefix")).await;
-    an_unfinished_upload_is_listed_and_can_be_aborted(&*s3(&server.bucket(), "/uploads")).await;
-    let no_bucket = s3(&server.bucket(), "-absent").get("key", None).await;
+    keeps_the_contract(connect(&server.bucket(), "/under/a-prefix")).await;
+    an_unfinished_upload_is_listed_and_can_be_aborted(&*connect(&server.bucket(), "/uploads"))
+        .await;
+    let no_bucket = connect(&server.bucket(), "-absent").get("key", None).await;
     assert!(no_bucket.is_err(), "a missing bucket must not pass for an empty one");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Azurite; `scripts/test rust` installs it and runs this"]
+async fn azurite_keeps_the_contract() {
+    let data = TempDir::new().unwrap();
+    let server = Azurite::start(data.path()).await.unwrap();
+    let store = connect(&server.bucket(), "/under/a-prefix");
+    keeps_the_contract(store.clone()).await;
+    let absent = connect(&server.bucket(), "-absent");
+    assert!(absent.get("key", None).await.is_err(), "a missing container passed for an empty one");
+    assert!(absent.list("", None, 1).await.is_err());
+    for key in ["heads/a.", "namespaces/a./log"] {
+        assert!(store.put(key, "body".into(), Precondition::None).await.is_err(), "{key}");
+    }
+}
+
+/// This runs our code for Google, but shows nothing about their service.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_emulator_keeps_the_contract_in_googles_protocol() {
+    let data = TempDir::new().unwrap();
+    let (_emulator, bucket) = emulator(&data).await;
+    let bucket = ExternalBucket { location: "gs://bucket".into(), ..bucket };
+    keeps_the_contract(connect(&bucket, "/under/a-prefix")).await;
+    an_unfinished_upload_is_listed_and_can_be_aborted(&*connect(&bucket, "/uploads")).await;
+    assert_eq!(connect(&bucket, "").rewrite_interval(), Duration::from_secs(1));
 }
 
 /// The client library's own retries would turn each of these successes into a refusal.
@@ -64,7 +87,7 @@ async fn seaweedfs_keeps_the_contract() {
 async fn over_real_sockets_a_lone_writer_is_never_told_that_it_lost() {
     let data = TempDir::new().unwrap();
     let (emulator, bucket) = emulator(&data).await;
-    let store = s3(&bucket, "");
+    let store = connect(&bucket, "");
     let inject = |all| emulator.set_faults(Faults { all, ..Faults::default() });
     inject(Profile { dropped_reply_share: 1.0, ..Profile::default() });
     let reply = store.put("lost", "body".into(), Precondition::Absent).await;
@@ -162,7 +185,9 @@ async fn a_tag_repeats_only_if_the_body_does(store: &dyn Store) {
     };
     let (a, b, a_again, a_revised) =
         (put("A 1").await, put("B 2").await, put("A 1").await, put("A 3").await);
-    assert!(a == a_again && a != b && a != a_revised);
+    assert!(a != b && a != a_revised && a_again != b && a_again != a_revised);
+    // Azure gives every write a new tag.
+    assert_eq!(a == a_again, !store.location().starts_with("az://"));
     let stale = store.put("tags", "C".into(), Precondition::Matches(a)).await;
     assert!(matches!(stale, Err(StoreError::Refused)));
 }
@@ -227,6 +252,9 @@ async fn listings_take_any_prefix_and_resume_after_any_key(bucket: &Bucket) {
     };
     assert_eq!(list("heads/", None, 100).await, keys[..7]);
     assert_eq!(list("heads/a", None, 100).await, keys[1..6]);
+    assert_eq!(list("heads/a", None, 1).await, keys[1..2]);
+    assert_eq!(list("heads/a", Some("heads/a"), 100).await, keys[2..6]);
+    assert_eq!(list("heads/a.", None, 100).await, keys[3..4]);
     assert_eq!(list("heads/", Some("heads/a"), 2).await, keys[2..4]);
     assert_eq!(list("heads/", Some("heads/aa"), 100).await, keys[5..7]);
     assert_eq!(list("heads/b", Some("heads/a"), 100).await, keys[6..7]);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::iter::repeat_n;
 
 use bytes::Bytes;
-use freshet_bucket::{Created, ProbeError, Swapped};
+use freshet_bucket::{Created, ProbeError, Swapped, Tag};
 use freshet_host::Host;
 use futures::future::join_all;
 
@@ -168,4 +168,24 @@ async fn many_probes_at_once_pass_in_two_round_trips_and_leave_nothing() {
     assert_eq!(took, ROUND_TRIP * 2);
     store.host.sleep(ms(1000)).await;
     assert!(store.objects.contents().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn swaps_of_one_key_keep_the_interval_that_the_store_asks_for() {
+    let (store, bucket) = Scripted::asking_for(ms(1000), Host::virtual_time(1));
+    let swap = async |key, expected: Option<Tag>, body: &'static str| match store
+        .timed(bucket.swap(key, expected.as_ref(), body.into()))
+        .await
+    {
+        (Swapped::Saved(tag), took) => (Some(tag), took),
+        other => panic!("{other:?}"),
+    };
+    let (tag, took) = swap("key", None, "1").await;
+    assert_eq!(took, ROUND_TRIP);
+    assert_eq!(swap("another", None, "1").await.1, ROUND_TRIP);
+    let (tag, took) = swap("key", tag, "2").await;
+    assert_eq!(took, ms(1000), "the rest of the second, and a round trip");
+    store.host.sleep(ms(1000)).await;
+    assert_eq!(swap("key", tag, "3").await.1, ROUND_TRIP);
+    assert_eq!(store.puts.load(std::sync::atomic::Ordering::Relaxed), 4, "a wait is not hedged");
 }

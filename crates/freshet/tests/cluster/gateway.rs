@@ -1,6 +1,6 @@
 //! What a proxy says in the store's place is never taken for the store's answer.
 
-use freshet_bucket::{Precondition, StoreError, Tag};
+use freshet_bucket::{CloudStore, Precondition, Store, StoreError, Tag};
 use freshet_local::ExternalBucket;
 use serde_json::json;
 
@@ -28,6 +28,22 @@ async fn no_forged_reply_settles_any_request() {
     let server = Server::start().await;
     let (proxy, bucket) = behind_proxy(&server).await;
     let store = store(&bucket);
+    meet_every_forgery(&proxy, &*store).await;
+    proxy.heal();
+    assert!(store.get("key", None).await.unwrap().is_none());
+
+    for location in ["az://freshet/live", "gs://freshet/live"] {
+        let (location, secret_key) = (location.into(), "YmFzZTY0".into());
+        let bucket = ExternalBucket { location, secret_key, ..bucket.clone() };
+        // Deletions go in batches, as they do to the real services.
+        let mut settings = bucket.variables();
+        settings.retain(|(name, _)| *name != "GOOGLE_DISABLE_BULK_DELETE");
+        let store = CloudStore::with_settings(&bucket.location, settings).unwrap();
+        meet_every_forgery(&proxy, &*store).await;
+    }
+}
+
+async fn meet_every_forgery(proxy: &Proxy, store: &dyn Store) {
     let bare = |status, body| Forgery { status, headers: "", body };
     let weakly_tagged = Forgery { status: 200, headers: "etag: W/\"0-2jmj\"\r\n", body: "" };
     let json_headers = "content-type: application/json\r\netag: \"1\"\r\n";
@@ -45,6 +61,8 @@ async fn no_forged_reply_settles_any_request() {
         bare(200, ""),
         bare(200, "<html></html>"),
         bare(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"),
+        bare(201, ""),
+        Forgery { status: 201, ..MAINTENANCE_PAGE },
         bare(204, ""),
         bare(304, ""),
         bare(404, ""),
@@ -68,11 +86,9 @@ async fn no_forged_reply_settles_any_request() {
         ];
         for (call, outcome) in outcomes {
             let is_unknown = matches!(outcome, Err(StoreError::Failed(_)));
-            assert!(is_unknown, "{call} took {forgery:?} for {outcome:?}");
+            assert!(is_unknown, "{call} on {} took {forgery:?} for {outcome:?}", store.location());
         }
     }
-    proxy.heal();
-    assert!(store.get("key", None).await.unwrap().is_none());
 }
 
 /// Sends a delete while the proxy answers requests that contain `text`, and checks that if it is

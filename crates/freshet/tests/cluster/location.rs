@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::fixture::{BINARY, Cluster, until_true};
 use crate::proxy::Proxy;
-use crate::server::{Server, store, variables};
+use crate::server::{Server, store};
 use crate::table::Table;
 
 const ORIGINAL: &str = "s3://freshet/production";
@@ -20,7 +20,7 @@ const MAX_RUN: Duration = Duration::from_secs(60);
 fn command(bucket: &ExternalBucket, line: &str) -> tokio::process::Command {
     let mut command = tokio::process::Command::new(BINARY);
     command.args(line.split(' ')).args(["--bucket", &bucket.location]);
-    command.env_clear().envs(variables(bucket)).env("FRESHET_THREADS", "2").kill_on_drop(true);
+    command.env_clear().envs(bucket.variables()).env("FRESHET_THREADS", "2").kill_on_drop(true);
     command.env("FRESHET_LISTEN", "127.0.0.1:0").env("FRESHET_API_KEY", KEY);
     command
 }

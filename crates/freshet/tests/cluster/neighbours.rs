@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 
-use freshet_bucket::S3Store;
+use freshet_bucket::CloudStore;
 use freshet_local::{BUCKET_NAME, Client, LocalCluster, Options};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -58,7 +58,7 @@ async fn the_bucket_shows_its_objects_only_to_those_with_its_secret() {
             ("AWS_ACCESS_KEY_ID", "node-0".into()),
             ("AWS_SECRET_ACCESS_KEY", secret.into()),
         ];
-        let store = S3Store::with_settings(&format!("s3://{BUCKET_NAME}"), settings).unwrap();
+        let store = CloudStore::with_settings(&format!("s3://{BUCKET_NAME}"), settings).unwrap();
         store.get("roster", None).await
     };
     assert!(read_roster("a guess").await.is_err());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_bucket::{S3Store, Store};
+use freshet_bucket::{CloudStore, Store};
 use freshet_emulator::{Config, Emulator, Faults};
 use freshet_local::ExternalBucket;
 
@@ -33,14 +33,6 @@ impl Server {
     }
 }
 
-pub fn variables(bucket: &ExternalBucket) -> [(&'static str, &str); 3] {
-    [
-        ("AWS_ENDPOINT_URL", &bucket.endpoint),
-        ("AWS_ACCESS_KEY_ID", &bucket.access_key),
-        ("AWS_SECRET_ACCESS_KEY", &bucket.secret_key),
-    ]
-}
-
 pub fn store(bucket: &ExternalBucket) -> Arc<dyn Store> {
-    S3Store::with_settings(&bucket.location, variables(bucket)).unwrap()
+    CloudStore::with_settings(&bucket.location, bucket.variables()).unwrap()
 }

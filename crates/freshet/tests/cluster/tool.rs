@@ -53,7 +53,8 @@ pub async fn tool_of_build(binary: &str, cluster: &Cluster, line: &str, input: &
 
 /// Runs `freshet` with the words of `line`, pointed at a bucket that has no cluster.
 pub async fn tool_on_bucket(bucket: &ExternalBucket, line: &str) -> Ran {
-    let variables = crate::server::variables(bucket).map(|(name, value)| (name, value.into()));
+    let variables =
+        Vec::from_iter(bucket.variables().into_iter().map(|(name, it)| (name, it.into())));
     run(BINARY, &format!("{line} --bucket {}", bucket.location), &variables, "").await
 }
 

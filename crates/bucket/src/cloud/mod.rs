@@ -1,0 +1,277 @@
+//! The [`Store`] for S3 and its likes, Azure Blob Storage and Google Cloud Storage, on `object_store`.
+//!
+//! Where the providers differ, this module hides it, so that all keep one contract. The library goes
+//! by status codes alone, so [`genuine`](crate::genuine) checks replies before it sees them.
+#![allow(clippy::disallowed_methods, reason = "real sockets never run under simulation")]
+
+mod provider;
+mod upload;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::list::PaginatedListOptions;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetRange, GetResult, PutMode, PutOptions, UpdateVersion,
+};
+
+use crate::genuine::Call;
+use crate::{Listed, Object, Precondition, Store, StoreError, Tag, parse_upload_note, upload_note};
+pub use provider::BadSettings;
+use provider::{Client, Provider, failed};
+use upload::Upload;
+
+const UPLOAD_PARTS_IN_FLIGHT: usize = 16;
+/// Google may answer 429 to a key that is written more often.
+const GOOGLE_REWRITE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A bucket or container, or the part of one under a prefix.
+pub struct CloudStore {
+    provider: Provider,
+    client: Arc<dyn Client>,
+    /// Empty, or ending in a slash.
+    root: String,
+    location: String,
+}
+
+impl CloudStore {
+    /// The store at `s3://bucket`, `az://container` or `gs://bucket`, with or without a `/prefix`.
+    /// The `AWS_*`, `AZURE_*` or `GOOGLE_*` variables say how to reach it.
+    pub fn from_env(url: &str) -> Result<Arc<dyn Store>, BadSettings> {
+        let text = |(name, value): (std::ffi::OsString, std::ffi::OsString)| {
+            name.into_string().ok().zip(value.into_string().ok())
+        };
+        Self::with_settings(url, std::env::vars_os().filter_map(text))
+    }
+
+    /// The same, with settings that are named as those variables are.
+    pub fn with_settings(
+        url: &str,
+        settings: impl IntoIterator<Item = (impl Into<String>, impl Into<String>)>,
+    ) -> Result<Arc<dyn Store>, BadSettings> {
+        let (provider, bucket, root) = provider::parse_url(url)?;
+        let settings = settings.into_iter().map(|(name, value)| (name.into(), value.into()));
+        let client = provider.connect(bucket, &settings.collect::<Vec<_>>())?;
+        let location = format!("{}{bucket}/{root}", provider.scheme());
+        let location = location.trim_end_matches('/').to_owned();
+        Ok(Arc::new(Self { provider, client, root, location }))
+    }
+
+    fn path(&self, key: &str) -> Result<Path, StoreError> {
+        let path = Path::parse(format!("{}{key}", self.root)).map_err(failed)?;
+        // Azure may drop such a dot, and the namespaces `a.` and `a` would then share their objects.
+        if self.provider == Provider::Azure && path.parts().any(|part| part.as_ref().ends_with('.'))
+        {
+            return Err(failed("on Azure, a name cannot end with a dot"));
+        }
+        Ok(path)
+    }
+
+    /// Google's conditions compare an object's generation, and the others' its ETag.
+    fn tag(&self, e_tag: Option<String>, generation: Option<String>) -> Result<Tag, StoreError> {
+        let tag = if self.provider == Provider::Google { generation } else { e_tag };
+        tag.map(Tag).ok_or_else(|| failed("the reply has no ETag or generation"))
+    }
+
+    async fn delete_objects(&self, keys: &[String]) -> Result<(), StoreError> {
+        let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
+        let mut outcomes = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                // S3 reports an absent key as deleted, so its 404 is about the bucket or from a
+                // proxy. The others report it inside their reply to the batch.
+                Err(Error::NotFound { .. }) if self.provider != Provider::S3 => {}
+                Err(error) => return Err(failed(error)),
+                Ok(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a GET. The body is still to be read.
+    async fn open(
+        &self,
+        key: &str,
+        range: Option<GetRange>,
+    ) -> Result<Option<GetResult>, StoreError> {
+        let options = GetOptions { range, extensions: Call::Get.mark(), ..GetOptions::default() };
+        match self.client.get_opts(&self.path(key)?, options).await {
+            Ok(reply) => Ok(Some(reply)),
+            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(failed(error)),
+        }
+    }
+
+    async fn read(
+        &self,
+        key: &str,
+        range: Option<GetRange>,
+        size: &AtomicU64,
+    ) -> Result<Option<Object>, StoreError> {
+        let Some(reply) = self.open(key, range).await? else { return Ok(None) };
+        size.store(reply.range.end - reply.range.start, Ordering::Relaxed);
+        let tag = self.tag(reply.meta.e_tag.clone(), reply.meta.version.clone())?;
+        Ok(Some(Object { body: reply.bytes().await.map_err(failed)?, tag }))
+    }
+
+    /// Copies an object through this process, holding one part of it at a time.
+    async fn relay(&self, from: &str, to: &str) -> Result<bool, StoreError> {
+        let Some(original) = self.open(from, None).await? else { return Ok(false) };
+        if original.meta.size <= upload::PART_BYTES as u64 {
+            let body = original.bytes().await.map_err(failed)?;
+            return self.put(to, body, Precondition::None).await.map(|_| true);
+        }
+        let parts = stream::try_unfold(original.into_stream().fuse(), |mut chunks| async {
+            let mut part = BytesMut::new();
+            while part.len() < upload::PART_BYTES
+                && let Some(chunk) = chunks.try_next().await.map_err(failed)?
+            {
+                part.extend_from_slice(&chunk);
+            }
+            Ok((!part.is_empty()).then(|| (part.freeze(), chunks)))
+        });
+        let parts = parts.boxed();
+        let upload = Upload::begin(&self.client, self.path(to)?).await?;
+        upload.finish(parts, 1).await.map(|()| true)
+    }
+
+    /// The key that is `prefix` itself, which the library leaves out of Azure's listings.
+    async fn unlisted(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Result<Option<Listed>, StoreError> {
+        let may_be_key = !prefix.is_empty() && !prefix.ends_with('/') && self.path(prefix).is_ok();
+        if self.provider != Provider::Azure || !may_be_key || after >= Some(prefix) {
+            return Ok(None);
+        }
+        let found = self.open(prefix, None).await?;
+        Ok(found.map(|object| Listed { key: prefix.into(), bytes: object.meta.size }))
+    }
+}
+
+#[async_trait]
+impl Store for CloudStore {
+    fn location(&self) -> String {
+        self.location.clone()
+    }
+
+    fn rewrite_interval(&self) -> Duration {
+        if self.provider == Provider::Google { GOOGLE_REWRITE_INTERVAL } else { Duration::ZERO }
+    }
+
+    async fn get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<Object>, StoreError> {
+        self.read(key, range.map(GetRange::Bounded), &AtomicU64::new(0)).await
+    }
+
+    async fn get_announcing(
+        &self,
+        key: &str,
+        size: &AtomicU64,
+    ) -> Result<Option<Object>, StoreError> {
+        self.read(key, None, size).await
+    }
+
+    async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
+        let mode = match when {
+            Precondition::None => PutMode::Overwrite,
+            Precondition::Absent => PutMode::Create,
+            // Each provider's client reads only the field that its tags come from.
+            Precondition::Matches(Tag(tag)) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(tag.clone()), version: Some(tag) })
+            }
+        };
+        let is_swap = matches!(mode, PutMode::Update(_));
+        let options = PutOptions { mode, extensions: Call::Put.mark(), ..PutOptions::default() };
+        match self.client.put_opts(&self.path(key)?, body.into(), options).await {
+            Ok(reply) => self.tag(reply.e_tag, reply.version),
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {
+                Err(StoreError::Refused)
+            }
+            // Some stores answer a swap of an absent key with a 404, and others with a 412.
+            Err(Error::NotFound { .. }) if is_swap => Err(StoreError::Refused),
+            Err(error) => Err(failed(error)),
+        }
+    }
+
+    async fn put_large(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
+        let part = |start: usize| Ok(body.slice(start..body.len().min(start + upload::PART_BYTES)));
+        let parts = stream::iter((0..body.len()).step_by(upload::PART_BYTES)).map(part).boxed();
+        let upload = Upload::begin(&self.client, self.path(key)?).await?;
+        // A note lets others abort the upload, which Azure has no way to do.
+        if self.provider == Provider::Azure {
+            return upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT).await;
+        }
+        let note = upload_note::key(key, &upload.id);
+        self.put(&note, Bytes::new(), Precondition::None).await?;
+        upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT).await?;
+        self.delete_objects(&[note]).await
+    }
+
+    async fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
+        // Azure's own copy is not atomic. It may empty the target, reply, and fill it in later.
+        if self.provider == Provider::Azure {
+            return self.relay(from, to).await;
+        }
+        let (from, to) = (self.path(from)?, self.path(to)?);
+        match self.client.copy_opts(&from, &to, CopyOptions::default()).await {
+            Ok(()) => Ok(true),
+            Err(Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(failed(error)),
+        }
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        for (object, id) in keys.iter().filter_map(|key| parse_upload_note(key)) {
+            match self.client.abort_multipart(&self.path(object)?, &id).await {
+                Err(error) if !error.to_string().contains("<Code>NoSuchUpload") => {
+                    return Err(failed(error));
+                }
+                _ => {}
+            }
+        }
+        self.delete_objects(keys).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<Listed>, StoreError> {
+        let mut listed = Vec::from_iter(self.unlisted(prefix, after).await?.filter(|_| limit > 0));
+        let prefix = format!("{}{prefix}", self.root);
+        let mut offset = after.map(|after| format!("{}{after}", self.root));
+        let mut page_token = None;
+        // A store may end a page early. Callers take a short answer for the end, so go on if it does.
+        while listed.len() < limit {
+            let options = PaginatedListOptions {
+                offset: offset.take(),
+                page_token,
+                max_keys: Some(limit - listed.len()),
+                extensions: Call::List.mark(),
+                ..PaginatedListOptions::default()
+            };
+            let page = self.client.list_paginated(Some(&prefix), options).await.map_err(failed)?;
+            listed.extend(page.result.objects.iter().filter_map(|object| {
+                let key = object.location.as_ref().strip_prefix(&self.root)?;
+                Some(Listed { key: key.into(), bytes: object.size })
+            }));
+            page_token = page.page_token;
+            if page_token.is_none() {
+                break;
+            }
+        }
+        Ok(listed)
+    }
+}

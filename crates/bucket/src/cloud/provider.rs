@@ -1,0 +1,196 @@
+//! The three kinds of store, and how the URL and the environment become a client for each.
+//!
+//! The library's own retries are off: they report a conditional PUT that landed as refused.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::azure::{AzureConfigKey, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
+use object_store::list::PaginatedListStore;
+use object_store::multipart::MultipartStore;
+use object_store::path::Path;
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
+
+use crate::StoreError;
+use crate::genuine::{self, Connector};
+
+/// S3 closes a connection idle for about 20 s. A PUT that meets that close is of unknown outcome.
+const IDLE_CONNECTION_LIMIT: Duration = Duration::from_secs(15);
+
+/// The bucket's address or settings make no sense.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadSettings(pub String);
+
+/// All that we use of the library's clients.
+pub(super) trait Client: ObjectStore + MultipartStore + PaginatedListStore {}
+
+impl<T: ObjectStore + MultipartStore + PaginatedListStore> Client for T {}
+
+/// Environment variables, or the like.
+type Settings = [(String, String)];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Provider {
+    /// Amazon S3, or any store that speaks its protocol.
+    S3,
+    /// Azure Blob Storage.
+    Azure,
+    /// Google Cloud Storage. Its S3 endpoint will not do, because that ignores `If-None-Match`.
+    Google,
+}
+
+impl Provider {
+    pub(super) fn scheme(self) -> &'static str {
+        match self {
+            Self::S3 => "s3://",
+            Self::Azure => "az://",
+            Self::Google => "gs://",
+        }
+    }
+
+    pub(super) fn connect(
+        self,
+        bucket: &str,
+        settings: &Settings,
+    ) -> Result<Arc<dyn Client>, BadSettings> {
+        let client = match self {
+            Self::S3 => s3(bucket, settings),
+            Self::Azure => azure(bucket, settings),
+            Self::Google => google(bucket, settings),
+        };
+        client.map_err(|error| BadSettings(error.to_string()))
+    }
+}
+
+/// The provider, the bucket's name, and the root of our keys in it.
+pub(super) fn parse_url(url: &str) -> Result<(Provider, &str, String), BadSettings> {
+    let bad = || {
+        BadSettings(format!(
+            "expected s3://bucket, az://container or gs://bucket, with or without a /prefix, not {url:?}"
+        ))
+    };
+    let (provider, rest) = [Provider::S3, Provider::Azure, Provider::Google]
+        .into_iter()
+        .find_map(|provider| Some((provider, url.strip_prefix(provider.scheme())?)))
+        .ok_or_else(bad)?;
+    let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+    if bucket.is_empty() {
+        return Err(bad());
+    }
+    let prefix = Path::parse(prefix).map_err(|_| bad())?;
+    let root = if prefix.as_ref().is_empty() { String::new() } else { format!("{prefix}/") };
+    Ok((provider, bucket, root))
+}
+
+pub(super) fn failed(error: impl ToString) -> StoreError {
+    StoreError::Failed(error.to_string())
+}
+
+fn s3(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>> {
+    let mut builder = AmazonS3Builder::new().with_client_options(client_options());
+    let mut signing_chosen = false;
+    for (key, value) in recognised(settings, "AWS_") {
+        signing_chosen |= key == AmazonS3ConfigKey::UnsignedPayload;
+        builder = builder.with_config(key, value);
+    }
+    let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+        .iter()
+        .find_map(|key| builder.get_config_value(key));
+    let plain_host = endpoint.as_deref().and_then(|endpoint| endpoint.strip_prefix("http://"));
+    if !signing_chosen {
+        // Hashing every body is worth its CPU only where nothing else protects it on the way.
+        builder = builder.with_unsigned_payload(plain_host.is_none_or(is_loopback));
+    }
+    if plain_host.is_some() {
+        builder = builder.with_allow_http(true);
+    }
+    let builder = builder
+        .with_bucket_name(bucket)
+        // The reply to a bulk delete names the keys. That to a single one is a bare status.
+        .with_disable_bulk_delete(false)
+        .with_http_connector(Connector(&genuine::S3))
+        .with_retry(no_retries());
+    Ok(Arc::new(builder.build()?))
+}
+
+fn azure(container: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>> {
+    let mut builder = MicrosoftAzureBuilder::new().with_client_options(client_options());
+    for (key, value) in recognised(settings, "AZURE_") {
+        if key == AzureConfigKey::Endpoint && value.starts_with("http://") {
+            builder = builder.with_allow_http(true);
+        }
+        builder = builder.with_config(key, value);
+    }
+    // Container Apps and App Service offer their managed identity at an address of their own.
+    if let Some((_, endpoint)) = settings.iter().find(|(name, _)| name == "IDENTITY_ENDPOINT") {
+        builder = builder.with_msi_endpoint(endpoint);
+    }
+    let builder = builder
+        .with_container_name(container)
+        .with_http_connector(Connector(&genuine::AZURE))
+        .with_retry(no_retries());
+    Ok(Arc::new(builder.build()?))
+}
+
+fn google(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>> {
+    let mut builder = GoogleCloudStorageBuilder::new().with_client_options(client_options());
+    for (key, value) in recognised(settings, "GOOGLE_") {
+        if key == GoogleConfigKey::BaseUrl && value.starts_with("http://") {
+            let allow_http = GoogleConfigKey::Client(object_store::ClientConfigKey::AllowHttp);
+            builder = builder.with_config(allow_http, "true");
+        }
+        builder = builder.with_config(key, value);
+    }
+    let builder = builder
+        .with_bucket_name(bucket)
+        .with_http_connector(Connector(&genuine::GOOGLE))
+        .with_retry(no_retries());
+    Ok(Arc::new(builder.build()?))
+}
+
+/// The settings whose names start with `prefix`, and that the library knows.
+fn recognised<'a, Key: std::str::FromStr>(
+    settings: &'a Settings,
+    prefix: &'a str,
+) -> impl Iterator<Item = (Key, &'a str)> {
+    let ours = settings.iter().filter(move |(name, _)| name.starts_with(prefix));
+    ours.filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value.as_str())))
+}
+
+fn client_options() -> ClientOptions {
+    ClientOptions::new()
+        // `Bucket` sets time limits, by the size of the body.
+        .with_timeout_disabled()
+        // A store that is not told may guess, and text would then pass for a proxy's page.
+        .with_default_content_type("binary/octet-stream")
+        .with_pool_idle_timeout(IDLE_CONNECTION_LIMIT)
+}
+
+fn no_retries() -> RetryConfig {
+    RetryConfig { max_retries: 0, ..RetryConfig::default() }
+}
+
+fn is_loopback(host_and_port: &str) -> bool {
+    ["127.0.0.1:", "localhost:", "[::1]:"].iter().any(|host| host_and_port.starts_with(host))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Provider, parse_url};
+
+    #[test]
+    fn a_url_names_a_provider_a_bucket_and_perhaps_a_prefix() {
+        assert_eq!(parse_url("s3://b").unwrap(), (Provider::S3, "b", String::new()));
+        assert_eq!(parse_url("gs://b/").unwrap(), (Provider::Google, "b", String::new()));
+        assert_eq!(
+            parse_url("az://b/one/two/").unwrap(),
+            (Provider::Azure, "b", "one/two/".into())
+        );
+        for bad in ["b", "ftp://b", "s3://", "s3:///prefix", "s3://b/one//two", "s3://b/.."] {
+            assert!(parse_url(bad).is_err(), "{bad}");
+        }
+    }
+}
