@@ -4,6 +4,7 @@ A `sh` or `python` block in README.md or docs/ is run if it names a port of `fre
 the line `<!-- run -->`; but not if it follows `<!-- not run -->`. Each page is followed as a newcomer
 would: in order, in one shell, after the README's steps, and with nothing set that no page has set.
 The operations guide starts a cluster of its own instead, on an emulated bucket.
+An `output` block shows lines that the page's snippets must print.
 """
 
 import contextlib
@@ -87,7 +88,7 @@ def free_port():
 
 
 @pytest.mark.parametrize("page", [page for page in GUIDES if steps(page)], ids=name)
-def test_a_page_can_be_followed_after_the_readme(page, tmp_path):
+def test_a_page_can_be_followed_after_the_readme(page, tmp_path, capfd):
     urls = os.environ["FRESHET_URLS"].split(",")
     (tmp_path / ".freshet").symlink_to(os.environ["CLUSTER_FOLDER"])
     (tmp_path / "examples").symlink_to(ROOT / "examples")
@@ -98,6 +99,9 @@ def test_a_page_can_be_followed_after_the_readme(page, tmp_path):
     script = DEV_URL.sub(lambda match: urls[int(match[1])], first_steps + steps(page))
     # This stands in for the tools' default, which is the first port of `freshet dev`.
     run(script, tmp_path, FRESHET_URL=urls[0])
+    printed = capfd.readouterr().out
+    for _, tag, shown in BLOCK.findall(page.read_text()):
+        assert tag != "output" or shown in printed
 
 
 def test_the_operations_guide_starts_a_cluster_and_watches_it(tmp_path):
