@@ -21,6 +21,9 @@ curl -X PUT 127.0.0.1:9000/_control/faults -d '{"all": {"defect": ["checks_then_
 AWS_ENDPOINT=http://127.0.0.1:9000 AWS_ACCESS_KEY_ID=a AWS_SECRET_ACCESS_KEY=b freshet doctor --bucket s3://any
 ```
 
+SeaweedFS 4.48 and Azurite 3.37 pass. At first SeaweedFS did not, and the doctor was at fault: it demanded S3's order across folders, where SeaweedFS goes
+folder by folder. Freshet needs the order only within one folder. Across folders it needs that paging misses no key, which the first check had not tested.
+
 ## Azure and Google
 
 One adapter serves all three providers, through `object_store`. A separate `Store` for each would have repeated the reads, listings and uploads, which

@@ -8,11 +8,11 @@
 
 mod freshness;
 mod latency;
+mod listings;
 mod races;
 mod subject;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 
 use crate::bucket::{KEYS_PER_REQUEST, LARGE_PUT_BYTES};
@@ -33,7 +33,7 @@ pub enum Check {
     Races,
     /// Reads and listings show every write and deletion that was acknowledged before them.
     Freshness,
-    /// A listing is in the order of the keys' bytes, and can begin after any key.
+    /// Paging through a listing gives every key once, and those of one folder in order.
     Listings,
     /// An object that is uploaded in parts, and then copied, reads back the same.
     LargeObjects,
@@ -64,7 +64,7 @@ impl Doctor {
             Check::Freshness => {
                 self.repeat("freshness", async |key| freshness::round(subject, key).await).await
             }
-            Check::Listings => self.list_similar_keys().await.map(|()| 1),
+            Check::Listings => listings::check(subject).await.map(|()| 1),
             Check::LargeObjects => self.store_large_object().await.map(|()| 1),
         }
     }
@@ -132,19 +132,6 @@ impl Doctor {
             return Err(Finding::Unknown(in_rounds(&failures)));
         }
         Ok(self.rounds - failures.len())
-    }
-
-    /// A store that is built on folders may sort these otherwise, or take two of them for one.
-    async fn list_similar_keys(&self) -> Result<(), Finding> {
-        let folder = format!("{}listings/", self.subject.prefix);
-        let keys = ["A", "a-b", "a.b", "a", "a_b", "ab"].map(|name| format!("{folder}{name}/key"));
-        assert!(keys.is_sorted());
-        try_join_all(keys.iter().map(|key| self.subject.bucket.put(key, Bytes::new()))).await?;
-        let all = self.subject.bucket.list(&folder, None, KEYS_PER_REQUEST).await?;
-        let is_in_order = all.iter().map(|listed| &listed.key).eq(&keys);
-        require(is_in_order, "a listing was incomplete, or not in the order of the keys' bytes")?;
-        let page = self.subject.bucket.list(&folder, Some(&keys[1]), 2).await?;
-        require(page == all[2..4], "a listing did not begin where it was asked to")
     }
 
     async fn store_large_object(&self) -> Result<(), Finding> {
