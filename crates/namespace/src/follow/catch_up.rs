@@ -131,7 +131,10 @@ async fn fetch_entries(
 
     // Only the owner of `end`'s epoch has said which of the entries that were fed count. Of those
     // that an earlier owner fed, any number may have come after its seal, or never have landed.
-    let trusted = if planted("feed-across-epochs") { from.end } else { first };
+    let mut trusted = first;
+    if planted("feed-across-epochs") {
+        trusted = from.end;
+    }
     let mut entries: Vec<_> = waiting.borrow().range(trusted..end).map(|it| it.1.clone()).collect();
     let is_fed =
         |slot: &Position| entries.binary_search_by_key(slot, |it| it.entry.position).is_ok();

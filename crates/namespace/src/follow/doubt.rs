@@ -28,12 +28,11 @@ pub(super) async fn answer(
     let look = |state: &State| (state.documents.clone(), state.end);
     // The state may have moved on since the probe began, but only by what is confirmed.
     let (documents, end) = probe.read(replica, deadline, look).await?;
-    let mut in_doubt = Vec::from_iter(
-        probe
-            .in_doubt
-            .iter()
-            .filter(|entry| entry.committed.entry.position >= end && !planted("ignore-in-doubt")),
-    );
+    let mut in_doubt =
+        Vec::from_iter(probe.in_doubt.iter().filter(|entry| entry.committed.entry.position >= end));
+    if planted("ignore-in-doubt") {
+        in_doubt.clear();
+    }
     let mut live = documents.existing()?.cloned();
     if planted("show-in-doubt") {
         for entry in in_doubt.drain(..).map(|entry| entry.committed.clone()) {

@@ -189,8 +189,10 @@ impl Freshness for CatchUp<'_> {
         assert!(std::ptr::eq(replica, &**self.follower.replica()), "the answer was for this one");
         let Applied { generation, end } = self.applied;
         let look_if_caught_up = |state: &State| {
-            let is_ours = state.generation == generation || planted("confirm-position-only");
-            (is_ours && state.end >= end).then(|| look(state))
+            if planted("confirm-position-only") {
+                return (state.end >= end).then(|| look(state));
+            }
+            (state.generation == generation && state.end >= end).then(|| look(state))
         };
         let (host, mut updates) = (&replica.context().host, replica.watch());
         let deadline = deadline.min(host.now() + MAX_CATCH_UP_WAIT);
