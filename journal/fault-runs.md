@@ -90,6 +90,16 @@ No process crashed or logged an error, and the runs found no bug. What they leav
 the purge deadline. With `--lease 0`, 6,959 queries were hedged, about a quarter of all, and the first replica won four in five of those.
 That is within the bound, since every restart refills a node's reserve, but it is mostly wasted work.
 
+## Text, a second vector and split merges
+
+A third corpus of 8,000 rows has a text and a second vector. Its writer changes `full_text_search` every 12 s, among three settings, so searches meet segments
+with the right index, the wrong one, and both. The setting travels with a batch, so it has a known place in the corpus's order. BM25 is worked out from every live text for
+each state that a search may have seen. The indexers have 24 MiB, which splits the largest corpus's merges. A run fails if it has none of any of these.
+
+The first run of 60 s, with 17 faults, passed. It checked 287 keyword searches, 267 under a token filter and 597 of the second vector, across 7 changes of setting and 8 split merges.
+Four bugs were then switched on in the real program, in one run of 40 s each:
+
+RESULTS
 ## Can it fail?
 
 `cargo test -p freshet-faults` plants violations of each promise in small records. Bugs from

@@ -146,8 +146,7 @@ What did not work at first:
 | Every client with a key resends until it is answered | `forget-doubt` failed 0 of 300 seeds | An untrue refusal was never the last word. Some now believe the first reply. |
 
 The last was one of six further changes, planted afterwards to look for gaps. Two were caught at first sight. One is dealt with
-[below](#a-blind-trial). Two others passed 300 seeds and have not been tried since: a proof that holds at the very instant of its expiry, and a
-prepared handover that is kept after a claim. Whether the last can do harm at all is not known.
+[below](#a-blind-trial). Two others passed 300 seeds, and were [settled later](#two-changes-that-no-seed-caught).
 
 A seed now costs about 0.4 s of one core, which is about twice what it did. Seeds 0 to 999 and 100,000 to 102,499 pass.
 
@@ -181,6 +180,51 @@ Late writes without slow folds left `refusal-after-doubt` at 1 of 1,000. With tw
 
 The stronger runs found no bug in the product, and one in the simulation: it had peers read the roster early by calling them
 from outside their machines, which hid a pause from a paused peer.
+
+## Where features meet
+
+A review found a stale read that no seed could reach, because every process had the cluster's lease. No seed had a keyword query, a second
+vector or a change to an index's options either, and each theme took away the faults of the others. Now:
+
+- **A quarter of the seeds have two themes.** The second is applied to the first's plan, and the first's faults, targets and actions are added back.
+  Followers' faults can join any theme. Crossing every seed with everything was not chosen: a theme works by taking other trouble away.
+- **In half of the seeds, processes differ** (`plan/setup.rs`) in lease, caches, grace, purging time, backlog limit and more, anew at each start.
+  The process that creates the cluster has the plan's own settings, since faults are timed by its lease. A bound, such as the purge deadline, then
+  goes by the greatest setting. A clock is frozen on just those processes that trust no lease.
+- **Rows may have a text and a second vector,** and the model has the options of the schema. A query that they disallow must get its 400 at the right
+  place in the history, like any other answer.
+
+Scores cannot be compared for equality, since the product adds up `f32`s in an order of its own. Two rows whose scores differ only by rounding may
+also change places, or be cut off differently. So each row must have its own score, and each place the score that belongs there, to five digits.
+
+With `scripts/plant-bugs --seeds 2000 --failures 12`, just after these changes:
+
+| Bug | Share of seeds that fail |
+|---|---|
+| `scores-count-hidden-rows` | 39% |
+| `split-loses-a-piece` | 31% |
+| `text-index-of-old-setting` | 21% |
+| `score-beside-doubt` | 9% |
+| `schema-change-unlogged` | 8% |
+| `second-vector-misplaced` | 4 of the first 8 |
+
+Two bugs in the mapping between a segment's second index and its rows were tried first, and **no seed caught either** (0 of 2,000, and 0 of 500). A segment
+of a few rows has every row measured in full, so its codes decide nothing. That is left to [the fault run](fault-runs.md#text-a-second-vector-and-split-merges).
+
+Mixing did not dilute the older bugs. The rarest, `joined-not-found`, failed 11 of the 2,000 seeds, and the next three about 15 each. At 11, a change that
+reshuffles the seeds loses a bug about once in 60,000 times. Aim for that much when you plant one.
+
+## Two changes that no seed caught
+
+**A proof that still holds at the instant of its expiry is a bug.** Under a lease of 0, a proof expires at the instant at which its read was sent. If the clock
+is frozen in that instant, a query that comes after any length of time was asked "at" that instant too, and the old reply proves it fresh. A pause at a random time
+almost never begins there. The fault `FreezeAtRead` does, and `proof-at-expiry` now fails 4 of 290 seeds. Its first version failed 0 of 2,000: it stopped the clock
+*before* the roster was read, and a paused process's reads do not travel, so the reply showed the eviction.
+
+**A prepared handover that is kept after a claim is not.** It can be promoted only under the head that it was prepared for, and only once that is known to be saved.
+A node that finds this head promotes it, and does not claim. If it claims an earlier head, the two swaps compete and only one is saved. If it claims a later one, the
+prepared head was replaced without this node serving under it, which takes its eviction; that head then names an incarnation that can prove nothing, and whose
+epoch is sealed. So dropping the replica only frees memory, as its comment now says. With it kept, 8,000 seeds had no failure of that kind.
 
 ## The checker
 
