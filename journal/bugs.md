@@ -80,3 +80,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | After a restart, queries' reads of the disk queued in front of the fill that would have ended them ([restarts.md](restarts.md)). | Under load the cluster stayed seconds behind, and refused queries. | Measuring from the first second | `more_queries_than_the_drive_can_serve_do_not_starve_the_fill_that_ends_them`, in `crates/cache` |
 | Downloads kept 96 MiB in flight on any link, and one failed piece discarded its whole part. | A slow link never drained, and starved the reads of the roster. | Independent testing | `a_slow_link_carries_a_download_once_and_stays_usable` and `a_download_keeps_what_it_has_through_an_outage`, in `crates/cache` |
 | A tick between the opening of a namespace and the counting of its request took it for one that only a sweep wanted. | On a full node it was released at once, and claimed again. | A scenario, once another change had moved its timing | `idle_pinned_namespaces_stay_open_but_do_not_push_a_busy_one_out`, in `regressions.rs` |
+| A read of the bucket was shared by all who wanted the same contents, but tried only the keys that were known when it began. | A request got a 500 if its namespace had been deleted and copied again from the same source while an earlier read was slow. | Simulation: 2 of 48,000 seeds | `a_read_that_is_shared_goes_on_to_a_copy_that_was_made_meanwhile`, in `crates/cache` |

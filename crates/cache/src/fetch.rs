@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::ops::{Add, Range};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use freshet_bucket::PART_BYTES;
 use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId, RecordRef, Tier};
 use futures::future::{BoxFuture, try_join, try_join_all};
@@ -31,6 +32,9 @@ use crate::tiers::{ReadFor, count_loaded};
 /// The gaps between records take memory only while their reply arrives, which is a small part of a
 /// round trip. So they count for this many times less against the bytes in flight.
 const GAP_DISCOUNT: u64 = 4;
+
+/// How often one read follows a segment to a new key.
+const MAX_NEWER_COPIES: usize = 4;
 
 /// Blocks or records of one part of one segment, in order.
 struct Group {
@@ -426,10 +430,26 @@ async fn read_verified(
     range: Range<u64>,
     split: impl FnOnce(&[u8]) -> Result<Blocks, Damaged> + Send + 'static,
 ) -> Result<Blocks, FetchError> {
-    let (key, body) =
-        entry.tiers.read_bucket(ReadFor::Request, &entry.keys(segment), range).await?;
+    let (key, body) = read_any_copy(entry, segment, range).await?;
     let blocks = entry.tiers.process(body.len() as u64, move || split(&body)).await;
     blocks.map_err(|error| FetchError::Damaged(key, error))
+}
+
+/// A read is shared by all who want the same contents. While it is under way, the namespace may be
+/// deleted and copied again from the same source, so those who join it may know of a newer key.
+async fn read_any_copy(
+    entry: &Entry,
+    segment: ObjectId,
+    range: Range<u64>,
+) -> Result<(Arc<str>, Bytes), FetchError> {
+    let mut keys = entry.keys(segment);
+    for _ in 0..MAX_NEWER_COPIES {
+        match entry.tiers.read_bucket(ReadFor::Request, &keys, range.clone()).await {
+            Err(FetchError::Gone(_)) if entry.keys(segment) != keys => keys = entry.keys(segment),
+            read => return read,
+        }
+    }
+    entry.tiers.read_bucket(ReadFor::Request, &keys, range).await
 }
 
 fn verifier(

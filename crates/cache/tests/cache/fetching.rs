@@ -2,6 +2,7 @@
 
 use std::iter::repeat_n;
 use std::mem;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_cache::{FetchError, Part, SegmentRef, State};
@@ -121,6 +122,23 @@ async fn a_segment_is_not_blamed_for_the_loss_of_another_copy_of_it() {
     let ours = segment.fetch(&cache, &segment.index_blocks[1..], &[]);
     let (theirs, _) = tokio::join!(biased; other.fetch(&wanted, &[]), ours);
     assert!(matches!(theirs, Err(FetchError::Gone(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_is_shared_goes_on_to_a_copy_that_was_made_meanwhile() {
+    let (machine, cache, segment) = cold(16 * MIB, [100, 100]).await;
+    let collected = SegmentRef { key: "collected".into(), ..segment.place.clone() };
+    let name = "restored".to_owned().try_into().unwrap();
+    let (namespace, holder) = (cache.namespace(&name), Arc::new(()));
+    namespace.hold(&collected, Arc::<()>::downgrade(&holder));
+    let wanted = [(segment.place.id, segment.index_blocks[0])];
+    let after_restoring = async {
+        machine.wait(ROUND_TRIP.as_millis() as u64 / 2).await;
+        namespace.hold(&segment.place, Arc::<()>::downgrade(&holder));
+        namespace.fetch(&wanted, &[]).await
+    };
+    let (_, later) = tokio::join!(biased; namespace.fetch(&wanted, &[]), after_restoring);
+    assert_eq!(later.unwrap().blocks.len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
