@@ -1,5 +1,7 @@
 //! Faults that leave a follower behind while its namespace moves on, and then query it.
 
+use std::time::Duration;
+
 use freshet_model::Name;
 use freshet_storage::head::Head;
 use freshet_storage::log::Record;
@@ -13,6 +15,7 @@ use crate::world::{Obstructed, Obstruction, Phase, Place, Step, ms};
 
 /// Queries that a follower gets when it is let out again.
 const QUERIES_ON_RETURN: usize = 6;
+const MAX_WAIT_FOR_COLLECTION: Duration = ms(4_000);
 
 impl Strike {
     pub(super) async fn strike_follower(&self, fault: Fault) {
@@ -74,12 +77,19 @@ impl Strike {
         let mut heads = Some(self.block(vec![Step::HeadRead, Step::HeadMiss], true));
         let log = self.block(vec![Step::LogRead], true);
         self.linger().await;
+        let may_ask = dice.chance(0.6);
         if dice.chance(0.7) {
+            self.world().wait_for(MAX_WAIT_FOR_COLLECTION, || self.collected_end().is_some()).await;
             self.change_owner().await;
+            // The new owner's first fold would show the follower that it is behind, so a probe must
+            // come soon. A question has to wait for the quarantine.
+            if may_ask || dice.chance(0.3) {
+                sleep(self.fleet.plan.lease * 5 / 4).await;
+            }
             self.seal_late();
         }
         drop(log);
-        let _ = if dice.chance(0.5) { questions.take() } else { heads.take() };
+        let _ = if may_ask { questions.take() } else { heads.take() };
         let query = async |_| {
             sleep(dice.millis(0..=300)).await;
             self.workload.query(self.victim, &self.namespace).await;
@@ -94,18 +104,24 @@ impl Strike {
         let before = epoch();
         Self { victim: owner, ..self.clone() }.evict_victim();
         self.world().wait_for(ms(3_000), || epoch() != before).await;
-        sleep(self.fleet.plan.lease * 5 / 4).await;
     }
 
     /// A claimant that is slow enough seals a slot that a later owner has collected. That takes so
     /// many coincidences to happen in the very slot where a follower stands that it is done by hand.
     fn seal_late(&self) {
-        let (Some(head), Some(end)) = (self.head(), self.follower_end()) else { return };
-        let (storage, key) = (&self.world().storage, Part::Log(end).key(&self.name()));
-        if end.epoch < head.epoch && end < head.position && storage.read(&key).is_none() {
-            storage.overwrite(&key, Some(Record::Seal(end).encode()));
+        let (Some(head), Some(end)) = (self.head(), self.collected_end()) else { return };
+        if end.epoch < head.epoch {
+            let key = Part::Log(end).key(&self.name());
+            self.world().storage.overwrite(&key, Some(Record::Seal(end).encode()));
             metrics::counter!("late seals under a follower").increment(1);
         }
+    }
+
+    /// The first slot that the follower lacks, if it has been folded and deleted.
+    fn collected_end(&self) -> Option<Position> {
+        let (head, end) = (self.head()?, self.follower_end()?);
+        let is_empty = self.world().storage.read(&Part::Log(end).key(&self.name())).is_none();
+        (end < head.position && is_empty).then_some(end)
     }
 
     fn follower_end(&self) -> Option<Position> {

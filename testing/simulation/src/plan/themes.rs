@@ -253,7 +253,8 @@ fn followers(plan: Plan, dice: &Dice) -> Plan {
 /// Followers that fall behind while the log is folded and collected under them.
 fn stragglers(plan: Plan, dice: &Dice) -> Plan {
     let mut plan = aimed_at(&[Step::LogRead, Step::HeadRead, Step::Download], plan, dice);
-    plan.faults.extend([Fault::Strand, Fault::Strand, Fault::Strand, Fault::Deafen, Fault::Deafen]);
+    plan.faults.extend([Fault::Strand; 5]);
+    plan.faults.extend([Fault::Deafen; 2]);
     plan.settings.backlog_limit_bytes = 4 << 10;
     plan.settings.grace = ms(dice.pick(&[0, 200, 1_000]));
     plan.actions.extend(dice.chance(0.3).then_some(Action::DeleteNamespace));
