@@ -1,8 +1,7 @@
 """Times top-10 keyword search against tantivy's, on the same paragraphs with a tenth of them deleted.
 
     python3 benchmarks/against_tantivy.py tantivy FOLDER
-    tests/clients/run target/release/freshet --nodes 1 --node-flag=--cache-memory=4GiB -- \
-        python3 benchmarks/against_tantivy.py freshet FOLDER
+    tests/clients/run target/release/freshet --nodes 1 -- python3 benchmarks/against_tantivy.py freshet FOLDER
 
 FOLDER holds Markdown files, such as the United States Code in `timlabs/uscode`. Each line is a row, and headings
 make queries. Freshet's rows also have a random vector, which scatters them as clustering does. One query runs
@@ -64,11 +63,11 @@ def freshet(texts, queries):
 
     path, draw = "/v2/namespaces/paragraphs", random.Random(2)
 
-    def settle():
+    def settle(path):
         while send(f"{path}/metadata")["index"]["status"] != "up-to-date":
             time.sleep(0.2)
         # Merges go on after everything is indexed.
-        time.sleep(20)
+        time.sleep(15)
 
     def measure(name, bodies, repeats=3):
         def once(body):
@@ -80,13 +79,18 @@ def freshet(texts, queries):
         show(name, [min(times) for times in zip(*passes)])
 
     vector = lambda: base64.b64encode(struct.pack(f"<{DIMENSIONS}f", *(draw.random() for _ in range(DIMENSIONS)))).decode()
-    settings = {"schema": {"text": {"type": "string", "full_text_search": True}}, "distance_metric": "euclidean_squared"}
-    for start in range(0, len(texts), BATCH_ROWS):
-        batch = enumerate(texts[start : start + BATCH_ROWS], start)
-        send(path, {"upsert_rows": [{"id": id, "text": text, "n": draw.randrange(100), "vector": vector()} for id, text in batch]} | settings)
-    settle()
+    # The text index's size is what it adds to that of the same rows without one.
+    for name, is_searched in [(f"{path}-plain", False), (path, True)]:
+        schema = {"text": {"type": "string", "filterable": False, "full_text_search": is_searched}}
+        for start in range(0, len(texts), BATCH_ROWS):
+            batch = enumerate(texts[start : start + BATCH_ROWS], start)
+            rows = [{"id": id, "text": text, "n": draw.randrange(100), "vector": vector()} for id, text in batch]
+            send(name, {"upsert_rows": rows, "schema": schema, "distance_metric": "euclidean_squared"})
+    settle(path)
+    sizes = {each["name"]: each["cache"]["index_bytes"] for each in send("/admin/status")["namespaces"]}
+    print(f"index: {(sizes['paragraphs'] - sizes['paragraphs-plain']) / 1e6:.0f} MB")
     send(path, {"deletes": list(range(0, len(texts), 10))})
-    settle()
+    settle(path)
 
     ranked = lambda kind, **rest: [{"rank_by": ["text", "BM25", text]} | rest for text in queries[kind]]
     measure("nothing", [{"filters": ["Or", []]}] * QUERIES)

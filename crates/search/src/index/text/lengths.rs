@@ -6,6 +6,8 @@ use freshet_format::Block;
 
 /// The size of a block of any of a text index's streams.
 pub(super) const PAGE_BYTES: usize = 32 << 10;
+/// Every page of lengths holds a multiple of this many.
+pub(crate) const RUN_ROWS: u32 = (PAGE_BYTES / size_of::<u32>()) as u32;
 
 /// How many rows have the attribute, and the sum of their lengths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -60,13 +62,38 @@ impl Lengths {
     /// It is 0 beyond the last row.
     #[inline]
     pub fn get(&self, row: u32) -> u32 {
+        self.starting_at(row).get(0)
+    }
+
+    /// Those from `row` on, which are at least all before the next multiple of [`RUN_ROWS`].
+    #[inline]
+    pub fn starting_at(&self, row: u32) -> Run<'_> {
         let offset = row as usize * Self::width(self.are_wide);
         let page = self.pages.get(offset / PAGE_BYTES);
         let bytes = page.and_then(|page| page.get(offset % PAGE_BYTES..)).unwrap_or_default();
         if self.are_wide {
-            bytes.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes))
+            Run::Wide(bytes.as_chunks().0)
         } else {
-            bytes.first_chunk().map_or(0, |bytes| u16::from_le_bytes(*bytes).into())
+            Run::Narrow(bytes.as_chunks().0)
+        }
+    }
+}
+
+/// The lengths of some consecutive rows.
+#[derive(Clone, Copy)]
+pub(crate) enum Run<'a> {
+    Narrow(&'a [[u8; 2]]),
+    Wide(&'a [[u8; 4]]),
+}
+
+impl Run<'_> {
+    #[inline]
+    pub fn get(self, index: u32) -> u32 {
+        match self {
+            Self::Narrow(all) => {
+                all.get(index as usize).map_or(0, |it| u16::from_le_bytes(*it).into())
+            }
+            Self::Wide(all) => all.get(index as usize).map_or(0, |it| u32::from_le_bytes(*it)),
         }
     }
 }

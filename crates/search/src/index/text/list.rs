@@ -1,8 +1,10 @@
 //! A posting list: the rows that hold one term, in groups that can be judged without being decoded.
 //!
-//! A group's header has its greatest frequency and its least *spacing*, which is a row's length for
-//! each time that it holds the term. BM25 rises with the first and falls with the second. So the bound
-//! that they give stays true when other rows come and go, or the formula's constants change.
+//! BM25 rises with a term's frequency, and falls with its *spacing*, which is the row's length for each
+//! time that it holds the term. A group's header has its least spacing in each of a few ranges of
+//! frequency, and never a score. So the bound that it gives stays true when other rows come and go, or
+//! the formula's constants change. One range would not do: the row with the least spacing is usually
+//! short, and that with the greatest frequency long, so together they would describe a row far better than any.
 
 use std::ops::Range;
 
@@ -12,8 +14,13 @@ use freshet_format::Damaged;
 use crate::blocks::ensure;
 
 const GROUP_POSTINGS: usize = BitPacker4x::BLOCK_LEN;
-/// Spacings are stored in units of one token divided by this, rounded down.
+/// Spacings are stored in units of one token divided by this, rounded down, and at most 254.
 const SPACING_SCALE: u64 = 4;
+/// Stands for a range of frequency that no row of the group is in.
+const NO_SPACING: u8 = u8::MAX;
+/// The greatest frequency of each range but the last, which has the rest.
+const FREQUENCY_LIMITS: [u32; 3] = [1, 2, 4];
+type Spacings = [u8; FREQUENCY_LIMITS.len() + 1];
 
 /// One row that holds a term, as a list is written from it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,17 +38,25 @@ pub(crate) struct Posting {
 pub(crate) struct Group {
     /// They lie among these rows, and the last is one of them.
     pub rows: Range<u32>,
-    pub max_frequency: u32,
-    min_spacing: u32,
+    max_frequency: u32,
+    min_spacings: Spacings,
     /// Where it starts in the list's bytes, and its positions among the list's.
     offset: u32,
     pub(super) positions_offset: u32,
 }
 
 impl Group {
-    /// No row has fewer tokens than this for each time that it holds the term.
-    pub fn min_spacing(&self) -> f64 {
-        f64::from(self.min_spacing) / SPACING_SCALE as f64
+    /// Frequencies with spacings. For each row, one of them has at least its frequency and at most
+    /// its spacing.
+    #[inline]
+    pub fn best_cases(&self) -> impl Iterator<Item = (f64, f64)> {
+        let [low, middle, high] = FREQUENCY_LIMITS;
+        let frequencies = [low, middle, high, self.max_frequency.max(1)];
+        let present =
+            frequencies.into_iter().zip(self.min_spacings).filter(|it| it.1 != NO_SPACING);
+        present.map(|(frequency, spacing)| {
+            (frequency.into(), f64::from(spacing) / SPACING_SCALE as f64)
+        })
     }
 }
 
@@ -98,11 +113,9 @@ impl List {
             let start = bytes.len();
             let end_row = group[group.len() - 1].row + 1;
             write_group(group, first_row, &mut bytes);
-            let spacing =
-                |it: &Posting| u64::from(it.length) * SPACING_SCALE / u64::from(it.frequency);
             put(end_row - first_row, out);
             put(group.iter().map(|posting| posting.frequency).fold(0, u32::max), out);
-            put(group.iter().map(spacing).fold(u32::MAX.into(), u64::min), out);
+            out.extend(min_spacings(group));
             put((bytes.len() - start) as u64, out);
             put(group.iter().map(|posting| u64::from(posting.position_bytes)).sum::<u64>(), out);
             first_row = end_row;
@@ -122,9 +135,10 @@ impl List {
             let span: u32 = take(stored)?;
             ensure((1..=rows - first_row).contains(&span), "posting beyond the last row")?;
             let max_frequency = take(stored)?;
-            let min_spacing = take(stored)?;
+            let (&min_spacings, rest) = stored.split_first_chunk().ok_or_else(bad_number)?;
+            *stored = rest;
             let rows = first_row..first_row + span;
-            groups.push(Group { rows, max_frequency, min_spacing, offset, positions_offset });
+            groups.push(Group { rows, max_frequency, min_spacings, offset, positions_offset });
             first_row += span;
             offset = offset.checked_add(take(stored)?).ok_or_else(bad_number)?;
             positions_offset =
@@ -149,6 +163,16 @@ impl List {
         }
         Ok(())
     }
+}
+
+fn min_spacings(group: &[Posting]) -> Spacings {
+    let mut least: Spacings = [NO_SPACING; _];
+    for Posting { frequency, length, .. } in group {
+        let range = FREQUENCY_LIMITS.partition_point(|limit| limit < frequency);
+        let spacing = u64::from(*length) * SPACING_SCALE / u64::from(*frequency);
+        least[range] = least[range].min(spacing.min((NO_SPACING - 1).into()) as u8);
+    }
+    least
 }
 
 /// Two columns: the rows skipped before each posting, and its frequency less one.

@@ -20,7 +20,7 @@ use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Document, Schema};
 
 use self::invert::{Inverted, Inverter};
-pub(crate) use self::lengths::{Lengths, Totals};
+pub(crate) use self::lengths::{Lengths, RUN_ROWS, Totals};
 pub(crate) use self::list::{Cursor, Group, List, Posting};
 pub(crate) use self::matching::matching;
 use self::stored::StoredText;

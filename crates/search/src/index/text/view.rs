@@ -166,7 +166,8 @@ fn check_list(
         let (rows, frequencies) = cursor.decode(index)?;
         for (&row, &frequency) in rows.iter().zip(frequencies) {
             let spacing = f64::from(lengths[row as usize]) / f64::from(frequency);
-            is_valid &= frequency <= group.max_frequency && spacing >= group.min_spacing();
+            is_valid &=
+                group.best_cases().any(|best| f64::from(frequency) <= best.0 && spacing >= best.1);
             tokens[row as usize] += u64::from(frequency);
         }
         let next = list.groups.get(index + 1);

@@ -163,7 +163,8 @@ impl TermScorer {
     /// No row of the group scores more.
     #[inline]
     pub fn bound(self, group: &Group) -> f64 {
-        let frequency = f64::from(group.max_frequency.max(1));
-        self.weight / (1.0 + self.base / frequency + self.per_token * group.min_spacing())
+        let damping =
+            |(frequency, spacing): (f64, f64)| self.base / frequency + self.per_token * spacing;
+        self.weight / (1.0 + group.best_cases().map(damping).fold(f64::INFINITY, f64::min))
     }
 }

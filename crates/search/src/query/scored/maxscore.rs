@@ -18,11 +18,12 @@ use freshet_vector::Part;
 
 use super::formula::{Formula, TermScorer};
 use crate::bitmap;
-use crate::index::text::{Cursor, Lengths, List};
+use crate::index::text::{Cursor, Lengths, List, RUN_ROWS};
 use crate::query::rows::Place;
 
 const WINDOW_WORDS: usize = 64;
 const WINDOW_ROWS: u32 = WINDOW_WORDS as u32 * 64;
+const _: () = assert!(RUN_ROWS.is_multiple_of(WINDOW_ROWS), "a window's lengths lie in one page");
 /// Covers the rounding by which a sum may differ when it is added up in another order.
 const ROUNDING_SLACK: f64 = 1.0 + 1e-9;
 
@@ -33,17 +34,25 @@ pub(super) struct Best {
     scores: BinaryHeap<Reverse<u32>>,
     /// A row must score this much to be kept.
     threshold: f32,
+    /// A row whose bound is no more than this cannot, however its score is rounded.
+    hopeless: f64,
     rows: Vec<(f32, Place)>,
 }
 
 impl Best {
     pub fn new(count: usize, takes_zeros: bool) -> Self {
         let threshold = if takes_zeros { 0.0 } else { f32::from_bits(1) };
-        Self { count, scores: BinaryHeap::new(), threshold, rows: Vec::new() }
+        Self {
+            count,
+            scores: BinaryHeap::new(),
+            threshold,
+            hopeless: below(threshold),
+            rows: Vec::new(),
+        }
     }
 
     fn could_take(&self, bound: f64) -> bool {
-        (bound * ROUNDING_SLACK) as f32 >= self.threshold
+        bound > self.hopeless
     }
 
     fn offer(&mut self, score: f32, place: Place) {
@@ -62,6 +71,7 @@ impl Best {
         if let Some(Reverse(last)) = self.scores.peek().filter(|_| self.scores.len() == self.count)
         {
             self.threshold = f32::from_bits(*last);
+            self.hopeless = below(self.threshold);
         }
     }
 
@@ -71,6 +81,10 @@ impl Best {
         self.rows.sort_unstable_by_key(|(score, place)| (Reverse(score.to_bits()), *place));
         self.rows
     }
+}
+
+fn below(threshold: f32) -> f64 {
+    f64::from(threshold.next_down()) / ROUNDING_SLACK
 }
 
 /// What one leaf of a formula is worth in each row of one part.
@@ -115,25 +129,32 @@ impl<'a> Walker<'a> {
         }
     }
 
-    /// Adds its worth to the `window`'s rows. It may pass over those in which it is not `enough`.
-    fn add_to(&mut self, window: &mut Window, enough: impl Fn(f64) -> bool) -> Result<(), Damaged> {
-        let rows = window.rows.clone();
+    /// Calls `visit` with each of a window's `rows` that has the leaf, and its worth. It may pass
+    /// over those in which that is not `enough`.
+    #[inline]
+    fn visit(
+        &mut self,
+        rows: Range<u32>,
+        enough: impl Fn(f64) -> bool,
+        mut visit: impl FnMut(u32, f64),
+    ) -> Result<(), Damaged> {
         match self {
             Self::Term(cursor, lengths, scorer) => {
+                let lengths = lengths.starting_at(rows.start);
                 for (index, _) in cursor.groups(&rows).filter(|it| enough(scorer.bound(it.1))) {
                     let (listed, frequencies) = cursor.decode(index)?;
                     let first = listed.partition_point(|row| *row < rows.start);
                     let end = listed.partition_point(|row| *row < rows.end);
                     for (&row, &frequency) in listed[first..end].iter().zip(&frequencies[first..]) {
-                        window.add(row, || scorer.score(frequency, lengths.get(row)));
+                        visit(row, scorer.score(frequency, lengths.get(row - rows.start)));
                     }
                 }
             }
             Self::Filter(set, weight) => bitmap::ones(words_of(set, &rows))
-                .for_each(|offset| window.add(rows.start + offset, || *weight)),
-            Self::Function(worths) => (within(worths, &rows).iter().zip(rows))
-                .filter(|(worth, _)| enough(**worth))
-                .for_each(|(worth, row)| window.add(row, || *worth)),
+                .for_each(|offset| visit(rows.start + offset, *weight)),
+            Self::Function(worths) => {
+                within(worths, &rows).iter().zip(rows).for_each(|(worth, row)| visit(row, *worth));
+            }
         }
         Ok(())
     }
@@ -186,21 +207,34 @@ impl Window {
         }
     }
 
-    #[inline]
-    fn add(&mut self, row: u32, worth: impl FnOnce() -> f64) {
-        let offset = row % WINDOW_ROWS;
-        if bitmap::contains(&self.allowed, offset) {
-            self.sums[offset as usize] += worth();
-            bitmap::set(&mut self.touched, offset);
-        }
+    /// Makes candidates of the allowed rows in which one leaf alone is `enough`.
+    fn list_one(&mut self, leaf: &mut Walker, enough: impl Fn(f64) -> bool) -> Result<(), Damaged> {
+        self.candidates.clear();
+        leaf.visit(self.rows.clone(), &enough, |row, worth| {
+            if enough(worth) && bitmap::contains(&self.allowed, row % WINDOW_ROWS) {
+                self.candidates.push((row, worth));
+            }
+        })
     }
 
-    /// Makes candidates of the touched rows whose sums are `enough`.
-    fn list_candidates(&mut self, enough: impl Fn(f64) -> bool) {
+    fn add(&mut self, leaf: &mut Walker) -> Result<(), Damaged> {
+        self.sums.resize(self.sums.len().max(self.rows.len()), 0.0);
+        leaf.visit(
+            self.rows.clone(),
+            |_| true,
+            |row, worth| {
+                self.sums[(row % WINDOW_ROWS) as usize] += worth;
+                bitmap::set(&mut self.touched, row % WINDOW_ROWS);
+            },
+        )
+    }
+
+    /// Makes candidates of the allowed rows in which the leaves that were added are `enough`.
+    fn list_sums(&mut self, enough: impl Fn(f64) -> bool) {
         self.candidates.clear();
         bitmap::ones(&std::mem::replace(&mut self.touched, [0; WINDOW_WORDS])).for_each(|offset| {
             let sum = std::mem::take(&mut self.sums[offset as usize]);
-            if enough(sum) {
+            if enough(sum) && bitmap::contains(&self.allowed, offset) {
                 self.candidates.push((self.rows.start + offset, sum));
             }
         });
@@ -275,14 +309,15 @@ impl<'a> MaxScore<'a> {
         window: &mut Window,
         best: &Best,
     ) -> Result<(), Damaged> {
-        window.sums.resize(window.sums.len().max(window.rows.len()), 0.0);
         let bound_of_least = |count: usize| count.checked_sub(1).map_or(0.0, |last| leaves[last].0);
-        let is_alone = optional + 1 == leaves.len();
-        for (_, leaf) in &leaves[optional..] {
-            let enough = |worth| !is_alone || best.could_take(worth + bound_of_least(optional));
-            self.bounding[*leaf].add_to(window, enough)?;
+        let optional_bound = bound_of_least(optional);
+        let enough = |sum| best.could_take(sum + optional_bound);
+        if let [(_, only)] = leaves[optional..] {
+            window.list_one(&mut self.bounding[only], enough)?;
+        } else {
+            leaves[optional..].iter().try_for_each(|it| window.add(&mut self.bounding[it.1]))?;
+            window.list_sums(enough);
         }
-        window.list_candidates(|sum| best.could_take(sum + bound_of_least(optional)));
         for lesser in (0..optional).rev() {
             let walker = &mut self.bounding[leaves[lesser].1];
             for (row, sum) in &mut window.candidates {
