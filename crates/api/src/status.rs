@@ -7,11 +7,15 @@ use freshet_model::Error;
 /// About as long as a takeover lasts, so that the SDKs' few retries outlive one.
 const UNAVAILABLE_WAIT: Duration = Duration::from_secs(1);
 
+/// An index of a million paragraphs takes a few times this long to build.
+const INDEXING_WAIT: Duration = Duration::from_secs(5);
+
 /// The HTTP status for an error. After a 4xx nothing was applied.
 pub fn status(error: &Error) -> u16 {
     match error {
         Error::Invalid(_) => 400,
         Error::NotFound(_) => 404,
+        Error::Indexing(_) => 409,
         Error::TooLarge(_) => 413,
         Error::WrongShape(_) => 422,
         Error::Overloaded { .. } => 429,
@@ -29,6 +33,7 @@ pub fn retry_after(error: &Error) -> Option<Duration> {
         Error::Unavailable(_) | Error::Unsettled(_) | Error::Unsupported(_) => {
             Some(UNAVAILABLE_WAIT)
         }
+        Error::Indexing(_) => Some(INDEXING_WAIT),
         // There is nothing to wait for, but the SDKs ignore a wait of zero.
         Error::Overtaken => Some(Duration::from_millis(1)),
         _ => None,

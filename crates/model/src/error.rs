@@ -25,6 +25,9 @@ pub enum Error {
         /// When there is likely to be room.
         retry_after: Duration,
     },
+    /// The query needs an index that is still being built, and would cost too much without it.
+    #[error("{0}")]
+    Indexing(String),
     /// The request cannot be served safely right now; sending it again is safe.
     #[error("{0}")]
     Unavailable(String),

@@ -24,6 +24,7 @@ mod key;
 mod postings;
 mod predicate;
 mod query;
+mod readiness;
 mod row;
 mod scan;
 mod segment;
@@ -38,6 +39,7 @@ use freshet_format::Round;
 pub use freshet_vector::{Effort, Efforts, QueryClass};
 pub use hidden::{Checkpoint, Hidden};
 pub use query::Search;
+pub use readiness::check_text_is_indexed;
 pub use segment::{
     Built, Front, Purpose, Segment, SegmentInfo, Share, Split, check, fold, merge, ranges_to_open,
     share_count,

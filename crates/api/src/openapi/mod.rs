@@ -13,11 +13,12 @@ use serde_json::{Map, Value, json};
 use self::shapes::{integer_up_to, named, string};
 use crate::list::DEFAULT_PAGE_SIZE;
 
-const FAILURES: [(&str, &str); 9] = [
+const FAILURES: [(&str, &str); 10] = [
     ("400", "The request is not JSON, breaks a rule, or uses a feature that is not built."),
     ("401", "The key is missing or wrong."),
     ("403", "The key does not allow this."),
     ("404", "There is no such namespace."),
+    ("409", "A text index that the query needs is still being built; see `Retry-After`."),
     ("413", "The request is too large ever to be accepted."),
     ("422", "The request is JSON of the wrong shape."),
     ("429", "A backlog or a queue is full. Nothing was applied; see `Retry-After`."),

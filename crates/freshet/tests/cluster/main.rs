@@ -28,6 +28,7 @@ mod server;
 mod serving;
 mod status_command;
 mod table;
+mod text_index;
 mod tool;
 mod upgrade;
 mod verify;

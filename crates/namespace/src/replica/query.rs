@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_host::{Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, RecallTarget};
-use freshet_search::{Search, Snapshot};
+use freshet_search::{Search, Snapshot, check_text_is_indexed};
 use freshet_storage::errors::unavailable;
 
 use super::Replica;
@@ -64,6 +64,7 @@ impl Replica {
     ) -> Result<QueryOutcome, Failure> {
         let mut loader = Loader::for_query(&self.context, &self.name, self.cache.clone());
         self.cache.note_query();
+        queries.iter().try_for_each(|query| check_text_is_indexed(&snapshot, query))?;
         let mut answers = Vec::new();
         for (query, asked) in queries.into_iter().zip(&request.0) {
             if planted_cost("search-twice") {
@@ -121,6 +122,7 @@ impl Replica {
         let snapshot = self.documents()?.into_live(&self.name)?.snapshot;
         let mut loader = Loader::for_dry_run(&self.context, &self.name, self.cache.clone());
         for (query, asked) in request.bind(snapshot.schema())?.into_iter().zip(&request.0) {
+            check_text_is_indexed(&snapshot, &query)?;
             let (mut search, _) = self.plan(&snapshot, query, asked.recall_target).await;
             loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
         }
