@@ -3,7 +3,8 @@
 //! Segments are immutable, so the store copies them as they are, and their bytes pass through no
 //! node. Only the tail is built, into one more segment. Every copy gets a name in the destination's
 //! epoch, so the two namespaces share no object, and the destination collects what it abandons like
-//! the output of any job. Nothing is visible until all of it is swapped in at once.
+//! the output of any job. Hidden rows come along, and are purged when they would have been in the
+//! source. Nothing is visible until all of it is swapped in at once.
 
 use std::collections::BTreeMap;
 use std::future::ready;
@@ -14,11 +15,12 @@ use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
 use freshet_model::{Affected, CopyRequest, Error, Name, Properties, Schema, Size, WriteOutcome};
 use freshet_search::{Checkpoint, Purpose, SegmentInfo};
-use freshet_storage::errors::{damaged, missing, unreachable};
+use freshet_storage::errors::{damaged, missing, unavailable, unreachable};
 use freshet_storage::head::Contents;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::job::{Inputs, Work};
 use freshet_storage::paths::{self, Part};
+use freshet_storage::purging::{AT_ONCE, Purging, wait_ms};
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -43,13 +45,22 @@ pub struct Description {
     segments: Vec<SegmentInfo>,
     /// Their hidden rows, which spares the destination comparing all their ids.
     hidden: Checkpoint,
+    /// When each of those that have hidden rows is due to be purged, as a time of day.
+    purge_times: Vec<(ObjectId, i64)>,
     /// `None` if there is no tail.
     fold: Option<Work>,
 }
 
 impl Description {
-    fn of(name: &Name, State { documents, tail, properties, .. }: State) -> Result<Self, Error> {
-        let snapshot = documents.into_live(name)?.snapshot;
+    fn of(tenure: &Tenure, state: State, purging: &Purging) -> Result<Self, Error> {
+        let (context, State { documents, tail, properties, .. }) = (&tenure.context, state);
+        let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
+        let purge_time = |segment| match purging.request {
+            Some(_) => (segment, AT_ONCE),
+            None => (segment, purging.due(segment, ceiling, now)),
+        };
+        let purge_times = documents.with_hidden_rows().into_iter().map(purge_time).collect();
+        let snapshot = documents.into_live(&tenure.name)?.snapshot;
         let schema = snapshot.schema().clone();
         let mut keep_tombstones = snapshot.segments().any(|(_, hidden)| hidden > 0);
         if planted("copy-drops-tombstones") {
@@ -60,6 +71,7 @@ impl Description {
             size: snapshot.size(),
             segments: snapshot.segments().map(|(segment, _)| segment.info().clone()).collect(),
             hidden: snapshot.checkpoint(),
+            purge_times,
             fold: (!tail.is_empty()).then(|| Work::fold(schema.clone(), entries, keep_tombstones)),
             schema,
             properties,
@@ -79,7 +91,12 @@ impl Description {
 /// The source's side. Like a query's answer, the description has every acknowledged write.
 pub(crate) async fn describe(tenure: &Tenure, deadline: Instant) -> Result<Description, Failure> {
     let Tenure { context, name, .. } = tenure;
-    let description = Description::of(name, tenure.look(deadline, State::clone).await?);
+    // Under the head's lock no swap is under way, and the state is in line with the head.
+    let saved = context.host.until(deadline, tenure.head.lock()).await;
+    let saved = saved.map_err(|_| unavailable("the source's head is being changed"))?;
+    let state = tenure.look(deadline, State::clone).await?;
+    let description = Description::of(tenure, state, &saved.head.purging);
+    drop(saved);
     // Held before the proof, which may take long enough for a merge to be published and collected.
     if let Ok(description) = &description {
         context.holds.extend(name, &description.parts(), context.host.now());
@@ -114,7 +131,7 @@ impl StagedCopy {
         tenure: &Tenure,
         collector: &Arc<Collector>,
         request: &CopyRequest,
-        Description { mut schema, properties, size, segments, hidden, fold }: Description,
+        Description { mut schema, properties, size, segments, hidden, purge_times, fold }: Description,
         fallback: &Indexer,
     ) -> Result<(), Error> {
         let Tenure { context, name, .. } = tenure;
@@ -148,7 +165,14 @@ impl StagedCopy {
         if live.snapshot.size().rows != size.rows {
             return Err(damaged(&paths::prefix(source), "its copy has another number of rows"));
         }
+        // The destination has the usual wait, so its dates are set back by as much as the source's was shorter.
+        let wait = wait_ms(context.settings.purge_within);
+        let date = |(segment, due): (_, i64)| {
+            Some((rename(segment)?, due.saturating_sub(wait).max(AT_ONCE)))
+        };
+        let hidden_since = purge_times.into_iter().filter_map(date).collect();
         self.rest = Some(Replacement {
+            hidden_since,
             documents: Documents::Live(live),
             outputs: Vec::from_iter(fold_output),
             properties: properties.of_copy(request),

@@ -7,10 +7,11 @@
 //! A deletion or a copy moves the head's position past the log that it replaces, like a publish, so
 //! seals and collection need no special case.
 
+use freshet_format::ObjectId;
 use freshet_host::planted;
 use freshet_model::{Error, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
 use freshet_storage::errors::not_found;
-use freshet_storage::purging::{AT_ONCE, PurgeRequest};
+use freshet_storage::purging::PurgeRequest;
 use freshet_storage::receipts::Receipt;
 use tokio::sync::oneshot;
 
@@ -30,6 +31,8 @@ pub(crate) struct Replacement {
     /// They have no tail.
     pub documents: Documents,
     pub properties: Properties,
+    /// From when each segment that has hidden rows counts as having waited to be purged.
+    pub hidden_since: Vec<(ObjectId, i64)>,
     /// Their segments.
     pub outputs: Vec<Output>,
     /// What the client is told.
@@ -52,6 +55,7 @@ impl Writer {
         let nothing = || Replacement {
             documents: Documents::Absent,
             properties: Properties::default(),
+            hidden_since: vec![],
             outputs: vec![],
             outcome: WriteOutcome::default(),
         };
@@ -150,7 +154,7 @@ async fn swap(
     let mut receipts = Vec::new();
     let (update, mut outputs) = match change {
         Change::Replace(replacement) => {
-            let Replacement { documents, properties, outputs, .. } = *replacement;
+            let Replacement { documents, properties, hidden_since, outputs, .. } = *replacement;
             // Receipts outlive the documents, or a late duplicate would create the namespace again.
             receipts = tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;
             if planted("delete-drops-tail-receipts") {
@@ -159,9 +163,7 @@ async fn swap(
             head.position = paused.end;
             head.replace_contents(documents.existing()?.map(Live::contents));
             head.properties = properties;
-            // The hidden rows that a copy brings have already waited in its source.
-            let waiting = documents.with_hidden_rows().into_iter();
-            head.purging.hidden_since = waiting.map(|segment| (segment, AT_ONCE)).collect();
+            head.purging.hidden_since = hidden_since;
             (Update::Replace(documents), outputs)
         }
         Change::Metadata(update) => {

@@ -5,6 +5,7 @@
 
 use freshet_cluster::Role;
 use freshet_simulation::purge_deadline;
+use serde_json::{Value, json};
 
 use super::*;
 
@@ -301,4 +302,44 @@ fn a_copy_rebuilds_no_segment_and_its_bytes_pass_through_no_process() {
             assert!(bodies(NAME).len() == 1 && bodies(NAME) == bodies("copy"));
         },
     );
+}
+
+/// Copies a source with one large segment and one deleted row, once `order` has been given to it.
+/// Gives the time from then until the copy's segment was rewritten without that row.
+async fn time_to_purge_a_copy(client: &Client, order: Option<(&str, Value)>) -> Duration {
+    let world = &client.fleet.world;
+    client.perform(NAME, upsert(client, (0..120).chain([BALLAST_ID]), 0)).await;
+    client.await_index(NAME).await;
+    client.perform(NAME, remove(7)).await;
+    client.await_index(NAME).await;
+    // So that the source's own purge cannot come before the copy.
+    client.fleet.kill(INDEXER);
+    if let Some((method, body)) = order {
+        client.manage(method, format!("/v1/namespaces/{NAME}/purge"), body).await;
+    }
+    let began = world.now();
+    assert_eq!(client.insist(KEY, "copy", &copy()).await.0, Answer::Yes);
+    let [segment] = &with_mark(client, "namespaces/copy/", b"/0007")[..] else { panic!("no row") };
+    client.fleet.start(INDEXER);
+    while world.storage.read(segment).is_some() {
+        sleep(ms(10_000)).await;
+    }
+    world.now() - began
+}
+
+#[test]
+fn a_copy_is_rewritten_when_its_source_would_be_and_no_sooner() {
+    let hour = Some(("PATCH", json!({"within_seconds": 3_600})));
+    let now = Some(("POST", json!({})));
+    // Rows wait for half of the time, which is 80 minutes here unless the source has its own.
+    for (order, minutes) in [(None, 40), (hour, 30), (now, 0)] {
+        let adjust = |plan: &mut Plan| {
+            plan.settings.purge_within = ms(4_800_000);
+            plan.settings.idle_release = ms(4_800_000);
+        };
+        tell(adjust, async |client| {
+            let took = time_to_purge_a_copy(client, order.clone()).await;
+            assert!(took.abs_diff(ms(minutes * 60_000)) < ms(60_000), "{took:?} for {order:?}");
+        });
+    }
 }
