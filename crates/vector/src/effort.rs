@@ -138,7 +138,8 @@ impl QueryClass {
         let for_depth = match self.depth {
             Depth::Single => 5,
             Depth::Concentrated => 6,
-            Depth::Ordinary | Depth::Deep => 2,
+            Depth::Ordinary => 1,
+            Depth::Deep => 0,
         };
         for_depth + if self.guidance == Guidance::Poor { 3 } else { 0 }
     }
