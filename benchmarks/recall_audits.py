@@ -103,8 +103,8 @@ class Cluster:
     def reported(self):
         return self.call("/v2/namespaces/rows/metadata").get("recall", {}).get("vector", {"measured": None, "audits": 0})
 
-    def microseconds(self, of):
-        found = re.search(rf"^freshet_{of}_microseconds_total (\d+)", self.call("/metrics"), re.M)
+    def counter(self, name):
+        found = re.search(rf"^freshet_{name}_total (\d+)", self.call("/metrics"), re.M)
         return int(found[1]) if found else 0
 
     def recall(self, kind, depth=10, name="none", target=None):
@@ -117,9 +117,9 @@ class Cluster:
 
     def recalls(self, count, *query):
         """With the mean search time in microseconds."""
-        before = self.microseconds("search")
+        before = self.counter("search_microseconds")
         recalls = np.array([self.recall(*query) for _ in range(count)])
-        return recalls, (self.microseconds("search") - before) / count
+        return recalls, (self.counter("search_microseconds") - before) / count
 
 
 def load(folder):
@@ -185,7 +185,7 @@ def change():
             cluster.recalls(10_000, "easy", depth, name)
             hard, _ = cluster.recalls(1000, "hard", depth, name)
             worst = np.convolve(hard, np.ones(20) / 20, "valid").min()
-            print(f"{name:6} top {depth:<3} {worst:.2f}", *(f"{part.mean():.3f}" for part in np.split(hard, [100, 300])))
+            print(f"{name:6} top {depth:<3} {worst:.2f}", *(f"{part.mean():.3f}" for part in np.split(hard, [100, 300])), "drifts noticed:", cluster.counter("query_drifts"))
 
 
 def targets():

@@ -23,7 +23,8 @@ pub(crate) async fn keep_hint_saved(tenure: Arc<Tenure>, collector: Arc<Collecto
     let (host, mut delay) = (&tenure.context.host, FIRST_DELAY);
     loop {
         tenure.replica.tuning().changed().await;
-        host.sleep(delay).await;
+        // After a restart, a node's namespaces would otherwise all swap at once.
+        host.sleep(delay / 2 + host.jitter(delay / 2)).await;
         // Boxed, so that the many namespaces which never come here keep a small task.
         match Box::pin(save_if_outgrown(&tenure, &collector)).await {
             Ok(true) => delay = LONGEST_DELAY.min(2 * delay),

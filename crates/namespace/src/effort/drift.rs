@@ -9,7 +9,7 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-/// What is normal for a class is learned from about this many queries, and trusted from this many.
+/// What is normal is learned from about this many queries, and trusted from this many.
 const NORM_MEMORY: f32 = 1024.0;
 const MIN_NORM_QUERIES: f32 = 64.0;
 /// A distance counts as no more than this many standard deviations from normal.
@@ -41,43 +41,35 @@ impl AtomicF32 {
     }
 }
 
-/// The distances that are normal for one class of query.
+/// The distances that are normal for one attribute's queries, and how far recent ones are from that.
 #[derive(Default)]
-pub(super) struct Norm {
+pub(super) struct Drift {
     queries: AtomicF32,
     mean: AtomicF32,
     variance: AtomicF32,
+    drift: AtomicF32,
 }
 
-impl Norm {
-    /// Takes in a distance, and says by how many standard deviations it is unusual, once that is known.
-    pub fn add(&self, distance: f32) -> Option<f32> {
+impl Drift {
+    /// Takes in the distance of an answer's last row, and says whether the queries have changed.
+    pub fn add(&self, distance: f32) -> bool {
         // A logarithm suits distances of every scale, and cannot overflow when it is squared.
         let value = distance.clamp(1e-6, f32::MAX).ln();
         let (queries, difference) = (self.queries.get() + 1.0, value - self.mean.get());
-        let deviations = difference / self.variance.get().sqrt().max(1e-3);
+        let deviations = difference / self.variance.get().max(1e-6).sqrt();
         self.queries.set(queries.min(NORM_MEMORY));
         let mean = self.mean.average_in(value, queries);
         self.variance.average_in(difference * (value - mean), queries);
-        (queries > MIN_NORM_QUERIES).then(|| deviations.clamp(-MAX_DEVIATIONS, MAX_DEVIATIONS))
+        if queries <= MIN_NORM_QUERIES {
+            return false;
+        }
+        let deviations = deviations.clamp(-MAX_DEVIATIONS, MAX_DEVIATIONS);
+        self.drift.average_in(deviations, DRIFT_MEMORY).abs() > ALARMING_DRIFT
     }
 
+    /// Learns anew what is normal.
     pub fn forget(&self) {
         self.queries.set(0.0);
-    }
-}
-
-/// How far one attribute's recent queries have been from normal.
-#[derive(Default)]
-pub(super) struct Drift(AtomicF32);
-
-impl Drift {
-    /// Takes in a query's deviations, and says whether the queries have changed.
-    pub fn add(&self, deviations: f32) -> bool {
-        let has_changed = self.0.average_in(deviations, DRIFT_MEMORY).abs() > ALARMING_DRIFT;
-        if has_changed {
-            self.0.set(0.0);
-        }
-        has_changed
+        self.drift.set(0.0);
     }
 }

@@ -62,6 +62,7 @@ pub(crate) struct Audit {
 pub(super) struct Evidence {
     held: Steps,
     lasting: Losses,
+    served: Served,
     /// Inherited ones included.
     audits: u64,
     #[serde(skip)]
@@ -71,14 +72,19 @@ pub(super) struct Evidence {
     excess: ByStep,
 }
 
+/// The mean recall of the answers that clients were really given. No effort is chosen by it, so it
+/// does not flatter the choice.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Served {
+    recall: f32,
+    /// The recent queries that it stands for, roughly.
+    queries: f32,
+}
+
 impl Audit {
     pub(super) fn losses(&self) -> ByStep {
         let is_poor = |recall| recall < 0.5 && self.depth >= MIN_POOR_DEPTH;
         self.recalls.map(|recall| if is_poor(recall) { POOR_LOSS } else { 1.0 - recall })
-    }
-
-    pub(super) fn served_recall(&self) -> f32 {
-        self.recalls[self.served.step()]
     }
 }
 
@@ -102,6 +108,19 @@ impl Evidence {
         &self.lasting
     }
 
+    pub fn served_recall(&self) -> f32 {
+        self.served.recall
+    }
+
+    /// Counts the answer that `audit`'s client was given as so many `queries`. Audits are frequent
+    /// while the effort is still high, so a plain mean of them would be too good.
+    pub fn add_served(&mut self, audit: &Audit, queries: f32) {
+        let served = &mut self.served;
+        served.queries = served.queries * (1.0 - 1.0 / LONG_MEMORY) + queries;
+        let recall = audit.recalls[audit.served.step()];
+        served.recall += (recall - served.recall) * queries / served.queries;
+    }
+
     pub fn audits(&self) -> u64 {
         self.audits
     }
@@ -117,12 +136,14 @@ impl Evidence {
 
     pub fn is_sound(&self) -> bool {
         let is_on_ladder = self.held.iter().all(|&step| usize::from(step) < Effort::STEPS);
-        is_on_ladder && self.lasting.is_sound() && self.lasting.weight >= 1.0
+        let is_recall = (0.0..=1.001).contains(&self.served.recall) && self.served.queries < 1e9;
+        is_on_ladder && is_recall && self.lasting.is_sound() && self.lasting.weight >= 1.0
     }
 
     /// Makes its audits so far count as no more than `weight` of them.
     pub fn discount(&mut self, weight: f32) {
         self.lasting.discount(weight);
+        self.served.queries = self.served.queries.min(weight);
     }
 
     /// Takes in an audit, and says whether it was a surprise. While the evidence is scant it starts
@@ -134,11 +155,12 @@ impl Evidence {
         let losses = audit.losses();
         let is_surprise = self.test_for_surprise(&losses, audit.depth);
         self.audits = self.audits.saturating_add(1);
-        self.recent.add(&losses, audit.served_recall(), SHORT_MEMORY);
-        self.lasting.add(&losses, audit.served_recall(), LONG_MEMORY);
+        self.recent.add(&losses, SHORT_MEMORY);
+        self.lasting.add(&losses, LONG_MEMORY);
         if is_surprise {
             self.lasting = self.recent.clone();
             self.excess.fill(0.0);
+            self.discount(SHORT_MEMORY);
         }
         let (needed, mut of_lower_target) = (self.needed(), 0);
         for (number, target) in RecallTarget::all().enumerate() {

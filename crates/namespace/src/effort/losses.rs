@@ -12,8 +12,6 @@ pub(super) struct Losses {
     /// How many audits the sums stand for.
     pub weight: f32,
     steps: [Sums; Effort::STEPS],
-    /// The sum of the recall of the answers that the queries' clients were really given.
-    pub served: f32,
 }
 
 /// The sum of the losses at one step, and of their squares.
@@ -25,10 +23,9 @@ struct Sums {
 
 impl Losses {
     /// Adds one audit. The weight never exceeds `memory`.
-    pub fn add(&mut self, losses: &ByStep, served_recall: f32, memory: f32) {
+    pub fn add(&mut self, losses: &ByStep, memory: f32) {
         self.discount(memory - 1.0);
         self.weight += 1.0;
-        self.served += served_recall;
         for (sums, loss) in self.steps.iter_mut().zip(losses) {
             sums.losses += loss;
             sums.squares += loss * loss;
@@ -38,7 +35,7 @@ impl Losses {
     /// Brings the weight down to `weight`, if it is more, and keeps the means.
     pub fn discount(&mut self, weight: f32) {
         let kept = (weight / self.weight).min(1.0);
-        (self.weight, self.served) = (self.weight.min(weight), kept * self.served);
+        self.weight = self.weight.min(weight);
         for sums in &mut self.steps {
             *sums = Sums { losses: kept * sums.losses, squares: kept * sums.squares };
         }
@@ -47,7 +44,7 @@ impl Losses {
     /// Whether sums that were read from a hint are numbers that audits could have given.
     pub fn is_sound(&self) -> bool {
         let sums = self.steps.iter().flat_map(|sums| [sums.losses, sums.squares]);
-        sums.chain([self.weight, self.served]).all(|sum| (0.0..1e6).contains(&sum))
+        sums.chain([self.weight]).all(|sum| (0.0..1e6).contains(&sum))
     }
 
     pub fn mean(&self, step: usize) -> f32 {

@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 
 use super::budget::{bid, ticket};
 use super::controller::Controller;
-use super::drift::{AtomicF32, Drift, Norm};
+use super::drift::{AtomicF32, Drift};
 use super::evidence::Audit;
 use super::hint::{self, Hint};
 
@@ -64,7 +64,6 @@ struct Class {
     /// The number of the next query's [`ticket`]. It wraps.
     tickets: AtomicU32,
     bid: AtomicF32,
-    norm: Norm,
 }
 
 struct Learned {
@@ -100,7 +99,7 @@ impl Tuning {
     pub fn count_query(&self, id: VectorId, class: QueryClass, distance: f32) -> Option<f32> {
         let attribute = self.attribute(id.0.into());
         let class = &attribute.classes[class.number()];
-        if class.norm.add(distance).is_some_and(|deviations| attribute.drift.add(deviations)) {
+        if attribute.drift.add(distance) {
             attribute.heed_drift();
         }
         class.queries.fetch_add(1, Relaxed);
@@ -230,17 +229,17 @@ impl Attribute {
         let mut learned = self.learned.lock();
         self.update_traffic(&mut learned);
         *learned = Learned::nothing();
-        self.classes.iter().for_each(|class| class.norm.forget());
+        self.drift.forget();
         self.publish(&learned);
     }
 
-    /// If the lock is taken, the drift is left to be noticed again.
+    /// If it cannot be heeded now, the next query raises it again.
     fn heed_drift(&self) {
         if let Some(mut learned) = self.learned.try_lock()
             && learned.controller.doubt()
         {
             metrics::counter!("freshet_query_drifts_total").increment(1);
-            self.classes.iter().for_each(|class| class.norm.forget());
+            self.drift.forget();
             self.publish(&learned);
         }
     }
@@ -272,8 +271,8 @@ impl Attribute {
         self.update_traffic(&mut learned);
         let (mut lost, mut audited_traffic, mut audits) = (0.0, 0.0, 0);
         for (class, evidence) in learned.controller.classes() {
-            let (losses, traffic) = (evidence.losses(), learned.traffic[class.number()]);
-            lost += traffic * (1.0 - losses.served / losses.weight);
+            let traffic = learned.traffic[class.number()];
+            lost += traffic * (1.0 - evidence.served_recall());
             audited_traffic += traffic;
             audits += evidence.audits();
         }
