@@ -1,0 +1,34 @@
+# Recall that each namespace measures and holds
+
+The machine was very busy throughout (a load of 50 to 160 on 32 cores), so trust recall and counts over times. `audits` is
+`benchmarks/recall_audits.py PROGRAM [ROWS QUESTIONS WORDS]`. "Generated" is its own data, 150,000 passages of a topic and six words; "passages" are 100,000
+real ones; "chunks" are 1.08 million overlapping pieces of those. "Easy" queries are questions, and "hard" ones are single rare words.
+
+## The problem
+Two stopping rules were fitted to our data, and [each failed on the next](search-effort.md). No constant can be right for both kinds of query: on the chunks, rare
+words need seven times the rows that questions do. turbopuffer samples live queries and has people watch the result. DARTH trains a model for each index.
+We have neither staff nor a model, so the loop has to close by itself.
+
+## What was built (`crates/namespace/src/effort`)
+- **An audit is a black box.** It repeats a real query at full effort, and then from the least effort up until the answer is whole. Noting inside one search
+  where each true neighbour would have been found is cheaper, but ties audits to the index. The index changed twice while this was built, and audits did not.
+- **Evidence is a loss at every step**, so one body of it serves all ten targets, and a query's own target moves nobody's effort.
+- **A poor answer counts as a loss of 6.** Among copies an answer is all or nothing, and a mean of 0.95 would allow five useless answers in a hundred.
+- **A CUSUM test** discards old evidence after a run of bad audits. With a memory of 256 audits alone, a class would need about 30 bad ones to move at all.
+- **A lottery with a price** picks the queries. It is the only scheduler: it shares the allowance by use, keeps a reserve for urgent classes, and needs no queue and no timer.
+- **The hint** is the controller itself, about 130 bytes for each audited class. With efforts alone, the first unlucky audit after a restart would throw them off.
+
+## What we got wrong first
+| First design | What happened | Now |
+|---|---|---|
+| Each class starts from a table, and learns alone. | Rare words fall in the same classes as questions, so no start is both safe and cheap. The safe one costs about ten times the usual effort on a million rows, and a small namespace would need hundreds of audits to leave it. | Audits are pooled across classes. Six take a whole attribute to about the usual effort. |
+| Six audits are enough at any depth. | At top 1, six audits all succeed four times in ten when recall is 0.86. After a change to rare words on the chunks, the next 1,000 queries had 0.89, 0.87 and 0.86. | An audit of top 1 counts as a third. |
+| Routine audits will notice a change. | One client sends 100 queries in 0.15 s, which is one or two audits of a million rows. Noticing in time would take a whole core. | The answers' distances are watched, which is nearly free. A drift brings back the starting effort until a few audits are in. |
+| A drift is a shift of 0.7 standard deviations within a class. | Rare words lie just 0.7 further than questions, and part of that shows as a move to other classes. | 0.45, over all of an attribute's queries. |
+| An audit costs its elapsed time. | On a busy machine an audit of 5 ms was charged 30 to 50, so learning was slowest when it mattered most. | It is charged its thread's processor time. |
+| Audits stop under overload. | The starting effort may be the cause of the overload. | Offers are divided by 32, which only urgent ones survive. |
+| The reported recall is the mean of the audited answers. | It was 0.01 too high on average and 0.03 at worst, since audits are frequent while the effort is high. | Each audit counts for the queries that it stands for. |
+
+Two things were considered and not built. Reporting the evidence's recall at the effort in force would be steadier, but that effort was chosen from the same evidence, so the figure
+could never be under the target. Running audits in the fair query queue would charge them to a key's share, but that share matters only while queries wait, when audits
+all but stop, and a query could then wait behind a full scan. A namespace instead buys audits with its own queries, and gets fewer the more they cost.
