@@ -1,7 +1,7 @@
 //! A node, without its sockets: everything between a request and its response.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -73,7 +73,6 @@ struct Shared {
     writes: Meter,
     /// Clients' requests and those that peers forwarded.
     in_flight: AtomicUsize,
-    stopping: AtomicBool,
     next_warning_ms: AtomicU64,
 }
 
@@ -106,7 +105,6 @@ impl Node {
             queries: Meter::new(Operation::Query.label()),
             writes: Meter::new(Operation::Write.label()),
             in_flight: AtomicUsize::new(0),
-            stopping: AtomicBool::new(false),
             next_warning_ms: AtomicU64::new(0),
         })))
     }
@@ -123,7 +121,7 @@ impl Node {
 
     /// Whether clients should be sent here.
     pub fn is_ready(&self) -> bool {
-        !self.0.stopping.load(Relaxed) && self.cluster().is_ready()
+        !self.0.router.is_stopping.load(Relaxed) && self.cluster().is_ready()
     }
 
     /// Answers a client. Dropping the future is the client hanging up.
@@ -143,7 +141,7 @@ impl Node {
 
     /// The first half of stopping, after which the node only routes.
     pub(crate) async fn hand_over(&self) {
-        self.0.stopping.store(true, Relaxed);
+        self.0.router.is_stopping.store(true, Relaxed);
         self.cluster().set_weight(0).await;
         self.namespaces().drain().await;
         self.owner().host.sleep(LINGER).await;

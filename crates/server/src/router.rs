@@ -7,6 +7,7 @@
 //! certainly did nothing or the client gave an idempotency key.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing, View};
@@ -39,6 +40,8 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_m
 pub(crate) struct Router {
     pub(crate) owner: Owner,
     pub(crate) relay: Relay,
+    /// The process has been told to stop.
+    pub(crate) is_stopping: AtomicBool,
     remembered: RememberedOwners,
     refusals: Refusals,
     spreader: Spreader,
@@ -70,6 +73,7 @@ impl Router {
             spreader,
             owner,
             relay,
+            is_stopping: AtomicBool::new(false),
             remembered: RememberedOwners::default(),
             refusals: Refusals::default(),
         }
@@ -132,7 +136,7 @@ impl Router {
                 }
                 None => Outcome::Unavailable("no node can take the namespace".into()),
             };
-            match progress.after(outcome, host.now(), || cluster.is_in_outage()) {
+            match progress.after(outcome, host.now(), || self.is_hopeless(&request.name)) {
                 Next::Reply(reply) => return reply,
                 Next::Retry => {}
                 Next::BackOff(pause) => Box::pin(self.back_off(pause, &view)).await,
@@ -167,6 +171,15 @@ impl Router {
             host.until(limit, self.relay.deliver(request, attempt, target.node)).await
         };
         outcome.unwrap_or_else(|_| Outcome::Unsettled("the owner did not answer in time".into()))
+    }
+
+    /// Whether a request that has failed should be refused now, rather than held and tried again.
+    fn is_hopeless(&self, name: &Name) -> bool {
+        let cluster = &self.owner.cluster;
+        // If every node is stopping, to hold it would only delay the restart that it is waiting for.
+        let has_nowhere_to_go =
+            self.is_stopping.load(Ordering::Relaxed) && cluster.view().preferred(name).is_none();
+        has_nowhere_to_go || cluster.is_in_outage()
     }
 
     async fn back_off(&self, pause: Duration, tried: &Arc<View>) {

@@ -259,3 +259,28 @@ fn idle_pinned_namespaces_stay_open_but_do_not_push_a_busy_one_out() {
         assert_eq!(HeadSummary::decode(&head).unwrap().epoch, 1, "it was claimed again");
     });
 }
+
+#[test]
+fn nodes_that_all_stop_at_once_do_not_wait_for_requests_that_nobody_can_take() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            create(client).await;
+            let began = world.now();
+            let stop = async |address| {
+                fleet.stop(address).await;
+                world.now() - began
+            };
+            let write = async |index: u64| {
+                sleep(ms(100 * index)).await;
+                let write = upsert(client, [index], 0);
+                client.try_once(index as usize % 3, NAME, write, CALM_PATIENCE).await
+            };
+            let (times, _) =
+                tokio::join!(join_all(fleet.addresses().map(stop)), join_all((0..30).map(write)));
+            // Held requests used to keep them for all of the 15 s that a node gives those.
+            assert!(times.iter().all(|time| *time < ms(10_000)), "{times:?}");
+        },
+    );
+}
