@@ -22,15 +22,15 @@ async fn expect_purge(client: &Client) {
     assert_eq!(traces(client), [""; 0], "these outlasted the deadline");
 }
 
-/// Waits until a request is sent for a key that contains `part`, and gives the key.
-async fn await_request(client: &Client, verb: Verb, part: &str) -> String {
+/// Waits until a request is sent for a key that contains `part`, and gives it.
+async fn await_request(client: &Client, verb: Verb, part: &str) -> world::Request {
     let world = &client.fleet.world;
     let give_up = world.now() + ms(30_000);
     world.storage.take_requests();
     loop {
         let mut sent = world.storage.take_requests().into_iter();
         if let Some(request) = sent.find(|it| it.verb == verb && it.key.contains(part)) {
-            return request.key;
+            return request;
         }
         assert!(world.now() < give_up, "no {verb:?} of {part} was sent");
         sleep(ms(1)).await;
@@ -97,7 +97,7 @@ fn the_upload_of_an_indexer_that_died_halfway_is_aborted() {
     tell(purge_soon, async |client| {
         let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
         create(client).await;
-        let note = await_request(client, Verb::Put, "tenant/segments/").await + ".upload-61";
+        let note = await_request(client, Verb::Put, "tenant/segments/").await.key + ".upload-61";
         storage.overwrite(&note, Some(Default::default()));
         fleet.kill(INDEXER);
         client.perform(NAME, Operation::Delete).await;
@@ -400,16 +400,18 @@ fn a_purge_that_was_asked_for_waits_for_a_merge_that_began_before_the_deletion()
         |plan| plan.indexers = 2,
         async |client| {
             let world = &client.fleet.world;
-            for ids in [vec![7, BALLAST_ID], vec![8, BALLAST_ID + 1]] {
-                succeed(client, 0, upsert(client, ids, 0)).await;
+            for (ids, ballast) in [(0..8, BALLAST_ID), (100..140, BALLAST_ID + 1)] {
+                succeed(client, 0, upsert(client, ids.chain([ballast]), 0)).await;
                 client.await_index(NAME).await;
             }
-            // The merge's indexer is held up, and the other folds the deletion.
+            // The merge's indexer is held up, and under some seeds the other folds the deletion.
             sleep(ms(1_000)).await;
-            await_request(client, Verb::Put, "chores/tenant/").await;
-            let slow = world.hold_uploads(INDEXER);
+            let merger = await_request(client, Verb::Get, "tenant/segments/").await.from;
+            assert!(merger >= INDEXER);
+            let slow = world.hold_uploads(merger);
             succeed(client, 0, remove(7)).await;
-            let heal = async { (sleep(ms(8_000)).await, drop(slow)) };
+            // Any longer, and the upload would time out and the merge start again.
+            let heal = async { (sleep(ms(4_000)).await, drop(slow)) };
             tokio::join!(purge_now(client, None), heal);
         },
     );
