@@ -287,7 +287,12 @@ A seed replays only on its own commit.
 [bugs.md](bugs.md) has the fixes. The 2,000 seeds that CI runs showed none of these, so a large run belongs after every change to the protocol.
 The wrong answer needed a broken connection, a missing namespace, and its creation within the second that a request was held up.
 
-The copies are [understood and fixed](copies.md). One kind of failure is rarer now, and **still open**. It needs an indexer of 12 KiB, which splits merges into many shares and runs one job at a time.
+The copies are [understood and fixed](copies.md). The other kind of failure was **a live row in the bucket twice at the purge deadline**. It needs an indexer of 12 KiB, which splits merges into many shares and runs one job at a time.
 
-- **A live row is in the bucket twice at the purge deadline,** because a merge is still running. The check asks for more here than the guarantees do, which speak
-  only of deleted and overwritten rows. It has not been changed. It reports only its first finding, so it could be hiding a deleted row that stayed too.
+Seed 8086254 was replayed on its commit with every finding printed: fourteen segments held spare copies of live rows, and none held a dead one. The purge had
+ended, and merges that only save queries some work were following one another, the last with sixteen shares in 13 s. Two causes of needless rewriting are gone
+(split merges that started beside others, and tombstones that began a new wait in each merge). But one merge may take any time, and the guarantees ask only that
+dead rows and orphans be gone, so no change to the product could make that check always pass.
+
+It now reports every finding, and is unchanged for dead rows, log entries and orphans. A segment may hold live rows again only if the bucket's history shows a merge:
+a head goes on to name it, or named it until less than a grace period before. All merging must then end within three minutes, still with no request.

@@ -22,6 +22,13 @@ use crate::{Plan, wire};
 /// How much longer than `purge_within` markers and receipts, which hold no row, may take to go.
 const CHORES_LIMIT: Duration = ms(1_200_000);
 
+/// Merges that are running at the deadline must all have ended this long after it.
+const MERGING_LIMIT: Duration = ms(180_000);
+/// Merging has ended once it has left no trace for this long.
+const PAUSE_BETWEEN_MERGES: Duration = ms(10_000);
+/// Ample for the request that deletes a replaced segment.
+const DELETION_LIMIT: Duration = ms(1_000);
+
 /// The bucket's contents at one moment.
 type Objects = BTreeMap<String, Bytes>;
 
@@ -111,17 +118,63 @@ async fn check_unprompted_purge(workload: &Workload) {
     let client = &workload.client;
     sleep(latest_purge_deadline(&client.fleet.plan)).await;
     let objects = client.fleet.world.storage.plain_contents();
-    // A process that was started without a disk cannot clean up after one that had it.
-    let has_disk = |node: Node| node.namespaces().cache_load().disk.capacity_bytes > 0;
-    let running =
-        client.fleet.addresses().filter(|it| client.fleet.node(*it).is_some_and(has_disk));
-    let dead_files = Vec::from_iter(running.flat_map(|it| dead_cache_files(&client.fleet, it)));
+    let files = unnamed_cache_files(&client.fleet);
+    let in_merges = await_running_merges(client, &objects).await;
     let live = read_everything(workload).await;
-    if let Some(garbage) = find_stale_rows(client, &objects, &live) {
+    if let Some(garbage) = find_stale_rows(client, &objects, &live, &in_merges) {
         panic!("garbage: at the deadline, with no request since the faults, {garbage}");
     }
-    assert!(dead_files.is_empty(), "garbage: at the deadline, cache disks hold {dead_files:?}");
+    for (file, body) in files {
+        let Some(live) = live.get(file.namespace.as_str()) else { continue };
+        let dead = Vec::from_iter(wire::marks(&body).filter(|mark| !live.contains(mark)));
+        assert!(dead.is_empty(), "garbage: at the deadline, the cached {file:?} holds {dead:?}");
+    }
     metrics::counter!("unprompted purges").increment(1);
+}
+
+/// The files of running nodes whose segments no head names, with their contents.
+fn unnamed_cache_files(fleet: &Fleet) -> Vec<(FileName, Bytes)> {
+    // A process that was started without a disk cannot clean up after one that had it.
+    let has_disk = |node: Node| node.namespaces().cache_load().disk.capacity_bytes > 0;
+    let mut files = Vec::new();
+    for address in fleet.addresses().filter(|it| fleet.node(*it).is_some_and(has_disk)) {
+        let with_contents = |file| (fleet.disk(address).body(&file), file);
+        let dead = dead_cache_files(fleet, address).into_iter().map(with_contents);
+        files.extend(dead.map(|(contents, file)| (file, contents)));
+    }
+    files
+}
+
+/// The segments among `objects`, the bucket's contents at this moment, that only a merge keeps there:
+/// outputs that go on to be published, and inputs whose grace period has yet to end.
+///
+/// A merge holds live rows twice, and with a tiny indexer merges that only save later queries some work
+/// can follow one another past any deadline. So this waits for them to end, and sends nothing.
+async fn await_running_merges(client: &Client, objects: &Objects) -> BTreeSet<String> {
+    let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
+    let unnamed = |objects: &Objects| {
+        let segments =
+            objects.keys().filter(|it| it.contains("/segments/") && !is_stray(client, it));
+        let unnamed = segments.filter(|key| !storage.named_segments(owner(key)).contains(key));
+        BTreeSet::from_iter(unnamed.cloned())
+    };
+    let grace = client.fleet.plan.greatest(|settings| settings.grace);
+    let (began, mut suspects) = (world.now(), unnamed(objects));
+    let mut last_seen = began;
+    while !suspects.is_empty() && world.now() < last_seen + PAUSE_BETWEEN_MERGES {
+        if world.now() > began + MERGING_LIMIT {
+            // Something has leaked, or the merges go in circles. Nothing is excused.
+            return BTreeSet::new();
+        }
+        sleep(ms(100)).await;
+        if !unnamed(&storage.objects.contents()).is_empty() {
+            last_seen = world.now();
+        }
+    }
+    let replaced_since = began.saturating_sub(grace * 9 / 8 + DELETION_LIMIT);
+    suspects.retain(|key| storage.was_named_since(owner(key), key, replaced_since));
+    metrics::counter!("segments in merges at the deadline").increment(suspects.len() as u64);
+    suspects
 }
 
 /// Call it once receipts have expired. Nothing but the row that it deletes then brings a sweep back to a
@@ -167,7 +220,11 @@ async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> R
             key.starts_with("chores/") || key.contains("/receipts/") && !is_stray(client, key)
         };
         let chore = objects.keys().find(is_chore).filter(|_| is_thorough);
-        let (garbage, limit) = match (find_stale_rows(client, &objects, live), chore) {
+        let mut in_merges = BTreeSet::new();
+        if world.now() >= deadline {
+            in_merges = await_running_merges(client, &objects).await;
+        }
+        let (garbage, limit) = match (find_stale_rows(client, &objects, live, &in_merges), chore) {
             (Some(garbage), _) => (garbage, deadline),
             (None, Some(key)) => (format!("{key} is still there"), chores_end),
             (None, None) => return Ok(()),
@@ -181,11 +238,17 @@ async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> R
 
 /// The bucket must hold each live row once, in a segment, and no trace of any other row. Gives every
 /// way in which it does not, a line each, so that a harmless finding cannot hide a deleted row.
-fn find_stale_rows(client: &Client, objects: &Objects, live: &Marks) -> Option<String> {
+/// The segments that are `in_merges` may hold live rows again, but no others.
+fn find_stale_rows(
+    client: &Client,
+    objects: &Objects,
+    live: &Marks,
+    in_merges: &BTreeSet<String>,
+) -> Option<String> {
     let (mut unseen, mut findings) = (live.clone(), Vec::new());
     let mut objects: Vec<_> = objects.iter().collect();
-    // Strays come last, so that a copy in one is not held against the segment in use.
-    objects.sort_by_key(|(key, _)| is_stray(client, key));
+    // Those that may hold copies come last, so that none is held against the segment in use.
+    objects.sort_by_key(|(key, _)| is_stray(client, key) || in_merges.contains(*key));
     for (key, body) in objects {
         let Some(unseen) = unseen.get_mut(owner(key)) else { continue };
         let mut marks = BTreeSet::from_iter(wire::marks(body));
@@ -198,7 +261,7 @@ fn find_stale_rows(client: &Client, objects: &Objects, live: &Marks) -> Option<S
         if !dead.is_empty() {
             findings.push(format!("{key} still holds the dead rows {dead:?}"));
         }
-        if !copies.is_empty() {
+        if !copies.is_empty() && !in_merges.contains(key) {
             findings.push(format!("{key} holds spare copies of the live rows {copies:?}"));
         }
     }

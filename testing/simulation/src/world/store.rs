@@ -95,6 +95,8 @@ pub struct Storage {
     requests: Mutex<Vec<Request>>,
     /// By the address of the process that read them.
     downloaded_bytes: Mutex<BTreeMap<usize, usize>>,
+    /// For each segment, the last time that a head which named it was about to be swapped.
+    last_named: Mutex<BTreeMap<String, Duration>>,
     /// For each key, how long the PUT that made it travelled, if its sender never saw the reply.
     strays: Mutex<BTreeMap<String, Duration>>,
 }
@@ -107,6 +109,7 @@ impl Default for Storage {
             weather,
             requests: Mutex::default(),
             downloaded_bytes: Mutex::default(),
+            last_named: Mutex::default(),
             strays: Mutex::default(),
         }
     }
@@ -168,6 +171,12 @@ impl Storage {
         let Some(body) = self.read(&paths::head(&name)) else { return Vec::new() };
         let head = Head::decode(&body).expect("heads are sound");
         head.segments().iter().map(|info| Part::Segment(info.object).key(&name)).collect()
+    }
+
+    /// Whether a head has named the segment at `key` of `namespace` at any time `since` then.
+    pub(crate) fn was_named_since(&self, namespace: &str, key: &str, since: Duration) -> bool {
+        self.named_segments(namespace).iter().any(|named| named == key)
+            || self.last_named.lock().get(key).is_some_and(|time| *time >= since)
     }
 
     /// The roster at this moment.
@@ -315,6 +324,9 @@ impl Store for Connection {
         world.note(&body);
         let (sent, name) = (world.now(), key.clone());
         let apply = async move {
+            let named = key.strip_prefix(paths::HEADS).map(|it| world.storage.named_segments(it));
+            let now = world.now();
+            world.storage.last_named.lock().extend(named.into_iter().flatten().map(|it| (it, now)));
             let put = world.storage.objects.put(&key, body, when);
             let outcome = if conflicts { Err(StoreError::Refused) } else { put.await };
             if outcome.is_ok() {
