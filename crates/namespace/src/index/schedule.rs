@@ -226,7 +226,8 @@ impl Schedule {
             let bytes = tail.range(start..).map(|entry| entry.backlog_bytes).sum();
             let unfolded = Unfolded { bytes, oldest: first.committed_at, newest: self.last_write };
             let due = policy::fold_due(unfolded, backlog_limit_bytes);
-            if !facts.is_retiring && !plan.is_due(due, now) {
+            let holds_up_purge = matches!(facts.purging.request, Some(PurgeRequest::Index(end)) if first.position < end);
+            if !facts.is_retiring && !holds_up_purge && !plan.is_due(due, now) {
                 return;
             }
             let mut taken_bytes = 0;
