@@ -32,3 +32,10 @@ We have neither staff nor a model, so the loop has to close by itself.
 Two things were considered and not built. Reporting the evidence's recall at the effort in force would be steadier, but that effort was chosen from the same evidence, so the figure
 could never be under the target. Running audits in the fair query queue would charge them to a key's share, but that share matters only while queries wait, when audits
 all but stop, and a query could then wait behind a full scan. A namespace instead buys audits with its own queries, and gets fewer the more they cost.
+
+## The cautious start could overload a node for good
+The first scorecard with audits refused 2,126 queries in the five seconds after loading, and nodes of three cores refused even 2,000 queries a second after a
+restart. We suspected that efforts stayed high. A log of the step of every search at half the headline's rate said otherwise: the million-row namespace was at step 1.2 from the
+third second on, and namespaces of 10,000 to 100,000 rows by the fifteenth. But a fifth of its first 2,000 queries had the starting effort, at ten times the cost. On a small node
+that fills the cores, and audits, which run at the lowest priority, then cannot end it. So while searches wait over 2 ms for a thread, a namespace without evidence gets two steps
+above the usual effort. Limiting the start to the first 300 queries was the other option, but that is still a second of CPU in one burst.

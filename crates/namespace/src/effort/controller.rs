@@ -114,7 +114,8 @@ impl Controller {
         }
     }
 
-    fn is_starting(&self) -> bool {
+    /// Whether it has too few audits to leave the starting effort.
+    pub fn is_starting(&self) -> bool {
         self.pooled_audits < MIN_POOLED_AUDITS
     }
 

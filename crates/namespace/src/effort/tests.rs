@@ -284,3 +284,14 @@ fn audits_settle_at_their_allowance_and_leave_a_reserve_for_an_eager_class() {
     budget.earn(Duration::from_secs(200));
     assert!(budget.accepts(1.0, minute(2)));
 }
+
+#[test]
+fn a_busy_node_cuts_the_starting_effort_but_not_one_that_audits_call_for() {
+    let trial = Trial::new(1);
+    let when_busy = || trial.tuning.efforts_when_busy(VectorId::FIRST, DEFAULT)[trial.class];
+    let cut = when_busy();
+    assert!(Efforts::usual(0.95)[trial.class] < cut && cut < trial.effort(DEFAULT));
+    (0..40).for_each(|_| trial.audit(HARD));
+    assert!(trial.effort(DEFAULT) > cut);
+    assert_eq!(when_busy(), trial.effort(DEFAULT));
+}

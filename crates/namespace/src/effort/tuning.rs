@@ -6,7 +6,7 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,11 +22,15 @@ use super::controller::Controller;
 use super::drift::{AtomicF32, Drift};
 use super::evidence::Audit;
 use super::hint::{self, Hint};
+use super::steps::usual_steps;
 
 /// The measured recall weighs each class by its share of about this many recent queries.
 const TRAFFIC_MEMORY: f32 = 4096.0;
 /// With fewer audits than this, a low figure may be only bad luck.
 const TRUSTED_AUDITS: u64 = 32;
+
+/// While nothing is known, a busy node makes this much more than the usual effort.
+const BUSY_STEPS_ABOVE_USUAL: u8 = 2;
 
 /// Queries are counted by class, and after those come the ones whose answer was exact.
 const EXACT: usize = QueryClass::COUNT;
@@ -51,6 +55,8 @@ pub(crate) struct Tuning {
 struct Attribute {
     /// By target, and then by class.
     steps: [[AtomicU8; QueryClass::COUNT]; RecallTarget::COUNT],
+    /// Whether those are the starting efforts, for want of audits.
+    is_starting: AtomicBool,
     classes: [Class; EXACT + 1],
     drift: Drift,
     learned: Mutex<Learned>,
@@ -83,6 +89,22 @@ impl Tuning {
         let mut efforts = Efforts::uniform(Effort::FULL);
         for (class, step) in QueryClass::all().zip(&attribute.steps[target.number()]) {
             efforts[class] = Effort::from_step(step.load(Relaxed).into());
+        }
+        efforts
+    }
+
+    /// The same, on a node whose searches are waiting for threads.
+    ///
+    /// The starting effort is only a precaution, and costs up to ten times the usual. It could overload
+    /// the node, and so starve the very audits that would end it. An effort that audits have called for
+    /// is never cut.
+    pub fn efforts_when_busy(&self, attribute: VectorId, target: RecallTarget) -> Efforts {
+        let mut efforts = self.efforts(attribute, target);
+        if self.known(attribute).is_none_or(|known| known.is_starting.load(Relaxed)) {
+            for class in QueryClass::all() {
+                let step = usual_steps(class)[target.number()] + BUSY_STEPS_ABOVE_USUAL;
+                efforts[class] = efforts[class].min(Effort::from_step(step.into()));
+            }
         }
         efforts
     }
@@ -217,6 +239,7 @@ impl Attribute {
     fn new() -> Box<Self> {
         let attribute = Box::new(Self {
             steps: std::array::from_fn(|_| std::array::from_fn(|_| AtomicU8::default())),
+            is_starting: AtomicBool::new(true),
             classes: std::array::from_fn(|_| Class::default()),
             drift: Drift::default(),
             learned: Mutex::new(Learned::nothing()),
@@ -246,6 +269,7 @@ impl Attribute {
 
     /// Lets queries see what has been learned, and says whether any effort has changed.
     fn publish(&self, Learned { controller, cost, .. }: &Learned) -> bool {
+        self.is_starting.store(controller.is_starting(), Relaxed);
         let mut has_changed = false;
         for class in QueryClass::all() {
             for (published, step) in self.steps.iter().zip(controller.steps(class)) {

@@ -23,6 +23,9 @@ use crate::state::{Live, State};
 /// A search shorter than this may run where it is, on an async thread.
 const BRIEF_SEARCH: Duration = Duration::from_micros(500);
 
+/// A node whose searches wait this long for a thread has no time to spare.
+const BUSY_DELAY: Duration = Duration::from_millis(2);
+
 /// Roughly the blocks that a query reads, to turn a count of misses into a ratio.
 const TYPICAL_BLOCKS: usize = 16;
 
@@ -185,7 +188,12 @@ impl Replica {
     ) -> (Box<Search>, Option<Served>) {
         let served = query.approximated().and_then(|attribute| {
             let target = target.unwrap_or(snapshot.schema().vector(attribute)?.target());
-            Some(Served { attribute, efforts: self.tuning.efforts(attribute, target), class: None })
+            let efforts = if self.context.host.search_delay() < BUSY_DELAY {
+                self.tuning.efforts(attribute, target)
+            } else {
+                self.tuning.efforts_when_busy(attribute, target)
+            };
+            Some(Served { attribute, efforts, class: None })
         });
         let mut search = plan(&self.context, snapshot.clone(), query).await;
         if let Some(served) = &served {
