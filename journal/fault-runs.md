@@ -55,7 +55,7 @@ Runs of 90 s on 386c138, at both leases and with 18 faults each, passed too.
 The runs found no bug in the system. On 69c560f they did show two slow spots:
 
 - After a SIGTERM to every process at once, and a restart 4 s after each had exited, no write succeeded for 16 s. The nodes were holding requests that
-  nobody could take, which is [since fixed](bugs.md).
+  nobody could take, which is [since fixed](bugs.md): they exit in 2-4 s rather than 11-13, and the gap is 7-8 s.
 - A node on the losing side of a partition holds its clients' requests instead of refusing them at once, so a client
   does not learn to try another.
 

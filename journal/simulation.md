@@ -296,3 +296,4 @@ dead rows and orphans be gone, so no change to the product could make that check
 
 It now reports every finding, and is unchanged for dead rows, log entries and orphans. A segment may hold live rows again only if the bucket's history shows a merge:
 a head goes on to name it, or named it until less than a grace period before. All merging must then end within three minutes, still with no request.
+Seeds 71008964, 71015552 and 71016450, which failed the old check at 9fda1dc, pass the new one there with 14 to 36 segments excused, and `leak-merged-segments` is still caught.
