@@ -32,6 +32,8 @@ use crate::tiers::{ReadFor, count_loaded};
 /// The gaps between records take memory only while their reply arrives, which is a small part of a
 /// round trip. So they count for this many times less against the bytes in flight.
 const GAP_DISCOUNT: u64 = 4;
+/// An audit wants thousands of rows. Sent at once, they would be ahead of every query in the drive.
+const UNHURRIED_BATCH: usize = 16;
 
 /// How often one read follows a segment to a new key.
 const MAX_NEWER_COPIES: usize = 4;
@@ -64,23 +66,32 @@ pub(crate) async fn fetch(
     read_in_turn(entry, |at_hand| locate(entry, blocks, records, at_hand)).await
 }
 
-/// As [`fetch`], from memory and the disk alone. No client waits for it, so it hurries no fill.
+/// As [`fetch`], from memory and the disk alone. No client waits for it, so it hurries no fill, and
+/// reads a little at a time.
 pub(crate) async fn fetch_cached(
     entry: &Arc<Entry>,
     blocks: &[(ObjectId, BlockRef)],
     records: &[(ObjectId, RecordRef)],
 ) -> Result<Fetched, FetchError> {
     let mut fetched = Fetched::default();
-    let groups = locate(entry, blocks, records, &mut fetched.blocks);
-    if groups.iter().any(|group| group.file.is_none()) {
-        return Err(FetchError::not_cached());
+    let of_blocks = blocks.chunks(UNHURRIED_BATCH).map(|blocks| (blocks, &[][..]));
+    let of_records = records.chunks(UNHURRIED_BATCH).map(|records| (&[][..], records));
+    let batches: Vec<_> = of_blocks.chain(of_records).collect();
+    for (blocks, records) in batches {
+        let groups = locate(entry, blocks, records, &mut fetched.blocks);
+        if groups.iter().any(|group| group.file.is_none()) {
+            return Err(FetchError::not_cached());
+        }
+        let Some(cost) = disk_cost(groups.iter()) else { continue };
+        let queue = &entry.tiers.disk_queue;
+        let _permit = queue.enter(Priority::Deferrable, queue.ticket(0), cost).await;
+        let (found, lost) = read_disk(entry, groups).await;
+        if !lost.is_empty() {
+            return Err(FetchError::not_cached());
+        }
+        fetched.blocks.extend(found);
     }
-    let Some(cost) = disk_cost(groups.iter()) else { return Ok(fetched) };
-    let queue = &entry.tiers.disk_queue;
-    let _permit = queue.enter(Priority::Deferrable, queue.ticket(0), cost).await;
-    let (found, lost) = read_disk(entry, groups).await;
-    fetched.blocks.extend(found);
-    if lost.is_empty() { Ok(fetched) } else { Err(FetchError::not_cached()) }
+    Ok(fetched)
 }
 
 /// As [`fetch`], for a query that is about to be run again. What it reads from the bucket is shared

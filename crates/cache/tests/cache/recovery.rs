@@ -121,3 +121,19 @@ async fn a_download_keeps_what_it_has_through_an_outage() {
     tokio::join!(segment.warm(&cache), outage);
     assert_eq!((segment.state(&cache), take(&store.bytes_read)), (State::Memory, segment.bytes));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_of_thousands_of_rows_holds_up_no_query() {
+    let machine = Machine::new(1024 * MIB);
+    let cache = machine.start(32 * MIB).await;
+    let segment = Segment::typical(&machine.store, "a", 1, 50).await;
+    segment.warm(&cache).await;
+    machine.disk.0.lock().clock = Some(machine.store.host.clone());
+
+    let namespace = cache.namespace(&segment.namespace);
+    let rows = Vec::from_iter(segment.records.iter().step_by(4).map(|it| (segment.place.id, *it)));
+    let (audit, times) =
+        tokio::join!(namespace.fetch_cached(&[], &rows), offer(&machine, &cache, &segment, 100, 1));
+    assert_eq!(audit.unwrap().blocks.len(), rows.len());
+    assert!(times.iter().all(|time| *time < ms(10)), "{:?}", times.iter().max());
+}
