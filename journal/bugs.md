@@ -83,3 +83,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A read of the bucket was shared by all who wanted the same contents, but tried only the keys that were known when it began. | A request got a 500 if its namespace had been deleted and copied again from the same source while an earlier read was slow. | Simulation: 2 of 48,000 seeds | `a_read_that_is_shared_goes_on_to_a_copy_that_was_made_meanwhile`, in `crates/cache` |
 | The effort of a vector search was fitted to our own data. | Recall was 0.49-0.89 for rare words, and 0.88 for filtered questions on a million real chunks. | Independent testing | `a_namespace_reports_its_true_recall_and_holds_each_target`, in `crates/freshet/tests/cluster/recall.rs`; see [recall-audits.md](recall-audits.md) |
 | When every node was stopping, each held its clients' requests for a successor that could not come, and waited for those before it exited. | After a SIGTERM to every process, nodes took 11-13 s to exit, and with 5 s to restart no write succeeded for 16 s. | The fault run | `nodes_that_all_stop_at_once_do_not_wait_for_requests_that_nobody_can_take` |
+| An audit read its thousands of rows from the disk in one batch ([cache-disk.md](cache-disk.md#reading-on-the-querys-own-thread)). | Queries waited behind it in the drive. | The scorecard | `an_audit_of_thousands_of_rows_holds_up_no_query`, in `crates/cache` |

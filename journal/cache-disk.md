@@ -74,3 +74,25 @@ which no longer reads all the codes that it might need. At its highest rate the 
 `freshet bench turnover --scale 0.5`, as first landed: after writes to one namespace had turned the disk over five times, the others' p99 was 5.9 ms against 5.6 before
 (16 ms meanwhile), and they had read nothing from the bucket. Over all namespaces it was 207 ms meanwhile. The likely cause, not confirmed, is that the written
 namespace's largest merges do not fit beside their inputs on so small a disk, and so are published first.
+
+## Reading on the query's own thread
+From disk a query changed threads 17 times: each round of reads went from the query lane to a network thread, to a reader, and back through both. Now a query whose namespace has parts on disk
+moves once, to the query lane, submits its reads to that thread's own ring, waits, and searches on.
+
+Waiting is simpler than reaping completions between other searches, and needs nothing of the threads that serve connections. It is bounded three ways. At most half of the search threads wait at once. A wait ends after
+20 ms, and the ring then declines until those reads are back. And whatever is large, needs a file opened or finds a queue at the drive goes to the readers as before.
+
+`freshet bench scorecard --parts on-disk --scale 0.5` on 8-core virtual machines, one run each. The index and the audits of recall changed between the builds too.
+
+| | Queries a second | p99 ms | CPU ms |
+|---|--:|--:|--:|
+| `998813d` | 1,005 | 6.1 | 1.16 |
+| Reading in place, on the same machine | 929 | 11.4 | 1.26 |
+| On another machine, with smaller clusters | 933 | 7.5 | 1.12 |
+| There, with audits reading 16 rows at a time | 1,066 | 5.8 | 0.99 |
+
+**I expected about 0.3 ms, and these runs show no gain that is clearly due to it.** Context switches fell to about 10 for each query, those of 210 writes a second included, and the readers' share of the CPU to 4%.
+What is left is flat: submitting the reads is 16%, switching threads 10%, allocating 10%, and scoring 8%. Fewer rows to read is the way on.
+
+An audit had sent its thousands of reads as one batch. The queue counted that as one turn, but the drive served it ahead of every query. Before that was mended, on 32 cores at full size, p99 was 52 ms at 1,316 queries a second, with 1.49 ms of CPU.
+Through 80 s of `--parts bursts --seconds 4` it was 27 ms, 91 in the worst second, with 1.96 ms. The five minutes were not run.

@@ -62,3 +62,7 @@ allocator. The next cause of such stalls came to 0.13 s. On that virtual machine
 
 A node now turns transparent huge pages off for its whole process, unless `MIMALLOC_ALLOW_THP` is set. Alone, that took the p99 at half the headline's rates
 from 17.2 and 13.3 ms to 5.9 and 9.6. Indexers keep them, since nobody waits on their threads.
+
+**That gain did not repeat.** Later, on two 8-core virtual machines at three tenths of the headline, the two settings ran alternately. Small pages gave a p99 of 36.9, 15.5 and 13.4 ms, and huge ones
+30.5, 12.2 and 11.5. The worst of each was its machine's first run, when the host had yet to back the memory, at either size. One pair on 32 cores gave 21 ms on 18.0 cores against 15.1 on 17.4, again with small pages
+first. So small pages remove the long faults that the profile showed, and may cost a few percent of CPU and a slower fill. Not built: an arena of huge pages for cached blocks alone, which only the lanes would touch first.

@@ -51,3 +51,20 @@ can be saved up are 64 MiB, all spent just when the link is full: 210 MB cost 28
 
 **Queries take no lock that the keeper holds.** They read an [immutable view](../crates/cache/src/view.rs) of where each part is. Verifying a fill's pieces, building its block map and freeing an old
 one all used to happen on network threads at times, and are now done on the lanes.
+
+## Measured
+`freshet bench scorecard` on a quiet 32-core virtual machine, one run of each unless two are given. The four nodes share one drive.
+
+| Seconds until p99 stays under 50 ms; queries refused; failed | On their disks | On emptied disks |
+|---|---|---|
+| `db8f05e` | 5; 0; 0 | 9; 13,938; 4,326 |
+| `998813d` | over 12; 9,515; 102,743 | over 18; 0; 14,267 |
+| The queues, at `7761f2c` | 8; 6,334; 0 | 7; 9,498; 0 |
+| The same again, with huge pages | 4; 0; 0 | |
+
+So the collapse is gone and the target for emptied disks is met, but **that of 2 s on their disks was missed**. At three tenths of the rows and rates, on 8 cores, six restarts took 1 or 2 s and
+refused nothing. The first second is always slow, at 0.4-0.5 s, because each namespace is claimed by its first request.
+
+I had counted on the time that a node takes to join for reading its disk. The logs showed only 0.7 s between opening the disk and joining, while the full data is over 3 GB. So a node now
+waits for its preloading, for up to 4 s, before it joins. That moves time from "recovering" to "not yet ready", so the scorecard reports both. The reason to expect a real gain is that the fills then
+have the whole drive, and no backlog of queries is left to work off. It was added after these runs.

@@ -32,6 +32,9 @@ const MIN_PAUSE_PER_NAMESPACE: Duration = Duration::from_micros(100);
 /// A process starts, or stops, after this long even if its disk is still busy.
 const MAX_LISTING_WAIT: Duration = Duration::from_secs(2);
 const MAX_CLOSING_TIME: Duration = Duration::from_secs(10);
+/// A drive reads some gigabytes in this time. The rest comes while the node serves.
+const MAX_PRELOADING_TIME: Duration = Duration::from_secs(4);
+const PRELOADING_POLL: Duration = Duration::from_millis(20);
 /// How often the namespaces' heat is left on the disk, in case the process dies.
 const USAGE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -89,15 +92,26 @@ impl Cache {
 
     /// Waits for the namespace to be ranked, and for its segments to reach whatever tiers it is given.
     pub async fn settle(&self, namespace: &NamespaceCache) -> Result<(), FetchError> {
-        let (sender, passed) = oneshot::channel();
-        self.0.waiting.lock().push(sender);
-        self.0.wake.notify_one();
-        passed.await.map_err(|_| FetchError::stopping())?;
+        self.next_pass().await?;
         // What the first round brings into memory, the second writes to disk.
         for _ in 0..2 {
             try_join_all(start_fills(&namespace.0, Occasion::Requested, None)).await?;
         }
         Ok(())
+    }
+
+    /// Waits until what an earlier process was using has been read into memory, or for a few seconds.
+    /// Without queries that has the whole drive, and no backlog builds up meanwhile.
+    pub async fn preload(&self) {
+        let host = &self.0.tiers.host;
+        let is_filling =
+            |entry: &Arc<Entry>| entry.holdings().segments.values().any(|it| it.is_filling());
+        let preloaded = async {
+            while self.next_pass().await.is_ok() && self.0.entries().iter().any(is_filling) {
+                host.sleep(PRELOADING_POLL).await;
+            }
+        };
+        let _ = host.timeout(MAX_PRELOADING_TIME, preloaded).await;
     }
 
     /// The namespaces that have something cached and are not open here, and whose segments have not
@@ -139,9 +153,17 @@ impl Cache {
         *self.0.load.lock()
     }
 
+    /// Brings the keeper's next pass forward, and waits for its end.
+    async fn next_pass(&self) -> Result<(), FetchError> {
+        let (sender, passed) = oneshot::channel();
+        self.0.waiting.lock().push(sender);
+        self.0.wake.notify_one();
+        passed.await.map_err(|_| FetchError::stopping())
+    }
+
     /// Takes over the files of an earlier process. They keep their places until others need them.
     /// The use that it saw of them counts as ours, so the keeper starts to read the busiest into
-    /// memory while the node is still joining its cluster.
+    /// memory at once.
     async fn recover(self) {
         let disk = &self.0.tiers.disk;
         let files = disk.list().await;

@@ -246,3 +246,35 @@ async fn a_directory_that_is_in_use_or_under_a_file_is_refused() {
         assert!(LocalDisk::open(&directory, 32 * MIB, IoMode::Uring).is_err());
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_in_place_gives_the_same_rows_as_the_readers_and_never_damaged_ones() {
+    let machine = Machine::new(IoMode::Uring);
+    let segment = machine.warmed().await;
+    let cache = machine.start(256 * MIB).await;
+    let namespace = segment.open(&cache);
+    let rows =
+        Vec::from_iter(segment.records.iter().step_by(100).map(|it| (segment.place.id, *it)));
+    assert!(namespace.fetch_in_place(&[], &rows, 1).is_none(), "it must not open files");
+    // The readers do open them. A busy drive can make any one attempt give up, and so does a system
+    // without io_uring.
+    let agree = async || {
+        let expected = namespace.fetch(&[], &rows).await.unwrap().blocks;
+        let Some(found) = namespace.fetch_in_place(&[], &rows, 1) else {
+            return !namespace.is_read_in_place();
+        };
+        assert_eq!(found.blocks.len(), rows.len());
+        for (key, block) in &found.blocks {
+            assert!(expected.iter().any(|(other, it)| other == key && **it == **block));
+        }
+        true
+    };
+    machine.until("rows are read in place", agree).await;
+    assert!(namespace.fetch_in_place(&[], &rows, 0).is_none(), "too many threads are waiting");
+
+    for path in machine.paths() {
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(b"????", 100).unwrap();
+    }
+    assert!(namespace.fetch_in_place(&[], &rows, 1).is_none());
+}

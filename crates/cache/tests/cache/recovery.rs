@@ -44,7 +44,7 @@ async fn a_restart_reads_the_busiest_namespaces_into_memory_before_any_query() {
 
         take(&machine.store.gets);
         let cache = machine.start(64 * MIB).await;
-        machine.wait(500).await;
+        cache.preload().await;
         assert_eq!([&quiet, &busy].map(|it| it.state(&cache)), [State::Disk, State::Memory]);
         assert_eq!(quiet.in_memory(&cache), quiet.index_blocks.len());
         assert_eq!(take(&machine.store.gets), 0);
@@ -136,4 +136,20 @@ async fn an_audit_of_thousands_of_rows_holds_up_no_query() {
         tokio::join!(namespace.fetch_cached(&[], &rows), offer(&machine, &cache, &segment, 100, 1));
     assert_eq!(audit.unwrap().blocks.len(), rows.len());
     assert!(times.iter().all(|time| *time < ms(10)), "{:?}", times.iter().max());
+}
+
+#[tokio::test(start_paused = true)]
+async fn preloading_holds_a_start_up_only_briefly() {
+    let machine = Machine::new(1024 * MIB);
+    let cache = machine.start(256 * MIB).await;
+    assert!(machine.store.timed(cache.preload()).await.1 < ms(10), "there is nothing to read");
+    let segment = Segment::typical(&machine.store, "a", 1, 100).await;
+    segment.warm(&cache).await;
+    cache.close().await;
+    drop(cache);
+
+    let cache = machine.start(256 * MIB).await;
+    machine.disk.0.lock().delay = ms(900);
+    assert!(machine.store.timed(cache.preload()).await.1 < ms(5000));
+    assert_eq!(segment.state(&cache), State::Disk);
 }

@@ -121,6 +121,7 @@ impl NodeArguments {
         allocator::suit(memory_bytes);
         let cache =
             Cache::start(host.clone(), bucket.clone(), memory_bytes, self.open_disk()).await;
+        cache.preload().await;
         let transport = Arc::new(Peers::new(host.clone()));
         let limits = Limits {
             max_body_bytes: self.max_body,

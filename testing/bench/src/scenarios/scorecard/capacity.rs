@@ -79,7 +79,12 @@ async fn find_highest_rate(session: &mut Session, target: &Arc<Target>) -> Resul
         } else {
             misses_in_a_row += 1;
         }
-        if misses_in_a_row >= 2 || (highest.is_some() && p99_ms > OVERLOADED_P99_MS) {
+        // Before any step has met the limit, the restart may still be the cause of a miss.
+        let is_past_capacity = match highest {
+            Some(_) => misses_in_a_row >= 2 || p99_ms > OVERLOADED_P99_MS,
+            None => misses_in_a_row >= 4,
+        };
+        if is_past_capacity {
             break;
         }
         rate *= GROWTH;

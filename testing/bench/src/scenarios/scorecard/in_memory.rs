@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::{Card, Part, capacity};
+use crate::clock;
 use crate::meter::{CPU_MS_A_QUERY, INDEXER_CORES, NODE_CORES};
 use crate::plan::Plan;
 use crate::report::{WARM_UP_MISSES, WARM_UP_WORST_MS};
@@ -97,7 +98,10 @@ async fn restart_all(
         }
     }
     session.set_lengths(0.0, if part == Part::Restart { RESTART_SECONDS } else { EMPTIED_SECONDS });
+    // A node could hide a slow recovery by becoming ready late, so that time is shown too.
+    let started = clock::now();
     cluster.start_all().await?;
+    card.note(part, "start_s", clock::seconds(clock::now() - started));
     cluster.nodes().iter().for_each(|node| node.unset_variable("FRESHET_CACHE_DISK"));
     let (name, traffic) = (part.name(), session.plan.traffic());
     let measured = session.measure_during(&name, target, traffic, async { Ok(()) }).await?;
@@ -111,6 +115,7 @@ async fn rolling_restart(
     card: &mut Card,
 ) -> Result<()> {
     let cluster = session.cluster()?;
+    cluster.start_all().await?;
     // The run lasts until the last node is back.
     session.set_lengths(1.0, 0.0);
     let roll = restart_in_turn(&cluster, target, ROLLING_PAUSE);

@@ -23,12 +23,12 @@ use card::Card;
 pub enum Part {
     /// Latency, recall and cores under the headline's load.
     Headline,
+    /// The highest rate with p99 under 20 ms, on nodes of three cores.
+    Capacity,
     /// All nodes restart on their disks, and get that load from the moment they are ready.
     Restart,
     /// They restart one at a time under that load.
     Rolling,
-    /// The highest rate with p99 under 20 ms, on nodes of three cores.
-    Capacity,
     /// All restart on disks that are too small for the busiest node's data.
     SmallDisk,
     /// All restart on emptied disks.
