@@ -117,8 +117,11 @@ impl Router {
     ) -> Reply {
         let Owner { host, cluster, namespaces, .. } = &self.owner;
         loop {
-            if request.operation.changes_state()
-                && !planted("route-after-pause")
+            let mut is_change = request.operation.changes_state();
+            if planted("route-after-pause") {
+                is_change = false;
+            }
+            if is_change
                 && let Err(error) = cluster.last_pause().check_change_held_since(arrival.connected)
             {
                 return progress.give_up(error.to_string());
@@ -164,7 +167,10 @@ impl Router {
         let overrun =
             if request.operation == Operation::Query { QUERY_OVERRUN } else { LONG_OVERRUN };
         let limit = progress.deadline + overrun;
-        let is_local = view.me.map_or(planted("claim-while-evicted"), |me| me == target.node);
+        let mut is_local = view.me == Some(target.node);
+        if planted("claim-while-evicted") && view.me.is_none() {
+            is_local = true;
+        }
         let outcome = if is_local {
             host.until(limit, self.owner.attempt(request, attempt, progress.received).boxed()).await
         } else {
@@ -267,10 +273,11 @@ impl Progress {
 
     fn after(&mut self, outcome: Outcome, now: Instant, is_hopeless: impl Fn() -> bool) -> Next {
         let reason = match outcome {
+            Outcome::Replied(reply) if planted("refusal-after-doubt") && reply.status != 200 => {
+                return Next::Reply(reply);
+            }
             // A 4xx promises that nothing was applied, which is no longer known.
-            Outcome::Replied(reply)
-                if self.unsettled && reply.status != 200 && !planted("refusal-after-doubt") =>
-            {
+            Outcome::Replied(reply) if self.unsettled && reply.status != 200 => {
                 return Next::Reply(self.give_up("the write was refused when resent".into()));
             }
             // A write that finds no namespace leaves no receipt, so our earlier attempt may yet apply.
@@ -289,8 +296,15 @@ impl Progress {
             Outcome::Unavailable(reason) => reason,
             Outcome::NotAReplica => "the node does not have the namespace".into(),
             Outcome::Unsettled(reason) => {
-                self.unsettled = self.changes_state && !(self.has_key && planted("forget-doubt"));
-                if self.unsettled && !self.has_key && !planted("resend-without-key") {
+                self.unsettled = self.changes_state;
+                if planted("forget-doubt") && self.has_key {
+                    self.unsettled = false;
+                }
+                let mut may_resend = self.has_key || !self.changes_state;
+                if planted("resend-without-key") {
+                    may_resend = true;
+                }
+                if !may_resend {
                     return Next::Reply(self.give_up(reason));
                 }
                 reason

@@ -250,7 +250,9 @@ impl Collector {
         parts.extend(expired.map(|info| Part::Receipts(info.object)));
         let checkpoint = old.checkpoint.as_ref().map(|info| Part::Checkpoint(info.object));
         parts.extend(checkpoint.filter(|part| !new.needs(*part)));
-        parts.retain(|part| !(planted("leak-merged-segments") && matches!(part, Part::Segment(_))));
+        if planted("leak-merged-segments") {
+            parts.retain(|part| !matches!(part, Part::Segment(_)));
+        }
         self.discard(context.host.now() + context.settings.grace, parts);
         let markers = std::mem::take(&mut self.ledger.lock().offered_markers);
         let markers = markers.into_iter().map(Garbage::Marker);

@@ -37,7 +37,8 @@ impl Collector {
             Part::parse(name, key).filter(|part| self.is_orphan(&saved.head, &tail, *part))
         };
         let orphans = listed.iter().filter_map(|Listed { key, bytes }| match orphan(key)? {
-            Part::Log(_) if *bytes == SEAL_BYTES && !planted("collect-seals") => None,
+            part if planted("collect-seals") => Some(part),
+            Part::Log(_) if *bytes == SEAL_BYTES => None,
             part => Some(part),
         });
         let orphans = BTreeSet::from_iter(orphans);
@@ -77,10 +78,12 @@ impl Collector {
     fn is_orphan(&self, head: &Head, tail: &BTreeSet<Position>, part: Part) -> bool {
         head.is_done_with(part)
             || match part {
+                Part::Log(position) if planted("collect-inherited-tail") => {
+                    position.epoch < self.tenure.epoch
+                }
                 // Earlier epochs are sealed, so what we did not replay lies beyond a seal.
                 Part::Log(position) => {
-                    let was_replayed =
-                        tail.contains(&position) && !planted("collect-inherited-tail");
+                    let was_replayed = tail.contains(&position);
                     position.epoch < self.tenure.epoch && !was_replayed
                 }
                 Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id) => {

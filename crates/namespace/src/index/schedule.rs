@@ -238,7 +238,10 @@ impl Schedule {
             });
             let end = start + taken.count();
             // The segments of folds still in work are older too, and not among the shapes.
-            let follows_fold = earlier_folds > 0 && !planted("fold-drops-tombstones");
+            let mut follows_fold = earlier_folds > 0;
+            if planted("fold-drops-tombstones") {
+                follows_fold = false;
+            }
             let keep_tombstones = policy::needs_tombstones(shapes) || follows_fold;
             plan.jobs.push(NewJob::Fold { entries: start..end, keep_tombstones });
             start = end;
@@ -251,8 +254,10 @@ impl Schedule {
             let Some(run) = policy::choose_merge(&shapes, is_quiet, facts.merge_limit_bytes) else {
                 return;
             };
-            let older = if planted("merge-drops-tombstones") { &[] } else { &shapes[..run.start] };
-            let keep_tombstones = policy::needs_tombstones(older);
+            let mut keep_tombstones = policy::needs_tombstones(&shapes[..run.start]);
+            if planted("merge-drops-tombstones") {
+                keep_tombstones = false;
+            }
             shapes[run.clone()].iter_mut().for_each(|shape| shape.merging = true);
             plan.jobs.push(NewJob::Merge { run, keep_tombstones });
         }
