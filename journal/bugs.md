@@ -84,3 +84,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | The effort of a vector search was fitted to our own data. | Recall was 0.49-0.89 for rare words, and 0.88 for filtered questions on a million real chunks. | Independent testing | `a_namespace_reports_its_true_recall_and_holds_each_target`, in `crates/freshet/tests/cluster/recall.rs`; see [recall-audits.md](recall-audits.md) |
 | When every node was stopping, each held its clients' requests for a successor that could not come, and waited for those before it exited. | After a SIGTERM to every process, nodes took 11-13 s to exit, and with 5 s to restart no write succeeded for 16 s. | The fault run | `nodes_that_all_stop_at_once_do_not_wait_for_requests_that_nobody_can_take` |
 | An audit read its thousands of rows from the disk in one batch ([cache-disk.md](cache-disk.md#reading-on-the-querys-own-thread)). | Queries waited behind it in the drive. | The scorecard | `an_audit_of_thousands_of_rows_holds_up_no_query`, in `crates/cache` |
+| A replaced claimant's slow seal landed in a slot that its successor had already folded and collected. Its sweep then took the later entries of that epoch for orphans. | **An acknowledged write was deleted** before it was folded, and the namespace was damaged. | Simulation: 1 of 100,000 seeds | `an_owner_that_has_been_replaced_deletes_nothing_beyond_its_seals`, in `regressions.rs` |

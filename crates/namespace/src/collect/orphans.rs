@@ -10,13 +10,14 @@ use freshet_bucket::{Listed, parse_upload_note};
 use freshet_host::planted;
 use freshet_model::Error;
 use freshet_storage::errors::{unavailable, unreachable};
-use freshet_storage::head::Head;
+use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
 use freshet_storage::log::SEAL_BYTES;
 use freshet_storage::paths::{self, Part};
 use freshet_storage::position::{Epoch, Position};
 
 use super::collector::Collector;
+use crate::failure::no_longer_owner;
 use crate::tenure::Tenure;
 
 /// Ample for one request that deletes garbage.
@@ -42,6 +43,11 @@ impl Collector {
             part => Some(part),
         });
         let orphans = BTreeSet::from_iter(orphans);
+        let is_beyond_seal =
+            |part: &Part| matches!(part, Part::Log(_)) && !saved.head.is_done_with(*part);
+        if orphans.iter().any(is_beyond_seal) {
+            self.check_seals().await?;
+        }
         self.discard(context.host.now() + context.settings.grace, orphans.iter().copied());
 
         // Whether its segment was published or given up, an upload that is not awaited is of no use.
@@ -55,6 +61,19 @@ impl Collector {
         drop(saved);
         context.bucket.delete(&uploads).await.map_err(unreachable)?;
         Ok(orphans)
+    }
+
+    /// Fails unless this owner's seals are the real ends of their epochs.
+    ///
+    /// A seal that was slow may have landed in a slot that a later owner had already folded and
+    /// collected, and the entries beyond it are then acknowledged writes. A head that still has our
+    /// epoch, read after the sealing, shows that there was no later owner. No clock is involved.
+    async fn check_seals(&self) -> Result<(), Error> {
+        let Tenure { context, name, epoch, .. } = &*self.tenure;
+        match SavedHead::read(&context.bucket, name).await? {
+            Some(current) if current.head.epoch == *epoch => Ok(()),
+            _ => Err(no_longer_owner()),
+        }
     }
 
     /// Succeeds once a listing shows that all that is garbage now, whoever left it, has been deleted.

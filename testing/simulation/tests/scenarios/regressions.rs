@@ -284,3 +284,37 @@ fn nodes_that_all_stop_at_once_do_not_wait_for_requests_that_nobody_can_take() {
         },
     );
 }
+
+/// A claimant's seal can land so late that its slot has been filled, folded and collected under a later
+/// owner. What then seems to lie beyond the seal is an acknowledged write, which that owner needs.
+#[test]
+fn an_owner_that_has_been_replaced_deletes_nothing_beyond_its_seals() {
+    use freshet_cluster::{Incarnation, RosterVersion};
+    use freshet_storage::head::Head;
+    use freshet_storage::paths::{self, Part};
+
+    for is_replaced in [false, true] {
+        let told = world::run(0, async |world| {
+            let mut plan = Plan::default();
+            plan.indexers = 0;
+            (plan.settings.grace, plan.settings.purge_within) = (ms(200), ms(8_000));
+            let client = Client::new(Fleet::launch(&world, plan));
+            let (first, _) = create(&client).await;
+            client.fleet.kill(first);
+            client.perform(NAME, Operation::Read(Query::Size)).await;
+
+            let name = NAME.to_owned().try_into().unwrap();
+            let head = Head::decode(&world.storage.read(&paths::head(&name)).unwrap()).unwrap();
+            let beyond_seal = Part::Log(head.position.advance(5)).key(&name);
+            world.storage.overwrite(&beyond_seal, Some("an entry".into()));
+            if is_replaced {
+                let successor = Incarnation { admitted: RosterVersion(1_000), token: 1 };
+                let claimed = head.revised(1).claimed_by(successor);
+                world.storage.overwrite(&paths::head(&name), Some(claimed.encode()));
+            }
+            sleep(ms(60_000)).await;
+            assert_eq!(world.storage.read(&beyond_seal).is_some(), is_replaced);
+        });
+        told.unwrap();
+    }
+}
