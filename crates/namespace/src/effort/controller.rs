@@ -67,7 +67,6 @@ impl Controller {
     /// Takes in an audit, and says whether it was a surprise.
     pub fn add(&mut self, class: QueryClass, audit: &Audit) -> bool {
         self.is_audited_here = true;
-        let queries = 1.0 / self.eagerness(class).min(NEW_CLASS_EAGERNESS);
         let (losses, usual) = (audit.losses(), usual_step(class));
         let above_usual =
             std::array::from_fn(|extra| losses[Effort::from_step(usual + extra).step()]);
@@ -75,7 +74,6 @@ impl Controller {
         self.pooled_audits += (audit.depth as f32 / TELLING_DEPTH).sqrt().min(1.0);
         let guess = self.guess(class);
         let evidence = self.classes.entry(class.number()).or_default();
-        evidence.add_served(audit, queries);
         evidence.add(audit, guess, usual_steps(class))
     }
 

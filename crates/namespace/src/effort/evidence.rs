@@ -46,6 +46,9 @@ const SUSPICION: f32 = 0.3;
 /// A class with fewer audits than this goes by what all classes have shown together.
 const SCANT_AUDITS: f32 = 16.0;
 
+/// From this audit on, each counts the same towards the reported recall.
+const FULL_WEIGHT_AUDITS: u64 = 24;
+
 /// What one audit found.
 #[derive(Clone, Debug)]
 pub(crate) struct Audit {
@@ -77,8 +80,14 @@ pub(super) struct Evidence {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Served {
     recall: f32,
-    /// The recent queries that it stands for, roughly.
-    queries: f32,
+    weight: f32,
+}
+
+impl Served {
+    fn add(&mut self, recall: f32, weight: f32) {
+        self.weight = self.weight * (1.0 - 1.0 / LONG_MEMORY) + weight;
+        self.recall += (recall - self.recall) * weight / self.weight;
+    }
 }
 
 impl Audit {
@@ -112,15 +121,6 @@ impl Evidence {
         self.served.recall
     }
 
-    /// Counts the answer that `audit`'s client was given as so many `queries`. Audits are frequent
-    /// while the effort is still high, so a plain mean of them would be too good.
-    pub fn add_served(&mut self, audit: &Audit, queries: f32) {
-        let served = &mut self.served;
-        served.queries = served.queries * (1.0 - 1.0 / LONG_MEMORY) + queries;
-        let recall = audit.recalls[audit.served.step()];
-        served.recall += (recall - served.recall) * queries / served.queries;
-    }
-
     pub fn audits(&self) -> u64 {
         self.audits
     }
@@ -136,14 +136,13 @@ impl Evidence {
 
     pub fn is_sound(&self) -> bool {
         let is_on_ladder = self.held.iter().all(|&step| usize::from(step) < Effort::STEPS);
-        let is_recall = (0.0..=1.001).contains(&self.served.recall) && self.served.queries < 1e9;
+        let is_recall = (0.0..=1.001).contains(&self.served.recall) && self.served.weight < 1e9;
         is_on_ladder && is_recall && self.lasting.is_sound() && self.lasting.weight >= 1.0
     }
 
     /// Makes its audits so far count as no more than `weight` of them.
     pub fn discount(&mut self, weight: f32) {
         self.lasting.discount(weight);
-        self.served.queries = self.served.queries.min(weight);
     }
 
     /// Takes in an audit, and says whether it was a surprise. While the evidence is scant it starts
@@ -157,10 +156,12 @@ impl Evidence {
         self.audits = self.audits.saturating_add(1);
         self.recent.add(&losses, SHORT_MEMORY);
         self.lasting.add(&losses, LONG_MEMORY);
+        // A class's first audits come while its effort is still high, and stand for few queries.
+        self.served
+            .add(audit.recalls[audit.served.step()], self.audits.min(FULL_WEIGHT_AUDITS) as f32);
         if is_surprise {
             self.lasting = self.recent.clone();
             self.excess.fill(0.0);
-            self.discount(SHORT_MEMORY);
         }
         let (needed, mut of_lower_target) = (self.needed(), 0);
         for (number, target) in RecallTarget::all().enumerate() {
