@@ -172,9 +172,23 @@ async fn await_running_merges(client: &Client, objects: &Objects) -> BTreeSet<St
         }
     }
     let replaced_since = began.saturating_sub(grace * 9 / 8 + DELETION_LIMIT);
-    suspects.retain(|key| storage.was_named_since(owner(key), key, replaced_since));
+    suspects.retain(|key| {
+        let heads = storage.heads_naming(owner(key), key, replaced_since);
+        !heads.is_empty() && !heads.iter().any(|named| holds_a_patched_row(objects, named, key))
+    });
     metrics::counter!("segments in merges at the deadline").increment(suspects.len() as u64);
     suspects
+}
+
+/// Whether the segment at `key` shares a row with a newer one among those that one head `named`.
+///
+/// A patch keeps its row's mark, so the version that it overwrote looks like a spare copy of a live
+/// row. But the deadline covers that version, and no merge excuses it.
+fn holds_a_patched_row(objects: &Objects, named: &[String], key: &str) -> bool {
+    let marks = BTreeSet::from_iter(wire::marks(&objects[key]));
+    let newer = named.iter().skip_while(|it| *it != key).skip(1);
+    let mut bodies = newer.filter_map(|it| objects.get(it));
+    bodies.any(|body| wire::marks(body).any(|mark| marks.contains(&mark)))
 }
 
 /// Call it once receipts have expired. Nothing but the row that it deletes then brings a sweep back to a
@@ -291,4 +305,19 @@ fn is_stray(client: &Client, key: &str) -> bool {
 /// The namespace that an object belongs to.
 fn owner(key: &str) -> &str {
     key.strip_prefix("namespaces/").and_then(|rest| rest.split('/').next()).unwrap_or("")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_older_of_two_segments_in_one_head_holds_an_overwritten_version() {
+        let (patched, other) = ("<mark:000001/0007", "<mark:000001/0008");
+        let bodies = [("old", patched), ("new", patched), ("other", other), ("merged", patched)];
+        let objects = Objects::from(bodies.map(|(key, body)| (key.into(), body.into())));
+        let named = ["old", "other", "new"].map(String::from);
+        let holders = named.iter().filter(|key| holds_a_patched_row(&objects, &named, key));
+        assert_eq!(Vec::from_iter(holders), ["old"]);
+    }
 }

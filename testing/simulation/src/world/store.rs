@@ -95,8 +95,8 @@ pub struct Storage {
     requests: Mutex<Vec<Request>>,
     /// By the address of the process that read them.
     downloaded_bytes: Mutex<BTreeMap<usize, usize>>,
-    /// For each segment, the last time that a head which named it was about to be swapped.
-    last_named: Mutex<BTreeMap<String, Duration>>,
+    /// Each time that a head was about to be swapped, with the segments that it named.
+    past_heads: Mutex<Vec<(Duration, Vec<String>)>>,
     /// For each key, how long the PUT that made it travelled, if its sender never saw the reply.
     strays: Mutex<BTreeMap<String, Duration>>,
 }
@@ -109,7 +109,7 @@ impl Default for Storage {
             weather,
             requests: Mutex::default(),
             downloaded_bytes: Mutex::default(),
-            last_named: Mutex::default(),
+            past_heads: Mutex::default(),
             strays: Mutex::default(),
         }
     }
@@ -173,10 +173,17 @@ impl Storage {
         head.segments().iter().map(|info| Part::Segment(info.object).key(&name)).collect()
     }
 
-    /// Whether a head has named the segment at `key` of `namespace` at any time `since` then.
-    pub(crate) fn was_named_since(&self, namespace: &str, key: &str, since: Duration) -> bool {
-        self.named_segments(namespace).iter().any(|named| named == key)
-            || self.last_named.lock().get(key).is_some_and(|time| *time >= since)
+    /// The segments of each head that has named the one at `key` of `namespace`, at any time `since` then.
+    pub(crate) fn heads_naming(
+        &self,
+        namespace: &str,
+        key: &str,
+        since: Duration,
+    ) -> Vec<Vec<String>> {
+        let past = self.past_heads.lock();
+        let recent = past.iter().filter(|(time, _)| *time >= since);
+        let heads = recent.map(|(_, named)| named.clone()).chain([self.named_segments(namespace)]);
+        heads.filter(|named| named.iter().any(|it| it == key)).collect()
     }
 
     /// The roster at this moment.
@@ -325,8 +332,7 @@ impl Store for Connection {
         let (sent, name) = (world.now(), key.clone());
         let apply = async move {
             let named = key.strip_prefix(paths::HEADS).map(|it| world.storage.named_segments(it));
-            let now = world.now();
-            world.storage.last_named.lock().extend(named.into_iter().flatten().map(|it| (it, now)));
+            world.storage.past_heads.lock().extend(named.map(|named| (world.now(), named)));
             let put = world.storage.objects.put(&key, body, when);
             let outcome = if conflicts { Err(StoreError::Refused) } else { put.await };
             if outcome.is_ok() {
