@@ -129,15 +129,17 @@ impl<'a> Walker<'a> {
         }
     }
 
-    /// Calls `visit` with each of a window's `rows` that has the leaf, and its worth. It may pass
-    /// over those in which that is not `enough`.
+    /// Calls `visit` with each of a window's `allowed` rows that has the leaf, and its worth. It may
+    /// pass over those in which that is not `enough`.
     #[inline]
     fn visit(
         &mut self,
         rows: Range<u32>,
+        allowed: &[u64],
         enough: impl Fn(f64) -> bool,
         mut visit: impl FnMut(u32, f64),
     ) -> Result<(), Damaged> {
+        let is_allowed = |row: u32| bitmap::contains(allowed, row % WINDOW_ROWS);
         match self {
             Self::Term(cursor, lengths, scorer) => {
                 let lengths = lengths.starting_at(rows.start);
@@ -146,14 +148,21 @@ impl<'a> Walker<'a> {
                     let first = listed.partition_point(|row| *row < rows.start);
                     let end = listed.partition_point(|row| *row < rows.end);
                     for (&row, &frequency) in listed[first..end].iter().zip(&frequencies[first..]) {
-                        visit(row, scorer.score(frequency, lengths.get(row - rows.start)));
+                        if is_allowed(row) {
+                            visit(row, scorer.score(frequency, lengths.get(row - rows.start)));
+                        }
                     }
                 }
             }
             Self::Filter(set, weight) => bitmap::ones(words_of(set, &rows))
+                .filter(|offset| is_allowed(*offset))
                 .for_each(|offset| visit(rows.start + offset, *weight)),
             Self::Function(worths) => {
-                within(worths, &rows).iter().zip(rows).for_each(|(worth, row)| visit(row, *worth));
+                within(worths, &rows)
+                    .iter()
+                    .zip(rows)
+                    .filter(|it| is_allowed(it.1))
+                    .for_each(|(worth, row)| visit(row, *worth));
             }
         }
         Ok(())
@@ -210,8 +219,8 @@ impl Window {
     /// Makes candidates of the allowed rows in which one leaf alone is `enough`.
     fn list_one(&mut self, leaf: &mut Walker, enough: impl Fn(f64) -> bool) -> Result<(), Damaged> {
         self.candidates.clear();
-        leaf.visit(self.rows.clone(), &enough, |row, worth| {
-            if enough(worth) && bitmap::contains(&self.allowed, row % WINDOW_ROWS) {
+        leaf.visit(self.rows.clone(), &self.allowed, &enough, |row, worth| {
+            if enough(worth) {
                 self.candidates.push((row, worth));
             }
         })
@@ -221,6 +230,7 @@ impl Window {
         self.sums.resize(self.sums.len().max(self.rows.len()), 0.0);
         leaf.visit(
             self.rows.clone(),
+            &self.allowed,
             |_| true,
             |row, worth| {
                 self.sums[(row % WINDOW_ROWS) as usize] += worth;
@@ -234,7 +244,7 @@ impl Window {
         self.candidates.clear();
         bitmap::ones(&std::mem::replace(&mut self.touched, [0; WINDOW_WORDS])).for_each(|offset| {
             let sum = std::mem::take(&mut self.sums[offset as usize]);
-            if enough(sum) && bitmap::contains(&self.allowed, offset) {
+            if enough(sum) {
                 self.candidates.push((self.rows.start + offset, sum));
             }
         });
