@@ -27,6 +27,9 @@ def send(path, body=None):
     CONNECTION.request("POST" if body else "GET", path, body and json.dumps(body), HEADERS)
     response = CONNECTION.getresponse()
     reply = json.load(response)
+    if response.status == 429:
+        time.sleep(float(response.headers["Retry-After"]))
+        return send(path, body)
     assert response.status == 200, reply
     return reply
 

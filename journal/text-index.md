@@ -4,8 +4,8 @@
 nothing. Keyword search has to keep the promises that the rest does: every acknowledged write is seen, and indexing changes no answer.
 
 The layout is in [formats.md](../docs/formats.md#texts), and the code in [`model/text`](../crates/model/src/text),
-[`index/text`](../crates/search/src/index/text) and [`query/scored`](../crates/search/src/query/scored). Only one design was built for each decision
-below, so the alternatives were rejected by argument and not by measurement.
+[`index/text`](../crates/search/src/index/text) and [`query/scored`](../crates/search/src/query/scored). Unless a row says otherwise, only one design was built,
+and the alternatives were rejected by argument. [The rest of the query language](query-language.md) has a page of its own.
 
 ## Decisions
 
@@ -13,12 +13,12 @@ below, so the alternatives were rejected by argument and not by measurement.
 |---|---|---|
 | A library for the index | Our own lists, on `bitpacking` and the segments' dictionary and row numbers | tantivy's reads block, its `k1` and `b` are constants, and its statistics count deleted rows |
 | Statistics | Exactly the live rows, worked out by each query | Counting dead rows makes scores shift at every merge, and then no model can check them. Subtracting at write time needs the old row's text, which puts reads of the bucket on the write path |
-| What bounds a group | Its greatest frequency and least length | A stored score goes wrong when the statistics, `k1` or `b` change |
-| Where a row's length is | In each of its postings | An array alone is smaller, but every query would have to hold four bytes for every row of the namespace. The array is kept for subtracting hidden rows |
-| Options that change | The index names its analysis. A part that lacks the right one is searched by analysing its rows, and is rewritten | A 409 needs a state that all nodes agree on, and refuses what we can answer. Columns already work this way. The price is that each query reads all such rows meanwhile |
+| What bounds a group | In each of four ranges of frequency, its least length for each occurrence ([below](#speed-and-size)) | A stored score goes wrong when the statistics, `k1` or `b` change |
+| Where a row's length is | In one array, of two bytes a row | A copy in each posting was built first, to spare a query the array. It made the index a third larger, and any segment with scattered hidden rows read the whole array anyway |
+| Options that change | The index names its analysis. A part that lacks the right one is searched by analysing its rows, and is rewritten | Always a 409 refuses what we can answer quickly. It is kept for [large namespaces](query-language.md) |
 | Merges | Analyse the texts again | Renumbering old lists would make each share of a split merge read every list, and needs the other path anyway for changed options |
 | The tail | The same bytes as in a segment, in memory | A second form needs a second scorer |
-| Top rows | Block-max MAXSCORE over windows of 2,048 rows | WAND sorts its cursors at every step, which is slow for the long queries that questions make |
+| Top rows | Block-max MAXSCORE over windows of 4,096 rows | WAND sorts its cursors at every step, which is slow for the long queries that questions make |
 | `Sum`, `Max`, `Product` | Bound by the sum of the leaves, then score the survivors exactly, in one fixed order | Using the bounding sum as the score would add terms in an order that differs between windows, so equal documents might not tie |
 | Many ties | Walk the index of ids for the lowest | A prefix gives every match the score 1, and reading all their ids would read all their rows |
 
@@ -41,13 +41,33 @@ A follower that probes the bucket answers a scored query only if no entry is in 
 | Default options | 0.445 | 0.445 |
 | With stemming | 0.490 | 0.490 |
 
-Speed has had only a rough look: a development build on a machine with three times more work than cores, 100,020 passages of about 60 words, and 1,080
-questions, warm. In three runs the median was 3.0-3.6 ms for BM25 and 4.1-4.8 ms for a phrase, against 0.4-0.6 ms for the simplest query. The 99th
-percentiles were 15-73 ms and 19-24 ms. Nothing has been tuned, or compared with another engine.
+## Speed and size
+
+[`benchmarks/against_tantivy.py`](../benchmarks/against_tantivy.py): 757,239 paragraphs of the US Code (146 MB), a tenth deleted, top 10, one query at a time. Median / p99 in ms.
+**These are rough.** The machine had two to four times more work than cores, and each column is one run, at a different time. Freshet's include 0.1 ms of HTTP, and only 998813d was built with LTO.
+
+| | tantivy 0.27, two runs | 998813d | One bound for a group (b3d63e5) | Four bounds, two runs |
+|---|---|---|---|---|
+| Index | 55 MB | about 74 MB | about 54 MB | 54, 55 MB: 37% of the text |
+| 1-3 words | 0.37 / 4.4, 0.59 / 5.8 | 3.0 / 14 | 2.2 / 11 | 0.83 / 3.2, 1.3 / 4.6 |
+| Headings | 0.36 / 6.7, 0.37 / 11 | 4.1 / 19 | 1.3 / 6.0 | 1.4 / 4.8, 1.9 / 8.0 |
+| 25-60 words | 33 / 180, 51 / 302 | 21 / 54 | 12 / 45 | 14 / 44, 16 / 75 |
+| Three-word phrase | 0.27 / 9.4, 0.41 / 18 | 7.4 / 42 | 2.2 / 30 | 2.7 / 16, 2.8 / 22 |
+| Headings under a filter of 1% | | 5.2 / 14 | 1.2 / 4.6 | 2.7 / 7.0, 1.4 / 4.9 |
+| `ContainsNear`, eight common words | | 1,151 | 66 | 71, 220 |
+| `ContainsNear`, `the` eight times | | past the deadline | 86 | 104, 166 |
+
+- **Live counts** were most of a short query. Each segment now remembers them for one set of hidden rows, and a query corrects them for the few rows in which its own set differs.
+- **A wrong guess:** that the least length for each occurrence, beside the greatest frequency, would be a tight bound. The first comes from a short row and the second from a long
+  one, so by a rough calculation hardly a group could be skipped. Four ranges of frequency cost three more bytes for 128 postings, and halved the time of short queries.
+- The first run with four bounds scored each posting before it looked at the filter, which was slower under a filter. The second has that undone.
+- **The target is missed at the median,** by 2-5 times for short queries and 7-10 for phrases. It is met for long queries, and for size. We think that the cause is the order of rows: tantivy
+  keeps that of the documents, so a word's rows lie together, while clustering scatters ours, and nearly every group of a common word holds a candidate. That was not tested.
+  A query also copies and parses its lists each time, and a phrase its positions too.
 
 ## What does not scale yet
 
-- In a segment that hides any row, a query decodes the whole of each of its lists to count the live rows. Those counts could be cached.
+- A query reads every row's length: 2 MB for a million rows, when it is cold.
 - A query copies and holds its terms' whole lists, and a phrase their whole positions. No window bounds that.
 - A token filter is evaluated for a whole segment, even if a vector search visits little of it.
 - The backlog counts a row's text but not its index in the tail. A merge that adds a first index only guesses its memory, by halving its shares.
