@@ -95,4 +95,5 @@ Waiting is simpler than reaping completions between other searches, and needs no
 What is left is flat: submitting the reads is 16%, switching threads 10%, allocating 10%, and scoring 8%. Fewer rows to read is the way on.
 
 An audit had sent its thousands of reads as one batch. The queue counted that as one turn, but the drive served it ahead of every query. Before that was mended, on 32 cores at full size, p99 was 52 ms at 1,316 queries a second, with 1.49 ms of CPU.
-Through 80 s of `--parts bursts --seconds 4` it was 27 ms, 91 in the worst second, with 1.96 ms. The five minutes were not run.
+Through 80 s of `--parts bursts --seconds 4` it was 27 ms, 91 in the worst second, with 1.96 ms. Afterwards the whole five minutes, at 783 queries a second, had a p99 of 15 ms, and 92 in the worst
+second. Nothing was missed. The CPU was 2.0 ms for each query, which includes taking the bursts' million rows and loading their merges.

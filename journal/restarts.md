@@ -66,5 +66,12 @@ So the collapse is gone and the target for emptied disks is met, but **that of 2
 refused nothing. The first second is always slow, at 0.4-0.5 s, because each namespace is claimed by its first request.
 
 I had counted on the time that a node takes to join for reading its disk. The logs showed only 0.7 s between opening the disk and joining, while the full data is over 3 GB. So a node now
-waits for its preloading, for up to 4 s, before it joins. That moves time from "recovering" to "not yet ready", so the scorecard reports both. The reason to expect a real gain is that the fills then
-have the whole drive, and no backlog of queries is left to work off. It was added after these runs.
+waits for its preloading, for up to 4 s, before it joins. That moves time from "recovering" to "not yet ready", so the scorecard reports both. The fills then
+have the whole drive, and no backlog of queries is left to work off. Two runs on 32 cores, whose host was somewhat busy:
+
+| Until ready | p99 of each second from then, ms | Steady after | Refused or failed |
+|--:|---|--:|--:|
+| 4.7 s | 389, 11, 8, 8, 7, 8, 8, 8, 9, 10, 9, 9 | 1 s | 0 |
+| 4.3 s | 705, 15, 28, 21, 36, 38, 67, 14, 10, 12, 11, 11 | **7 s** | 0 |
+
+The second misses the target by one second of 67 ms. It had only 5 s of load before its restart, so its namespaces had learned little of their search effort, and followers were being added. We did not separate those causes.
