@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use freshet_bucket::{Bucket, CloudStore};
 use freshet_host::Host;
-use freshet_server::net::Peers;
+use freshet_server::net::{NetworkThreads, Peers};
 
 /// The flags of `freshet adopt`.
 #[derive(clap::Args)]
@@ -24,8 +24,13 @@ pub fn run(Arguments { bucket: url, force }: Arguments) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let host = Host::system(1);
         let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
-        let adopting =
-            freshet_cluster::adopt(&host, &bucket, &Peers::new(host.clone()), force).await;
+        let adopting = freshet_cluster::adopt(
+            &host,
+            &bucket,
+            &Peers::new(host.clone(), NetworkThreads::start(1, 1)?),
+            force,
+        )
+        .await;
         adopting.with_context(|| format!("cannot adopt {url}"))?;
         println!("{url} is now a cluster of its own. Start its nodes and indexers.");
         Ok(())

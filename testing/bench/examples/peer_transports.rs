@@ -18,7 +18,7 @@ use freshet_cluster::{
 };
 use freshet_host::Host;
 use freshet_server::Keys;
-use freshet_server::net::{Peers, Server, ServerSettings};
+use freshet_server::net::{NetworkThreads, Peers, Server, ServerSettings};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
@@ -81,8 +81,13 @@ impl Callee for Answering {
 fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> {
     let server = called.block_on(async {
         let render_metrics = Box::new(String::new);
-        let settings =
-            ServerSettings { tls: None, keys: Keys::open(), max_connections: 8, render_metrics };
+        let settings = ServerSettings {
+            threads: NetworkThreads::start(1, 1)?,
+            tls: None,
+            keys: Keys::open(),
+            max_connections: 8,
+            render_metrics,
+        };
         Server::bind(Host::system(1), ([127, 0, 0, 1], 0).into(), settings)
     })?;
     server.answer_peers(SECRET, Answering);
@@ -97,7 +102,9 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
         zone: None,
         unknown: Default::default(),
     };
-    let peers = calling.block_on(async { Peers::new(Host::system(1)) });
+    let peers = calling.block_on(async {
+        NetworkThreads::start(1, 1).map(|threads| Peers::new(Host::system(1), threads))
+    })?;
     Ok((Caller::Links(Arc::new((peers, callee))), server))
 }
 

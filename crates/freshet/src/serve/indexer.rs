@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use freshet_cluster::Role;
 use freshet_server::IndexerNode;
-use freshet_server::net::{Peers, Server};
+use freshet_server::net::{NetworkThreads, Peers, Server};
 
 use super::{Member, MemberArguments};
 use crate::{process, units};
@@ -46,10 +46,10 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
 
 impl IndexerArguments {
     async fn start(&self) -> Result<(Server, IndexerNode)> {
-        let Member { host, bucket, server, config, .. } =
-            self.member.prepare(Role::Indexer, WEIGHT).await?;
+        let Member { host, bucket, server, threads, config, .. } =
+            self.member.prepare(Role::Indexer, WEIGHT, NetworkThreads::start(1, 1)?).await?;
         let memory_bytes = self.memory.unwrap_or_else(|| process::memory_bytes() / 4);
-        let transport = Arc::new(Peers::new(host.clone()));
+        let transport = Arc::new(Peers::new(host.clone(), threads));
         Ok((server, IndexerNode::start(host, bucket, transport, config, memory_bytes).await?))
     }
 }

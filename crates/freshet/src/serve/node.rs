@@ -9,7 +9,7 @@ use anyhow::Result;
 use freshet_cache::{Cache, Disk, IoMode, LocalDisk};
 use freshet_cluster::{ClusterConfig, Role};
 use freshet_namespace::Settings;
-use freshet_server::net::{Peers, Server};
+use freshet_server::net::{NetworkThreads, Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
 
 use super::{Member, MemberArguments};
@@ -114,19 +114,20 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
 
 impl NodeArguments {
     async fn start(&self) -> Result<(Server, Node, Cache)> {
-        let Member { host, bucket, server, keys, config } =
-            self.member.prepare(Role::Node, self.weight).await?;
+        let threads = NetworkThreads::start(self.member.threads(), self.network_threads())?;
+        let Member { host, bucket, server, threads, keys, config } =
+            self.member.prepare(Role::Node, self.weight, threads).await?;
         let nodes = self.nodes_on_machine.map_or(1, u64::from);
         let memory_bytes = self.cache_memory.unwrap_or_else(|| default_cache_memory() / nodes);
         allocator::suit(memory_bytes);
         let cache =
             Cache::start(host.clone(), bucket.clone(), memory_bytes, self.open_disk()).await;
         cache.preload().await;
-        let transport = Arc::new(Peers::new(host.clone()));
+        let transport = Arc::new(Peers::new(host.clone(), threads.clone()));
         let limits = Limits {
             max_body_bytes: self.max_body,
             body_memory_bytes: self.body_memory,
-            inline_searches: self.network_threads() / 2,
+            inline_searches: threads.inline_searches(self.network_threads()),
         };
         let cluster = ClusterConfig { grace: self.grace, zone: self.zone.clone(), ..config };
         let settings = NodeSettings { cluster, namespaces: self.settings(), keys, limits };

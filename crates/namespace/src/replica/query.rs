@@ -26,6 +26,11 @@ const BRIEF_SEARCH: Duration = Duration::from_micros(500);
 /// A node whose searches wait this long for a thread has no time to spare.
 const BUSY_DELAY: Duration = Duration::from_millis(2);
 
+static BRIEF: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    let micros = std::env::var("FRESHET_BRIEF_MICROS").ok().and_then(|it| it.parse().ok());
+    micros.map_or(BRIEF_SEARCH, Duration::from_micros)
+});
+
 /// Roughly the blocks that a query reads, to turn a count of misses into a ratio.
 const TYPICAL_BLOCKS: usize = 16;
 
@@ -160,7 +165,7 @@ impl Replica {
             };
             Box::pin(loader.run_rounds(loader.reader(), search, round)).await
         } else {
-            let lane = if search.cost() > BRIEF_SEARCH { Lane::Query } else { Lane::Brief };
+            let lane = if search.cost() > *BRIEF { Lane::Query } else { Lane::Brief };
             let replica = self.clone();
             let step = move |reader: &_| {
                 let answer = replica.usage.timed(&replica.context.host, || search.run(reader))?;

@@ -52,6 +52,7 @@ pub(crate) struct Admission {
     lane: Arc<FairLane>,
     /// How many more searches may run on async threads right now.
     spare_threads: AtomicUsize,
+    is_deferring: bool,
 }
 
 struct Queued {
@@ -65,6 +66,7 @@ struct FairLane {
     searches: Mutex<Searches<Queued>>,
     delay: SearchDelay,
     queued: AtomicUsize,
+    slow_turns: AtomicUsize,
     busy_microseconds: AtomicU64,
     busy: metrics::Counter,
 }
@@ -76,11 +78,17 @@ impl Admission {
             searches: Mutex::default(),
             delay: SearchDelay::default(),
             queued: AtomicUsize::new(0),
+            slow_turns: AtomicUsize::new(0),
             busy_microseconds: AtomicU64::new(0),
             busy: metrics::counter!("freshet_search_microseconds_total"),
         };
         let spare_threads = AtomicUsize::new(inline_searches);
-        Arc::new(Self { machine: host.machine(), lane: Arc::new(lane), spare_threads })
+        Arc::new(Self {
+            machine: host.machine(),
+            lane: Arc::new(lane),
+            spare_threads,
+            is_deferring: inline_searches == 0,
+        })
     }
 
     /// Lets a query in, unless the share of `tenant` and `name` is full.
@@ -179,7 +187,15 @@ impl Machine for Admission {
         self.lane.queued.fetch_add(1, Relaxed);
         self.lane.searches.lock().push(&share, Queued { work, query, since: now }, now);
         let fair = self.lane.clone();
-        self.machine.compute(Lane::Query, Box::new(move || fair.run_next()));
+        if self.is_deferring && lane == Lane::Brief && fair.slow_turns.load(Relaxed) == 0 {
+            return self.machine.compute(Lane::Brief, Box::new(move || fair.run_next()));
+        }
+        fair.slow_turns.fetch_add(1, Relaxed);
+        let turn = move || {
+            fair.slow_turns.fetch_sub(1, Relaxed);
+            fair.run_next();
+        };
+        self.machine.compute(Lane::Query, Box::new(turn));
     }
 
     fn search_delay(&self) -> Duration {

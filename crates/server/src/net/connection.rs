@@ -3,6 +3,7 @@
 //! Time limits are checked by one slow timer for each connection, not by one for each request.
 
 use std::convert::Infallible;
+use std::net::TcpStream;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
@@ -17,7 +18,6 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{interval, timeout};
 
@@ -40,6 +40,7 @@ pub(super) async fn serve(
     place: OwnedSemaphorePermit,
 ) -> Option<()> {
     tune(&socket).ok()?;
+    let socket = site.settings.threads.adopt(socket).ok()?;
     let Stream { io, binding } = match &site.settings.tls {
         Some(tls) => {
             timeout(TLS_HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await.ok()?.ok()?

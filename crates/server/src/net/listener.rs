@@ -1,22 +1,22 @@
 //! Accepts connections, knows how long each may have waited, and closes the port gracefully.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_cluster::{Callee, Cluster, LastPause, Secret};
 use freshet_host::{Host, Instant, Task};
+use futures::FutureExt;
 use socket2::{Domain, Socket, Type};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
 use super::connection;
 use super::connection_state::Sweep;
 use super::peer::Called;
-use super::repoll::repolling;
 use super::site::{Process, ServerSettings, Site};
 use crate::{IndexerNode, Node};
 
@@ -94,7 +94,9 @@ impl Server {
     /// measured by themselves.
     pub fn answer_peers(&self, secret: Secret, callee: impl Callee) {
         let (host, callee) = (self.port.site.host.clone(), Arc::new(callee));
-        let called = Called { host, secret, callee, last_pause: Arc::new(LastPause::default) };
+        let threads = self.port.site.settings.threads.clone();
+        let called =
+            Called { host, threads, secret, callee, last_pause: Arc::new(LastPause::default) };
         self.attach(Process { called, is_ready: Box::new(|| true), node: None });
     }
 
@@ -106,6 +108,7 @@ impl Server {
         let cluster = cluster.clone();
         Called {
             host: self.port.site.host.clone(),
+            threads: self.port.site.settings.threads.clone(),
             secret: cluster.view().roster.secret.clone(),
             callee: Arc::new(callee),
             last_pause: Arc::new(move || cluster.last_pause()),
@@ -139,7 +142,7 @@ impl Port {
                     let (site, sweeps) = (self.site.clone(), self.sweeps.subscribe());
                     let opened = listener.found_empty;
                     let serve = Box::pin(connection::serve(site, socket, opened, sweeps, place));
-                    tokio::spawn(repolling(serve));
+                    self.site.settings.threads.spawn_connection(serve.map(drop));
                     tokio::task::consume_budget().await;
                 }
                 Ok(None) => {}
@@ -186,12 +189,12 @@ impl Listener {
         match self.socket.accept() {
             Ok((socket, _)) => {
                 socket.set_nonblocking(true)?;
-                TcpStream::from_std(socket).map(Some)
+                Ok(Some(socket))
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.found_empty = now;
                 let accepted = timeout(POLL_INTERVAL, self.waiting.accept()).await.ok();
-                Ok(accepted.transpose()?.map(|(socket, _)| socket))
+                accepted.transpose()?.map(|(socket, _)| socket.into_std()).transpose()
             }
             Err(error) => Err(error),
         }

@@ -8,6 +8,7 @@ mod listener;
 mod peer;
 mod repoll;
 mod site;
+mod threads;
 mod tls;
 
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -15,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 pub use listener::Server;
 pub use peer::Peers;
 pub use site::ServerSettings;
+pub use threads::NetworkThreads;
 pub use tls::{Tls, TlsError};
 
 /// A connection, encrypted or not.
@@ -31,12 +33,12 @@ trait Io: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Io for T {}
 
 impl Stream {
-    fn plain(io: impl Io + 'static) -> Self {
-        Self { io: Box::new(io), binding: Binding::default() }
+    fn plain(io: Box<dyn Io>) -> Self {
+        Self { io, binding: Binding::default() }
     }
 }
 
-fn tune(socket: &tokio::net::TcpStream) -> std::io::Result<()> {
+fn tune(socket: &std::net::TcpStream) -> std::io::Result<()> {
     // Bytes that the kernel holds unsent cannot be overtaken by a more urgent frame.
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(socket).set_tcp_notsent_lowat(128 << 10)?;

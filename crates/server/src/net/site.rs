@@ -15,7 +15,7 @@ use hyper::body::Incoming;
 
 use super::connection_state::Connection;
 use super::tls::Tls;
-use super::{body, peer};
+use super::{NetworkThreads, body, peer};
 use crate::console;
 use crate::endpoint::no_such_path;
 use crate::keys::{Access, Keys};
@@ -24,6 +24,8 @@ use crate::reply::Reply;
 
 /// How a port behaves.
 pub struct ServerSettings {
+    /// Where its connections are served.
+    pub threads: NetworkThreads,
     /// With it, the port speaks only TLS.
     pub tls: Option<Tls>,
     /// Who may read the metrics.

@@ -5,10 +5,10 @@
 //! shares with both ends. So a certificate need not name the addresses that peers use.
 
 use std::io;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use tokio::net::TcpStream;
 use tokio_rustls::rustls::client::danger::{
     HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier,
 };
@@ -20,7 +20,7 @@ use tokio_rustls::rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::{Binding, Stream};
+use super::{Binding, Io, Stream};
 
 /// A certificate and its private key.
 #[derive(Clone)]
@@ -46,14 +46,14 @@ impl Tls {
         Ok(Self(TlsAcceptor::from(Arc::new(config))))
     }
 
-    pub(super) async fn accept(&self, socket: TcpStream) -> io::Result<Stream> {
+    pub(super) async fn accept(&self, socket: Box<dyn Io>) -> io::Result<Stream> {
         let session = self.0.accept(socket).await?;
         Ok(Stream { binding: binding(session.get_ref().1)?, io: Box::new(session) })
     }
 }
 
 /// Opens a session with a peer, who is unknown until it has proved the secret over the binding.
-pub(super) async fn connect_to_peer(socket: TcpStream) -> io::Result<Stream> {
+pub(super) async fn connect_to_peer(socket: Box<dyn Io>, address: IpAddr) -> io::Result<Stream> {
     let provider = provider();
     let verifier = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
     let config = ClientConfig::builder_with_provider(provider)
@@ -62,7 +62,7 @@ pub(super) async fn connect_to_peer(socket: TcpStream) -> io::Result<Stream> {
         .dangerous()
         .with_custom_certificate_verifier(verifier)
         .with_no_client_auth();
-    let name = ServerName::from(socket.peer_addr()?.ip());
+    let name = ServerName::from(address);
     let session = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
     Ok(Stream { binding: binding(session.get_ref().1)?, io: Box::new(session) })
 }

@@ -15,11 +15,11 @@ use futures::future::BoxFuture;
 use hyper::upgrade::OnUpgrade;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
-use tokio::task::AbortHandle;
 
 use super::frame::{CallId, Inbox, Kind, Message, Outbox, microseconds};
 use super::handshake;
-use crate::net::{Binding, Io};
+use crate::net::threads::Running;
+use crate::net::{Binding, Io, NetworkThreads};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client's request that was held up for longer is declined: its router may have given up, and
@@ -33,6 +33,7 @@ const NEWER_CALL: &str = "it was written by a newer version";
 #[derive(Clone)]
 pub(in crate::net) struct Called {
     pub(in crate::net) host: Host,
+    pub(in crate::net) threads: NetworkThreads,
     pub(in crate::net) secret: Secret,
     pub(in crate::net) callee: Arc<dyn Callee>,
     /// When it last woke from a long pause.
@@ -58,7 +59,7 @@ pub(in crate::net) async fn accept(
 struct Link {
     called: Called,
     outbox: Outbox,
-    running: Mutex<HashMap<CallId, AbortHandle>>,
+    running: Mutex<HashMap<CallId, Running>>,
     heard: AtomicBool,
 }
 
@@ -72,7 +73,7 @@ impl Link {
             () = self.fall_silent() => {}
         }
         let running = std::mem::take(&mut *self.running.lock());
-        running.into_values().for_each(|task| task.abort());
+        running.into_values().for_each(Running::cancel);
     }
 
     async fn fall_silent(&self) {
@@ -133,18 +134,19 @@ impl Link {
                 Ok(None) => (Kind::Declined, Bytes::new()),
                 Err(_) => (Kind::Failed, Bytes::new()),
             };
-            link.running.lock().remove(&call);
+            let task = link.running.lock().remove(&call);
+            task.into_iter().for_each(Running::detach);
             link.send(kind, call, body);
         };
         // Locked first, so that the task cannot remove its entry before it is there.
         let mut running = self.running.lock();
-        running.insert(call, tokio::spawn(run).abort_handle());
+        running.insert(call, self.called.threads.spawn(run));
     }
 
     /// A reply already queued is still sent whole, since the caller may hold its beginning.
     fn cancel(&self, call: CallId) {
         let task = self.running.lock().remove(&call);
-        task.inspect(AbortHandle::abort);
+        task.into_iter().for_each(Running::cancel);
     }
 
     fn send(&self, kind: Kind, call: CallId, body: Bytes) {

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 
 use super::frame::{CallId, FRAME_BYTES, Inbox, Kind, Message, Outbox, microseconds};
 use super::handshake;
+use crate::net::NetworkThreads;
 
 /// A link unheard for longer is pinged before it carries a call. If it has died unnoticed, the
 /// ping is lost rather than a write, whose outcome would then be unknown.
@@ -41,26 +42,33 @@ type Links = RwLock<HashMap<String, Arc<Link>>>;
 /// The [`Transport`] over real sockets.
 pub struct Peers {
     host: Host,
+    threads: NetworkThreads,
     /// For each kind of traffic, by address.
-    links: [Arc<Links>; 3],
+    links: Vec<[Arc<Links>; 3]>,
 }
 
 impl Peers {
     /// A transport with no links yet.
-    pub fn new(host: Host) -> Self {
-        Self { host, links: Default::default() }
+    pub fn new(host: Host, threads: NetworkThreads) -> Self {
+        Self {
+            host,
+            links: (0..threads.link_sets()).map(|_| Default::default()).collect(),
+            threads,
+        }
     }
 
     /// The link to `address`, and whether it has only now been opened.
     fn link(&self, traffic: Traffic, address: &str, secret: &Secret) -> (Arc<Link>, bool) {
-        let links = &self.links[traffic as usize];
+        let links = &self.links[self.threads.link_set()][traffic as usize];
         if let Some(link) = links.read().get(address) {
             return (link.clone(), false);
         }
         let open = || {
             let link =
                 Arc::new(Link { outbox: Outbox::new(self.host.clone()), state: Mutex::default() });
-            tokio::spawn(link.clone().run(address.to_owned(), secret.clone(), links.clone()));
+            let threads = self.threads.clone();
+            let run = link.clone().run(threads, address.to_owned(), secret.clone(), links.clone());
+            self.threads.spawn(run).detach();
             link
         };
         (links.write().entry(address.to_owned()).or_insert_with(open).clone(), true)
@@ -150,9 +158,16 @@ impl Link {
         reply.await.unwrap_or_else(|_| Err(CallError::NoReply("the process is ending".into())))
     }
 
-    async fn run(self: Arc<Self>, address: String, secret: Secret, links: Arc<Links>) {
+    async fn run(
+        self: Arc<Self>,
+        threads: NetworkThreads,
+        address: String,
+        secret: Secret,
+        links: Arc<Links>,
+    ) {
         let carry = async {
-            let (reading, writing) = tokio::io::split(handshake::connect(&address, &secret).await?);
+            let io = handshake::connect(&threads, &address, &secret).await?;
+            let (reading, writing) = tokio::io::split(io);
             tokio::try_join!(self.read(reading), self.outbox.write(writing)).map(drop)
         };
         let ended = tokio::select! {

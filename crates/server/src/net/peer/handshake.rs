@@ -23,7 +23,7 @@ use subtle::ConstantTimeEq;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::net::{Binding, Io, Stream, tls, tune};
+use crate::net::{Binding, Io, NetworkThreads, Stream, tls, tune};
 use crate::reply::Reply;
 
 pub(in crate::net) const PATH: &str = "/_peer";
@@ -56,17 +56,23 @@ pub(in crate::net) fn switch_protocols(
 }
 
 /// The calling end.
-pub(super) async fn connect(address: &str, secret: &Secret) -> io::Result<Box<dyn Io>> {
+pub(super) async fn connect(
+    threads: &NetworkThreads,
+    address: &str,
+    secret: &Secret,
+) -> io::Result<Box<dyn Io>> {
     let url: Uri = address.parse().map_err(io::Error::other)?;
     let encrypted = url.scheme_str() == Some("https");
     let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
     let port = url.port_u16().unwrap_or(if encrypted { 443 } else { 80 });
-    let socket = TcpStream::connect((host, port)).await?;
+    let socket = TcpStream::connect((host, port)).await?.into_std()?;
     tune(&socket)?;
     // However the link ends, even with the process, unsent calls are discarded, not sent late.
     socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+    let peer = socket.peer_addr()?.ip();
+    let socket = threads.adopt(socket)?;
     let stream =
-        if encrypted { tls::connect_to_peer(socket).await? } else { Stream::plain(socket) };
+        if encrypted { tls::connect_to_peer(socket, peer).await? } else { Stream::plain(socket) };
 
     let request = Request::get(PATH).header(HOST, host).header(CONNECTION, "upgrade");
     let request = request.header(UPGRADE, PROTOCOL).body(Empty::<Bytes>::new());

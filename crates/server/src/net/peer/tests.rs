@@ -18,7 +18,7 @@ use super::frame::{Inbox, Kind};
 use super::{Called, Peers};
 use crate::Keys;
 use crate::net::site::Process;
-use crate::net::{Server, ServerSettings, Tls};
+use crate::net::{NetworkThreads, Server, ServerSettings, Tls};
 
 const SECRET: Secret = Secret([7; 32]);
 const ME: Incarnation = Incarnation { admitted: RosterVersion(3), token: 9 };
@@ -59,15 +59,27 @@ struct Fixture {
 impl Fixture {
     fn start(tls: Option<Tls>) -> Self {
         let host = Host::system(1);
+        let threads = NetworkThreads::start(1, 1).unwrap();
         let render_metrics = Box::new(String::new);
-        let settings =
-            ServerSettings { tls, keys: Keys::open(), max_connections: 2, render_metrics };
+        let settings = ServerSettings {
+            threads: threads.clone(),
+            tls,
+            keys: Keys::open(),
+            max_connections: 2,
+            render_metrics,
+        };
         let server = Server::bind(host.clone(), ([127, 0, 0, 1], 0).into(), settings).unwrap();
         let (sender, events) = mpsc::unbounded_channel();
         let woke = Arc::new(Mutex::new(Instant::default()));
         let (callee, shared) = (Arc::new(Script(sender)), woke.clone());
         let last_pause = Arc::new(move || freshet_cluster::LastPause { ended: *shared.lock() });
-        let called = Called { host: host.clone(), secret: SECRET, callee, last_pause };
+        let called = Called {
+            host: host.clone(),
+            threads: threads.clone(),
+            secret: SECRET,
+            callee,
+            last_pause,
+        };
         server.attach(Process { called, is_ready: Box::new(|| true), node: None });
         let (name, address) = ("callee".into(), server.url());
         let member = Member {
@@ -82,7 +94,7 @@ impl Fixture {
             unknown: Default::default(),
         };
         Self {
-            peers: Peers::new(host.clone()),
+            peers: Peers::new(host.clone(), threads),
             host,
             member,
             events: events.into(),
@@ -190,7 +202,7 @@ async fn concurrent_calls_of_every_size_get_their_own_replies() {
 async fn a_wrong_secret_or_incarnation_or_port_delivers_nothing() {
     let fixture = Fixture::start(None);
     let call = async |member: Member, secret| {
-        let peers = Peers::new(fixture.host.clone());
+        let peers = Peers::new(fixture.host.clone(), NetworkThreads::start(1, 1).unwrap());
         let ended = peers.call(&member, &secret, Service::Cluster, "hello".into()).await;
         assert!(matches!(ended, Err(CallError::NotDelivered(_))), "{ended:?}");
     };

@@ -1,0 +1,190 @@
+//! TCP connections whose readiness comes from an epoll that several threads wait in.
+//!
+//! Events are edge-triggered, so each is reported once, and perhaps to another thread than the one
+//! that is using the socket. None is lost, because each is counted: a reader that found the socket
+//! empty tries again if the count has changed since *before* it looked.
+
+use std::io::{self, ErrorKind, IoSlice, Write};
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::task::{Context, Poll};
+
+use foldhash::HashMap;
+use futures::task::AtomicWaker;
+use parking_lot::RwLock;
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::net::RecvFlags;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// A task that has read or written this much lets the others run, however fast its peer is.
+const MAX_BYTES_IN_A_TURN: usize = 256 << 10;
+
+/// An epoll, and the sockets in it.
+pub(super) struct Sockets {
+    pub epoll: OwnedFd,
+    /// By descriptor. A late event for a descriptor that has been reused causes a needless read.
+    readiness: RwLock<HashMap<u64, Arc<Readiness>>>,
+}
+
+#[derive(Default)]
+struct Readiness {
+    read_events: AtomicU64,
+    /// The end of the stream may lie behind the bytes of a short read, with no event left to come.
+    has_ended: AtomicBool,
+    reader: AtomicWaker,
+    writer: AtomicWaker,
+}
+
+pub(in crate::net) struct Socket {
+    stream: TcpStream,
+    sockets: Arc<Sockets>,
+    readiness: Arc<Readiness>,
+    /// The count of read events before the last read, if that left nothing.
+    emptied_at: Option<u64>,
+    bytes_in_turn: usize,
+}
+
+impl Sockets {
+    pub fn new() -> io::Result<Arc<Self>> {
+        let epoll = epoll::create(CreateFlags::CLOEXEC)?;
+        Ok(Arc::new(Self { epoll, readiness: RwLock::default() }))
+    }
+
+    pub fn adopt(self: &Arc<Self>, stream: TcpStream) -> io::Result<Socket> {
+        stream.set_nonblocking(true)?;
+        let (descriptor, readiness) = (stream.as_raw_fd() as u64, Arc::<Readiness>::default());
+        self.readiness.write().insert(descriptor, readiness.clone());
+        let sockets = self.clone();
+        let socket = Socket { stream, sockets, readiness, emptied_at: None, bytes_in_turn: 0 };
+        let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
+        epoll::add(&self.epoll, &socket.stream, EventData::new_u64(descriptor), flags)?;
+        Ok(socket)
+    }
+
+    /// Wakes whoever waits for an event.
+    pub fn notify(&self, descriptor: u64, flags: EventFlags) {
+        let Some(readiness) = self.readiness.read().get(&descriptor).cloned() else { return };
+        let has_ended = flags.intersects(EventFlags::RDHUP | EventFlags::HUP | EventFlags::ERR);
+        if has_ended {
+            readiness.has_ended.store(true, SeqCst);
+        }
+        if has_ended || flags.contains(EventFlags::IN) {
+            readiness.read_events.fetch_add(1, SeqCst);
+            readiness.reader.wake();
+        }
+        if has_ended || flags.contains(EventFlags::OUT) {
+            readiness.writer.wake();
+        }
+    }
+}
+
+impl Socket {
+    /// Whether the task must give way now. If so, it is already set to run again.
+    fn ends_turn(&mut self, context: &Context<'_>) -> bool {
+        let is_over = self.bytes_in_turn >= MAX_BYTES_IN_A_TURN;
+        if is_over {
+            self.bytes_in_turn = 0;
+            context.waker().wake_by_ref();
+        }
+        is_over
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.readiness.reader.register(context.waker());
+        let events = self.readiness.read_events.load(SeqCst);
+        if self.emptied_at == Some(events) || self.ends_turn(context) {
+            return Poll::Pending;
+        }
+        let room = buffer.remaining();
+        match receive(&self.stream, buffer) {
+            Ok(bytes) => {
+                // A short read has emptied the socket, which saves the read that would show that.
+                let is_empty = (1..room).contains(&bytes) && !self.readiness.has_ended.load(SeqCst);
+                self.emptied_at = is_empty.then_some(events);
+                self.bytes_in_turn += bytes;
+                Poll::Ready(Ok(()))
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.emptied_at = Some(events);
+                Poll::Pending
+            }
+            Err(error) => Poll::Ready(Err(error)),
+        }
+    }
+}
+
+/// Reads into the buffer without clearing it first, which would cost more than the read.
+#[allow(unsafe_code, reason = "I/O into memory that is not initialised")]
+fn receive(stream: &TcpStream, buffer: &mut ReadBuf<'_>) -> io::Result<usize> {
+    // SAFETY: `recv` only writes bytes there, so nothing that was initialised ceases to be.
+    let room = unsafe { buffer.unfilled_mut() };
+    let ((received, _), _) = rustix::net::recv(stream, room, RecvFlags::empty())?;
+    let bytes = received.len();
+    // SAFETY: `recv` has initialised that many bytes at the start of the room.
+    unsafe { buffer.assume_init(bytes) };
+    buffer.advance(bytes);
+    Ok(bytes)
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        if self.ends_turn(context) {
+            return Poll::Pending;
+        }
+        let is_full = |result: &io::Result<usize>| {
+            result.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        };
+        let mut written = self.stream.write_vectored(slices);
+        if is_full(&written) {
+            // Room may have been made, and its event handled, before the waker was in place.
+            self.readiness.writer.register(context.waker());
+            written = self.stream.write_vectored(slices);
+        }
+        if is_full(&written) {
+            return Poll::Pending;
+        }
+        self.bytes_in_turn += written.as_ref().unwrap_or(&0);
+        Poll::Ready(written)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(self.stream.shutdown(Shutdown::Write))
+    }
+}
+
+impl Drop for Socket {
+    /// This runs before the stream is closed, so its descriptor cannot be another socket's yet.
+    fn drop(&mut self) {
+        let _ = epoll::delete(&self.sockets.epoll, &self.stream);
+        self.sockets.readiness.write().remove(&(self.stream.as_raw_fd() as u64));
+    }
+}
