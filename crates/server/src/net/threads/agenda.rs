@@ -1,46 +1,78 @@
-//! What a network thread does next, and when a sleeping one must be woken. No threads and no I/O.
+//! What a network thread does next, and when another must join in. No threads, clock or I/O.
 //!
-//! Tasks go before searches. They are short, and an excess of queries then gathers in front of the
+//! One thread, the *leader*, waits for the sockets and does all the work for as long as it keeps up.
+//! When work piles up it wakes helpers, which park again as soon as none is left. If the leader
+//! stays at one step for too long, a watchdog makes another thread the leader.
+//!
+//! Tasks go before searches. They are shorter, and an excess of queries then gathers in front of the
 //! searches, where admission sees it, and not in the sockets, where it would delay everything.
 
 use std::collections::VecDeque;
 
-/// More tasks than this are worth waking another thread for, since a wake-up costs about one task.
-const TASKS_FOR_ONE_THREAD: usize = 8;
+/// A brief search takes about as long as this many tasks.
+const TASKS_IN_A_SEARCH: usize = 4;
+/// More work than this, in tasks, is worth waking another thread for.
+static WORK_FOR_ONE_THREAD: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+    std::env::var("FRESHET_HELP_AT").ok().and_then(|it| it.parse().ok()).unwrap_or(12)
+});
+/// Threads that never run out of work look at the sockets after this much of it.
+const WORK_BETWEEN_POLLS: usize = 16;
 /// Searches go on at this pace even when there is no end to the tasks.
 const MAX_TASKS_BETWEEN_SEARCHES: usize = 64;
 
-/// The tasks `T` and the searches `S` that are ready to run, and the threads' states.
+/// The tasks `T` and the searches `S` that are ready to run, and the threads, by their numbers.
 pub(super) struct Agenda<T, S> {
     tasks: VecDeque<T>,
     searches: VecDeque<S>,
-    /// How many more searches may run at once.
-    free_places: usize,
     tasks_since_search: usize,
-    sleeping_threads: usize,
-    /// A thread has been woken, and has not yet said so. One at a time is enough, since it will
-    /// wake the next if need be.
-    is_waking: bool,
+    work_since_poll: usize,
+    leader: usize,
+    is_leader_listening: bool,
+    /// The one that parked last comes last. It is woken first, since its caches are the warmest.
+    parked: Vec<usize>,
+    /// A thread that has been woken and has not yet arrived. It will wake the next if need be.
+    waking: Option<usize>,
+    /// Whether the leader has taken a step, and any thread begun a search, since the watchdog looked.
+    has_leader_stepped: bool,
+    has_searched: bool,
+    is_watched: bool,
 }
 
+/// What a thread is to do, before it asks again.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Step<T, S> {
     Task(T),
-    /// To be followed by [`Agenda::end_search`].
     Search(S),
-    /// To be followed by [`Agenda::end_sleep`].
-    Sleep,
+    /// Take the sockets' events without waiting.
+    Poll,
+    /// Wait for the sockets' events.
+    Listen,
+    Park,
+}
+
+/// Whom the caller must wake, once it has let go of the agenda.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Wake {
+    Listener,
+    Parked(usize),
+    Watchdog,
 }
 
 impl<T, S> Agenda<T, S> {
-    pub fn new(max_searches: usize) -> Self {
+    /// Thread 0 starts as the leader.
+    pub fn new() -> Self {
         Self {
             tasks: VecDeque::new(),
             searches: VecDeque::new(),
-            free_places: max_searches,
             tasks_since_search: 0,
-            sleeping_threads: 0,
-            is_waking: false,
+            work_since_poll: 0,
+            leader: 0,
+            is_leader_listening: false,
+            parked: Vec::new(),
+            waking: None,
+            has_leader_stepped: false,
+            has_searched: false,
+            is_watched: false,
         }
     }
 
@@ -52,46 +84,106 @@ impl<T, S> Agenda<T, S> {
         self.searches.push_back(search);
     }
 
-    /// A thread's next step, and whether it must wake another first.
-    pub fn next(&mut self) -> (Step<T, S>, bool) {
-        let is_due = self.tasks.is_empty() || self.tasks_since_search >= MAX_TASKS_BETWEEN_SEARCHES;
-        if is_due
-            && self.free_places > 0
-            && let Some(search) = self.searches.pop_front()
-        {
-            self.free_places -= 1;
+    /// Makes sure that the leader comes back to the agenda. Unless it is listening, it will anyway.
+    pub fn call_leader(&mut self) -> Option<Wake> {
+        std::mem::take(&mut self.is_leader_listening).then_some(Wake::Listener)
+    }
+
+    /// The next step of the thread with this number.
+    pub fn next(&mut self, thread: usize) -> (Step<T, S>, Option<Wake>) {
+        // Parking may end for no reason.
+        if thread != self.leader && self.parked.contains(&thread) {
+            return (Step::Park, None);
+        }
+        self.waking.take_if(|waking| *waking == thread);
+        if thread == self.leader {
+            self.is_leader_listening = false;
+            self.has_leader_stepped = true;
+        }
+
+        let Some(step) = self.take_work(thread) else { return (self.rest(thread), None) };
+        let work_left = self.tasks.len() + self.searches.len() * TASKS_IN_A_SEARCH;
+        let wake = if self.has_searched && !self.is_watched {
+            self.is_watched = true;
+            Some(Wake::Watchdog)
+        } else if work_left > *WORK_FOR_ONE_THREAD {
+            self.call_leader().or_else(|| self.wake_helper())
+        } else {
+            None
+        };
+        (step, wake)
+    }
+
+    fn take_work(&mut self, thread: usize) -> Option<Step<T, S>> {
+        let is_poll_due = if self.has_work() {
+            self.work_since_poll >= WORK_BETWEEN_POLLS
+        } else {
+            // A helper looks before it parks, or it would soon have to be woken again.
+            thread != self.leader && self.work_since_poll > 0
+        };
+        if is_poll_due && !self.is_leader_listening {
+            self.work_since_poll = 0;
+            return Some(Step::Poll);
+        }
+        let is_turn =
+            self.tasks.is_empty() || self.tasks_since_search >= MAX_TASKS_BETWEEN_SEARCHES;
+        if is_turn && let Some(search) = self.searches.pop_front() {
             self.tasks_since_search = 0;
-            // A search may take any time, so nothing that is ready may be left to wait for it.
-            return (Step::Search(search), self.take_wake_up());
+            self.work_since_poll += TASKS_IN_A_SEARCH;
+            self.has_searched = true;
+            return Some(Step::Search(search));
         }
-        if let Some(task) = self.tasks.pop_front() {
-            self.tasks_since_search += usize::from(!self.searches.is_empty());
-            let needs_help = self.tasks.len() > TASKS_FOR_ONE_THREAD;
-            return (Step::Task(task), needs_help && self.take_wake_up());
+        let task = self.tasks.pop_front()?;
+        self.tasks_since_search += usize::from(!self.searches.is_empty());
+        self.work_since_poll += 1;
+        Some(Step::Task(task))
+    }
+
+    fn has_work(&self) -> bool {
+        !self.tasks.is_empty() || !self.searches.is_empty()
+    }
+
+    fn rest(&mut self, thread: usize) -> Step<T, S> {
+        if thread == self.leader {
+            self.is_leader_listening = true;
+            self.work_since_poll = 0;
+            return Step::Listen;
         }
-        self.sleeping_threads += 1;
-        (Step::Sleep, false)
+        self.parked.push(thread);
+        Step::Park
     }
 
-    /// Whether the caller, which will not do the work that is ready itself, must wake a thread.
-    pub fn take_wake_up(&mut self) -> bool {
-        let may_search = self.free_places > 0 && !self.searches.is_empty();
-        let has_work = may_search || !self.tasks.is_empty();
-        let must_wake = has_work && self.sleeping_threads > 0 && !self.is_waking;
-        self.is_waking |= must_wake;
-        must_wake
+    fn wake_helper(&mut self) -> Option<Wake> {
+        if self.waking.is_some() {
+            return None;
+        }
+        self.waking = self.parked.pop();
+        self.waking.map(Wake::Parked)
     }
 
-    /// Some thread has received the wake-up, and will ask for its next step.
-    pub fn end_wake_up(&mut self) {
-        self.is_waking = false;
+    /// The watchdog's regular look.
+    pub fn watch(&mut self) -> Option<Wake> {
+        let has_leader_stepped = std::mem::take(&mut self.has_leader_stepped);
+        let has_searched = std::mem::take(&mut self.has_searched);
+        self.is_watched = has_searched || !self.is_leader_listening;
+        if self.is_leader_listening {
+            // A helper that has stalled may have left work behind.
+            return if self.has_work() { self.call_leader() } else { None };
+        }
+        if has_leader_stepped || self.waking == Some(self.leader) {
+            return None;
+        }
+        self.leader = self.parked.pop()?;
+        self.waking = Some(self.leader);
+        Some(Wake::Parked(self.leader))
     }
 
-    pub fn end_sleep(&mut self) {
-        self.sleeping_threads -= 1;
+    pub fn is_leader(&self, thread: usize) -> bool {
+        thread == self.leader
     }
 
-    pub fn end_search(&mut self) {
-        self.free_places += 1;
+    /// If not, the watchdog may sleep until it is woken.
+    pub fn is_watched(&self) -> bool {
+        self.is_watched
     }
 }

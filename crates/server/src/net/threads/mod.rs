@@ -70,7 +70,7 @@ impl NetworkThreads {
                 (0..spare).map(runtime).collect::<Result<_, _>>()?,
                 Arc::default(),
             ),
-            _ => Design::SharedPoll(Pool::start(searching, spare)?),
+            _ => Design::SharedPoll(Pool::start(searching.max(2))?),
         }))
     }
 

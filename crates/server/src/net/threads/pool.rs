@@ -1,16 +1,14 @@
-//! Threads that all sleep in one epoll, and run what they find there to its end.
-//!
-//! Linux wakes one of them for an event, the one that fell asleep last, whose caches are the warmest.
-//! That thread reads the request, searches and writes the reply, and tells no other thread of any of
-//! it. Meanwhile the others still listen, so no connection waits for it.
+//! The threads themselves, which do what the [`Agenda`] tells them, and their watchdog.
 
 use std::cell::Cell;
 use std::io;
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, Thread};
+use std::time::Duration;
 
 use async_task::{Runnable, Task};
 use parking_lot::Mutex;
@@ -19,43 +17,49 @@ use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 use tokio::runtime::Handle;
 
-use super::agenda::{Agenda, Step};
+use super::agenda::{Agenda, Step, Wake};
 use super::socket::{Socket, Sockets};
 
 /// The most events that a thread takes at once.
 const MAX_EVENTS: usize = 64;
-/// A thread that never runs out of work looks at the sockets after this many tasks,
-const TASKS_BETWEEN_POLLS: usize = 32;
-/// in which a search counts as this many.
-const TASKS_IN_A_SEARCH: usize = 16;
+/// A thread that stays at one step is replaced after one to two of these.
+const WATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// Marks the events of [`Pool::wake_up`]. Those of sockets carry their descriptors.
 const WAKE_UP: u64 = u64::MAX;
 
 type Search = Box<dyn FnOnce() + Send>;
 
 thread_local! {
-    /// The pool for which this thread is running tasks or polling. It will come back to that pool's
-    /// agenda within microseconds, so what it adds there needs no wake-up.
-    static ATTENDED: Cell<*const Pool> = const { Cell::new(std::ptr::null()) };
+    /// The pool that this thread belongs to. What it adds to that pool, it will find there itself.
+    static OWN_POOL: Cell<*const Pool> = const { Cell::new(std::ptr::null()) };
 }
 
 pub(super) struct Pool {
     agenda: Mutex<Agenda<Runnable, Search>>,
     sockets: Arc<Sockets>,
-    /// An eventfd. It is never read: each write is an event of its own.
+    /// An eventfd that wakes the listener. It is never read: each write is an event of its own.
     wake_up: OwnedFd,
+    /// Each is set by its thread, before that first looks at the agenda.
+    threads: Vec<OnceLock<Thread>>,
+    watchdog: OnceLock<Thread>,
     is_stopped: AtomicBool,
 }
 
 impl Pool {
-    pub fn start(max_searches: usize, spare_threads: usize) -> io::Result<Arc<Self>> {
-        assert!(max_searches > 0 && spare_threads > 0, "some thread is always free to listen");
+    pub fn start(threads: usize) -> io::Result<Arc<Self>> {
+        assert!(threads > 0, "some thread must listen");
         let sockets = Sockets::new()?;
         let wake_up = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let flags = EventFlags::IN | EventFlags::ET;
         epoll::add(&sockets.epoll, &wake_up, EventData::new_u64(WAKE_UP), flags)?;
-        let agenda = Mutex::new(Agenda::new(max_searches));
-        let pool = Arc::new(Self { agenda, sockets, wake_up, is_stopped: AtomicBool::new(false) });
+        let pool = Arc::new(Self {
+            agenda: Mutex::new(Agenda::new()),
+            sockets,
+            wake_up,
+            threads: vec![OnceLock::new(); threads],
+            watchdog: OnceLock::new(),
+            is_stopped: AtomicBool::new(false),
+        });
 
         // Tasks use the runtime's timers, so the threads must end when it does.
         let stop = StopOnDrop(pool.clone());
@@ -63,11 +67,15 @@ impl Pool {
             let _stop = stop;
             std::future::pending::<()>().await;
         });
-        for _ in 0..max_searches + spare_threads {
+        let watched = pool.clone();
+        let watchdog =
+            thread::Builder::new().name("watchdog".into()).spawn(move || watched.watch())?;
+        pool.watchdog.get_or_init(|| watchdog.thread().clone());
+        for number in 0..threads {
             let (pool, runtime) = (pool.clone(), Handle::current());
-            std::thread::Builder::new().name("network".into()).spawn(move || {
+            thread::Builder::new().name("network".into()).spawn(move || {
                 let _in_runtime = runtime.enter();
-                pool.work();
+                pool.work(number);
             })?;
         }
         Ok(pool)
@@ -93,53 +101,45 @@ impl Pool {
     fn add(&self, add: impl FnOnce(&mut Agenda<Runnable, Search>)) {
         let mut agenda = self.agenda.lock();
         add(&mut agenda);
-        let must_wake = !std::ptr::eq(ATTENDED.get(), self) && agenda.take_wake_up();
+        let wake = if std::ptr::eq(OWN_POOL.get(), self) { None } else { agenda.call_leader() };
         drop(agenda);
-        if must_wake {
-            self.wake_one();
-        }
+        self.wake(wake);
     }
 
-    fn wake_one(&self) {
-        rustix::io::write(&self.wake_up, &1_u64.to_ne_bytes()).expect("64 bits do not run out");
+    fn wake(&self, whom: Option<Wake>) {
+        let thread = match whom {
+            None => None,
+            Some(Wake::Parked(number)) => self.threads[number].get(),
+            Some(Wake::Watchdog) => self.watchdog.get(),
+            Some(Wake::Listener) => {
+                let written = rustix::io::write(&self.wake_up, &1_u64.to_ne_bytes());
+                written.expect("an eventfd counts to 2^64");
+                None
+            }
+        };
+        thread.into_iter().for_each(Thread::unpark);
     }
 
-    fn work(&self) {
-        ATTENDED.set(self);
+    fn work(&self, number: usize) {
+        OWN_POOL.set(self);
+        self.threads[number].get_or_init(thread::current);
         let mut events = Vec::with_capacity(MAX_EVENTS);
-        let mut tasks_since_poll = 0;
-        while !self.is_stopped.load(Relaxed) {
-            let (step, must_wake) = self.agenda.lock().next();
-            if must_wake {
-                self.wake_one();
-            }
-            // The panic has been logged, and whoever waited for the work sees it dropped.
+        while !self.is_stopped.load(SeqCst) {
+            let (step, wake) = self.agenda.lock().next(number);
+            self.wake(wake);
+            // A panic has been logged, and whoever waited for the work sees that it was dropped.
             match step {
-                Step::Task(task) => {
-                    let _ = catch_unwind(AssertUnwindSafe(|| task.run()));
-                    tasks_since_poll += 1;
-                }
-                Step::Search(search) => {
-                    let _ = catch_unwind(AssertUnwindSafe(search));
-                    self.agenda.lock().end_search();
-                    tasks_since_poll += TASKS_IN_A_SEARCH;
-                }
-                Step::Sleep => {
-                    self.poll(&mut events, None);
-                    self.agenda.lock().end_sleep();
-                    tasks_since_poll = 0;
-                }
-            }
-            if tasks_since_poll >= TASKS_BETWEEN_POLLS {
-                self.poll(&mut events, Some(&Timespec::default()));
-                tasks_since_poll = 0;
+                Step::Task(task) => drop(catch_unwind(AssertUnwindSafe(|| task.run()))),
+                Step::Search(search) => drop(catch_unwind(AssertUnwindSafe(search))),
+                Step::Poll => self.poll(number, &mut events, Some(&Timespec::default())),
+                Step::Listen => self.poll(number, &mut events, None),
+                Step::Park => thread::park(),
             }
         }
-        self.wake_one();
     }
 
-    /// Waits for events, and adds the tasks that were waiting for them to the agenda.
-    fn poll(&self, events: &mut Vec<Event>, timeout: Option<&Timespec>) {
+    /// Adds the tasks that were waiting for the sockets' events to the agenda.
+    fn poll(&self, number: usize, events: &mut Vec<Event>, timeout: Option<&Timespec>) {
         match epoll::wait(&self.sockets.epoll, spare_capacity(events), timeout) {
             // A process that was stopped and continued is interrupted.
             Ok(_) | Err(rustix::io::Errno::INTR) => {}
@@ -147,9 +147,25 @@ impl Pool {
         }
         for event in events.drain(..) {
             match event.data.u64() {
-                WAKE_UP => self.agenda.lock().end_wake_up(),
+                // Any thread that polls may get the leader's wake-up, and must pass it on.
+                WAKE_UP if !self.agenda.lock().is_leader(number) => {
+                    self.wake(Some(Wake::Listener));
+                }
+                WAKE_UP => {}
                 descriptor => self.sockets.notify(descriptor, event.flags),
             }
+        }
+    }
+
+    fn watch(&self) {
+        while !self.is_stopped.load(SeqCst) {
+            if !self.agenda.lock().is_watched() {
+                thread::park();
+                continue;
+            }
+            thread::sleep(WATCH_INTERVAL);
+            let wake = self.agenda.lock().watch();
+            self.wake(wake);
         }
     }
 }
@@ -157,9 +173,10 @@ impl Pool {
 struct StopOnDrop(Arc<Pool>);
 
 impl Drop for StopOnDrop {
-    /// Each thread wakes the next as it ends.
     fn drop(&mut self) {
-        self.0.is_stopped.store(true, Relaxed);
-        self.0.wake_one();
+        let pool = &self.0;
+        pool.is_stopped.store(true, SeqCst);
+        let parked = (0..pool.threads.len()).map(Wake::Parked);
+        parked.chain([Wake::Listener, Wake::Watchdog]).for_each(|whom| pool.wake(Some(whom)));
     }
 }
