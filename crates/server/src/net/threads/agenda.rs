@@ -15,6 +15,13 @@ const TASKS_IN_A_SEARCH: usize = 4;
 static WORK_FOR_ONE_THREAD: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
     std::env::var("FRESHET_HELP_AT").ok().and_then(|it| it.parse().ok()).unwrap_or(12)
 });
+static QUEUE_PER_HELPER: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+    std::env::var("FRESHET_QUEUE_PER_HELPER").ok().and_then(|it| it.parse().ok()).unwrap_or(0)
+});
+/// While searches keep more than this share of one thread busy, the leader leaves them to helpers.
+const MAX_LEADERS_SEARCH_LOAD: f32 = 0.3;
+/// That load is a moving average over about this many of the watchdog's looks.
+const AVERAGED_LOOKS: f32 = 128.0;
 /// Threads that never run out of work look at the sockets after this much of it.
 const WORK_BETWEEN_POLLS: usize = 16;
 /// Searches go on at this pace even when there is no end to the tasks.
@@ -36,6 +43,8 @@ pub(super) struct Agenda<T, S> {
     has_leader_stepped: bool,
     has_searched: bool,
     is_watched: bool,
+    searching: Vec<usize>,
+    search_load: f32,
 }
 
 /// What a thread is to do, before it asks again.
@@ -73,6 +82,8 @@ impl<T, S> Agenda<T, S> {
             has_leader_stepped: false,
             has_searched: false,
             is_watched: false,
+            searching: Vec::new(),
+            search_load: 0.0,
         }
     }
 
@@ -95,19 +106,24 @@ impl<T, S> Agenda<T, S> {
         if thread != self.leader && self.parked.contains(&thread) {
             return (Step::Park, None);
         }
+        self.searching.retain(|searcher| *searcher != thread);
         self.waking.take_if(|waking| *waking == thread);
         if thread == self.leader {
             self.is_leader_listening = false;
             self.has_leader_stepped = true;
         }
 
-        let Some(step) = self.take_work(thread) else { return (self.rest(thread), None) };
+        let step = self.take_work(thread).unwrap_or_else(|| self.rest(thread));
         let work_left = self.tasks.len() + self.searches.len() * TASKS_IN_A_SEARCH;
         let wake = if self.has_searched && !self.is_watched {
             self.is_watched = true;
             Some(Wake::Watchdog)
         } else if work_left > *WORK_FOR_ONE_THREAD {
-            self.call_leader().or_else(|| self.wake_helper())
+            self.wake_helper()
+        } else if self.is_delegating()
+            && self.searches.len() > self.searching.len() * *QUEUE_PER_HELPER
+        {
+            self.wake_helper()
         } else {
             None
         };
@@ -127,16 +143,26 @@ impl<T, S> Agenda<T, S> {
         }
         let is_turn =
             self.tasks.is_empty() || self.tasks_since_search >= MAX_TASKS_BETWEEN_SEARCHES;
-        if is_turn && let Some(search) = self.searches.pop_front() {
+        let is_covered = self.waking.is_some() || !self.parked.is_empty();
+        let is_delegated = thread == self.leader && self.is_delegating() && is_covered;
+        if is_turn
+            && !is_delegated
+            && let Some(search) = self.searches.pop_front()
+        {
             self.tasks_since_search = 0;
             self.work_since_poll += TASKS_IN_A_SEARCH;
             self.has_searched = true;
+            self.searching.push(thread);
             return Some(Step::Search(search));
         }
         let task = self.tasks.pop_front()?;
         self.tasks_since_search += usize::from(!self.searches.is_empty());
         self.work_since_poll += 1;
         Some(Step::Task(task))
+    }
+
+    fn is_delegating(&self) -> bool {
+        self.search_load > MAX_LEADERS_SEARCH_LOAD
     }
 
     fn has_work(&self) -> bool {
@@ -165,10 +191,21 @@ impl<T, S> Agenda<T, S> {
     pub fn watch(&mut self) -> Option<Wake> {
         let has_leader_stepped = std::mem::take(&mut self.has_leader_stepped);
         let has_searched = std::mem::take(&mut self.has_searched);
-        self.is_watched = has_searched || !self.is_leader_listening;
+        self.is_watched = has_searched
+            || !self.is_leader_listening
+            || self.has_work()
+            || !self.searching.is_empty();
+        self.search_load += (self.searching.len() as f32 - self.search_load) / AVERAGED_LOOKS;
+        if !self.is_watched {
+            self.search_load *= 0.9;
+        }
         if self.is_leader_listening {
             // A helper that has stalled may have left work behind.
-            return if self.has_work() { self.call_leader() } else { None };
+            return if self.has_work() {
+                self.wake_helper().or_else(|| self.call_leader())
+            } else {
+                None
+            };
         }
         if has_leader_stepped || self.waking == Some(self.leader) {
             return None;

@@ -122,6 +122,7 @@ impl Pool {
 
     fn work(&self, number: usize) {
         OWN_POOL.set(self);
+        ask_for_short_turns();
         self.threads[number].get_or_init(thread::current);
         let mut events = Vec::with_capacity(MAX_EVENTS);
         while !self.is_stopped.load(SeqCst) {
@@ -179,4 +180,24 @@ impl Drop for StopOnDrop {
         let parked = (0..pool.threads.len()).map(Wake::Parked);
         parked.chain([Wake::Listener, Wake::Watchdog]).for_each(|whom| pool.wake(Some(whom)));
     }
+}
+
+#[allow(unsafe_code, reason = "a system call that no safe wrapper offers")]
+fn ask_for_short_turns() {
+    let Some(nanos) = std::env::var("FRESHET_SLICE_NANOS").ok().and_then(|it| it.parse().ok())
+    else {
+        return;
+    };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: 0,
+        sched_nice: 0,
+        sched_priority: 0,
+        sched_runtime: nanos,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads the structure, whose size it is given.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }
