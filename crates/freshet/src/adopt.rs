@@ -27,7 +27,7 @@ pub fn run(Arguments { bucket: url, force }: Arguments) -> Result<()> {
         let adopting = freshet_cluster::adopt(
             &host,
             &bucket,
-            &Peers::new(host.clone(), NetworkThreads::start(1, 1)?),
+            &Peers::new(host.clone(), NetworkThreads::start(2)?),
             force,
         )
         .await;

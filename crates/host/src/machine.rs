@@ -25,10 +25,6 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs CPU-bound work away from the async threads.
     fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>);
-    /// Whether the async threads have fallen behind.
-    fn is_congested(&self) -> bool {
-        false
-    }
     /// How long searches have lately waited for a thread, if the machine keeps track.
     fn search_delay(&self) -> Duration {
         Duration::ZERO
@@ -38,10 +34,10 @@ pub trait Machine: Send + Sync + 'static {
 /// Which threads run a piece of CPU-bound work. Lanes never queue behind one another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// Searching, for a waiting client.
+    /// A long search for a waiting client, at a lower scheduling priority.
     Query,
-    /// A search so short that waking a thread would cost a good part of it. It runs at once on the
-    /// calling thread, unless the machine would rather queue it with the other searches.
+    /// A search so short that a change of thread would cost a good part of it. A node runs it on the
+    /// threads that serve connections, and a plain machine at once on the calling thread.
     Brief,
     /// Parsing, encoding and applying writes, and loading blocks.
     Write,

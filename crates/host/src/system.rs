@@ -6,7 +6,6 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::runtime::RuntimeMetrics;
 
 use crate::pool::Pool;
 use crate::{Instant, Lane, Machine};
@@ -17,16 +16,11 @@ const CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(target_os = "linux"))]
 const CLOCK: ClockId = ClockId::Monotonic;
 
-/// When the cores are all busy, the async threads come first: they serve the lease and the many
-/// short queries, while the lanes do the long work of a few namespaces.
+/// When the cores are all busy, the network and task threads come first: they serve the lease and
+/// the many short queries, while the lanes do the long work of a few namespaces.
 const WRITE_NICENESS: i32 = 5;
 const QUERY_NICENESS: i32 = 8;
 const BACKGROUND_NICENESS: i32 = 10;
-/// About a millisecond of work for an async thread.
-const CONGESTED_TASKS: usize = 32;
-/// A search is held back in steps of this length, and never for more than so many.
-const GIVING_WAY: Duration = Duration::from_micros(500);
-const MAX_GIVING_WAY: usize = 40;
 
 pub(crate) struct System {
     runtime: tokio::runtime::Handle,
@@ -74,34 +68,6 @@ impl Machine for System {
             Lane::Write => (&self.pools[1], "write", WRITE_NICENESS),
             Lane::Background => (&self.pools[2], "background", BACKGROUND_NICENESS),
         };
-
-        let start = || {
-            let runtime = (lane == Lane::Query).then(|| self.runtime.metrics());
-            let before_each = move || runtime.iter().for_each(give_way);
-            Pool::start(name, self.threads, niceness, before_each)
-        };
-        pool.get_or_init(start).run(work);
-    }
-
-    fn is_congested(&self) -> bool {
-        is_congested(&self.runtime.metrics())
-    }
-}
-
-/// Tasks wait in this queue when woken by a lane, or when a thread's own queue overflows. It is
-/// served last, so it stays long only if the threads never catch up.
-fn is_congested(runtime: &RuntimeMetrics) -> bool {
-    runtime.global_queue_depth() > CONGESTED_TASKS
-}
-
-/// Holds a search back while the async threads are behind. An excess of queries then gathers in
-/// front of the query lane, where it is seen and refused, rather than in sockets and run queues,
-/// where it would delay everything, writes and the lease included.
-fn give_way(runtime: &RuntimeMetrics) {
-    for _ in 0..MAX_GIVING_WAY {
-        if !is_congested(runtime) {
-            return;
-        }
-        std::thread::sleep(GIVING_WAY);
+        pool.get_or_init(|| Pool::start(name, self.threads, niceness)).run(work);
     }
 }

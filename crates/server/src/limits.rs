@@ -22,14 +22,11 @@ pub struct Limits {
     pub max_body_bytes: u64,
     /// The bytes of all large request and reply bodies in memory at once. One key may hold half.
     pub body_memory_bytes: u64,
-    /// How many async threads may be running a brief search at once. Fewer than all, or an
-    /// overload would pile up unseen behind them.
-    pub inline_searches: usize,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { max_body_bytes: 512_000_000, body_memory_bytes: 2 << 30, inline_searches: 1 }
+        Self { max_body_bytes: 512_000_000, body_memory_bytes: 2 << 30 }
     }
 }
 

@@ -94,7 +94,7 @@ impl Node {
         let Parts { host, bucket, cache, transport } = parts;
         let cluster =
             Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
-        let admission = Admission::new(&host, settings.limits.inline_searches);
+        let admission = Admission::new(&host);
         let fair = Host::new(admission.clone());
         let namespaces =
             Namespaces::start(fair, bucket, cache, cluster.clone(), settings.namespaces);

@@ -82,7 +82,7 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
     let server = called.block_on(async {
         let render_metrics = Box::new(String::new);
         let settings = ServerSettings {
-            threads: NetworkThreads::start(1, 1)?,
+            threads: NetworkThreads::start(2)?,
             tls: None,
             keys: Keys::open(),
             max_connections: 8,
@@ -103,7 +103,7 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
         unknown: Default::default(),
     };
     let peers = calling.block_on(async {
-        NetworkThreads::start(1, 1).map(|threads| Peers::new(Host::system(1), threads))
+        NetworkThreads::start(2).map(|threads| Peers::new(Host::system(1), threads))
     })?;
     Ok((Caller::Links(Arc::new((peers, callee))), server))
 }

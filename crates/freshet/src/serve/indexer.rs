@@ -11,7 +11,7 @@ use super::{Member, MemberArguments};
 use crate::{process, units};
 
 /// These only move bytes to and from the bucket.
-const MAX_NETWORK_THREADS: usize = 4;
+const MAX_TASK_THREADS: usize = 4;
 /// Every indexer takes an equal share of the jobs.
 const WEIGHT: u32 = 100;
 
@@ -35,7 +35,7 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
         .thread_name(|_| "background".into())
         .start_handler(|_| process::lower_thread_priority())
         .build_global()?;
-    let workers = arguments.member.threads().clamp(2, MAX_NETWORK_THREADS);
+    let workers = arguments.member.threads().clamp(2, MAX_TASK_THREADS);
     arguments.clone().member.run(workers, async move |stop| {
         if let Some((server, indexer)) = stop.or(arguments.start()).await? {
             server.run_indexer(indexer, stop.asked()).await;
@@ -47,7 +47,7 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
 impl IndexerArguments {
     async fn start(&self) -> Result<(Server, IndexerNode)> {
         let Member { host, bucket, server, threads, config, .. } =
-            self.member.prepare(Role::Indexer, WEIGHT, NetworkThreads::start(1, 1)?).await?;
+            self.member.prepare(Role::Indexer, WEIGHT, NetworkThreads::start(2)?).await?;
         let memory_bytes = self.memory.unwrap_or_else(|| process::memory_bytes() / 4);
         let transport = Arc::new(Peers::new(host.clone(), threads));
         Ok((server, IndexerNode::start(host, bucket, transport, config, memory_bytes).await?))

@@ -15,6 +15,9 @@ use freshet_server::{Limits, Node, NodeSettings, Parts};
 use super::{Member, MemberArguments};
 use crate::{allocator, process, units};
 
+/// Those threads talk to the bucket, and run the tasks of the lease and of namespaces.
+const CORES_FOR_A_TASK_THREAD: usize = 4;
+
 /// The flags of `freshet node`.
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -76,7 +79,7 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_BODY_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Limits::default().body_memory_bytes)]
     body_memory: u64,
-    /// Threads that serve connections [default: a quarter of --threads].
+    /// The most threads that serve connections and run brief searches [default: --threads].
     #[arg(long, env = "FRESHET_NETWORK_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
     network_threads: Option<u16>,
 }
@@ -104,7 +107,8 @@ impl From<CacheIo> for IoMode {
 /// Serves until SIGTERM or Ctrl-C, then hands every namespace over and leaves.
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let arguments = Arc::new(arguments);
-    arguments.clone().member.run(arguments.network_threads(), async move |stop| {
+    let task_threads = arguments.member.threads().div_ceil(CORES_FOR_A_TASK_THREAD).max(2);
+    arguments.clone().member.run(task_threads, async move |stop| {
         let Some((server, node, cache)) = stop.or(arguments.start()).await? else { return Ok(()) };
         server.run_node(node, stop.asked()).await;
         cache.close().await;
@@ -114,7 +118,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
 
 impl NodeArguments {
     async fn start(&self) -> Result<(Server, Node, Cache)> {
-        let threads = NetworkThreads::start(self.member.threads(), self.network_threads())?;
+        let threads = NetworkThreads::start(self.network_threads())?;
         let Member { host, bucket, server, threads, keys, config } =
             self.member.prepare(Role::Node, self.weight, threads).await?;
         let nodes = self.nodes_on_machine.map_or(1, u64::from);
@@ -124,11 +128,7 @@ impl NodeArguments {
             Cache::start(host.clone(), bucket.clone(), memory_bytes, self.open_disk()).await;
         cache.preload().await;
         let transport = Arc::new(Peers::new(host.clone(), threads.clone()));
-        let limits = Limits {
-            max_body_bytes: self.max_body,
-            body_memory_bytes: self.body_memory,
-            inline_searches: threads.inline_searches(self.network_threads()),
-        };
+        let limits = Limits { max_body_bytes: self.max_body, body_memory_bytes: self.body_memory };
         let cluster = ClusterConfig { grace: self.grace, zone: self.zone.clone(), ..config };
         let settings = NodeSettings { cluster, namespaces: self.settings(), keys, limits };
         let node = Node::start(Parts { host, bucket, cache: cache.clone(), transport }, settings);
@@ -136,7 +136,7 @@ impl NodeArguments {
     }
 
     fn network_threads(&self) -> usize {
-        self.network_threads.map_or_else(|| self.member.threads().div_ceil(4).max(2), usize::from)
+        self.network_threads.map_or_else(|| self.member.threads(), usize::from)
     }
 
     /// The cache disk, unless there is to be none or it cannot be used.

@@ -20,16 +20,13 @@ use crate::failure::Failure;
 use crate::loader::Loader;
 use crate::state::{Live, State};
 
-/// A search shorter than this may run where it is, on an async thread.
-const BRIEF_SEARCH: Duration = Duration::from_micros(500);
+/// A search that is forecast to take longer than this runs at a lower priority, on the query lane.
+const BRIEF_SEARCH: Duration = Duration::from_millis(2);
+/// Planning that takes longer than this is done there too, and not within the request's task.
+const BRIEF_PLANNING: Duration = Duration::from_micros(500);
 
 /// A node whose searches wait this long for a thread has no time to spare.
 const BUSY_DELAY: Duration = Duration::from_millis(2);
-
-static BRIEF: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    let micros = std::env::var("FRESHET_BRIEF_MICROS").ok().and_then(|it| it.parse().ok());
-    micros.map_or(BRIEF_SEARCH, Duration::from_micros)
-});
 
 /// Roughly the blocks that a query reads, to turn a count of misses into a ratio.
 const TYPICAL_BLOCKS: usize = 16;
@@ -165,7 +162,7 @@ impl Replica {
             };
             Box::pin(loader.run_rounds(loader.reader(), search, round)).await
         } else {
-            let lane = if search.cost() > *BRIEF { Lane::Query } else { Lane::Brief };
+            let lane = if search.cost() > BRIEF_SEARCH { Lane::Query } else { Lane::Brief };
             let replica = self.clone();
             let step = move |reader: &_| {
                 let answer = replica.usage.timed(&replica.context.host, || search.run(reader))?;
@@ -211,7 +208,7 @@ impl Replica {
 /// Planning a very long filter where it is would hold up every task on that async thread.
 /// The plan is boxed so that the futures which pass it along stay small.
 async fn plan(context: &Context, snapshot: Snapshot, query: Query) -> Box<Search> {
-    if Search::planning_cost(&query) <= BRIEF_SEARCH {
+    if Search::planning_cost(&query) <= BRIEF_PLANNING {
         return Box::new(Search::new(snapshot, query));
     }
     Box::pin(context.host.compute(Lane::Query, move || Box::new(Search::new(snapshot, query))))

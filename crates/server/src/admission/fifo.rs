@@ -54,6 +54,11 @@ impl<T> Fifo<T> {
         Some(item)
     }
 
+    /// Forgets all that an empty queue has learned.
+    pub(super) fn reset(&mut self) {
+        *self = Self { waiting: std::mem::take(&mut self.waiting), ..Self::default() };
+    }
+
     pub(super) fn len(&self) -> usize {
         self.waiting.len()
     }

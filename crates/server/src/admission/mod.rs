@@ -1,11 +1,12 @@
 //! Shares the query threads fairly among keys and namespaces, and refuses what they cannot serve.
 //!
-//! It stands between the namespaces and [`Lane::Query`], so it sees only work that wants a thread.
+//! Every search waits here, in one queue, so admission sees only work that wants a thread.
 //! A query that waits for the bucket or for a takeover is in no queue: it delays nobody and causes
 //! no refusal. Queries are refused on arrival, or from the queue when it turns out to be overloaded.
 //!
-//! A [`Lane::Brief`] search skips the queue while that is empty and async threads are to spare.
-//! While those are behind, the machine holds the lane back, so that too shows here as a queue.
+//! For each search, a *turn* is sent to the machine: a call that runs whichever search is then first.
+//! A brief search's turn goes to the network threads. But while long searches are waiting it could get
+//! one of those, so then it goes to [`Lane::Query`] like theirs, which has a lower priority.
 
 mod delay;
 mod fifo;
@@ -50,9 +51,6 @@ tokio::task_local! {
 pub(crate) struct Admission {
     machine: Arc<dyn Machine>,
     lane: Arc<FairLane>,
-    /// How many more searches may run on async threads right now.
-    spare_threads: AtomicUsize,
-    is_deferring: bool,
 }
 
 struct Queued {
@@ -66,13 +64,14 @@ struct FairLane {
     searches: Mutex<Searches<Queued>>,
     delay: SearchDelay,
     queued: AtomicUsize,
+    /// The turns that are waiting on [`Lane::Query`].
     slow_turns: AtomicUsize,
     busy_microseconds: AtomicU64,
     busy: metrics::Counter,
 }
 
 impl Admission {
-    pub(crate) fn new(host: &Host, inline_searches: usize) -> Arc<Self> {
+    pub(crate) fn new(host: &Host) -> Arc<Self> {
         let lane = FairLane {
             host: host.clone(),
             searches: Mutex::default(),
@@ -82,13 +81,7 @@ impl Admission {
             busy_microseconds: AtomicU64::new(0),
             busy: metrics::counter!("freshet_search_microseconds_total"),
         };
-        let spare_threads = AtomicUsize::new(inline_searches);
-        Arc::new(Self {
-            machine: host.machine(),
-            lane: Arc::new(lane),
-            spare_threads,
-            is_deferring: inline_searches == 0,
-        })
+        Arc::new(Self { machine: host.machine(), lane: Arc::new(lane) })
     }
 
     /// Lets a query in, unless the share of `tenant` and `name` is full.
@@ -146,48 +139,30 @@ pub(crate) fn too_many_queries() -> Error {
 impl FairLane {
     fn run_next(&self) {
         let began = self.host.now();
-        // There is a call for each search queued, even if it has been shed since.
+        // There is a turn for each search queued, even if it has been shed since.
         let Some((share, queued)) = self.searches.lock().pop(began) else { return };
         self.queued.fetch_sub(1, Relaxed);
         self.delay.note(began - queued.since, began);
-        let cost = self.timed(began, queued.work);
-        self.searches.lock().charge(&share, cost, began + cost);
-    }
-
-    fn timed(&self, began: Instant, work: impl FnOnce()) -> Duration {
-        work();
+        (queued.work)();
         let cost = self.host.now() - began;
         self.busy_microseconds.fetch_add(cost.as_micros() as u64, Relaxed);
         self.busy.increment(cost.as_micros() as u64);
-        cost
+        self.searches.lock().charge(&share, cost, began + cost);
     }
 }
 
 impl Machine for Admission {
-    /// The real lane gets one call for each search, but which search it runs is decided only then.
     fn compute(&self, lane: Lane, work: Work) {
         if !matches!(lane, Lane::Query | Lane::Brief) {
             return self.machine.compute(lane, work);
-        }
-        let take = |spare: usize| spare.checked_sub(1);
-        if lane == Lane::Brief
-            && !planted_cost("search-on-another-thread")
-            && self.queued() == 0
-            && !self.machine.is_congested()
-            && self.spare_threads.fetch_update(Relaxed, Relaxed, take).is_ok()
-        {
-            let now = self.now();
-            self.lane.delay.note(Duration::ZERO, now);
-            self.lane.timed(now, || self.machine.compute(lane, work));
-            self.spare_threads.fetch_add(1, Relaxed);
-            return;
         }
         let (share, query) = QUERY.try_with(Clone::clone).ok().unzip();
         let (share, now) = (share.unwrap_or(NOBODY), self.now());
         self.lane.queued.fetch_add(1, Relaxed);
         self.lane.searches.lock().push(&share, Queued { work, query, since: now }, now);
         let fair = self.lane.clone();
-        if self.is_deferring && lane == Lane::Brief && fair.slow_turns.load(Relaxed) == 0 {
+        let is_brief = lane == Lane::Brief && !planted_cost("search-on-another-thread");
+        if is_brief && fair.slow_turns.load(Relaxed) == 0 {
             return self.machine.compute(Lane::Brief, Box::new(move || fair.run_next()));
         }
         fair.slow_turns.fetch_add(1, Relaxed);

@@ -40,6 +40,8 @@ pub(super) trait Queue: Default {
     }
     /// Of an empty queue: whether it has nothing to remember either.
     fn is_forgettable(&mut self, now: Instant) -> bool;
+    /// Makes a forgettable queue like a new one, except that it keeps its memory.
+    fn reset(&mut self);
 }
 
 impl<T> Queue for Fifo<T> {
@@ -71,11 +73,18 @@ impl<T> Queue for Fifo<T> {
     fn is_forgettable(&mut self, now: Instant) -> bool {
         !self.is_overloaded(now)
     }
+
+    fn reset(&mut self) {
+        Fifo::reset(self);
+    }
 }
 
 /// Members take turns. An idle one costs no memory, unless it was overloaded a moment ago.
 pub(super) struct Round<K, Q> {
     members: HashMap<K, Member<Q>>,
+    /// The queue of the last member to leave, for the next to come. On a calm node every search is
+    /// a new member, and would otherwise allocate its queues afresh.
+    spare: Option<Q>,
     /// The members with something queued.
     turns: Fifo<K>,
     next_tidying: Instant,
@@ -104,6 +113,7 @@ impl<K, Q> Default for Round<K, Q> {
     fn default() -> Self {
         Self {
             members: HashMap::default(),
+            spare: None,
             turns: Fifo::default(),
             next_tidying: Instant::default(),
             hurried_until: Instant::default(),
@@ -127,7 +137,9 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
     type Item = Q::Item;
 
     fn push(&mut self, (key, path): &Self::Path, item: Q::Item, now: Instant) {
-        let member = self.members.entry(key.clone()).or_default();
+        let newcomer =
+            || Member { queue: self.spare.take().unwrap_or_default(), ..Member::default() };
+        let member = self.members.entry(key.clone()).or_insert_with(newcomer);
         member.queue.push(path, item, now);
         member.queued += 1;
         self.queued += 1;
@@ -165,7 +177,8 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
         member.debt += cost.saturating_sub(TURN);
         member.running -= 1;
         if member.is_forgettable(now) {
-            self.members.remove(key);
+            self.spare = self.members.remove(key).map(|member| member.queue);
+            self.spare.iter_mut().for_each(Q::reset);
         }
         self.tidy(now);
     }
@@ -198,5 +211,11 @@ impl<K: Clone + Eq + Hash, Q: Queue> Queue for Round<K, Q> {
     fn is_forgettable(&mut self, now: Instant) -> bool {
         self.tidy(now);
         self.members.is_empty() && !self.turns.is_overloaded(now)
+    }
+
+    fn reset(&mut self) {
+        self.turns.reset();
+        self.hurried_until = Instant::default();
+        self.crowded_since = None;
     }
 }

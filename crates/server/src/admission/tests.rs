@@ -148,7 +148,7 @@ async fn a_query_that_is_shed_is_refused_and_the_first_is_still_served() {
         fn spawn(&self, _: BoxFuture<'static, ()>) {}
     }
     let machine = Arc::new(Stalled(Host::virtual_time(1), Mutex::default()));
-    let admission = Admission::new(&Host::new(machine.clone()), 0);
+    let admission = Admission::new(&Host::new(machine.clone()));
     let (host, name) = (Host::new(admission.clone()), Name::new("a").unwrap());
     let query = async |after| {
         host.sleep(after).await;

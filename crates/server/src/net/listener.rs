@@ -141,8 +141,8 @@ impl Port {
                 Ok(Some(socket)) => {
                     let (site, sweeps) = (self.site.clone(), self.sweeps.subscribe());
                     let opened = listener.found_empty;
-                    let serve = Box::pin(connection::serve(site, socket, opened, sweeps, place));
-                    self.site.settings.threads.spawn_connection(serve.map(drop));
+                    let serve = connection::serve(site, socket, opened, sweeps, place);
+                    self.site.settings.threads.spawn(serve.map(drop)).detach();
                     tokio::task::consume_budget().await;
                 }
                 Ok(None) => {}

@@ -6,7 +6,6 @@ mod connection;
 mod connection_state;
 mod listener;
 mod peer;
-mod repoll;
 mod site;
 mod threads;
 mod tls;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use async_task::Task;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use freshet_cluster::{Callee, LastPause, Secret, Service};
@@ -18,7 +19,6 @@ use tokio::io::AsyncRead;
 
 use super::frame::{CallId, Inbox, Kind, Message, Outbox, microseconds};
 use super::handshake;
-use crate::net::threads::Running;
 use crate::net::{Binding, Io, NetworkThreads};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -59,7 +59,8 @@ pub(in crate::net) async fn accept(
 struct Link {
     called: Called,
     outbox: Outbox,
-    running: Mutex<HashMap<CallId, Running>>,
+    /// Dropping one cancels it.
+    running: Mutex<HashMap<CallId, Task<()>>>,
     heard: AtomicBool,
 }
 
@@ -73,7 +74,7 @@ impl Link {
             () = self.fall_silent() => {}
         }
         let running = std::mem::take(&mut *self.running.lock());
-        running.into_values().for_each(Running::cancel);
+        drop(running);
     }
 
     async fn fall_silent(&self) {
@@ -135,7 +136,7 @@ impl Link {
                 Err(_) => (Kind::Failed, Bytes::new()),
             };
             let task = link.running.lock().remove(&call);
-            task.into_iter().for_each(Running::detach);
+            task.into_iter().for_each(Task::detach);
             link.send(kind, call, body);
         };
         // Locked first, so that the task cannot remove its entry before it is there.
@@ -146,7 +147,7 @@ impl Link {
     /// A reply already queued is still sent whole, since the caller may hold its beginning.
     fn cancel(&self, call: CallId) {
         let task = self.running.lock().remove(&call);
-        task.into_iter().for_each(Running::cancel);
+        drop(task);
     }
 
     fn send(&self, kind: Kind, call: CallId, body: Bytes) {

@@ -44,22 +44,18 @@ pub struct Peers {
     host: Host,
     threads: NetworkThreads,
     /// For each kind of traffic, by address.
-    links: Vec<[Arc<Links>; 3]>,
+    links: [Arc<Links>; 3],
 }
 
 impl Peers {
     /// A transport with no links yet.
     pub fn new(host: Host, threads: NetworkThreads) -> Self {
-        Self {
-            host,
-            links: (0..threads.link_sets()).map(|_| Default::default()).collect(),
-            threads,
-        }
+        Self { host, links: Default::default(), threads }
     }
 
     /// The link to `address`, and whether it has only now been opened.
     fn link(&self, traffic: Traffic, address: &str, secret: &Secret) -> (Arc<Link>, bool) {
-        let links = &self.links[self.threads.link_set()][traffic as usize];
+        let links = &self.links[traffic as usize];
         if let Some(link) = links.read().get(address) {
             return (link.clone(), false);
         }

@@ -59,7 +59,7 @@ struct Fixture {
 impl Fixture {
     fn start(tls: Option<Tls>) -> Self {
         let host = Host::system(1);
-        let threads = NetworkThreads::start(1, 1).unwrap();
+        let threads = NetworkThreads::start(2).unwrap();
         let render_metrics = Box::new(String::new);
         let settings = ServerSettings {
             threads: threads.clone(),
@@ -202,7 +202,7 @@ async fn concurrent_calls_of_every_size_get_their_own_replies() {
 async fn a_wrong_secret_or_incarnation_or_port_delivers_nothing() {
     let fixture = Fixture::start(None);
     let call = async |member: Member, secret| {
-        let peers = Peers::new(fixture.host.clone(), NetworkThreads::start(1, 1).unwrap());
+        let peers = Peers::new(fixture.host.clone(), NetworkThreads::start(2).unwrap());
         let ended = peers.call(&member, &secret, Service::Cluster, "hello".into()).await;
         assert!(matches!(ended, Err(CallError::NotDelivered(_))), "{ended:?}");
     };
@@ -323,7 +323,9 @@ async fn strangers_that_keep_asking_cannot_keep_a_full_port() {
 #[tokio::test]
 async fn a_newer_peers_fields_are_skipped_and_its_kinds_declined_on_a_link_that_stays_up() {
     let fixture = Fixture::start(None);
-    let mut link = super::handshake::connect(&fixture.member.address, &SECRET).await.unwrap();
+    let threads = NetworkThreads::start(2).unwrap();
+    let mut link =
+        super::handshake::connect(&threads, &fixture.member.address, &SECRET).await.unwrap();
     let frame = |kind: u8, call: u64, more: &[u8]| {
         let words = [call, i64::MAX as u64, ME.admitted.0, ME.token].map(u64::to_le_bytes);
         [&[kind, 1, more.len() as u8, 4, 0, 0, 0], words.as_flattened(), more, b"body"].concat()

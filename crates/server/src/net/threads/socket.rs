@@ -1,4 +1,4 @@
-//! TCP connections whose readiness comes from an epoll that several threads wait in.
+//! TCP connections whose readiness comes from a poller that several threads take turns at.
 //!
 //! Events are edge-triggered, so each is reported once, and perhaps to another thread than the one
 //! that is using the socket. None is lost, because each is counted: a reader that found the socket
@@ -6,7 +6,7 @@
 
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::{Shutdown, TcpStream};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -14,19 +14,21 @@ use std::task::{Context, Poll};
 
 use foldhash::HashMap;
 use futures::task::AtomicWaker;
+use mio::event::Event;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
 use parking_lot::RwLock;
-use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::net::RecvFlags;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// A task that has read or written this much lets the others run, however fast its peer is.
 const MAX_BYTES_IN_A_TURN: usize = 256 << 10;
 
-/// An epoll, and the sockets in it.
+/// The sockets that a poller watches.
 pub(super) struct Sockets {
-    pub epoll: OwnedFd,
+    registry: Registry,
     /// By descriptor. A late event for a descriptor that has been reused causes a needless read.
-    readiness: RwLock<HashMap<u64, Arc<Readiness>>>,
+    readiness: RwLock<HashMap<Token, Arc<Readiness>>>,
 }
 
 #[derive(Default)]
@@ -38,7 +40,7 @@ struct Readiness {
     writer: AtomicWaker,
 }
 
-pub(in crate::net) struct Socket {
+pub(super) struct Socket {
     stream: TcpStream,
     sockets: Arc<Sockets>,
     readiness: Arc<Readiness>,
@@ -48,34 +50,34 @@ pub(in crate::net) struct Socket {
 }
 
 impl Sockets {
-    pub fn new() -> io::Result<Arc<Self>> {
-        let epoll = epoll::create(CreateFlags::CLOEXEC)?;
-        Ok(Arc::new(Self { epoll, readiness: RwLock::default() }))
+    pub fn new(registry: Registry) -> Arc<Self> {
+        Arc::new(Self { registry, readiness: RwLock::default() })
     }
 
     pub fn adopt(self: &Arc<Self>, stream: TcpStream) -> io::Result<Socket> {
         stream.set_nonblocking(true)?;
-        let (descriptor, readiness) = (stream.as_raw_fd() as u64, Arc::<Readiness>::default());
-        self.readiness.write().insert(descriptor, readiness.clone());
+        let (descriptor, readiness) = (stream.as_raw_fd(), Arc::<Readiness>::default());
+        let token = Token(descriptor as usize);
+        self.readiness.write().insert(token, readiness.clone());
         let sockets = self.clone();
         let socket = Socket { stream, sockets, readiness, emptied_at: None, bytes_in_turn: 0 };
-        let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
-        epoll::add(&self.epoll, &socket.stream, EventData::new_u64(descriptor), flags)?;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.registry.register(&mut SourceFd(&descriptor), token, interest)?;
         Ok(socket)
     }
 
     /// Wakes whoever waits for an event.
-    pub fn notify(&self, descriptor: u64, flags: EventFlags) {
-        let Some(readiness) = self.readiness.read().get(&descriptor).cloned() else { return };
-        let has_ended = flags.intersects(EventFlags::RDHUP | EventFlags::HUP | EventFlags::ERR);
+    pub fn notify(&self, event: &Event) {
+        let Some(readiness) = self.readiness.read().get(&event.token()).cloned() else { return };
+        let has_ended = event.is_read_closed() || event.is_write_closed() || event.is_error();
         if has_ended {
             readiness.has_ended.store(true, SeqCst);
         }
-        if has_ended || flags.contains(EventFlags::IN) {
+        if has_ended || event.is_readable() {
             readiness.read_events.fetch_add(1, SeqCst);
             readiness.reader.wake();
         }
-        if has_ended || flags.contains(EventFlags::OUT) {
+        if has_ended || event.is_writable() {
             readiness.writer.wake();
         }
     }
@@ -184,7 +186,8 @@ impl AsyncWrite for Socket {
 impl Drop for Socket {
     /// This runs before the stream is closed, so its descriptor cannot be another socket's yet.
     fn drop(&mut self) {
-        let _ = epoll::delete(&self.sockets.epoll, &self.stream);
-        self.sockets.readiness.write().remove(&(self.stream.as_raw_fd() as u64));
+        let descriptor = self.stream.as_raw_fd();
+        let _ = self.sockets.registry.deregister(&mut SourceFd(&descriptor));
+        self.sockets.readiness.write().remove(&Token(descriptor as usize));
     }
 }
