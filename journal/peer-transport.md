@@ -67,6 +67,8 @@ depend on its random hashes. `cargo run --release -p freshet-bench --example own
 It is a little slower with few namespaces, by a ten-thousandth of a query, and two to three times as fast with as many as the reference user has.
 
 ## The wake-up that nobody asked for
+Connections have since [left Tokio's threads](network-threads.md), which made this needless.
+
 A query needs 2.5 wake-ups on average: one if it is local, three if it is forwarded. We counted four. hyper passes a
 request's body from one half of a connection's task to the other through a channel, which wakes the task that is
 already running. Tokio takes that for a yield and wakes a second thread to steal it. `net/repoll.rs` catches such
