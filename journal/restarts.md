@@ -45,6 +45,8 @@ Saved heat needed no code in the keeper: a namespace that has had queries gets a
 asked for again, and the part keeps what it has. A piece still counts as hung by its age, now 3 s, and not by whether bytes are arriving. That would need the store to report progress, and with the
 window no piece comes near the limit on a link of 10 MB/s.
 
+With real processes behind a link of 20 MB/s, the namespace of 230 MB is now warm in about 15 s. The link carries 290 MB, the queries' own reads included, and nothing is sent twice. The outage on 32 machines was not run again.
+
 Two guesses were wrong, and tests on virtual time showed both. The window first grew only while a fill was waiting in the queue. But a fill asks for one turn at a time, so it is
 seldom seen waiting, and 300 MB took 1.2 s where they had taken under one. It now grows while at least half of it is in use. And hedges looked harmless, since they have a budget. But the 32 that
 can be saved up are 64 MiB, all spent just when the link is full: 210 MB cost 281. Downloads now save up 8.
