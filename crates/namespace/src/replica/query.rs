@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_cache::State as Cached;
 use freshet_host::{Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, RecallTarget};
@@ -190,10 +191,12 @@ impl Replica {
     ) -> (Box<Search>, Option<Served>) {
         let served = query.approximated().and_then(|attribute| {
             let target = target.unwrap_or(snapshot.schema().vector(attribute)?.target());
-            let efforts = if self.context.host.search_delay() < BUSY_DELAY {
-                self.tuning.efforts(attribute, target)
-            } else {
+            // Where no audit can follow, the starting effort is all that holds the recall.
+            let is_busy = self.context.host.search_delay() >= BUSY_DELAY;
+            let efforts = if is_busy && self.residency().state >= Cached::Disk {
                 self.tuning.efforts_when_busy(attribute, target)
+            } else {
+                self.tuning.efforts(attribute, target)
             };
             Some(Served { attribute, efforts, class: None })
         });
