@@ -25,6 +25,9 @@ use crate::target::Target;
 const FEW_CANDIDATES: usize = 1024;
 const SMALL_SEGMENT_ROWS: u32 = 4096;
 const EXACT_DEVIATIONS: f32 = 6.0;
+/// Among a handful in larger segments it is nearly exact. Each row that it measures may be a read.
+const HANDFUL_OF_CANDIDATES: usize = 256;
+const HANDFUL_DEVIATIONS: f32 = 2.4;
 /// Scoring fewer matches than this costs less than choosing among their clusters would.
 const MIN_WALKED_MATCHES: usize = 2048;
 /// So it does if each cluster has this few, since a visit costs as much as a dozen rows. That stops
@@ -93,10 +96,13 @@ impl Probe {
             return Ok((Vec::new(), None));
         }
         let is_exact = is_exact(targets);
-        let deviations = |class: Option<QueryClass>| match class {
+        let least_deviations = match estimated_matches(targets) {
             _ if is_exact => EXACT_DEVIATIONS,
-            Some(class) => efforts[class].deviations(),
-            None => FIRST_DEVIATIONS,
+            ..=HANDFUL_OF_CANDIDATES => HANDFUL_DEVIATIONS,
+            _ => 0.0,
+        };
+        let deviations = |class: Option<QueryClass>| {
+            class.map_or(FIRST_DEVIATIONS, |it| efforts[it].deviations()).max(least_deviations)
         };
         let mut is_new = self.0.is_none();
         let mut progress = self.0.take().unwrap_or_else(|| {
