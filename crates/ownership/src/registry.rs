@@ -205,9 +205,14 @@ impl Registry {
         let Ok(owned) = opened else { return };
         self.followers.remove(owned.name());
         let tenure = owned.owner.tenure();
+        let serve = async {
+            // From here on, no other replica on this node speaks for the namespace.
+            owned.owner.replica().list_segments_again().await;
+            tenure.ended().await
+        };
         tokio::select! {
             biased;
-            _ = tenure.ended() => {}
+            _ = serve => {}
             () = self.evicted(tenure.incarnation) => tenure.end(Ending::Untidy),
         }
         self.remove(&owned);

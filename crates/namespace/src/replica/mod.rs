@@ -80,6 +80,15 @@ impl Replica {
         Self { state: RwLock::new(Some(state)), ..self }
     }
 
+    /// Tells the cache again that this replica's segments are the namespace's. The cache believes
+    /// whoever spoke last, which may have been a follower or a warming that was behind.
+    pub async fn list_segments_again(&self) {
+        let _updating = self.updating.lock().await;
+        if let Ok(documents) = self.documents() {
+            warming::adopt(&self.cache, &self.name, &documents.segments());
+        }
+    }
+
     /// Caches `segments` as far as there is room, in place of any that were cached before.
     pub async fn prefetch(&self, segments: Vec<SegmentInfo>) -> Result<(), Error> {
         warming::prefetch(&self.context, &self.name, &segments).await
