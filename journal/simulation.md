@@ -283,8 +283,13 @@ A seed replays only on its own commit.
 | f57d6d6 | 7,200,000 | 80,000 | 1 live row stored twice at the deadline (7215651) |
 | ed1cb9e | 8,000,000 | 100,000 | 1 history that was not linearizable (8094633); 2 copies (8027767, 8079595); 1 live row stored twice (8086254) |
 | a6e38e2 | 10,000,000 | 100,000 | 1 copy (10099422) |
+| With mixed themes | 20,000,000 and 21,000,000 | 31,000 | 1 merge that shedding abandoned again and again; 1 run of merges past the deadline |
+| With copies as objects | 30,000,000 | 48,000 | 2 shared reads of a deleted copy; 3 rewritings that outlasted the purge deadline |
+| With the deadline in the head | 40,000,000 | 100,000 | **1 acknowledged write deleted**; 6 dead segments on a new owner's cache disk; 1 query too slow for its client |
 
 [bugs.md](bugs.md) has the fixes. The 2,000 seeds that CI runs showed none of these, so a large run belongs after every change to the protocol.
+The lost write needed a claimant whose seal was held for four seconds. Meanwhile its successor folded only part of the old epoch, and the claimant ran a sweep
+before it heard of its eviction. Late seals were known to mislead followers, but nobody had asked what their own sender would conclude.
 The wrong answer needed a broken connection, a missing namespace, and its creation within the second that a request was held up.
 
 The copies are [understood and fixed](copies.md). The other kind of failure was **a live row in the bucket twice at the purge deadline**. It needs an indexer of 12 KiB, which splits merges into many shares and runs one job at a time.
