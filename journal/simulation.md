@@ -286,6 +286,7 @@ A seed replays only on its own commit.
 | With mixed themes | 20,000,000 and 21,000,000 | 31,000 | 1 merge that shedding abandoned again and again; 1 run of merges past the deadline |
 | With copies as objects | 30,000,000 | 48,000 | 2 shared reads of a deleted copy; 3 rewritings that outlasted the purge deadline |
 | With the deadline in the head | 40,000,000 | 100,000 | **1 acknowledged write deleted**; 6 dead segments on a new owner's cache disk; 1 query too slow for its client |
+| With those fixed, but for the query | 50,000,000 | 100,048 | 2 purges or folds that were late on nodes with two places (50001563, 50059161); 2 indexes that an indexer of 12 KiB took over a minute to finish (50065525, 50076674). All four are **open** |
 
 [bugs.md](bugs.md) has the fixes. The 2,000 seeds that CI runs showed none of these, so a large run belongs after every change to the protocol.
 The lost write needed a claimant whose seal was held for four seconds. Meanwhile its successor folded only part of the old epoch, and the claimant ran a sweep
