@@ -110,14 +110,16 @@ fn offer<'a>(
             let (row, record) = (found.row, index.rows.read(found, RowRecord::Vector, reader));
             if let Some(record) = Round::default().attempt(record)? {
                 kernels::prefetch(&record[index.directory.place_in_record()]);
-                *slot = Some((entry.segment, row, index, record));
+                *slot = Some((entry, row, index, record));
             } else {
                 waiting.push(*entry);
             }
         }
-        for (segment, row, index, record) in loaded.iter().flatten() {
-            let vector = index.floats(record, &mut widened);
-            best.offer(Part::Segment(*segment), *row, vector)?;
+        for (entry, row, index, record) in loaded.iter().flatten() {
+            // Judged again, so that the answer does not depend on where batches and waves end.
+            if Cutoff::of_measured(best).admits(entry) {
+                best.offer(Part::Segment(entry.segment), *row, index.floats(record, &mut widened))?;
+            }
         }
     }
     Ok(())
