@@ -1,0 +1,90 @@
+# The journal
+
+Each page records one design decision: the problem, the options that were tried with their figures, and why one was chosen. A figure belongs to the
+commit that its page names. For the system as it is now, read [the architecture](../ARCHITECTURE.md).
+
+## Start here
+- [The job and the target](job-and-target.md)
+- [The baseline](baseline.md)
+- [From the baseline to the headline](query-path.md)
+- [Bugs found by the checks](bugs.md)
+
+## The log, ownership and freshness
+- [The log's commit path](commit-path.md)
+- [Settling conditional writes](settled-outcomes.md)
+- [Fencing](fencing.md)
+- [Freshness: one roster read vouches for a whole node](freshness.md)
+- [Failure detection and roster changes](failure-detection.md)
+- [Handover, failover and outages under load](handover.md)
+- [Replica and owner](roles.md)
+- [Followers: strong reads on a node that is not the owner](replicas.md)
+- [Late duplicates](late-duplicates.md)
+- [One cluster, one location](locations.md)
+- [Hedging, retries and time limits](hedging.md)
+
+## Segments and their life
+- [Formats that can change](formats.md)
+- [Folding, merging and publishing](publishing.md)
+- [Hiding overwritten and deleted rows](hiding-rows.md)
+- [Collection](collection.md)
+- [Purging](purging.md)
+- [Copying a namespace](copies.md)
+
+## Vector search and recall
+- [Vector codes: how many bits, and in what layout](vector-codes.md)
+- [Clustering, and ranking the centroids](clustering.md)
+- [The size of clusters, and what a scored row costs](cluster-size.md)
+- [A row is found by its own vector](own-vector.md)
+- [How far a search goes](search-effort.md)
+- [Recall that each namespace measures and holds](recall-audits.md)
+- [A stopping rule that was fitted to our data](fitted-stopping-rule.md)
+- [What a search costs](search-cost.md)
+- [The tail's exact scan](tail-scan.md)
+- [Large namespaces](large-namespaces.md)
+
+## Filters, text and the API
+- [The API: parsing, binding, and what the contract leaves open](api.md)
+- [The rest of the query language](query-language.md)
+- [Kinds of index, and several vectors](index-kinds.md)
+- [Filter indexes](filter-indexes.md)
+- [The text index](text-index.md)
+
+## Caches and disks
+- [The block caches](caches.md)
+- [Residency: which namespaces are in which cache](residency.md)
+- [The cache disk: a file for each part of each segment](cache-disk.md)
+- [Reading rows one at a time](row-reads.md)
+- [A node's memory when the data does not fit](memory.md)
+- [Cold opens](cold-opens.md)
+- [Restarts: the reads that end misses go first](restarts.md)
+
+## Serving requests
+- [What a query costs apart from its search](request-overhead.md)
+- [Which thread runs a query](network-threads.md)
+- [How nodes talk to each other](peer-transport.md)
+- [Refusing queries under overload](admission.md)
+- [Shedding: placement that copes with skew](shedding.md)
+- [Choosing replicas, and routing among them](spreading.md)
+- [Profile-guided optimisation](profile-guided.md)
+
+## Operating it
+- [Damaged key files, and who else is on loopback](access.md)
+- [Alerts that can fire](monitoring.md)
+- [Other stores, and how to tell a safe one](stores.md)
+- [Import, export and verify](tools.md)
+- [The bucket emulator and the local cluster](emulator.md)
+
+## Testing
+- [The simulation](simulation.md)
+- [Model checking](model-checking.md)
+- [Black-box fault runs](fault-runs.md)
+- [Counting costs instead of timing them](counted-costs.md)
+
+## Measuring
+- [The load generator](load-generator.md)
+- [Measuring recall](measuring-recall.md)
+- [Measuring data that does not fit in memory](measuring-caches.md)
+- [Benchmarks: the main job, in the first two versions](benchmarks-headline.md)
+- [The index: recall, backpressure, memory and space](benchmarks-index.md)
+- [Benchmarks: cold namespaces, failures and scale](benchmarks-scale.md)
+- [Freshet and LanceDB on the same bucket](benchmarks-lancedb.md)
