@@ -25,6 +25,7 @@ class Data:
     filter: object = lambda number: (None, True)  # For a query's number: its filter, and the mask of the rows that match.
     first_version: np.ndarray = None  # These are written first, and overwritten where `rows` differs.
     deleted: np.ndarray = ()
+    pauses: tuple = ()  # The load waits for the indexer at these ids.
 
 
 def normal(*shape):
@@ -151,6 +152,13 @@ def holes():
     return Data(rows, sample(first[deleted], QUERIES), COSINE, first_version=first, deleted=deleted)
 
 
+def growing():
+    """Real rows in order, in four ever smaller loads, with 5% deleted. A query is the sum of an old row and a recent one."""
+    rows = unit(material("chunks")[:800_000:2].astype("f4"))
+    queries = sample(rows[:320_000], QUERIES) + sample(rows[320_000:], QUERIES)
+    return Data(rows, queries, COSINE, "f16", deleted=np.flatnonzero(random.random(len(rows)) < 0.05), pauses=(320_000, 380_000, 395_000))
+
+
 def distances(ids, query):
     rows, query = data.rows[ids].astype("f8"), query.astype("f8")
     return 1 - unit(rows) @ unit(query) if data.metric == COSINE else ((rows - query) ** 2).sum(1)
@@ -254,10 +262,12 @@ def load(node):
             counts.append(node.status()["segments"])
             time.sleep(1)
 
-    upsert(np.arange(len(data.rows)), data.rows if data.first_version is None else data.first_version)
-    settle()
+    for ids in np.split(np.arange(len(data.rows)), data.pauses):
+        upsert(ids, data.rows if data.first_version is None else data.first_version)
+        settle()
     if data.first_version is not None:
         upsert(np.flatnonzero((data.rows != data.first_version).any(1)), data.rows)
+    if len(data.deleted):
         node.call("/v2/namespaces/rows", {"deletes": data.deleted.tolist()})
         settle()
     report("loaded", rows=int(live.sum()), segments=node.status()["segments"])
@@ -271,12 +281,13 @@ def warm(node, depth):
     node.call("/v1/namespaces/rows/hint_cache_warm")
     while node.status()["cache"]["state"] != "memory":
         time.sleep(0.1)
-    recalls = np.array([node.recall(number, depth) for number in range(QUERIES)])
+    numbers = np.r_[:FIRST, np.resize(np.arange(FIRST, QUERIES - STEADY), arguments.between), QUERIES - STEADY:QUERIES]
+    recalls = np.array([node.recall(number, depth) for number in numbers])
     reported = node.call("/v2/namespaces/rows/metadata").get("recall", {}).get("vector")
     report("warm", top=depth, first=recalls[:FIRST].mean(), between=recalls[FIRST:-STEADY].mean(), steady=recalls[-STEADY:].mean(),
            poor=(recalls < 0.5).mean(), reported=reported, segments=node.status()["segments"])
     if depth == 1:
-        report("own vector, warm", **node.lost_rows(2000))
+        report("own vector, warm", **node.lost_rows(arguments.own))
 
 
 def cold(node):
@@ -286,11 +297,13 @@ def cold(node):
     report("own vector, cold", **node.lost_rows(100))
 
 
-CLASSES = {make.__name__: make for make in (trivial, hashed_words, sign_bits, recommender, raw_features, cross_modal, sensor_windows, two_models, other_titles, rim_filter, holes)}
+CLASSES = {make.__name__: make for make in (trivial, hashed_words, sign_bits, recommender, raw_features, cross_modal, sensor_windows, two_models, other_titles, rim_filter, holes, growing)}
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("program")
 parser.add_argument("name", choices=CLASSES)
 parser.add_argument("--material", default=".", help="the folder of real embeddings and text")
+parser.add_argument("--between", type=int, default=1500, help="queries between the first 250 and the last 500; past 1,500 they repeat")
+parser.add_argument("--own", type=int, default=2000, help="rows to ask a warm node for by their own vectors")
 arguments = parser.parse_args()
 
 data = CLASSES[arguments.name]()
