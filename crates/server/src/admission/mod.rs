@@ -6,7 +6,8 @@
 //!
 //! For each search, a *turn* is sent to the machine: a call that runs whichever search is then first.
 //! A brief search's turn goes to the network threads. But while long searches are waiting it could get
-//! one of those, so then it goes to [`Lane::Query`] like theirs, which has a lower priority.
+//! one of those, so then it goes to [`Lane::Query`] like theirs, which has a lower priority. A turn on a network
+//! thread that gets a long search all the same passes it on, so that sockets never wait for one.
 
 mod delay;
 mod fifo;
@@ -57,6 +58,7 @@ struct Queued {
     work: Work,
     query: Option<AbortHandle>,
     since: Instant,
+    is_brief: bool,
 }
 
 struct FairLane {
@@ -137,17 +139,25 @@ pub(crate) fn too_many_queries() -> Error {
 }
 
 impl FairLane {
-    fn run_next(&self) {
-        let began = self.host.now();
+    fn run_next(self: Arc<Self>, lane: Lane) {
+        let now = self.host.now();
         // There is a turn for each search queued, even if it has been shed since.
-        let Some((share, queued)) = self.searches.lock().pop(began) else { return };
+        let Some((share, queued)) = self.searches.lock().pop(now) else { return };
+        if queued.is_brief || lane == Lane::Query {
+            return self.run(&share, queued, now);
+        }
+        let machine = self.host.machine();
+        machine.compute(Lane::Query, Box::new(move || self.run(&share, queued, self.host.now())));
+    }
+
+    fn run(&self, share: &Share, queued: Queued, began: Instant) {
         self.queued.fetch_sub(1, Relaxed);
         self.delay.note(began - queued.since, began);
         (queued.work)();
         let cost = self.host.now() - began;
         self.busy_microseconds.fetch_add(cost.as_micros() as u64, Relaxed);
         self.busy.increment(cost.as_micros() as u64);
-        self.searches.lock().charge(&share, cost, began + cost);
+        self.searches.lock().charge(share, cost, began + cost);
     }
 }
 
@@ -159,16 +169,16 @@ impl Machine for Admission {
         let (share, query) = QUERY.try_with(Clone::clone).ok().unzip();
         let (share, now) = (share.unwrap_or(NOBODY), self.now());
         self.lane.queued.fetch_add(1, Relaxed);
-        self.lane.searches.lock().push(&share, Queued { work, query, since: now }, now);
-        let fair = self.lane.clone();
         let is_brief = lane == Lane::Brief && !planted_cost("search-on-another-thread");
+        self.lane.searches.lock().push(&share, Queued { work, query, since: now, is_brief }, now);
+        let fair = self.lane.clone();
         if is_brief && fair.slow_turns.load(Relaxed) == 0 {
-            return self.machine.compute(Lane::Brief, Box::new(move || fair.run_next()));
+            return self.machine.compute(Lane::Brief, Box::new(move || fair.run_next(Lane::Brief)));
         }
         fair.slow_turns.fetch_add(1, Relaxed);
         let turn = move || {
             fair.slow_turns.fetch_sub(1, Relaxed);
-            fair.run_next();
+            fair.run_next(Lane::Query);
         };
         self.machine.compute(Lane::Query, Box::new(turn));
     }

@@ -125,28 +125,30 @@ fn the_backlog_of_a_namespace_with_a_small_share_is_shed() {
     assert!(hot.served > 0.015 && hot.longest_wait < 2 * OVERLOADED_AFTER, "{hot:?}");
 }
 
+/// Keeps the lane's calls for the test to run.
+struct Stalled(Host, Mutex<Vec<(Lane, Work)>>);
+
+impl Machine for Stalled {
+    fn compute(&self, lane: Lane, work: Work) {
+        self.1.lock().push((lane, work));
+    }
+    fn now(&self) -> Instant {
+        self.0.now()
+    }
+    fn wall_time(&self) -> i64 {
+        0
+    }
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep(duration)
+    }
+    fn random(&self) -> u64 {
+        0
+    }
+    fn spawn(&self, _: BoxFuture<'static, ()>) {}
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_query_that_is_shed_is_refused_and_the_first_is_still_served() {
-    /// Keeps the lane's calls for the test to run.
-    struct Stalled(Host, Mutex<Vec<Work>>);
-    impl Machine for Stalled {
-        fn compute(&self, _: Lane, work: Work) {
-            self.1.lock().push(work);
-        }
-        fn now(&self) -> Instant {
-            self.0.now()
-        }
-        fn wall_time(&self) -> i64 {
-            0
-        }
-        fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-            self.0.sleep(duration)
-        }
-        fn random(&self) -> u64 {
-            0
-        }
-        fn spawn(&self, _: BoxFuture<'static, ()>) {}
-    }
     let machine = Arc::new(Stalled(Host::virtual_time(1), Mutex::default()));
     let admission = Admission::new(&Host::new(machine.clone()));
     let (host, name) = (Host::new(admission.clone()), Name::new("a").unwrap());
@@ -157,7 +159,7 @@ async fn a_query_that_is_shed_is_refused_and_the_first_is_still_served() {
     };
     let resume = async {
         host.sleep(3 * OVERLOADED_AFTER).await;
-        std::mem::take(&mut *machine.1.lock()).into_iter().for_each(|call| call());
+        std::mem::take(&mut *machine.1.lock()).into_iter().for_each(|(_, call)| call());
     };
     let (first, second, third, ()) = tokio::join!(
         query(Duration::ZERO),
@@ -166,5 +168,27 @@ async fn a_query_that_is_shed_is_refused_and_the_first_is_still_served() {
         resume
     );
     assert!(first.is_ok() && second.is_err() && third.is_err());
+    assert_eq!(admission.queued(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_search_never_runs_in_the_turn_of_a_brief_one() {
+    let machine = Arc::new(Stalled(Host::virtual_time(1), Mutex::default()));
+    let admission = Admission::new(&Host::new(machine.clone()));
+    let long_searches = Arc::new(AtomicUsize::new(0));
+    let share = |tenant| ((Tenant(tenant), (None, ())), AbortHandle::new_pair().0);
+    for _ in 0..4 {
+        QUERY.sync_scope(share(1), || admission.compute(Lane::Brief, Box::new(|| ())));
+    }
+    for count in [long_searches.clone(), long_searches.clone()] {
+        let search = Box::new(move || _ = count.fetch_add(1, Relaxed));
+        QUERY.sync_scope(share(2), || admission.compute(Lane::Query, search));
+    }
+    let run_turns = |of: Lane| {
+        let turns: Vec<_> = machine.1.lock().extract_if(.., |(lane, _)| *lane == of).collect();
+        turns.into_iter().for_each(|(_, turn)| turn());
+        long_searches.load(Relaxed)
+    };
+    assert_eq!([run_turns(Lane::Brief), run_turns(Lane::Query)], [0, 2]);
     assert_eq!(admission.queued(), 0);
 }
