@@ -12,11 +12,16 @@ pub(super) fn shorten() {
     const SLICE_NANOS: u64 = 300_000;
 
     let Ok(niceness) = rustix::process::getpriority_process(None) else { return };
-    // The lanes' threads, which this one may start, are to have the usual slice.
-    let flags = libc::SCHED_FLAG_KEEP_POLICY | libc::SCHED_FLAG_RESET_ON_FORK;
+    // SAFETY: the call takes no pointer, and changes nothing.
+    if unsafe { libc::sched_getscheduler(0) } != libc::SCHED_OTHER {
+        return;
+    }
+    // The lanes' threads, which this one may start, are to have the usual slice. Linux ignores this
+    // flag beside `SCHED_FLAG_KEEP_POLICY`, so an operator's own policy is kept by the check above.
+    let flags = libc::SCHED_FLAG_RESET_ON_FORK;
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: 0,
+        sched_policy: libc::SCHED_OTHER as u32,
         sched_flags: flags as u64,
         sched_nice: niceness,
         sched_priority: 0,
