@@ -87,3 +87,5 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A replaced claimant's slow seal landed in a slot that its successor had already folded and collected. Its sweep then took the later entries of that epoch for orphans. | **An acknowledged write was deleted** before it was folded, and the namespace was damaged. | Simulation: 1 of 100,000 seeds | `an_owner_that_has_been_replaced_deletes_nothing_beyond_its_seals`, in `regressions.rs` |
 | The cache keeps the segments that were last listed for a namespace. A follower or a warming that was behind could list older ones after a handover had been prepared on the same node. | An idle new owner kept merged-away segments, with deleted rows, on its cache disk until its next merge or release. | Simulation: 6 of 100,000 seeds | None staged. Those six seeds pass with the fix |
 | Re-ranking judged eight rows at a time against one cutoff, and a cold search's batches end at other rows than a warm one's. | Now and then the same query had a different last row cold than warm. | A test, once the effort had changed its luck | `a_further_vector_is_found_as_well_and_as_soon_as_the_first` |
+| On the network threads, yielding no longer made hyper read a socket that a short read had emptied. | A write whose client had already hung up could be sequenced. | Independent review | `a_recheck_finds_a_hang_up_whose_event_nobody_has_handled` |
+| A brief search's turn chose its search only when it ran, and could get a long one that had come since. | Long searches could hold every network thread, and stall writes and peers. | Independent review | `a_long_search_never_runs_in_the_turn_of_a_brief_one` |

@@ -40,14 +40,14 @@ pub(super) async fn serve(
     place: OwnedSemaphorePermit,
 ) -> Option<()> {
     tune(&socket).ok()?;
-    let socket = site.settings.threads.adopt(socket).ok()?;
+    let (socket, recheck) = site.settings.threads.adopt(socket).ok()?;
     let Stream { io, binding } = match &site.settings.tls {
         Some(tls) => {
             timeout(TLS_HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await.ok()?.ok()?
         }
         None => Stream::plain(socket),
     };
-    let connection = Connection::new(opened, binding, site.host.now());
+    let connection = Connection::new(opened, binding, recheck, site.host.now());
     serve_http(&site, &connection, io, sweeps).await;
     let link = connection.into_peer_link().await?;
     drop(place);

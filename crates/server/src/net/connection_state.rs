@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use hyper::upgrade::OnUpgrade;
 use parking_lot::Mutex;
 
+use super::threads::Recheck;
 use super::{Binding, peer};
 
 /// The time from one reply to the end of the next request's headers. It is longer than load
@@ -28,6 +29,7 @@ pub(super) struct Connection {
     /// The earliest that the client can have connected.
     pub(super) opened: Instant,
     binding: Binding,
+    recheck: Recheck,
     state: Mutex<State>,
 }
 
@@ -41,9 +43,15 @@ struct State {
 }
 
 impl Connection {
-    pub(super) fn new(opened: Instant, binding: Binding, now: Instant) -> Self {
+    pub(super) fn new(opened: Instant, binding: Binding, recheck: Recheck, now: Instant) -> Self {
         let state = State { idle_since: Some(now), stranger_since: Some(now), peer: None };
-        Self { opened, binding, state: Mutex::new(state) }
+        Self { opened, binding, recheck, state: Mutex::new(state) }
+    }
+
+    /// Lets hyper read the socket again. If the client has hung up, hyper then drops the request.
+    pub(super) async fn notice_hang_up(&self) {
+        self.recheck.request();
+        tokio::task::yield_now().await;
     }
 
     /// `None` while a request is being answered.

@@ -149,8 +149,7 @@ impl Site {
         let mut memory = node.reserve_body(&authorized);
         let body = body::read(body, &mut memory).await?;
         if authorized.changes_state() {
-            // Lets hyper look at the socket again: the client may have hung up already.
-            tokio::task::yield_now().await;
+            connection.notice_hang_up().await;
         }
         Ok(node.serve(authorized, head, body, connection.opened).await)
     }

@@ -70,7 +70,7 @@ pub(super) async fn connect(
     // However the link ends, even with the process, unsent calls are discarded, not sent late.
     socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
     let peer = socket.peer_addr()?.ip();
-    let socket = threads.adopt(socket)?;
+    let (socket, _) = threads.adopt(socket)?;
     let stream =
         if encrypted { tls::connect_to_peer(socket, peer).await? } else { Stream::plain(socket) };
 

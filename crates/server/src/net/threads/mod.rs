@@ -26,6 +26,7 @@ use freshet_host::{Host, Instant, Lane, Machine};
 use futures::future::BoxFuture;
 
 use self::pool::Pool;
+pub(super) use self::socket::Recheck;
 use super::Io;
 
 /// The threads that serve connections. Cheap to clone.
@@ -50,8 +51,10 @@ impl NetworkThreads {
     }
 
     /// Makes a connection usable by these threads' tasks.
-    pub(super) fn adopt(&self, stream: TcpStream) -> io::Result<Box<dyn Io>> {
-        Ok(Box::new(self.0.sockets.adopt(stream)?))
+    pub(super) fn adopt(&self, stream: TcpStream) -> io::Result<(Box<dyn Io>, Recheck)> {
+        let socket = self.0.sockets.adopt(stream)?;
+        let recheck = socket.recheck();
+        Ok((Box::new(socket), recheck))
     }
 }
 
@@ -70,6 +73,10 @@ impl Machine for Searching {
 
     fn now(&self) -> Instant {
         self.machine.now()
+    }
+
+    fn thread_time(&self) -> Duration {
+        self.machine.thread_time()
     }
 
     fn wall_time(&self) -> i64 {

@@ -49,6 +49,15 @@ pub(super) struct Socket {
     bytes_in_turn: usize,
 }
 
+/// Makes a socket's next read ask the kernel, although no event has come since it was found empty.
+pub(in crate::net) struct Recheck(Arc<Readiness>);
+
+impl Recheck {
+    pub fn request(&self) {
+        self.0.read_events.fetch_add(1, SeqCst);
+    }
+}
+
 impl Sockets {
     pub fn new(registry: Registry) -> Arc<Self> {
         Arc::new(Self { registry, readiness: RwLock::default() })
@@ -84,6 +93,10 @@ impl Sockets {
 }
 
 impl Socket {
+    pub fn recheck(&self) -> Recheck {
+        Recheck(self.readiness.clone())
+    }
+
     /// Whether the task must give way now. If so, it is already set to run again.
     fn ends_turn(&mut self, context: &Context<'_>) -> bool {
         let is_over = self.bytes_in_turn >= MAX_BYTES_IN_A_TURN;

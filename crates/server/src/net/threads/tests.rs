@@ -4,6 +4,7 @@ use std::io::Write;
 use std::net::{Shutdown, TcpListener};
 use std::sync::Barrier;
 
+use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::agenda::{Agenda, Step, Wake};
@@ -102,7 +103,26 @@ fn a_leader_that_stalls_is_replaced_and_comes_back_as_a_helper() {
 fn connect(threads: &NetworkThreads) -> (Box<dyn Io>, TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    (threads.adopt(listener.accept().unwrap().0).unwrap(), theirs)
+    (threads.adopt(listener.accept().unwrap().0).unwrap().0, theirs)
+}
+
+#[test]
+fn a_recheck_finds_a_hang_up_whose_event_nobody_has_handled() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    theirs.write_all(b"write").unwrap();
+    drop(theirs);
+    let (mut poller, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
+    let sockets = socket::Sockets::new(poller.registry().try_clone().unwrap());
+    let mut ours = sockets.adopt(listener.accept().unwrap().0).unwrap();
+    while !events.iter().any(|event| event.is_read_closed()) {
+        poller.poll(&mut events, None).unwrap();
+    }
+    let recheck = ours.recheck();
+    let mut read = || ours.read(&mut [0; 64]).now_or_never().map(Result::unwrap);
+    assert_eq!([read(), read()], [Some(5), None]);
+    recheck.request();
+    assert_eq!(read(), Some(0));
 }
 
 #[tokio::test]
@@ -149,7 +169,7 @@ async fn many_connections_finish_while_threads_come_and_go() {
     let converse = |number: usize| {
         let (mut asking, theirs) = connect(&threads);
         theirs.set_nodelay(true).unwrap();
-        let (mut echoing, host) = (threads.adopt(theirs).unwrap(), host.clone());
+        let (mut echoing, host) = (threads.adopt(theirs).unwrap().0, host.clone());
         let message = vec![number as u8; if number == 0 { 1 << 20 } else { number }];
         let mut buffer = message.clone();
         let echo = async move {
