@@ -2,6 +2,9 @@
 //!
 //! Folds, small merges and large merges each have their own memory and threads, so one namespace's
 //! large merge never holds up another's fresh log.
+//!
+//! A job keeps others waiting for as long as it holds its memory. So that time has as few round trips
+//! to the bucket as can be: one to read its rows, and one to upload its segment.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -43,6 +46,9 @@ const MAX_MERGE_BYTES: u64 = 5 << 30;
 const MAX_READ_BYTES: u64 = 4 << 20;
 const CONCURRENT_READS: usize = 32;
 
+/// Merges that wait for memory may hold this much of their inputs' directories between them.
+const READ_AHEAD_BYTES: usize = 16 << 20;
+
 /// A merge reads directories, and then rows. Only damage could make it ask for much more.
 const MAX_READ_ROUNDS: usize = 8;
 
@@ -58,12 +64,22 @@ pub struct Indexer {
     bucket: Bucket,
     /// For folds, small merges and large merges.
     classes: Arc<[Class; 3]>,
+    /// What is left of [`READ_AHEAD_BYTES`].
+    read_ahead: Arc<Semaphore>,
 }
 
 struct Class {
     lane: Lane,
     memory: Arc<Semaphore>,
     units: u32,
+}
+
+/// What a job has when its turn has come.
+struct Turn {
+    lane: Lane,
+    memory: OwnedSemaphorePermit,
+    /// Those of a merge's inputs.
+    directories: Vec<(BlockKey, Block)>,
 }
 
 impl Indexer {
@@ -79,7 +95,8 @@ impl Indexer {
             class(Lane::Query, SMALL_MERGE_EIGHTHS),
             class(Lane::Background, LARGE_MERGE_EIGHTHS),
         ];
-        Self { host, bucket, classes: Arc::new(classes) }
+        let read_ahead = Arc::new(Semaphore::new(READ_AHEAD_BYTES));
+        Self { host, bucket, classes: Arc::new(classes), read_ahead }
     }
 
     /// Answers a `Service::Job` call.
@@ -103,8 +120,10 @@ impl Indexer {
             markers.lock().push(marker);
             Ok(last_time_to_put(sent, watch_period))
         };
+        // A marker that was saved before a long wait would have to be renewed before the upload.
+        let turn = self.await_turn(&source, &work).await?;
         let ((built, _memory), allowed_until) =
-            futures::try_join!(self.build(&source, output, work), mark())?;
+            futures::try_join!(self.build(&source, output, work, turn), mark())?;
         let (doubt, segment) = (Doubt::default(), built.as_ref().map(|built| built.info.clone()));
         if let Some(Built { bytes, .. }) = built {
             let (bucket, key) = (bucket.reporting_to(&doubt), Part::Segment(output).key(&target));
@@ -115,14 +134,9 @@ impl Indexer {
         Ok(Done { segment, markers })
     }
 
-    /// The segment, and the share of memory that it still takes up.
-    async fn build(
-        &self,
-        source: &Name,
-        output: ObjectId,
-        work: Work,
-    ) -> Result<(Option<Built>, OwnedSemaphorePermit), Error> {
-        let (kind, units) = (work.kind(), work.memory_bytes / MEMORY_UNIT_BYTES + 1);
+    /// Waits for the memory that `work` needs, and reads its inputs' directories meanwhile.
+    async fn await_turn(&self, source: &Name, work: &Work) -> Result<Turn, Error> {
+        let units = work.memory_bytes / MEMORY_UNIT_BYTES + 1;
         let is_small =
             work.memory_bytes <= SMALL_MERGE_BYTES && units <= self.classes[1].units.into();
         let class = &self.classes[match work.inputs {
@@ -130,10 +144,35 @@ impl Indexer {
             Inputs::Segments(_) if is_small => 1,
             Inputs::Segments(_) => 2,
         }];
-        let memory =
-            class.memory.clone().acquire_many_owned(units.min(class.units.into()) as u32).await;
-        let memory = memory.expect("the semaphore is never closed");
+        let reserve = async {
+            let units = units.min(class.units.into()) as u32;
+            let memory = class.memory.clone().acquire_many_owned(units).await;
+            Ok::<_, Error>(memory.expect("the semaphore is never closed"))
+        };
+        let infos = match &work.inputs {
+            Inputs::Log { .. } => Vec::new(),
+            Inputs::Segments(inputs) => Vec::from_iter(inputs.iter().map(|(it, _)| it.clone())),
+        };
+        let wanted = Vec::from_iter(infos.iter().map(|info| (info.contents, info.directory)));
+        let sizes = wanted.iter().map(|(_, directory)| directory.payload_bytes);
+        let room = self.read_ahead.try_acquire_many(sizes.fold(0, u32::saturating_add));
+        let read = self.read_blocks(source, &infos, wanted, class.lane);
+        let (memory, directories) = match room {
+            Ok(_room) => futures::try_join!(reserve, read)?,
+            Err(_) => (reserve.await?, read.await?),
+        };
+        Ok(Turn { lane: class.lane, memory, directories })
+    }
 
+    /// The segment, and the share of memory that it still takes up.
+    async fn build(
+        &self,
+        source: &Name,
+        output: ObjectId,
+        work: Work,
+        turn: Turn,
+    ) -> Result<(Option<Built>, OwnedSemaphorePermit), Error> {
+        let kind = work.kind();
         // A copied segment's contents have an id that is not its name. So do these, so that code
         // which confuses the two fails at once, and not only after a copy.
         let contents = ObjectId(!output.0);
@@ -144,6 +183,7 @@ impl Indexer {
                 let entries = read_entries(&self.host, &self.bucket, source, positions).await?;
                 let changes: Vec<Changes> =
                     entries.into_iter().map(|entry| entry.changes).collect();
+                let Turn { lane, memory, .. } = turn;
                 let fold = move || {
                     (
                         freshet_search::fold(contents, &schema, changes, keep_tombstones)
@@ -151,14 +191,14 @@ impl Indexer {
                         memory,
                     )
                 };
-                self.host.compute(class.lane, fold).await
+                self.host.compute(lane, fold).await
             }
             Inputs::Segments(inputs) => {
                 let infos = Vec::from_iter(inputs.iter().map(|(info, _)| info.clone()));
                 let merge = move |reader: &Reader| {
                     freshet_search::merge(contents, &schema, &inputs, keep_tombstones, reader)
                 };
-                self.run_rounds(source, &infos, class.lane, memory, merge).await?
+                self.run_rounds(source, &infos, turn, merge).await?
             }
         };
         let built = built.map_err(|error: ReadError| unreadable(&paths::prefix(source), error))?;
@@ -171,18 +211,18 @@ impl Indexer {
         Ok((built, memory))
     }
 
-    /// Runs `merge` until it lacks no block of `inputs`. It holds `memory` while it runs.
+    /// Runs `merge` until it lacks no block of `inputs`. It holds the turn's memory while it runs.
     async fn run_rounds<T: Send + 'static>(
         &self,
         name: &Name,
         inputs: &[SegmentInfo],
-        lane: Lane,
-        memory: OwnedSemaphorePermit,
+        turn: Turn,
         merge: impl Fn(&Reader) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<(Result<T, ReadError>, OwnedSemaphorePermit), Error> {
         let reader = Reader::new(Arc::new(foldhash::HashMap::<BlockKey, Block>::default()));
-        let mut wanted = Vec::from_iter(inputs.iter().map(|info| (info.contents, info.directory)));
-        let mut held = (merge, reader, memory);
+        let Turn { lane, memory, directories } = turn;
+        let (mut held, mut wanted) = ((merge, reader, memory), Vec::new());
+        held.1.pin(directories);
         for _ in 0..MAX_READ_ROUNDS {
             let blocks = self.read_blocks(name, inputs, wanted, lane).await?;
             held.1.pin(blocks);

@@ -1,5 +1,7 @@
 //! Bugs that random seeds found, each reduced to its story. See `journal/bugs.md`.
 
+use std::collections::BTreeSet;
+
 use freshet_storage::head::HeadSummary;
 use serde_json::json;
 
@@ -317,4 +319,29 @@ fn an_owner_that_has_been_replaced_deletes_nothing_beyond_its_seals() {
         });
         told.unwrap();
     }
+}
+
+/// A tiny indexer runs one merge at a time, so many namespaces wait for it for seconds.
+#[test]
+fn a_merge_that_has_waited_holds_up_the_next_for_only_two_round_trips() {
+    let adjust = |plan: &mut Plan| {
+        (plan.indexer_memory_bytes, plan.settings.purge_within) = (12 << 10, ms(40_000));
+    };
+    tell(adjust, async |client| {
+        let storage = &client.fleet.world.storage;
+        storage.set_weather(Weather::fair(200..=200));
+        let names = Vec::from_iter((0..16).map(|number| format!("tenant-{number}")));
+        for first in (0..80).step_by(20) {
+            let write = |name| client.perform(name, upsert(client, first..first + 20, 0));
+            join_all(names.iter().map(|name| write(name))).await;
+            sleep(ms(8_000)).await;
+        }
+        storage.take_requests();
+        sleep(ms(12_000)).await;
+        let requests = storage.take_requests().into_iter();
+        let uploads = requests.filter(|it| it.verb == Verb::Put && it.key.contains("/segments/"));
+        let count = BTreeSet::from_iter(uploads.map(|it| it.key)).len();
+        // There is time for 30 merges of two round trips, or 20 of three.
+        assert!(count >= 27, "only {count} segments were built");
+    });
 }
