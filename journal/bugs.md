@@ -89,3 +89,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | Re-ranking judged eight rows at a time against one cutoff, and a cold search's batches end at other rows than a warm one's. | Now and then the same query had a different last row cold than warm. | A test, once the effort had changed its luck | `a_further_vector_is_found_as_well_and_as_soon_as_the_first` |
 | On the network threads, yielding no longer made hyper read a socket that a short read had emptied. | A write whose client had already hung up could be sequenced. | Independent review | `a_recheck_finds_a_hang_up_whose_event_nobody_has_handled` |
 | A brief search's turn chose its search only when it ran, and could get a long one that had come since. | Long searches could hold every network thread, and stall writes and peers. | Independent review | `a_long_search_never_runs_in_the_turn_of_a_brief_one` |
+| A merge held its share of an indexer's memory while it read directories, and while it renewed a marker that had run out in the queue. | An indexer with a queue took up to four round trips for each merge where two would do, and a tiny one took over a minute to finish an index. | Simulation: 2 of 100,000 seeds | `a_merge_that_has_waited_holds_up_the_next_for_only_two_round_trips`, in `regressions.rs` |

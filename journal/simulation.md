@@ -286,7 +286,7 @@ A seed replays only on its own commit.
 | With mixed themes | 20,000,000 and 21,000,000 | 31,000 | 1 merge that shedding abandoned again and again; 1 run of merges past the deadline |
 | With copies as objects | 30,000,000 | 48,000 | 2 shared reads of a deleted copy; 3 rewritings that outlasted the purge deadline |
 | With the deadline in the head | 40,000,000 | 100,000 | **1 acknowledged write deleted**; 6 dead segments on a new owner's cache disk; 1 query too slow for its client |
-| With those fixed, but for the query | 50,000,000 | 100,048 | 2 purges or folds that were late on nodes with two places (50001563, 50059161); 2 indexes that an indexer of 12 KiB took over a minute to finish (50065525, 50076674). All four are **open** |
+| With those fixed, but for the query | 50,000,000 | 100,048 | 2 purges or folds that were late on nodes with two places (50001563, 50059161); 2 indexes that an indexer of 12 KiB took over a minute to finish (50065525, 50076674; [fixed](#indexes-that-took-over-a-minute)). The first two are **open** |
 
 [bugs.md](bugs.md) has the fixes. The 2,000 seeds that CI runs showed none of these, so a large run belongs after every change to the protocol.
 The lost write needed a claimant whose seal was held for four seconds. Meanwhile its successor folded only part of the old epoch, and the claimant ran a sweep
@@ -303,3 +303,16 @@ dead rows and orphans be gone, so no change to the product could make that check
 It now reports every finding, and is unchanged for dead rows, log entries and orphans. A segment may hold live rows again only if the bucket's history shows a merge:
 a head goes on to name it, or named it until less than a grace period before. All merging must then end within three minutes, still with no request.
 Seeds 71008964, 71015552 and 71016450, which failed the old check at 9fda1dc, pass the new one there with 14 to 36 segments excused, and `leak-merged-segments` is still caught.
+
+### Indexes that took over a minute
+
+In seeds 50065525 and 50076674 the one indexer was never idle. It built a segment every 0.5 to 0.7 s, for three and for ten namespaces in turn, and a split merge has up to sixteen.
+Each job held the memory through the read of its directories, the read of its rows and the upload. After over five seconds in the queue its marker had run out too,
+and renewing it was a fourth round trip, so a long queue moved more slowly than a short one.
+
+Now a merge reads its directories while it waits, within 16 MiB for all that wait, and saves its marker beside the read of its rows. With a queue and a bucket at 200 ms,
+an indexer builds at least 27 segments in 12 s, where it built 17. Any change of timing gives a seed another course, so the fix was also switched on at 07dd2ce only from second 48,
+when the queue had formed. Both seeds pass so, and with it on throughout, and still fail with it off.
+
+Two other ideas were not built. Finer units of memory would not help, since a share is planned to fill 80% of its class. Putting purges first would not have helped these seeds, which
+waited for all merging to end. It is still [open](../docs/known-issues.md), and enough merges can still keep one indexer busy for any length of time.
