@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_cluster::Incarnation;
 use freshet_host::{Instant, planted};
@@ -28,6 +29,9 @@ use crate::successors::Successors;
 
 /// Openings and endings that one call waits through before it goes back to its router.
 const MAX_WAITS: usize = 4;
+
+/// How often the first of the visits that wait for a place looks for one.
+const ROOM_POLL: Duration = Duration::from_millis(100);
 
 type Opened = Result<Arc<Owned>, Failure>;
 
@@ -61,13 +65,25 @@ pub(crate) struct Registry {
     pub busy_cores: Mutex<f64>,
     pub prepared: Prepared<Arrival>,
     pub successors: Successors,
+    /// Held by the first of the visits that wait for a place. The lock is fair, so it is their queue.
+    sweep_queue: tokio::sync::Mutex<()>,
 }
 
 impl Registry {
     pub fn new(context: Context) -> Arc<Self> {
         let (held, assignments, busy_cores, prepared, successors) = Default::default();
         let (context, followers) = (Arc::new(context), Followers::default());
-        Arc::new(Self { context, held, followers, assignments, busy_cores, prepared, successors })
+        let sweep_queue = tokio::sync::Mutex::default();
+        Arc::new(Self {
+            context,
+            held,
+            followers,
+            assignments,
+            busy_cores,
+            prepared,
+            successors,
+            sweep_queue,
+        })
     }
 
     pub fn holds(&self, name: &Name) -> bool {
@@ -86,6 +102,22 @@ impl Registry {
 
     pub fn has_room_for_sweep(&self) -> bool {
         self.held.read().len() < self.places_with_sweeps()
+    }
+
+    /// Waits until a sweep may open `name`. Places go to visits in the order of their arrival, or this
+    /// node's own sweeps could keep a peer's visit waiting for ever.
+    pub async fn wait_for_room_to_sweep(&self, name: &Name) {
+        if self.holds(name) {
+            return;
+        }
+        let _turn = self.sweep_queue.lock().await;
+        while !self.holds(name) && !self.has_room_for_sweep() {
+            self.context.host.sleep(ROOM_POLL).await;
+        }
+    }
+
+    pub fn is_sweep_waiting(&self) -> bool {
+        self.sweep_queue.try_lock().is_err()
     }
 
     pub fn serving(&self, name: &Name) -> Option<Arc<Owned>> {

@@ -141,9 +141,7 @@ impl Sweeper {
             return Ok(());
         }
         // Skipping it instead would let those before it take the room in every sweep.
-        while !registry.holds(name) && !registry.has_room_for_sweep() {
-            host.sleep(MIN_PAUSE).await;
-        }
+        registry.wait_for_room_to_sweep(name).await;
         let deadline = host.now() + OPEN_LIMIT;
         let intent = Intent { may_claim, creation: Creation::Always, ..Intent::default() };
         let owned = registry.open(name, intent, deadline).await?;

@@ -34,6 +34,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(3);
 /// unless other namespaces may be waiting for its place.
 const SWEEP_STAY: Duration = Duration::from_secs(10);
 
+/// A namespace that has been unused for this long may have to give its place to a sweep.
+const YIELD_AFTER: Duration = Duration::from_secs(10);
+
 pub(crate) async fn run(registry: Arc<Registry>) {
     let actions = Arc::new(Semaphore::new(CONCURRENT_ACTIONS));
     loop {
@@ -62,6 +65,7 @@ fn tick(registry: &Registry, actions: &Arc<Semaphore>, is_draining: bool) {
     }
     // Never less than a tick: a request that has just opened a namespace may not be counted yet.
     let sweep_stay = if registry.has_room_for_sweep() { SWEEP_STAY } else { TICK };
+    let yielding = registry.is_sweep_waiting().then(|| rank_to_yield(&namespaces, now)).flatten();
     for (rank, (record, owned)) in namespaces.into_iter().enumerate() {
         let would_lose_work = record.visits > 0 || record.is_receiving_copy;
         if record.is_acting || now < record.next_action || would_lose_work && !is_draining {
@@ -73,6 +77,7 @@ fn tick(registry: &Registry, actions: &Arc<Semaphore>, is_draining: bool) {
             }
             None => (registry.places_with_sweeps(), record.first_seen.unwrap_or(now) + sweep_stay),
         };
+        let idle_from = if yielding == Some(rank) { idle_from.min(now) } else { idle_from };
         let must_go = is_draining || rank >= places;
         let facts = gather(&owned, &record, &view, must_go, idle_from, now);
         let Some(action) = facts.ok().and_then(policy::choose) else { continue };
@@ -85,6 +90,14 @@ fn tick(registry: &Registry, actions: &Arc<Semaphore>, is_draining: bool) {
         owned.record.lock().is_acting = true;
         context.host.detach(act(owned, action, turn));
     }
+}
+
+/// Which namespace counts as idle early, because a sweep is waiting for a place: the least recently
+/// used. A purge has a deadline, whereas this costs at most one cold open for each tick.
+fn rank_to_yield(namespaces: &[(Record, Arc<Owned>)], now: Instant) -> Option<usize> {
+    namespaces.iter().rposition(|(record, _)| {
+        !record.is_pinned && record.last_used.is_some_and(|used| used + YIELD_AFTER <= now)
+    })
 }
 
 /// Drops what has expired, and gives every namespace with its record, the most recently used first.

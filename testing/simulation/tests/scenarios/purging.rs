@@ -221,6 +221,57 @@ fn a_full_node_purges_what_it_inherits_by_the_deadline() {
     });
 }
 
+/// Leaves a node of two places with `count` namespaces to sweep before it comes to `NAME`, and with both
+/// places taken. It gives their names, in the sweep's order.
+async fn inherit_on_a_full_node(client: &Client, count: usize) -> Vec<String> {
+    let mut names = Vec::from_iter((0..count).map(|index| format!("left-{index:02}")));
+    names.push(NAME.into());
+    for name in &names {
+        client.perform(name, upsert(client, [7], 0)).await;
+    }
+    client.perform(NAME, remove(7)).await;
+    client.fleet.replace_all().await;
+    for name in ["busy-1", "busy-2"] {
+        client.perform(name, upsert(client, [0], 0)).await;
+    }
+    names
+}
+
+fn two_places(plan: &mut Plan) {
+    (plan.nodes, plan.settings.max_open_namespaces) = (1, 2);
+    plan.settings.purge_within = ms(20_000);
+}
+
+#[test]
+fn unused_namespaces_give_their_places_to_a_sweep_that_waits() {
+    tell(two_places, async |client| {
+        inherit_on_a_full_node(client, 50).await;
+        expect_purge(client).await;
+    });
+}
+
+#[test]
+fn visits_get_a_place_in_the_order_in_which_they_began_to_wait() {
+    tell(two_places, async |client| {
+        let storage = &client.fleet.world.storage;
+        let names = inherit_on_a_full_node(client, 20).await;
+        storage.take_requests();
+        // Both stay in use, so the sweep has one place.
+        for _ in 0..60 {
+            client.perform("busy-1", READ).await;
+            client.perform("busy-2", READ).await;
+            sleep(ms(1_000)).await;
+        }
+        let mut claimed = Vec::new();
+        for request in storage.take_requests().into_iter().filter(|it| it.verb == Verb::Put) {
+            let name = names.iter().find(|name| request.key == format!("heads/{name}"));
+            claimed.extend(name.filter(|name| !claimed.contains(name)));
+        }
+        // The first few found a place free, and raced each other.
+        assert!(claimed.len() > 12 && claimed[3..].is_sorted(), "claimed in the order {claimed:?}");
+    });
+}
+
 #[test]
 fn a_deletion_that_an_eviction_interrupts_does_not_hold_up_the_sweep() {
     let adjust = |plan: &mut Plan| (plan.nodes, plan.settings.purge_within) = (1, ms(20_000));
