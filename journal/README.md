@@ -62,6 +62,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 ## Serving requests
 - [What a query costs apart from its search](request-overhead.md)
 - [Which thread runs a query](network-threads.md)
+- [Where the headline's extra CPU goes](headline-gap.md)
 - [How nodes talk to each other](peer-transport.md)
 - [Refusing queries under overload](admission.md)
 - [Shedding: placement that copes with skew](shedding.md)
@@ -84,6 +85,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 ## Measuring
 - [The load generator](load-generator.md)
 - [Measuring recall](measuring-recall.md)
+- [Recall on classes of data that the index had not seen](unseen-classes.md)
 - [Measuring data that does not fit in memory](measuring-caches.md)
 - [Benchmarks: the main job, in the first two versions](benchmarks-headline.md)
 - [The index: recall, backpressure, memory and space](benchmarks-index.md)
