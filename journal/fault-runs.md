@@ -107,6 +107,38 @@ Four bugs were then switched on in the real program, in one run of 40 s each:
 | `split-loses-a-piece` | Caught: the count was 73 rows short. |
 | A second index that takes rows to be in the order in which they came, which no seed of the simulation catches | Caught: recall fell to 0.08. |
 
+## Nine machines, with branches, holds and the network threads
+
+These runs of eec3f6b were made by someone who wrote none of it. The machines and flags were as in the earlier runs on nine, with 4 or 8 cores each and indexers of 24 MiB.
+Two clusters shared them, one with a lease of 1 s and one with none. `testing/faults/holds.py` ran beside `freshet-faults`. It branches a namespace, makes the branch
+read-only while writes race that, attacks it, asks for purges, and searches the emulator's objects for values that were deleted, overwritten or patched.
+
+| Run | Lease | Faults | Writes acknowledged | Reads checked | Followers' answers, by asking and by probing | Recall | Branches; refused attacks; purges on request | Wrong answers |
+|---|---|---|---|---|---|---|---|---|
+| 12 min, of which 10 were checked | 1 s | 224 | 17,564 | 187,266 | 34,393 and 721 | 0.996 | 337; 769; 79 | none |
+| The same | 0 | 238 | 13,731 | 64,463 | 11,614 and 286 | 0.993 | 254; 520; 72 | none |
+| 2 min, with audits | 1 s | 27 | 3,968 | 43,328 | 8,046 and 108 | 0.995 | 66; 152; 16 | none |
+| The same | 0 | 34 | 2,641 | 12,882 | 1,993 and 14 | 0.990 | 47; 94; 9 | none |
+
+In the long run, 50 faults hit both clusters: 27 partitions (17 of them one-way), 4 bad links, 9 slow disks and 10 losses of power, three of them at the bucket. The rest were
+`machine.py`'s, and 98 of those were restarts on an empty, old or damaged disk. The time of day was wrong on top of that. The short run had 5 partitions and 3 losses of power.
+
+**One promise was broken.** In 2 of 118 orderly stops, both of an indexer, a network thread panicked after the process had left the roster:
+`A Tokio 1.x context was found, but it is being shutdown`. Those threads use Tokio's timers, and nothing waits for them to end before the runtime does.
+No answer was affected. No process ended unasked, or logged an error.
+
+Two mistakes in running them weaken these runs:
+
+- **The long run has no audits.** The last loss of power was meant for every machine but the clients', and hit theirs too. That cut both records at about 600 s, so the checker
+  reports `the run had no audits`, and nothing else. Most losses of power at nodes came after the cut. Only the 469 branches whose state was settled by then
+  were audited, after every cache was wiped: each had just its rows, and no dead value in the bucket. Keep records where no fault can reach them.
+- **Without a lease, the short run's first audit began before its load had ended,** and the two overwrote each other in the record. One broken line was left out of a copy,
+  which then got the audit after the loss of every cache, and passed. With a lease, both audits were made and passed.
+
+In the short run the bucket was searched about 90 s after the last fault, against a deadline of 86 s, and again after the last loss of power. It held no dead value.
+The search does not see into compressed log entries or cache disks. `freshet verify` was stopped after 15 s, and had found its first 37 namespaces sound.
+`holds.py` refused each of six violations that were planted in a record, but has not been run against a planted bug.
+
 ## Can it fail?
 
 `cargo test -p freshet-faults` plants violations of each promise in small records. Bugs from
