@@ -92,3 +92,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A merge held its share of an indexer's memory while it read directories, and while it renewed a marker that had run out in the queue. | An indexer with a queue took up to four round trips for each merge where two would do, and a tiny one took over a minute to finish an index. | Simulation: 2 of 100,000 seeds | `a_merge_that_has_waited_holds_up_the_next_for_only_two_round_trips`, in `regressions.rs` |
 | Visits that waited for a place each looked for one every second, so a node's own sweeps could always get there before a peer's visit. | The peer's sweep stood still for a minute, and a log entry outlasted the purge deadline. | Simulation: seed 50059161, of 100,000 | `visits_get_a_place_in_the_order_in_which_they_began_to_wait`, in `purging.rs` |
 | Namespaces that nobody had used for over a minute kept their places while a sweep queued for the one that was left. | With two places, namespaces were purged one at a time, and deleted rows outlasted the deadline. | Simulation: seed 50001563, of 100,000 | `unused_namespaces_give_their_places_to_a_sweep_that_waits`, in `purging.rs` |
+| A stopping process shut its runtime down while the network threads still used its timers. | 2 of 118 orderly stops logged a panic. No data was at risk. | The independent fault run | No staged test. The fault run fails on any panic |

@@ -124,7 +124,7 @@ In the long run, 50 faults hit both clusters: 27 partitions (17 of them one-way)
 `machine.py`'s, and 98 of those were restarts on an empty, old or damaged disk. The time of day was wrong on top of that. The short run had 5 partitions and 3 losses of power.
 
 **One promise was broken.** In 2 of 118 orderly stops, both of an indexer, a network thread panicked after the process had left the roster:
-`A Tokio 1.x context was found, but it is being shutdown`. Those threads use Tokio's timers, and nothing waits for them to end before the runtime does.
+`A Tokio 1.x context was found, but it is being shutdown`. Those threads use Tokio's timers, and nothing waited for them to end before the runtime did. The process now exits without shutting the runtime down.
 No answer was affected. No process ended unasked, or logged an error.
 
 Two mistakes in running them weaken these runs:
