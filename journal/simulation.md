@@ -286,7 +286,8 @@ A seed replays only on its own commit.
 | With mixed themes | 20,000,000 and 21,000,000 | 31,000 | 1 merge that shedding abandoned again and again; 1 run of merges past the deadline |
 | With copies as objects | 30,000,000 | 48,000 | 2 shared reads of a deleted copy; 3 rewritings that outlasted the purge deadline |
 | With the deadline in the head | 40,000,000 | 100,000 | **1 acknowledged write deleted**; 6 dead segments on a new owner's cache disk; 1 query too slow for its client |
-| With those fixed, but for the query | 50,000,000 | 100,048 | 2 purges or folds that were late on nodes with two places (50001563, 50059161); 2 indexes that an indexer of 12 KiB took over a minute to finish (50065525, 50076674; [fixed](#indexes-that-took-over-a-minute)). The first two are **open** |
+| With those fixed, but for the query | 50,000,000 | 100,048 | 2 purges or folds that were late on nodes with two places (50001563, 50059161); 2 indexes that an indexer of 12 KiB took over a minute to finish (50065525, 50076674; [fixed](#indexes-that-took-over-a-minute)). The first two led to [a queue for sweeps](#sweeps-that-waited-for-a-place) |
+| 4c523c1 | 90,000,000 | 100,008 | 2 exact searches too slow for their client (90008435, 90027694), which are [**open**](#exact-searches-that-are-never-answered) |
 
 [bugs.md](bugs.md) has the fixes. The 2,000 seeds that CI runs showed none of these, so a large run belongs after every change to the protocol.
 The lost write needed a claimant whose seal was held for four seconds. Meanwhile its successor folded only part of the old epoch, and the claimant ran a sweep
@@ -316,3 +317,24 @@ when the queue had formed. Both seeds pass so, and with it on throughout, and st
 
 Two other ideas were not built. Finer units of memory would not help, since a share is planned to fill 80% of its class. Putting purges first would not have helped these seeds, which
 waited for all merging to end. It is still [open](../docs/known-issues.md), and enough merges can still keep one indexer busy for any length of time.
+
+### Sweeps that waited for a place
+
+Our first guess for seeds 50001563 and 50059161 was that a swept namespace was released too early. That does happen while clients want its place, but the next sweep returns to it.
+The time went in waiting. Both nodes had two places, and so one more for sweeps.
+
+In 50059161 a peer asked for a visit. Each waiting visit looked for a place once a second, and the node's own sweeps got there first every time, until the peer gave up after a minute.
+In 50001563 namespaces were purged one at a time for 70 s, while two that nobody was using kept their places.
+
+Visits now wait in order of arrival, and the least recently used namespace yields its place to them once it has been unused for 10 s. The staged test of 51 namespaces still missed
+its deadline with that, so the first in the queue now looks every 100 ms. Each cause has a staged test that fails without its fix. The two seeds were not replayed with the fix, which gives them another course.
+
+### Exact searches that are never answered
+
+At 4c523c1 the 2,000 fixed seeds pass, every mark is reached, and all 72 planted bugs are caught. Of 100,008 fresh seeds, two fail, so the target of 100,000 without a failure is **missed**.
+
+Both have indexers of 12 KiB, which left 39 and 65 tiny segments, a memory cache of one byte, a bucket at 100-200 ms, and `idle_release` of 2 s. An exact search without a filter then
+makes one round trip after another, mostly for one or two blocks, and takes longer than the 7 and 10 s that its client had come to wait after two minutes of attempts.
+The namespace is released while the search runs, and each attempt reads from the bucket again. No answer was wrong.
+
+Nothing has been tried yet. An exact search could fetch from all segments in the same rounds, and a query that is still running could count as use of its namespace.
