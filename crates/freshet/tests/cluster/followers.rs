@@ -113,10 +113,16 @@ async fn a_follower_answers_while_the_owner_is_paused(flags: &[&str]) {
         answered(&cast.through_other, "owner").await > before
     })
     .await;
-    let before = answered(&cast.through_other, "probe").await;
+    // A router that is busy or slow itself rightly prefers the other follower.
+    let is_follower = |index: &usize| cluster.node(*index).name() != cast.owner.name();
+    let followers = Vec::from_iter((0..3).filter(is_follower).map(|index| cluster.client(index)));
+    let by_probe = async || -> u64 {
+        join_all(followers.iter().map(|client| answered(client, "probe"))).await.iter().sum()
+    };
+    let before = by_probe().await;
     cast.owner.pause();
     table.check(&cast.through_other).await;
-    assert!(answered(&cast.through_other, "probe").await > before);
+    assert!(by_probe().await > before);
 
     table.upsert(&cast.through_other, 0..50, 3).await;
     cast.owner.resume();
