@@ -1,6 +1,8 @@
 //! What a follower needs: answers beside entries in doubt, and taking up another snapshot's segments.
 
-use freshet_model::{Changes, Output, ScalarType};
+use std::collections::BTreeMap;
+
+use freshet_model::{Changes, Document, Id, Output, ScalarType};
 use freshet_search::{Chunk, Doubt, Widened};
 
 use crate::generate::Generator;
@@ -14,6 +16,25 @@ fn random_table(seed: u64) -> (Generator, Table) {
     (generator, table)
 }
 
+/// `count` entries in doubt that follow `table`, and its documents after none, one or more of them.
+pub fn entries_in_doubt(
+    table: &Table,
+    count: usize,
+    mut changes: impl FnMut() -> (Vec<Document>, Vec<Id>),
+) -> (Vec<Doubt>, Vec<BTreeMap<Id, Document>>) {
+    let (mut doubts, mut states) = (Vec::new(), vec![table.documents.clone()]);
+    for entry in 0..count {
+        let (upserts, deletes) = changes();
+        let mut state = states[entry].clone();
+        state.retain(|id, _| !deletes.contains(id));
+        state.extend(upserts.iter().map(|document| (document.id.clone(), document.clone())));
+        states.push(state);
+        let chunk = Chunk::new(&table.schema, Changes { upserts, deletes }).unwrap();
+        doubts.push(Doubt::new(table.schema.clone(), &chunk));
+    }
+    (doubts, states)
+}
+
 #[test]
 fn an_answer_that_is_let_through_is_right_however_many_entries_in_doubt_count() {
     let (mut let_through, mut with_offset, mut refused) = (0, 0, 0);
@@ -22,16 +43,7 @@ fn an_answer_that_is_let_through_is_right_however_many_entries_in_doubt_count() 
         let (upserts, deletes) = generator.changes(400, 0.05);
         table.write(upserts, deletes);
         table.fold_all();
-        let (mut doubts, mut states) = (Vec::new(), vec![table.documents.clone()]);
-        for entry in 0..3 {
-            let (upserts, deletes) = generator.changes(4, 0.3);
-            let mut state = states[entry].clone();
-            state.retain(|id, _| !deletes.contains(id));
-            state.extend(upserts.iter().map(|document| (document.id.clone(), document.clone())));
-            states.push(state);
-            let chunk = Chunk::new(&table.schema, Changes { upserts, deletes }).unwrap();
-            doubts.push(Doubt::new(table.schema.clone(), &chunk));
-        }
+        let (doubts, states) = entries_in_doubt(&table, 3, || generator.changes(4, 0.3));
         for query in (0..60).map(|_| generator.query(true)) {
             let Some(widened) = Widened::new(query.clone()) else { continue };
             let answer = table.query(widened.query());

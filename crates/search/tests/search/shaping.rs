@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use freshet_model::text::Pattern;
 use freshet_model::{
-    Aggregate, Attribute, Changes, Computation, Field, Filter, Grouping, Output, Query, Ranking,
-    Scalar, ScalarType, Value, ValueTest,
+    Aggregate, Attribute, Computation, Field, Filter, Grouping, Output, Query, Ranking, Scalar,
+    ScalarType, Value, ValueTest,
 };
-use freshet_search::{Chunk, Doubt, Widened};
+use freshet_search::Widened;
 use rand::RngExt;
 
+use crate::following::entries_in_doubt;
 use crate::generate::{Generator, ID_TYPES, attribute, field, rows};
 use crate::operations::step;
 use crate::oracle;
@@ -113,16 +114,7 @@ fn a_shaped_answer_that_is_let_through_is_right_however_many_entries_in_doubt_co
         let (upserts, deletes) = generator.changes(200, 0.05);
         table.write(upserts, deletes);
         table.fold_all();
-        let (mut doubts, mut states) = (Vec::new(), vec![table.documents.clone()]);
-        for entry in 0..2 {
-            let (upserts, deletes) = generator.changes(3, 0.4);
-            let mut state = states[entry].clone();
-            state.retain(|id, _| !deletes.contains(id));
-            state.extend(upserts.iter().map(|document| (document.id.clone(), document.clone())));
-            states.push(state);
-            let chunk = Chunk::new(&table.schema, Changes { upserts, deletes }).unwrap();
-            doubts.push(Doubt::new(table.schema.clone(), &chunk));
-        }
+        let (doubts, states) = entries_in_doubt(&table, 2, || generator.changes(3, 0.4));
         for query in (0..100).map(|_| query(&mut generator)) {
             let Some(widened) = Widened::new(query.clone()) else { continue };
             let answer = table.query(widened.query());
