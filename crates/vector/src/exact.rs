@@ -1,4 +1,7 @@
-//! The exact scan of a segment's full vectors, a window at a time so that it may exceed memory.
+//! The exact scan of segments' full vectors, a window at a time so that they may exceed memory.
+//!
+//! A window runs on from one segment into the next. So the rounds that a scan takes depend on its
+//! bytes, and not on how many segments hold them.
 
 use freshet_format::{ReadError, Reader, Round, RowRecord};
 
@@ -15,35 +18,46 @@ const STEP_ROWS: u32 = 4096;
 /// The progress of a scan.
 #[derive(Default)]
 pub struct ExactScan {
-    /// The first row that has not been tested against the filter.
+    /// The first row that has not been tested against the filter, and its segment.
+    next_segment: usize,
     next_row: u32,
-    /// Candidates before that, whose vectors were missing.
-    waiting: Vec<u32>,
+    /// Candidates before that whose vectors were missing, in runs, each with its segment.
+    waiting: Vec<(usize, Vec<u32>)>,
 }
 
 impl ExactScan {
-    /// Offers `best` every candidate, each once however many rounds it takes.
+    /// Offers `best` every candidate of the `segments` that are `to_scan`, each once however many
+    /// rounds it takes.
     pub fn run(
         &mut self,
-        part: Part,
-        (index, candidates): (&Index, &dyn Candidates),
+        segments: &[(&Index, &dyn Candidates)],
+        to_scan: impl Fn(&Index) -> bool,
         best: &mut TopK,
         reader: &Reader,
     ) -> Result<(), ReadError> {
-        let end = index.directory.rows();
-        let mut rows = std::mem::take(&mut self.waiting);
-        let resumed = !rows.is_empty();
-        self.offer(part, index, &rows, best, reader)?;
-        if resumed && self.waiting.is_empty() && self.next_row < end {
+        let waited = std::mem::take(&mut self.waiting);
+        for (segment, rows) in &waited {
+            self.offer(*segment, segments[*segment].0, rows, best, reader)?;
+        }
+        let is_window_over = !waited.is_empty() && self.waiting.is_empty();
+        if is_window_over && self.next_segment < segments.len() {
             reader.unpin_all();
         }
-        while self.next_row < end
-            && (self.waiting.is_empty() || reader.missing_cost() < MAX_WINDOW_BYTES)
-        {
+        let mut rows = Vec::new();
+        while let Some(&(index, candidates)) = segments.get(self.next_segment) {
+            let end = index.directory.rows();
+            if self.next_row == end || !to_scan(index) || candidates.estimate() == 0 {
+                self.next_segment += 1;
+                self.next_row = 0;
+                continue;
+            }
+            if !self.waiting.is_empty() && reader.missing_cost() >= MAX_WINDOW_BYTES {
+                break;
+            }
             let step = self.next_row..end.min(self.next_row.saturating_add(STEP_ROWS));
             rows.clear();
             list_range(candidates, step.clone(), &mut rows)?;
-            self.offer(part, index, &rows, best, reader)?;
+            self.offer(self.next_segment, index, &rows, best, reader)?;
             self.next_row = step.end;
         }
         if self.waiting.is_empty() { Ok(()) } else { Err(ReadError::Missing) }
@@ -52,20 +66,23 @@ impl ExactScan {
     /// Offers those of `rows` that are in memory. The others wait.
     fn offer(
         &mut self,
-        part: Part,
+        segment: usize,
         index: &Index,
         rows: &[u32],
         best: &mut TopK,
         reader: &Reader,
     ) -> Result<(), ReadError> {
-        let mut widened = Vec::new();
+        let (mut widened, mut missing) = (Vec::new(), Vec::new());
         for run in index.rows.runs(rows) {
             let visited = index.rows.visit_run(run, RowRecord::Vector, reader, |row, record| {
-                best.offer(part, row, index.floats(record, &mut widened))
+                best.offer(Part::Segment(segment as u32), row, index.floats(record, &mut widened))
             });
             if Round::default().attempt(visited)?.is_none() {
-                self.waiting.extend_from_slice(run);
+                missing.extend_from_slice(run);
             }
+        }
+        if !missing.is_empty() {
+            self.waiting.push((segment, missing));
         }
         Ok(())
     }

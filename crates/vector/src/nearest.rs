@@ -18,8 +18,8 @@ use crate::top_k::TopK;
 use crate::{Candidates, Chunks, Efforts, Neighbor, Part, Parts, QueryClass, TailVectors};
 
 enum Stage {
-    /// Scanning the full vectors of the segments that codes will not do for, from this one on.
-    Exact(usize, ExactScan),
+    /// Scanning the full vectors of the segments that codes will not do for.
+    Exact(ExactScan),
     Probe(Probe),
     Rerank(Rerank),
     /// Last, so that the segments' answer lets it skip nearly every row.
@@ -49,7 +49,7 @@ impl Nearest {
             stage: if count == 0 {
                 Stage::Done(Ok(()))
             } else {
-                Stage::Exact(0, ExactScan::default())
+                Stage::Exact(ExactScan::default())
             },
         }
     }
@@ -146,16 +146,10 @@ impl Nearest {
         let is_exact = |index: &Index| *exact || index.directory.is_better_scanned();
         loop {
             *stage = match stage {
-                Stage::Exact(segment, scan) => match parts.segments.get(*segment) {
-                    Some(&(index, candidates)) => {
-                        if is_exact(index) && candidates.estimate() > 0 {
-                            let part = Part::Segment(*segment as u32);
-                            scan.run(part, (index, candidates), best, reader)?;
-                        }
-                        Stage::Exact(*segment + 1, ExactScan::default())
-                    }
-                    None => Stage::Probe(Probe::default()),
-                },
+                Stage::Exact(scan) => {
+                    scan.run(parts.segments, is_exact, best, reader)?;
+                    Stage::Probe(Probe::default())
+                }
                 Stage::Probe(probe) => {
                     let reordered = reorder(parts, reader);
                     let segments = (0..).zip(parts.segments);

@@ -124,6 +124,19 @@ fn a_cold_exact_search_goes_window_by_window() {
 }
 
 #[test]
+fn a_cold_exact_search_takes_no_more_rounds_for_being_over_many_segments() {
+    for (dimensions, segment_rows, rounds) in [(16, [20; 60], 1), (1024, [500; 60], 2)] {
+        let vectors = noise(segment_rows.iter().sum(), dimensions, 1);
+        let mut fixture =
+            Fixture::new(attribute(dimensions, Metric::Cosine), vectors, &segment_rows);
+        fixture.cached = Arc::default();
+        let query = &noise(1, dimensions, 2)[0];
+        assert_eq!(fixture.search(query, 10, true, &|_| true).unwrap().rounds.len(), rounds);
+        assert_eq!(fixture.recall((query, &fixture.distances(query)), 10, true, &|_| true), 1.0);
+    }
+}
+
+#[test]
 fn blocks_of_garbage_never_cause_a_panic() {
     let mut fixture = topics_in_one_segment(3000, 20);
     let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
