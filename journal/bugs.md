@@ -93,3 +93,5 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | Visits that waited for a place each looked for one every second, so a node's own sweeps could always get there before a peer's visit. | The peer's sweep stood still for a minute, and a log entry outlasted the purge deadline. | Simulation: seed 50059161, of 100,000 | `visits_get_a_place_in_the_order_in_which_they_began_to_wait`, in `purging.rs` |
 | Namespaces that nobody had used for over a minute kept their places while a sweep queued for the one that was left. | With two places, namespaces were purged one at a time, and deleted rows outlasted the deadline. | Simulation: seed 50001563, of 100,000 | `unused_namespaces_give_their_places_to_a_sweep_that_waits`, in `purging.rs` |
 | A stopping process shut its runtime down while the network threads still used its timers. | 2 of 118 orderly stops logged a panic. No data was at risk. | The independent fault run | No staged test. The fault run fails on any panic |
+| An exact search read its segments one after another. | Cold, over dozens of tiny segments, it outlasted its client at every attempt. | Simulation: seeds 90008435 and 90027694, of 100,000 | `a_cold_exact_search_takes_no_more_rounds_for_being_over_many_segments` |
+| Only the start of a request counted as use of a namespace. | A search that outlasted `--idle-release` had its namespace released under it, and the next attempt began cold again. | The same seeds | `a_namespace_is_not_released_as_idle_while_a_search_of_it_runs`, in `regressions.rs` |

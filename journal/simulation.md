@@ -337,4 +337,5 @@ Both have indexers of 12 KiB, which left 39 and 65 tiny segments, a memory cache
 makes one round trip after another, mostly for one or two blocks, and takes longer than the 7 and 10 s that its client had come to wait after two minutes of attempts.
 The namespace is released while the search runs, and each attempt reads from the bucket again. No answer was wrong.
 
-Nothing has been tried yet. An exact search could fetch from all segments in the same rounds, and a query that is still running could count as use of its namespace.
+The scan's window of 64 MiB now runs on from one segment into the next, so 60 tiny segments take one round where they took 60. And a namespace is not idle while a search of it runs,
+which costs each query two atomic additions. Both seeds still failed at 3135796, and pass with these changes.

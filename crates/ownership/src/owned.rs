@@ -139,7 +139,7 @@ impl Owned {
 impl Record {
     fn add(&mut self, activity: Activity, now: Instant) {
         self.first_seen.get_or_insert(now);
-        if activity.requests > 0 {
+        if activity.requests > 0 || activity.is_searching {
             self.last_used = Some(now);
         }
         let elapsed = now - self.last_seen.replace(now).unwrap_or(now);

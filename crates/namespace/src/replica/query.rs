@@ -155,6 +155,7 @@ impl Replica {
         query: Query,
         target: Option<RecallTarget>,
     ) -> Result<(Answer, Option<Served>), Failure> {
+        let _running = self.usage.begin_search();
         let (mut search, served) = self.plan(snapshot, query, target).await;
         let answer = if is_worth_sharing(snapshot) {
             let round = |search, reader| async {

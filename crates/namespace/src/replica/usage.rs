@@ -11,6 +11,17 @@ pub struct Usage {
     /// Both are since the activity was last taken.
     requests: AtomicU64,
     search_nanos: AtomicU64,
+    /// The searches that have begun and not ended, most of which are waiting for blocks.
+    running: AtomicU64,
+}
+
+/// Counts a search as running until it is dropped.
+pub(super) struct Running<'a>(&'a Usage);
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.0.running.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 /// What a replica has done since it was last asked.
@@ -20,12 +31,20 @@ pub struct Activity {
     pub requests: u64,
     /// The time that threads spent searching.
     pub searching: Duration,
+    /// Whether a search is still running. A cold one can outlast the time after which a namespace
+    /// counts as idle.
+    pub is_searching: bool,
 }
 
 impl Usage {
     /// Counts a client's request.
     pub fn note_request(&self) {
         self.requests.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(super) fn begin_search(&self) -> Running<'_> {
+        self.running.fetch_add(1, Ordering::Relaxed);
+        Running(self)
     }
 
     /// Runs `search`, and counts the time that it takes.
@@ -41,6 +60,7 @@ impl Usage {
         Activity {
             requests: self.requests.swap(0, Ordering::Relaxed),
             searching: Duration::from_nanos(self.search_nanos.swap(0, Ordering::Relaxed)),
+            is_searching: self.running.load(Ordering::Relaxed) > 0,
         }
     }
 }

@@ -217,6 +217,28 @@ fn a_namespace_is_not_released_as_idle_while_a_copy_into_it_runs() {
     );
 }
 
+#[test]
+fn a_namespace_is_not_released_as_idle_while_a_search_of_it_runs() {
+    let adjust = |plan: &mut Plan| {
+        (plan.nodes, plan.cache_bytes, plan.has_disks) = (1, 1, false);
+        plan.settings.idle_release = ms(100);
+    };
+    tell(adjust, async |client| {
+        let storage = &client.fleet.world.storage;
+        let epoch = || HeadSummary::decode(&storage.read("heads/tenant").unwrap()).unwrap().epoch;
+        create(client).await;
+        client.await_index(NAME).await;
+        client.perform(NAME, READ).await;
+        let first_epoch = epoch();
+        // Nothing is cached, so a request now outlasts a few ticks of housekeeping.
+        storage.set_weather(Weather::fair(600..=700));
+        for _ in 0..2 {
+            succeed(client, 0, Operation::Read(Query::Halves(5))).await;
+        }
+        assert_eq!(epoch(), first_epoch, "it was claimed again");
+    });
+}
+
 /// A tiny indexer makes many segments, and a slow bucket makes copying them outlast the first attempt.
 #[test]
 fn a_copy_that_takes_longer_than_its_client_waits_is_finished_by_resends() {
