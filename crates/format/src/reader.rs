@@ -17,6 +17,8 @@ use crate::{
 /// A computation borrows from the block maps of this many objects, which is more than a namespace
 /// usually has segments. It finds the blocks of any others one by one.
 const MAX_BLOCK_MAPS: usize = 64;
+/// Most namespaces need no more than these, so room for the rest is made only on demand.
+const FIRST_BLOCK_MAPS: usize = 8;
 
 /// What a record costs beyond its bytes: to keep track of, and to read if no neighbour is read too.
 const RECORD_COST_BYTES: u64 = 256;
@@ -28,6 +30,12 @@ pub type BlockMap = HashMap<u64, Block>;
 
 /// An object, and its block map if the source has one.
 type BorrowedMap = (ObjectId, Option<Arc<BlockMap>>);
+
+#[derive(Default)]
+struct BlockMaps {
+    first: [OnceCell<BorrowedMap>; FIRST_BLOCK_MAPS],
+    rest: OnceCell<Vec<OnceCell<BorrowedMap>>>,
+}
 
 /// Where an object's bytes are to be had. It steers how they are asked for, and never an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,7 +97,7 @@ impl From<DecodeError> for ReadError {
 pub struct Reader {
     source: Arc<dyn BlockSource>,
     /// On the heap, because a reader is moved through every future that a query passes through.
-    block_maps: Box<[OnceCell<BorrowedMap>]>,
+    block_maps: Box<BlockMaps>,
     pinned: RefCell<HashMap<BlockKey, Block>>,
     missing: RefCell<Vec<(ObjectId, BlockRef)>>,
     missing_records: RefCell<Vec<(ObjectId, RecordRef)>>,
@@ -99,9 +107,14 @@ pub struct Reader {
 impl Reader {
     /// A reader with nothing pinned.
     pub fn new(source: Arc<dyn BlockSource>) -> Self {
-        let (pinned, missing, missing_records, missing_cost) = Default::default();
-        let block_maps = std::iter::repeat_with(OnceCell::new).take(MAX_BLOCK_MAPS).collect();
-        Self { source, block_maps, pinned, missing, missing_records, missing_cost }
+        Self {
+            source,
+            block_maps: Box::default(),
+            pinned: RefCell::default(),
+            missing: RefCell::default(),
+            missing_records: RefCell::default(),
+            missing_cost: Cell::default(),
+        }
     }
 
     /// The block, or else a note that it is missing.
@@ -172,9 +185,22 @@ impl Reader {
     }
 
     fn block_map(&self, object: ObjectId) -> Option<&BlockMap> {
+        let BlockMaps { first, rest } = &*self.block_maps;
+        let rest = || rest.get_or_init(|| vec![OnceCell::new(); MAX_BLOCK_MAPS - FIRST_BLOCK_MAPS]);
+        self.block_map_among(first, object)
+            .or_else(|| self.block_map_among(rest(), object))?
+            .1
+            .as_deref()
+    }
+
+    /// The cell of `object`, which takes the first free one if it has none yet.
+    fn block_map_among<'a>(
+        &self,
+        cells: &'a [OnceCell<BorrowedMap>],
+        object: ObjectId,
+    ) -> Option<&'a BorrowedMap> {
         let ask = || (object, self.source.block_map(object));
-        let mut known = self.block_maps.iter().map(|cell| cell.get_or_init(ask));
-        known.find(|(mapped, _)| *mapped == object)?.1.as_deref()
+        cells.iter().map(|cell| cell.get_or_init(ask)).find(|(mapped, _)| *mapped == object)
     }
 
     /// Notes a block that will be needed soon, so that it is fetched in the same round.
@@ -222,7 +248,7 @@ impl Reader {
 
     /// Lets go of the block maps, which would otherwise hold whole segments while blocks are fetched.
     pub fn release_block_maps(&mut self) {
-        self.block_maps.fill_with(OnceCell::new);
+        *self.block_maps = BlockMaps::default();
     }
 
     /// Keeps fetched blocks and records at hand.

@@ -3,6 +3,8 @@
 //! A checksum shows that a block is as it was written, but not that its writer was right. So every
 //! count and offset is checked before it is used, and a wrong one is [`Damaged`], never a panic.
 
+use std::borrow::Cow;
+
 use freshet_format::{Block, BlockRef, Damaged, ObjectId, ReadError, Reader, Round};
 use zerocopy::{FromBytes, Immutable};
 
@@ -34,14 +36,16 @@ impl Blocks<'_> {
 }
 
 /// Remembers the last block asked for, so that a run of reads in one page looks it up once.
+/// It borrows the block where it can, since the count of references is one more line of cold memory.
 #[derive(Default)]
-pub(crate) struct LastPage(Option<(BlockRef, Result<Block, ReadError>)>);
+pub(crate) struct LastPage<'a>(Option<(BlockRef, Result<Cow<'a, Block>, ReadError>)>);
 
-impl LastPage {
+impl<'a> LastPage<'a> {
     #[inline]
-    pub fn get(&mut self, page: BlockRef, blocks: Blocks<'_>) -> Result<&Block, ReadError> {
+    pub fn get(&mut self, page: BlockRef, blocks: Blocks<'a>) -> Result<&Block, ReadError> {
         self.0.take_if(|(last, _)| *last != page);
-        self.0.get_or_insert_with(|| (page, blocks.get(page))).1.as_ref().map_err(Clone::clone)
+        let find = || (page, blocks.reader.borrow(blocks.object, page));
+        self.0.get_or_insert_with(find).1.as_deref().map_err(Clone::clone)
     }
 }
 

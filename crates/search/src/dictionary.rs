@@ -234,7 +234,7 @@ impl Page<'_> {
 pub(crate) struct Finder<'a> {
     dictionary: &'a Dictionary,
     blocks: Blocks<'a>,
-    last: LastPage,
+    last: LastPage<'a>,
 }
 
 impl<'a> Finder<'a> {

@@ -49,14 +49,29 @@ pub use tail::{Chunk, make_hashes_repeatable};
 
 /// Sorts `ranges`, and joins those that overlap or touch.
 fn coalesce<T: Ord>(ranges: &mut Vec<Range<T>>) {
+    let joined = coalesce_in_place(ranges);
+    ranges.truncate(joined);
+}
+
+/// The same, with the result at the front of `ranges`. Gives its length.
+fn coalesce_in_place<T: Ord>(ranges: &mut [Range<T>]) -> usize {
     ranges.sort_by(|left, right| left.start.cmp(&right.start));
-    ranges.dedup_by(|next, kept| {
-        let joins = next.start <= kept.end;
-        if joins && next.end > kept.end {
-            std::mem::swap(&mut next.end, &mut kept.end);
+    let mut joined = 0;
+    for index in 0..ranges.len() {
+        let (before, rest) = ranges.split_at_mut(index);
+        match before[..joined].last_mut() {
+            Some(last) if rest[0].start <= last.end => {
+                if rest[0].end > last.end {
+                    std::mem::swap(&mut rest[0].end, &mut last.end);
+                }
+            }
+            _ => {
+                ranges.swap(joined, index);
+                joined += 1;
+            }
         }
-        joins
-    });
+    }
+    joined
 }
 
 /// The share of `bytes` that `live_rows` out of `rows` take, if all rows are alike.

@@ -14,6 +14,8 @@ use crate::{Neighbor, Part};
 
 /// Covers the rounding of a distance to `f32`, and of a cosine vector to unit length.
 const ROUNDING: f64 = 1e-6;
+/// Room for a usual answer is made at once. A client may ask for far more rows than there are.
+const RESERVED_ROWS: usize = 128;
 
 /// The nearest rows so far, with every row that ties with the last of them.
 pub struct TopK {
@@ -34,7 +36,8 @@ impl TopK {
     pub fn new(metric: Metric, query: Vector, count: usize) -> Self {
         assert!(count > 0, "an answer has room for a row");
         let query_scale = normalizer(metric, &query.0);
-        let (distances, found) = Default::default();
+        let distances = BinaryHeap::with_capacity(count.min(RESERVED_ROWS));
+        let found = Vec::new();
         Self { query, query_scale, count, metric, distances, nearest: f64::INFINITY, found }
     }
 

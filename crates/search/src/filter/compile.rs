@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Reader};
+use smallvec::SmallVec;
 
 use super::plan::{Plan, Rule};
 use crate::bitmap;
@@ -27,6 +28,9 @@ const GUESSED_TOKEN_SHARE: f64 = 0.05;
 const MAX_PARTS: usize = 8;
 // Evaluating them leaves one, which must make room for the next.
 const _: () = assert!(MAX_PARTS >= 2);
+
+/// A list that is made for every test in every segment, and is usually this short.
+type Short<T> = SmallVec<[T; 8]>;
 
 /// Compiles predicates from a segment's indexes alone.
 pub(super) struct Compiler<'a> {
@@ -112,7 +116,7 @@ impl<'a> Compiler<'a> {
     /// The rows with a value or an element in `intervals`.
     fn values(&mut self, column: &Column, intervals: &[Range<Cut>]) -> Result<Plan, Damaged> {
         let mut finder = Finder::new(&column.dictionary, self.blocks);
-        let mut spans: Vec<Range<u32>> = Vec::new();
+        let mut spans = Short::<Range<u32>>::new();
         let mut complete = true;
         for interval in intervals {
             let Some(span) = self.fetched(finder.span(interval))?.map(|it| it.postings()) else {
@@ -144,7 +148,9 @@ impl<'a> Compiler<'a> {
         steps: &[Step],
         spans: &[Range<u32>],
     ) -> Result<Plan, Damaged> {
-        let (mut bitmaps, mut corrections, mut every_row) = (Vec::new(), Vec::new(), false);
+        let mut bitmaps = Short::new();
+        let mut corrections = Short::new();
+        let mut every_row = false;
         let mut ends = spans.iter().flat_map(|span| [span.start, span.end]).peekable();
         while let Some(end) = ends.next() {
             let (cost, stop, bitmap) = self.nearest_step(column, steps, end);
@@ -161,7 +167,7 @@ impl<'a> Compiler<'a> {
         }
         // Pairing the sorted ends cancels the postings that two corrections share.
         corrections.sort_unstable();
-        let corrections: Vec<_> = corrections.chunks_exact(2).map(|it| it[0]..it[1]).collect();
+        let corrections: Short<_> = corrections.chunks_exact(2).map(|it| it[0]..it[1]).collect();
         let count = postings_in(spans);
         let parity = if bitmaps.is_empty() && corrections.iter().all(Range::is_empty) {
             Plan::constant(false)
@@ -195,7 +201,8 @@ impl<'a> Compiler<'a> {
         frequent: &[Frequent],
         spans: &[Range<u32>],
     ) -> Result<Plan, Damaged> {
-        let (mut parts, mut rare) = (Vec::new(), Vec::new());
+        let mut parts = Vec::new();
+        let mut rare = Short::new();
         for span in spans {
             let mut start = span.start;
             for Frequent { postings, rows } in within(frequent, span) {
@@ -220,7 +227,7 @@ impl<'a> Compiler<'a> {
         postings: &[Range<u32>],
         count: u32,
     ) -> Result<Plan, Damaged> {
-        let mut stored = Vec::with_capacity(bitmaps.len());
+        let mut stored = SmallVec::with_capacity(bitmaps.len());
         for bitmap in bitmaps {
             stored.extend(self.fetched(bitmap.load(self.blocks))?);
         }

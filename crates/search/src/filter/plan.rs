@@ -5,6 +5,8 @@
 
 use std::cell::LazyCell;
 
+use smallvec::SmallVec;
+
 use crate::index::column::LoadedBitmap;
 use crate::{Hidden, bitmap};
 
@@ -27,7 +29,7 @@ pub(super) enum Rule {
     /// The rows that are in an odd number of these sets. `marked` is empty or has every word.
     Parity {
         marked: Vec<u64>,
-        stored: Vec<LoadedBitmap>,
+        stored: SmallVec<[LoadedBitmap; 2]>,
     },
     /// A rule that is worked out when it is first used. A search never looks into most of a large
     /// namespace's segments, and should not pay for their postings.
@@ -102,7 +104,10 @@ impl Plan {
 
     pub(super) fn marked(words: Vec<u64>, rows: u32) -> Self {
         let share = f64::from(bitmap::count(&words)) / f64::from(rows);
-        Self { rule: Rule::Parity { marked: words, stored: Vec::new() }, share: share.min(1.0) }
+        Self {
+            rule: Rule::Parity { marked: words, stored: SmallVec::new() },
+            share: share.min(1.0),
+        }
     }
 
     /// The same set of the segment's `rows` rows, as one bitmap.

@@ -12,7 +12,7 @@ use super::compile::Compiler;
 use super::plan::Plan;
 use crate::Hidden;
 use crate::bitmap;
-use crate::predicate::{Predicate, Prepared, Test};
+use crate::predicate::{Intervals, Predicate, Prepared, Test};
 use crate::scan::{RowScan, Window};
 use crate::segment::LiveSegment;
 use crate::segment::{Access, Segment};
@@ -95,7 +95,7 @@ impl SegmentFilter {
     /// The rows of `segment`, hidden or not, in which `field` is null. The field must
     /// have a column, or be null throughout.
     pub fn nulls(field: Field, segment: &Segment, reader: &Reader) -> Result<Vec<u64>, ReadError> {
-        let test = Test { field, array: false, null: true, intervals: Vec::new() };
+        let test = Test { field, array: false, null: true, intervals: Intervals::new() };
         let mut compiler = Compiler::new(segment, reader);
         let plan = compiler.compile(&Predicate::Test(test))?;
         if compiler.guessed {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use freshet_format::{Damaged, ReadError, Reader, Tier};
 use freshet_model::{Projection, Schema, Vector, VectorId};
+use smallvec::SmallVec;
 
 use super::rows::{Place, Ranked, rank};
 use super::scope::Scope;
@@ -21,6 +22,9 @@ use freshet_vector::{
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
 const FEW_ROWS: u64 = 64;
+
+/// Something for each segment. Few namespaces have more than this many.
+type BySegment<T> = SmallVec<[T; 8]>;
 
 pub(super) struct ByDistance {
     nearest: Nearest,
@@ -105,7 +109,7 @@ impl ByDistance {
         let Scope { snapshot, filter, selections, .. } = scope;
         let live = snapshot.live_segments();
         let matches = selections.iter().zip(live).map(|(selection, live)| selection.matches(live));
-        let matches: Vec<Matches<'_>> = matches.collect::<Result<_, _>>()?;
+        let matches: BySegment<Matches<'_>> = matches.collect::<Result<_, _>>()?;
         if std::mem::take(&mut self.waited_for_filter) {
             self.skip_codes(snapshot, &matches, reader);
         }
@@ -166,7 +170,7 @@ fn with_indexes<'a>(
     segments: &'a [LiveSegment],
     attribute: VectorId,
     candidates: &'a [impl Candidates],
-) -> Result<Vec<(&'a Index, &'a dyn Candidates)>, Damaged> {
+) -> Result<BySegment<(&'a Index, &'a dyn Candidates)>, Damaged> {
     let indexes = segments.iter().map(|live| live.segment.indexes().vectors.get(attribute));
     indexes.zip(candidates).map(|(index, rows)| Ok((index?, rows as &dyn Candidates))).collect()
 }

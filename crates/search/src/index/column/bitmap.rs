@@ -2,6 +2,7 @@
 
 use freshet_format::{Block, BlockRef, BlockWriter, Damaged, ReadError};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use zerocopy::IntoBytes;
 
 use crate::bitmap::words_for;
@@ -26,12 +27,15 @@ impl StoredBitmap {
     }
 
     pub fn load(&self, blocks: Blocks<'_>) -> Result<LoadedBitmap, ReadError> {
-        blocks.get_all(&self.pages).map(LoadedBitmap)
+        match self.pages[..] {
+            [only] => Ok(LoadedBitmap([blocks.get(only)?].into())),
+            _ => Ok(LoadedBitmap(blocks.get_all(&self.pages)?.into())),
+        }
     }
 }
 
 /// A checked bitmap, in memory.
-pub(crate) struct LoadedBitmap(Vec<Block>);
+pub(crate) struct LoadedBitmap(SmallVec<[Block; 1]>);
 
 impl LoadedBitmap {
     /// Flips this set's rows in `words`, the words from `first_word` on.

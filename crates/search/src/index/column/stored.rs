@@ -11,6 +11,7 @@ use std::ops::Range;
 
 use freshet_format::{Block, BlockRef, BlockWriter, Damaged, ReadError};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use zerocopy::IntoBytes;
 
 use super::bitmap::StoredBitmap;
@@ -137,7 +138,9 @@ impl Column {
         spans: &[Range<u32>],
         blocks: Blocks<'_>,
     ) -> Result<LoadedPostings, ReadError> {
-        let (mut round, mut last, mut runs) = (Round::default(), LastPage::default(), Vec::new());
+        let mut round = Round::default();
+        let mut last = LastPage::default();
+        let mut runs = SmallVec::new();
         for span in spans {
             let (mut start, end) = (span.start as usize, span.end as usize);
             while start < end {
@@ -216,7 +219,7 @@ fn write_frequent(rows: u32, postings: &Postings, writer: &mut BlockWriter) -> V
 }
 
 /// Some of a column's postings, in memory. Their rows have not been checked.
-pub(crate) struct LoadedPostings(Vec<(Block, Range<usize>)>);
+pub(crate) struct LoadedPostings(SmallVec<[(Block, Range<usize>); 2]>);
 
 impl LoadedPostings {
     pub fn iter(&self) -> impl Iterator<Item = &[u32]> {
@@ -229,7 +232,7 @@ pub(crate) struct PostingsReader<'a> {
     pages: &'a [BlockRef],
     rows: u32,
     blocks: Blocks<'a>,
-    last: LastPage,
+    last: LastPage<'a>,
 }
 
 impl PostingsReader<'_> {
