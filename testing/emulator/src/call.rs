@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::faults::{Defect, Fate, Faults, Latency, Mishap, Operation};
+use crate::links::{Direction, Links, SLICE_BYTES};
 use crate::stats::{Counters, Counts};
 use crate::store::Store;
 
@@ -24,6 +25,7 @@ pub(crate) struct Shared {
     pub latency: Latency,
     pub faults: watch::Sender<Faults>,
     pub counters: Mutex<Counters>,
+    pub links: Links,
 }
 
 /// The access key that a request came with.
@@ -62,6 +64,23 @@ impl Call {
             let seconds = bytes as f64 / f64::from(self.fate.bandwidth_mib_s) / f64::from(1 << 20);
             sleep_until(start + Duration::from_secs_f64(seconds)).await;
         }
+    }
+
+    /// Waits until some of `bytes` have passed the links that connections share, and says how many.
+    pub async fn carry(&self, direction: Direction, bytes: usize) -> usize {
+        let caps = self.shared.faults.borrow().caps_mb_s(&self.client.0);
+        if caps == [None; 2] {
+            return bytes;
+        }
+        let bytes = bytes.min(SLICE_BYTES);
+        let mut passed_at = Instant::now();
+        for (owner, cap) in [Some(self.client.0.clone()), None].into_iter().zip(caps) {
+            if let Some(cap) = cap {
+                passed_at = passed_at.max(self.shared.links.book((owner, direction), cap, bytes));
+            }
+        }
+        sleep_until(passed_at).await;
+        bytes
     }
 
     /// Runs `effect` at its instant within the delay, and replies at the end of the delay.

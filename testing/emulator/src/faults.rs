@@ -89,6 +89,8 @@ pub struct Faults {
     pub all: Profile,
     /// Profiles by client, each in place of `all`.
     pub clients: BTreeMap<String, Profile>,
+    /// The cap on all clients together, in megabytes a second each way.
+    pub total_mb_s: Option<f64>,
 }
 
 /// How the bucket treats a client. A share is a probability from 0 to 1.
@@ -103,6 +105,8 @@ pub struct Profile {
     pub list_factor: Option<u32>,
     /// The cap on each connection, 0 for none; 95 by default if there is latency.
     pub bandwidth_mib_s: Option<u32>,
+    /// The cap on all of a client's connections together, in megabytes a second each way.
+    pub link_mb_s: Option<f64>,
     /// Requests that take `slow_ms` longer.
     pub slow_share: f64,
     /// 400-1000 by default.
@@ -178,6 +182,11 @@ impl Faults {
 
     pub(crate) fn holds_replies(&self, client: &str) -> bool {
         includes(&self.cut, client) || includes(&self.cut_replies, client)
+    }
+
+    /// The caps on a client's link and on the store's.
+    pub(crate) fn caps_mb_s(&self, client: &str) -> [Option<f64>; 2] {
+        [self.clients.get(client).unwrap_or(&self.all).link_mb_s, self.total_mb_s]
     }
 
     pub(crate) fn draw(&self, usual: Latency, client: &str, call: Operation, key: &str) -> Fate {

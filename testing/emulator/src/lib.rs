@@ -22,6 +22,7 @@ mod call;
 mod control;
 mod faults;
 mod google;
+mod links;
 mod operations;
 mod server;
 mod stats;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use futures::StreamExt;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
@@ -10,6 +11,7 @@ use tokio::time::Instant;
 
 use crate::call::{Call, Client, Shared, internal};
 use crate::faults::{Defect, Operation};
+use crate::links::Direction;
 use crate::store::{Change, Condition, Intake, Piece, Reading, Record, Store, Verdict};
 use crate::uploads::Uploads;
 
@@ -317,6 +319,10 @@ async fn receive(call: &Call, mut intake: Intake, body: Option<StreamingBlob>) -
     let (start, mut chunks) = (Instant::now(), futures::stream::iter(body).flatten());
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+        let mut left = chunk.len();
+        while left > 0 {
+            left -= call.carry(Direction::ToStore, left).await;
+        }
         intake = intake.push(chunk).await.map_err(internal)?;
         call.pace(start, intake.received_bytes()).await;
     }
@@ -324,17 +330,34 @@ async fn receive(call: &Call, mut intake: Intake, body: Option<StreamingBlob>) -
     Ok(intake)
 }
 
+/// The body of a reply, on its way.
+struct Sending {
+    call: Call,
+    start: Instant,
+    pieces: std::vec::IntoIter<Piece>,
+    /// Loaded, but not yet sent.
+    chunk: Bytes,
+    sent_bytes: u64,
+}
+
+impl Sending {
+    async fn next(mut self) -> std::io::Result<Option<(Bytes, Self)>> {
+        if self.chunk.is_empty() {
+            let Some(piece) = self.pieces.next() else { return Ok(None) };
+            self.chunk = piece.load().await?;
+        }
+        let bytes = self.call.carry(Direction::ToClient, self.chunk.len()).await;
+        self.sent_bytes += bytes as u64;
+        self.call.pace(self.start, self.sent_bytes).await;
+        self.call.wait_to_send().await;
+        Ok(Some((self.chunk.split_to(bytes), self)))
+    }
+}
+
 fn send(call: Call, pieces: Vec<Piece>) -> StreamingBlob {
-    let start = Instant::now();
-    let next = move |(call, mut pieces, sent): (Call, std::vec::IntoIter<Piece>, u64)| async move {
-        let Some(piece) = pieces.next() else { return Ok::<_, std::io::Error>(None) };
-        let chunk = piece.load().await?;
-        let sent = sent + chunk.len() as u64;
-        call.pace(start, sent).await;
-        call.wait_to_send().await;
-        Ok(Some((chunk, (call, pieces, sent))))
-    };
-    StreamingBlob::wrap(futures::stream::try_unfold((call, pieces.into_iter(), 0), next))
+    let (start, pieces) = (Instant::now(), pieces.into_iter());
+    let sending = Sending { call, start, pieces, chunk: Bytes::new(), sent_bytes: 0 };
+    StreamingBlob::wrap(futures::stream::try_unfold(sending, Sending::next))
 }
 
 /// One page of a listing. Its continuation token is the last key that the page covers.

@@ -69,8 +69,13 @@ impl Emulator {
         let open =
             move || Store::open(&data).with_context(|| format!("opening {}", data.display()));
         let store = tokio::task::spawn_blocking(open).await??;
-        let (faults, counters) = Default::default();
-        let shared = Arc::new(Shared { store, latency, faults, counters });
+        let shared = Arc::new(Shared {
+            store,
+            latency,
+            faults: Default::default(),
+            counters: Default::default(),
+            links: Default::default(),
+        });
         let listener = bind(listen).with_context(|| format!("listening on {listen}"))?;
         let address = listener.local_addr()?;
         let access = Access { secret, listens_on_loopback: listen.ip().is_loopback() };
