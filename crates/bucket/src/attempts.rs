@@ -1,9 +1,9 @@
 //! The attempts of one call: sent again when they fail, are slow or hang, until a time limit.
 //!
-//! Each [`Kind`] of call has its own bound on calls in flight, so none queues behind another.
+//! A read hangs only when no bytes arrive, and its time limit runs from the last that did. So a full
+//! link makes calls slow, but wastes none of their work.
 
 use std::future::poll_fn;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -12,17 +12,24 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use metrics::{counter, histogram};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::StoreError;
-use crate::pace::{Pace, Timeouts};
+use crate::health::Access;
+use crate::link::Link;
+use crate::pace::{Pace, Timeouts, longest_transfer};
+use crate::queue::{Cost, Permit, Priority};
+use crate::resends::Cause;
+use crate::{Bucket, Progress, StoreError};
 
-/// With the bounds on calls, this bounds connections: under 14,000 even if every request hangs.
+/// With the queue's limits and the budget of resends, this bounds connections.
 const MAX_OUTSTANDING: usize = 3;
 /// The maximum is short enough that service resumes within a second of the bucket's return.
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(600));
-/// A call that cannot even start within this time fails.
-const MAX_QUEUEING: Duration = Duration::from_secs(10);
+/// How soon an attempt that hangs asks again for a resend that it was refused.
+const DENIED_PAUSE: Duration = Duration::from_millis(250);
+/// A read that trickles is given up after this many times the longest time for an upload of its size.
+const MAX_TRICKLING: u32 = 8;
+/// The time of a call that moves no more than this says how far away the bucket is.
+const SMALL_BYTES: u64 = 128 << 10;
 
 pub(crate) const NO_REPLY: &str = "no reply in time";
 
@@ -34,32 +41,36 @@ pub struct Unreachable(pub String);
 /// Calls that are alike in cost and urgency.
 pub(crate) struct Kind {
     name: &'static str,
-    calls: Semaphore,
-    hedged: bool,
+    /// Where they queue, unless their caller has a turn already.
+    priority: Priority,
+    /// Set for calls that somebody waits for. Their slow attempts are hedged, and they count for health.
+    access: Option<Access>,
     pace: Mutex<Pace>,
 }
 
 impl Kind {
-    /// Calls that somebody waits for, whose slow attempts are hedged.
-    pub(crate) fn urgent(name: &'static str, max_calls: usize) -> Self {
-        Self { hedged: true, ..Self::unhedged(name, max_calls, Duration::from_secs(1)) }
+    /// Calls that are never taken to hang before `hanging_seconds`.
+    pub(crate) fn new(
+        name: &'static str,
+        priority: Priority,
+        access: Option<Access>,
+        hanging_seconds: u64,
+    ) -> Self {
+        let pace = Mutex::new(Pace::new(Duration::from_secs(hanging_seconds)));
+        Self { name, priority, access, pace }
     }
 
-    /// Calls that can fill the link. One that is slow may only be waiting behind the others, and a
-    /// second copy would lengthen that queue.
-    pub(crate) fn bulky(name: &'static str, max_calls: usize) -> Self {
-        let pace = Mutex::new(Pace::frugal(Duration::from_secs(3)));
-        Self { pace, ..Self::urgent(name, max_calls) }
+    /// Whether they are for the roster, heads or the log, and so count no bytes against the window.
+    fn is_vital(&self) -> bool {
+        matches!(self.priority, Priority::Commit | Priority::Lookup)
     }
+}
 
-    /// Calls that are sent again only if they fail, or take longer than `hanging`.
-    pub(crate) fn unhedged(name: &'static str, max_calls: usize, hanging: Duration) -> Self {
-        Self {
-            name,
-            calls: Semaphore::new(max_calls),
-            hedged: false,
-            pace: Mutex::new(Pace::new(hanging)),
-        }
+impl Bucket {
+    /// Waits for the turn of one call.
+    pub(crate) async fn turn(&self, kind: &Kind, cost: Cost) -> Result<Permit, Unreachable> {
+        let permit = self.link.enter(&self.host, kind.priority, cost).await;
+        permit.ok_or_else(|| give_up(kind, "too many requests are waiting"))
     }
 }
 
@@ -69,61 +80,67 @@ struct Attempt<'a, T> {
     /// calls would go unseen and the threshold sink. A retry counts afresh, or an outage would
     /// pass for slowness and delay the recovery from it.
     since: Instant,
+    /// `None` for the first.
+    cause: Option<Cause>,
 }
 
 /// One call in progress. Dropping it abandons its attempts, which may still be applied.
 pub(crate) struct Attempts<'a, T, Make> {
     host: &'a Host,
+    link: &'a Link,
     kind: &'a Kind,
-    /// The size of the body, which a read may learn on the way.
-    bytes: &'a AtomicU64,
+    progress: &'a Progress,
     /// Makes an attempt, told whether an earlier one may have been applied.
     make: Make,
     /// Oldest first.
     outstanding: Vec<Attempt<'a, T>>,
     started: Instant,
     last_sent: Instant,
+    /// What had been received when we last looked, and when that was last seen to grow.
+    received_bytes: u64,
+    last_progress: Instant,
     hedges_denied: u32,
+    /// Set while a resend of an attempt that hangs has been refused.
+    denied_until: Instant,
     retry_at: Option<Instant>,
     backoff: Backoff,
     answered: bool,
     /// Why the fate of some attempt will never be known.
     doubt: Option<String>,
-    _permit: SemaphorePermit<'a>,
 }
 
 impl<'a, T, Make> Attempts<'a, T, Make>
 where
     Make: FnMut(bool) -> BoxFuture<'a, Result<T, StoreError>>,
 {
-    /// Waits for a turn, then sends the first attempt.
-    pub(crate) async fn start(
-        host: &'a Host,
+    /// Sends the first attempt. The caller has a turn in the queue.
+    pub(crate) fn start(
+        bucket: &'a Bucket,
         kind: &'a Kind,
-        bytes: &'a AtomicU64,
+        progress: &'a Progress,
         make: Make,
-    ) -> Result<Self, Unreachable> {
-        let Ok(Ok(permit)) = host.timeout(MAX_QUEUEING, kind.calls.acquire()).await else {
-            return Err(give_up(kind, "too many requests are waiting"));
-        };
-        let started = host.now();
+    ) -> Self {
+        let started = bucket.host.now();
         let mut attempts = Self {
-            host,
+            host: &bucket.host,
+            link: &bucket.link,
             kind,
-            bytes,
+            progress,
             make,
             outstanding: Vec::new(),
             started,
             last_sent: started,
+            received_bytes: 0,
+            last_progress: started,
             hedges_denied: 0,
+            denied_until: started,
             retry_at: None,
             backoff: BACKOFF,
             answered: false,
             doubt: None,
-            _permit: permit,
         };
-        attempts.send_another("first", started);
-        Ok(attempts)
+        attempts.send_another(None, started);
+        attempts
     }
 
     /// The bucket's next definite answer, `None` for a refusal. Sends attempts as they fall due.
@@ -133,7 +150,7 @@ where
             if self.outstanding.is_empty() {
                 self.back_off();
             }
-            let wake = self.next_due(timeouts).min(self.started + timeouts.limit);
+            let wake = self.next_due(timeouts).min(self.deadline(timeouts));
             match self.host.until(wake, self.next_ended()).await {
                 Ok(Ok(output)) => return Ok(Some(output)),
                 Ok(Err(StoreError::Refused)) => return Ok(None),
@@ -146,7 +163,7 @@ where
     /// Sends nothing more. Gives the first success among the outstanding attempts, or `None` once
     /// all have ended or the time is up.
     pub(crate) async fn outstanding_success(&mut self) -> Option<T> {
-        let deadline = self.started + self.timeouts().limit;
+        let deadline = self.deadline(self.timeouts());
         while !self.outstanding.is_empty() {
             if let Ok(output) = self.host.until(deadline, self.next_ended()).await.ok()? {
                 return Some(output);
@@ -161,47 +178,74 @@ where
     }
 
     fn timeouts(&self) -> Timeouts {
-        self.kind.pace.lock().timeouts(self.bytes.load(Ordering::Relaxed))
+        let bytes = self.progress.size_bytes();
+        let unseen_bytes = if self.kind.access == Some(Access::Read) { 0 } else { bytes };
+        self.kind.pace.lock().timeouts(bytes, unseen_bytes)
+    }
+
+    fn deadline(&self, timeouts: Timeouts) -> Instant {
+        let longest = longest_transfer(self.progress.size_bytes()) * MAX_TRICKLING;
+        self.last_progress.min(self.started + longest) + timeouts.limit
+    }
+
+    fn hangs_at(&self, timeouts: Timeouts) -> Instant {
+        (self.last_sent.max(self.last_progress) + timeouts.hanging).max(self.denied_until)
     }
 
     fn next_due(&self, timeouts: Timeouts) -> Instant {
-        let hedge = timeouts.slow + timeouts.slow * self.hedges_denied / 4;
-        let may_hedge = self.kind.hedged && self.outstanding.len() < MAX_OUTSTANDING;
-        let wait = if may_hedge { hedge.min(timeouts.hanging) } else { timeouts.hanging };
-        self.retry_at.unwrap_or(self.last_sent + wait)
+        let hedge_at = self.last_sent + timeouts.slow + timeouts.slow * self.hedges_denied / 4;
+        let may_hedge = self.kind.access.is_some() && self.outstanding.len() < MAX_OUTSTANDING;
+        let hangs_at = self.hangs_at(timeouts);
+        self.retry_at.unwrap_or(if may_hedge { hedge_at.min(hangs_at) } else { hangs_at })
     }
 
     fn send_if_due(&mut self) -> Result<(), Unreachable> {
         // Asked afresh: the body may have turned out to be large while we slept.
         let (timeouts, now) = (self.timeouts(), self.host.now());
-        if now - self.started >= timeouts.limit {
+        if self.progress.received_bytes() > self.received_bytes {
+            self.received_bytes = self.progress.received_bytes();
+            self.last_progress = now;
+        }
+        if now >= self.deadline(timeouts) {
             return Err(give_up(self.kind, self.doubt.as_deref().unwrap_or(NO_REPLY)));
         }
         if now < self.next_due(timeouts) {
             return Ok(());
         }
-        if self.retry_at.is_some() {
-            self.send_another("retry", now);
-        } else if now - self.last_sent >= timeouts.hanging {
-            self.send_another("hang", now);
-        } else if self.kind.pace.lock().take_hedge(self.hedges_denied > 0) {
-            self.send_another("hedge", self.outstanding.last().map_or(now, |slow| slow.since));
+        let cause = if self.retry_at.is_some() {
+            Cause::Retry
+        } else if now >= self.hangs_at(timeouts) {
+            self.note_trouble();
+            Cause::Hang
         } else {
-            self.hedges_denied += 1;
+            Cause::Hedge { is_overdue: self.hedges_denied > 0 }
+        };
+        let bytes = self.progress.size_bytes();
+        let may_go = self.link.resends.lock().take(cause, self.kind.is_vital(), bytes, now);
+        match (may_go, cause) {
+            (true, Cause::Hedge { .. }) => {
+                let since = self.outstanding.last().map_or(now, |slow| slow.since);
+                self.send_another(Some(cause), since);
+            }
+            (true, _) => self.send_another(Some(cause), now),
+            (false, Cause::Hedge { .. }) => self.hedges_denied += 1,
+            (false, Cause::Hang) => self.denied_until = now + self.host.jitter(DENIED_PAUSE),
+            (false, Cause::Retry) => self.retry_at = Some(now + self.host.jitter(DENIED_PAUSE)),
         }
         Ok(())
     }
 
-    fn send_another(&mut self, cause: &'static str, since: Instant) {
+    fn send_another(&mut self, cause: Option<Cause>, since: Instant) {
         if self.outstanding.len() == MAX_OUTSTANDING {
             // The oldest stays: if the bucket is merely slow, it is the nearest to its end.
             drop(self.outstanding.remove(1));
             self.doubt.get_or_insert_with(|| NO_REPLY.into());
         }
-        counter!("freshet_bucket_requests_total", "kind" => self.kind.name, "cause" => cause)
+        let label = cause.map_or("first", Cause::label);
+        counter!("freshet_bucket_requests_total", "kind" => self.kind.name, "cause" => label)
             .increment(1);
         let in_doubt = !self.all_refused();
-        self.outstanding.push(Attempt { reply: (self.make)(in_doubt), since });
+        self.outstanding.push(Attempt { reply: (self.make)(in_doubt), since, cause });
         (self.last_sent, self.retry_at, self.hedges_denied) = (self.host.now(), None, 0);
     }
 
@@ -223,19 +267,37 @@ where
             ended.map_or(Poll::Pending, Poll::Ready)
         })
         .await;
-        let since = self.outstanding.remove(index).since;
+        let Attempt { since, cause, .. } = self.outstanding.remove(index);
         if let Err(StoreError::Failed(reason)) = &result {
             counter!("freshet_bucket_request_errors_total", "kind" => self.kind.name).increment(1);
             self.doubt = Some(reason.clone());
+            self.note_trouble();
         } else if !std::mem::replace(&mut self.answered, true) {
-            self.note_first_answer(since);
+            self.note_first_answer(since, cause);
         }
         result
     }
 
-    fn note_first_answer(&self, since: Instant) {
-        let (bytes, now) = (self.bytes.load(Ordering::Relaxed), self.host.now());
+    fn note_trouble(&self) {
+        if let Some(access) = self.kind.access {
+            self.link.monitor.lock().note_trouble(access, self.host.now());
+        }
+    }
+
+    fn note_first_answer(&self, since: Instant, cause: Option<Cause>) {
+        let (bytes, now) = (self.progress.size_bytes(), self.host.now());
         self.kind.pace.lock().record(bytes, now - since);
+        self.link.resends.lock().note_answer(cause, self.kind.is_vital(), bytes);
+        if let Some(access) = self.kind.access {
+            let mut monitor = self.link.monitor.lock();
+            monitor.note_answer(access);
+            if self.kind.is_vital() && bytes <= SMALL_BYTES {
+                monitor.note_delay(now - since);
+            }
+        }
+        if self.kind.access == Some(Access::Read) && !self.kind.is_vital() {
+            self.link.note_read(bytes, now - since, now);
+        }
         histogram!("freshet_bucket_call_seconds", "kind" => self.kind.name)
             .record((now - self.started).as_secs_f64());
         counter!("freshet_bucket_bytes_total", "kind" => self.kind.name).increment(bytes);

@@ -4,7 +4,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,8 +14,11 @@ use metrics::counter;
 use parking_lot::Mutex;
 
 use crate::attempts::{Attempts, Kind, NO_REPLY, Unreachable};
+use crate::health::{Access, Health};
+use crate::link::{Link, read_cost};
+use crate::queue::{Cost, Permit, Priority, Queue};
 use crate::rewrites::RecentSwaps;
-use crate::{Doubt, Listed, Object, Precondition, Store, StoreError};
+use crate::{Doubt, Listed, Object, Precondition, Progress, Store, StoreError, Tag};
 
 /// A connection carries this in about 20 ms, which is small beside a round trip.
 pub const PART_BYTES: u64 = 2 << 20;
@@ -26,10 +28,16 @@ const PARTS_IN_FLIGHT: usize = 64;
 pub(crate) const LARGE_PUT_BYTES: usize = 32 << 20;
 /// S3's limit on the keys in one deletion or one page of a listing.
 pub(crate) const KEYS_PER_REQUEST: usize = 1000;
-const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);
+pub(crate) const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);
+/// Where a path in doubt is tried. No namespace has this name, and nothing is ever stored there.
+const CHECKED_KEY: &str = "namespaces/~check";
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// One call that counts no bytes against the window.
+pub(crate) const NO_BYTES: Cost = Cost { requests: 1, bytes: 0 };
 
 pub(crate) struct Kinds {
     get: Kind,
+    replay: Kind,
     range: Kind,
     download: Kind,
     pub conditional: Kind,
@@ -40,12 +48,41 @@ pub(crate) struct Kinds {
     list: Kind,
 }
 
+/// Objects that are asked for in order, and that have about the same size until one is absent.
+#[derive(Default)]
+struct Run {
+    /// Held by the read that is next in the queue. The rest wait here, and learn of sizes meanwhile.
+    front: tokio::sync::Mutex<()>,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    objects: u64,
+    bytes: u64,
+    has_ended: bool,
+}
+
+impl Seen {
+    fn next_cost(&self) -> Cost {
+        if self.has_ended { NO_BYTES } else { read_cost(self.bytes / self.objects.max(1)) }
+    }
+
+    fn note(&mut self, found: Option<&Object>) {
+        let Some(object) = found else { return self.has_ended = true };
+        self.objects += 1;
+        self.bytes += object.body.len() as u64;
+    }
+}
+
 /// A store with retries, hedging, time limits and metrics. Cheap to clone.
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) host: Host,
     pub(crate) store: Arc<dyn Store>,
     pub(crate) kinds: Arc<Kinds>,
+    pub(crate) link: Arc<Link>,
+    run: Option<Arc<Run>>,
     pub(crate) doubt: Doubt,
     pub(crate) recent_swaps: Arc<Mutex<RecentSwaps>>,
 }
@@ -53,19 +90,63 @@ pub struct Bucket {
 impl Bucket {
     /// Wraps `store`.
     pub fn new(host: Host, store: Arc<dyn Store>) -> Self {
+        let (read, write) = (Some(Access::Read), Some(Access::Write));
         let kinds = Kinds {
-            get: Kind::urgent("get", 768),
-            range: Kind::urgent("range", 2048),
-            download: Kind::bulky("download", 384),
-            conditional: Kind::urgent("conditional_put", 768),
-            put: Kind::urgent("put", 128),
-            large_put: Kind::unhedged("large_put", 8, Duration::from_secs(10)),
-            copy: Kind::unhedged("copy", 256, Duration::from_secs(10)),
-            delete: Kind::unhedged("delete", 64, Duration::from_secs(2)),
-            list: Kind::unhedged("list", 64, Duration::from_secs(4)),
+            get: Kind::new("get", Priority::Lookup, read, 1),
+            replay: Kind::new("replay", Priority::Replay, read, 1),
+            range: Kind::new("range", Priority::Range, read, 1),
+            download: Kind::new("download", Priority::Fill, read, 3),
+            conditional: Kind::new("conditional_put", Priority::Commit, write, 1),
+            put: Kind::new("put", Priority::Commit, write, 1),
+            large_put: Kind::new("large_put", Priority::Write, None, 10),
+            copy: Kind::new("copy", Priority::Upkeep, None, 10),
+            delete: Kind::new("delete", Priority::Upkeep, None, 2),
+            list: Kind::new("list", Priority::Upkeep, None, 4),
         };
         let recent_swaps = Arc::new(Mutex::new(RecentSwaps::new(store.rewrite_interval())));
-        Self { host, store, kinds: Arc::new(kinds), doubt: Doubt::default(), recent_swaps }
+        Self {
+            host,
+            store,
+            kinds: Arc::new(kinds),
+            link: Arc::new(Link::new()),
+            run: None,
+            doubt: Doubt::default(),
+            recent_swaps,
+        }
+    }
+
+    /// The same bucket, for [getting](Self::get) one run of log entries in order. They may be many
+    /// and large, so each counts against the window with the mean size of those before it.
+    pub fn replaying(&self) -> Self {
+        Self { run: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// The queue in which every call takes its turn. A caller that has a priority of its own, or may
+    /// change its mind while it waits, enters by itself. Reads cost what [`read_cost`] says.
+    pub fn queue(&self) -> &Queue {
+        &self.link.queue
+    }
+
+    /// How well this process reaches the bucket. While there is trouble, asking also tries the path
+    /// once a second, so that a process which has been relieved of all work is seen to recover.
+    pub fn health(&self) -> Health {
+        let mut monitor = self.link.monitor.lock();
+        let health = monitor.health();
+        if !monitor.is_checking && monitor.is_in_doubt(self.host.now()) {
+            monitor.is_checking = true;
+            drop(monitor);
+            self.host.detach(self.clone().check_path());
+        }
+        health
+    }
+
+    /// The calls' outcomes are noted like those of any others.
+    async fn check_path(self) {
+        let never = Precondition::Matches(Tag("1".into()));
+        let write = self.expect_refusal(CHECKED_KEY, never, "If-Match accepted an absent key");
+        let _ = futures::join!(self.get(CHECKED_KEY), write);
+        self.host.sleep(CHECK_INTERVAL).await;
+        self.link.monitor.lock().is_checking = false;
     }
 
     /// The same bucket, raising `doubt` whenever one of its PUTs may yet land unobserved.
@@ -80,15 +161,27 @@ impl Bucket {
 
     /// The whole object, as of some moment during the call. Hedged.
     pub async fn get(&self, key: &str) -> Result<Option<Object>, Unreachable> {
-        let size = AtomicU64::new(0);
-        self.call(&self.kinds.get, &size, || self.store.get_announcing(key, &size)).await
+        let progress = Progress::default();
+        let attempt = || self.store.get_watched(key, None, &progress);
+        let Some(run) = &self.run else {
+            return self.call(&self.kinds.get, &progress, attempt).await;
+        };
+        let front = run.front.lock().await;
+        let cost = run.seen.lock().next_cost();
+        let _permit = self.turn(&self.kinds.replay, cost).await?;
+        drop(front);
+        let found = self.repeat(&self.kinds.replay, &progress, attempt).await?;
+        run.seen.lock().note(found.as_ref());
+        Ok(found)
     }
 
     /// As `get`, but exactly one request, with a time limit. It never queues.
     pub async fn get_once(&self, key: &str) -> Result<Option<Object>, Unreachable> {
         counter!("freshet_bucket_requests_total", "kind" => "get_once", "cause" => "first")
             .increment(1);
+        let sent = self.host.now();
         let reply = self.host.timeout(SINGLE_REQUEST_LIMIT, self.store.get(key, None)).await;
+        self.link.monitor.lock().note_delay(self.host.now() - sent);
         reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into()))).map_err(|error| {
             counter!("freshet_bucket_calls_failed_total", "kind" => "get_once").increment(1);
             Unreachable(error.to_string())
@@ -102,30 +195,41 @@ impl Bucket {
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
-        self.get_range_as(&self.kinds.range, key, range).await
+        self.get_parts(&self.kinds.range, None, key, range).await
     }
 
-    /// As `get_range`, for filling a cache. It never queues behind the reads of queries, which are
-    /// most numerous just when the cache needs filling.
-    pub async fn download(
+    /// As `get_range`, in a turn that the caller has got from the [queue](Self::queue). Only the first
+    /// part goes in that turn, and any others queue by themselves.
+    pub async fn get_range_in_turn(
         &self,
+        permit: &Permit,
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
-        self.get_range_as(&self.kinds.download, key, range).await
+        let is_fill = matches!(permit.priority(), Priority::Fill | Priority::AwaitedFill);
+        let kind = if is_fill { &self.kinds.download } else { &self.kinds.range };
+        self.get_parts(kind, Some(permit), key, range).await
     }
 
-    async fn get_range_as(
+    async fn get_parts(
         &self,
         kind: &Kind,
+        first_turn: Option<&Permit>,
         key: &str,
         range: Range<u64>,
     ) -> Result<Option<Bytes>, Unreachable> {
+        // One part waits at a time, so a small read is never behind all of a large one.
+        let front = &tokio::sync::Mutex::new(());
         let read = |start: u64| async move {
             let end = range.end.min(start.saturating_add(PART_BYTES));
-            let size = AtomicU64::new(end - start);
-            let part = self.call(kind, &size, || self.store.get(key, Some(start..end))).await?;
-            Ok((end - start, part))
+            let mut _own_turn = None;
+            if start > range.start || first_turn.is_none() {
+                let _front = front.lock().await;
+                _own_turn = Some(self.turn(&self.kinds.range, read_cost(end - start)).await?);
+            }
+            let progress = Progress::of_size(end - start);
+            let attempt = || self.store.get_watched(key, Some(start..end), &progress);
+            Ok((end - start, self.repeat(kind, &progress, attempt).await?))
         };
         let starts = (range.start..range.end).step_by(PART_BYTES as usize);
         let mut reads = stream::iter(starts).map(read).buffered(PARTS_IN_FLIGHT);
@@ -146,7 +250,7 @@ impl Bucket {
 
     /// Stores an object under a fresh name; a large one in parallel parts.
     pub async fn put(&self, key: &str, body: Bytes) -> Result<(), Unreachable> {
-        let size = AtomicU64::new(body.len() as u64);
+        let size = Progress::of_size(body.len() as u64);
         if body.len() >= LARGE_PUT_BYTES {
             return self
                 .call(&self.kinds.large_put, &size, || {
@@ -161,13 +265,13 @@ impl Bucket {
     /// Has the store copy an immutable object of `bytes` to a fresh name. False if it is absent.
     pub async fn copy(&self, from: &str, to: &str, bytes: u64) -> Result<bool, Unreachable> {
         let attempt = || self.doubt.watch(self.store.copy(from, to));
-        self.call(&self.kinds.copy, &AtomicU64::new(bytes), attempt).await
+        self.call(&self.kinds.copy, &Progress::of_size(bytes), attempt).await
     }
 
     /// Deletes the keys; absent ones are no error.
     pub async fn delete(&self, keys: &[String]) -> Result<(), Unreachable> {
         for keys in keys.chunks(KEYS_PER_REQUEST) {
-            self.call(&self.kinds.delete, &AtomicU64::new(0), || self.store.delete(keys)).await?;
+            self.call(&self.kinds.delete, &Progress::default(), || self.store.delete(keys)).await?;
         }
         Ok(())
     }
@@ -181,17 +285,27 @@ impl Bucket {
         limit: usize,
     ) -> Result<Vec<Listed>, Unreachable> {
         let attempt = || self.store.list(prefix, after, limit.min(KEYS_PER_REQUEST));
-        self.call(&self.kinds.list, &AtomicU64::new(0), attempt).await
+        self.call(&self.kinds.list, &Progress::default(), attempt).await
     }
 
-    /// Repeats `attempt` until one succeeds.
+    /// Takes a turn that counts no bytes, and repeats `attempt` until one succeeds.
     pub(crate) async fn call<'a, T>(
         &self,
         kind: &Kind,
-        bytes: &AtomicU64,
+        progress: &Progress,
         attempt: impl Fn() -> BoxFuture<'a, Result<T, StoreError>>,
     ) -> Result<T, Unreachable> {
-        let mut attempts = Attempts::start(&self.host, kind, bytes, |_| attempt()).await?;
+        let _permit = self.turn(kind, NO_BYTES).await?;
+        self.repeat(kind, progress, attempt).await
+    }
+
+    async fn repeat<'a, T>(
+        &self,
+        kind: &Kind,
+        progress: &Progress,
+        attempt: impl Fn() -> BoxFuture<'a, Result<T, StoreError>>,
+    ) -> Result<T, Unreachable> {
+        let mut attempts = Attempts::start(self, kind, progress, |_| attempt());
         loop {
             if let Some(output) = attempts.answer().await? {
                 return Ok(output);

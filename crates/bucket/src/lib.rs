@@ -1,7 +1,8 @@
 //! The bucket: conditional writes with settled outcomes, and hedged reads.
 //!
 //! A [`Store`] makes single requests. A [`Bucket`] turns them into calls that end in bounded time
-//! and say truthfully what happened.
+//! and say truthfully what happened. All of a process's calls share one [`queue`], and one budget for
+//! sending requests again.
 
 mod attempts;
 mod bucket;
@@ -9,20 +10,27 @@ mod cloud;
 pub mod doctor;
 mod doubt;
 mod genuine;
+mod health;
+mod link;
 mod memory_store;
 mod pace;
 mod probe;
+pub mod queue;
+mod resends;
 mod rewrites;
 mod settle;
 mod store;
 mod upload_note;
+mod window;
 
 pub use attempts::Unreachable;
 pub use bucket::{Bucket, PART_BYTES};
 pub use cloud::{BadSettings, CloudStore};
 pub use doubt::Doubt;
+pub use health::Health;
+pub use link::read_cost;
 pub use memory_store::MemoryStore;
 pub use probe::ProbeError;
 pub use settle::{Created, Swapped};
-pub use store::{Listed, Object, Precondition, Store, StoreError, Tag};
+pub use store::{Listed, Object, Precondition, Progress, Store, StoreError, Tag};
 pub use upload_note::parse_upload_note;

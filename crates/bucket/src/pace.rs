@@ -1,7 +1,4 @@
-//! When to send a request again: thresholds learnt from recent latencies, and a budget of hedges.
-//!
-//! A *hedge* is a second attempt sent because the first is slower than most. Hedges are earned by
-//! calls, so however the bucket behaves they add a bounded share of requests. No clock, no I/O.
+//! When a request is slow, and when it hangs: thresholds learnt from recent latencies. No clock, no I/O.
 
 use std::time::Duration;
 
@@ -21,15 +18,11 @@ const MIN_THRESHOLD: Duration = Duration::from_millis(25);
 const SIZE_CLASSES: [u64; 4] = [128 << 10, 1 << 20, 4 << 20, 16 << 20];
 /// What one connection to S3 carries.
 const USUAL_BYTES_PER_SECOND: f64 = (95 << 20) as f64;
-/// A transfer slower than this is taken to hang.
-const MIN_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
-
-/// One hedge is earned by this many calls.
-const CALLS_PER_HEDGE: u32 = 20;
-/// The most hedges that can be saved up.
-const MAX_SAVED_HEDGES: u32 = 32;
-/// Kept for attempts well past the threshold, so that the merely unlucky cannot starve them.
-const RESERVED_HEDGES: u32 = 8;
+/// An upload shows no progress. One that is slower than this is taken to hang, unless its like have
+/// been as slow lately.
+const SLOW_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// A transfer that is slower than this is given up.
+const MIN_BYTES_PER_SECOND: f64 = (128 << 10) as f64;
 
 /// A call lasts at most this many times as long as an attempt takes to count as hanging.
 const HANGS_PER_CALL: u32 = 5;
@@ -39,9 +32,9 @@ const HANGS_PER_CALL: u32 = 5;
 pub(crate) struct Timeouts {
     /// After this an attempt may be hedged, budget allowing.
     pub slow: Duration,
-    /// After this an attempt is taken to hang, and another is sent whatever the budget.
+    /// After this long without progress an attempt is taken to hang.
     pub hanging: Duration,
-    /// After this the call fails.
+    /// After this long without progress the call fails.
     pub limit: Duration,
 }
 
@@ -74,59 +67,39 @@ impl Latencies {
 pub(crate) struct Pace {
     least_hanging: Duration,
     classes: [Latencies; SIZE_CLASSES.len() + 1],
-    /// In calls: a hedge costs [`CALLS_PER_HEDGE`].
-    credit: u32,
-    max_credit: u32,
 }
 
 impl Pace {
     /// For requests that are never taken to hang before `least_hanging`.
     pub(crate) fn new(least_hanging: Duration) -> Self {
-        Self {
-            least_hanging,
-            classes: Default::default(),
-            credit: MAX_SAVED_HEDGES * CALLS_PER_HEDGE,
-            max_credit: MAX_SAVED_HEDGES * CALLS_PER_HEDGE,
-        }
-    }
-
-    /// The same, but it saves up only the reserve, so only overdue attempts are hedged.
-    pub(crate) fn frugal(least_hanging: Duration) -> Self {
-        let credit = RESERVED_HEDGES * CALLS_PER_HEDGE;
-        Self { credit, max_credit: credit, ..Self::new(least_hanging) }
+        Self { least_hanging, classes: Default::default() }
     }
 
     /// Notes that the bucket answered a call after `latency`.
     pub(crate) fn record(&mut self, bytes: u64, latency: Duration) {
         let latency = latency.saturating_sub(transfer(bytes, USUAL_BYTES_PER_SECOND));
         self.classes[size_class(bytes)].record(latency);
-        self.credit = (self.credit + 1).min(self.max_credit);
     }
 
-    /// The waits for a call that moves `bytes`.
-    pub(crate) fn timeouts(&self, bytes: u64) -> Timeouts {
+    /// The waits for a call that moves `bytes`, of which `unseen_bytes` show no progress.
+    pub(crate) fn timeouts(&self, bytes: u64, unseen_bytes: u64) -> Timeouts {
         let this_and_smaller = self.classes[..=size_class(bytes)].iter().rev();
         let threshold =
             this_and_smaller.filter_map(|class| class.threshold).next().unwrap_or(FIRST_THRESHOLD);
-        let slowest_transfer = transfer(bytes, MIN_BYTES_PER_SECOND);
         // Latencies learnt as an outage ends are long. They must not make the next one slow to notice.
-        let hanging = (threshold * 2).clamp(self.least_hanging, self.least_hanging * 2);
+        let most_hanging = self.least_hanging * 2 + longest_transfer(unseen_bytes);
+        let hanging = (threshold * 2).clamp(self.least_hanging, most_hanging);
         Timeouts {
             slow: threshold + transfer(bytes, USUAL_BYTES_PER_SECOND),
-            hanging: hanging + slowest_transfer,
-            limit: self.least_hanging * HANGS_PER_CALL + slowest_transfer * 3,
+            hanging: hanging + transfer(unseen_bytes, SLOW_BYTES_PER_SECOND),
+            limit: self.least_hanging * HANGS_PER_CALL + longest_transfer(unseen_bytes),
         }
     }
+}
 
-    /// Pays for a hedge if the budget allows. An `overdue` attempt may draw on the reserve.
-    pub(crate) fn take_hedge(&mut self, overdue: bool) -> bool {
-        let kept = if overdue { 0 } else { RESERVED_HEDGES };
-        let affordable = self.credit >= (kept + 1) * CALLS_PER_HEDGE;
-        if affordable {
-            self.credit -= CALLS_PER_HEDGE;
-        }
-        affordable
-    }
+/// The most time that is allowed for moving `bytes`.
+pub(crate) fn longest_transfer(bytes: u64) -> Duration {
+    transfer(bytes, MIN_BYTES_PER_SECOND)
 }
 
 fn size_class(bytes: u64) -> usize {

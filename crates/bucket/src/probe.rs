@@ -3,12 +3,11 @@
 //! Some stores accept the headers and ignore them, which would let two owners write one log.
 //! The probe takes two round trips, on keys of its own, so any number of nodes may run it at once.
 
-use std::sync::atomic::AtomicU64;
-
 use bytes::Bytes;
 use futures::FutureExt;
 
-use crate::{Bucket, Created, Precondition, StoreError, Swapped, Tag, Unreachable};
+use crate::bucket::SINGLE_REQUEST_LIMIT;
+use crate::{Bucket, Created, Precondition, Progress, StoreError, Swapped, Tag, Unreachable};
 
 /// Why the store cannot be relied on.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -16,6 +15,11 @@ pub enum ProbeError {
     /// Nothing was learnt. Try again.
     #[error(transparent)]
     Unreachable(#[from] Unreachable),
+    /// Trying again will not help until somebody changes the credentials, or what they allow.
+    #[error(
+        "the bucket rejects our credentials; check the keys, their permissions and the clock: {0}"
+    )]
+    Denied(String),
     /// The store must not be used.
     #[error("the bucket does not honour conditional writes: {0}")]
     IgnoresConditions(&'static str),
@@ -31,6 +35,13 @@ impl Bucket {
         // One key for each check: some stores allow a key only one write a second.
         let keys = ["taken", "stale", "current"].map(|check| format!("{prefix}{check}"));
         let verdict = self.check_conditions(&keys).await;
+        // Only after the calls' retries, since new keys and rights take a few seconds to spread.
+        if matches!(verdict, Err(ProbeError::Unreachable(_))) {
+            let denial = self.store.denies_writing(&keys[0]);
+            if let Ok(Some(reason)) = self.host.timeout(SINGLE_REQUEST_LIMIT, denial).await {
+                return Err(ProbeError::Denied(reason));
+            }
+        }
         let bucket = self.clone();
         let clean_up = async move {
             if let Err(error) = bucket.delete(&keys).await {
@@ -75,7 +86,7 @@ impl Bucket {
         }
     }
 
-    async fn expect_refusal(
+    pub(crate) async fn expect_refusal(
         &self,
         key: &str,
         when: Precondition,
@@ -90,6 +101,6 @@ impl Bucket {
             })
             .boxed()
         };
-        self.call(&self.kinds.conditional, &AtomicU64::new(0), attempt).await?
+        self.call(&self.kinds.conditional, &Progress::default(), attempt).await?
     }
 }

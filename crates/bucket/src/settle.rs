@@ -12,14 +12,13 @@
 //! - On a swapped key, another's bytes may have been written on top of ours. They prove that ours
 //!   were not saved only if the bucket refused every attempt.
 
-use std::sync::atomic::AtomicU64;
-
 use bytes::Bytes;
 use futures::FutureExt;
 use metrics::counter;
 
 use crate::attempts::Attempts;
-use crate::{Bucket, Object, Precondition, StoreError, Tag, Unreachable};
+use crate::bucket::NO_BYTES;
+use crate::{Bucket, Object, Precondition, Progress, StoreError, Tag, Unreachable};
 
 /// How a put-if-absent ended.
 #[derive(Clone, Debug)]
@@ -104,10 +103,10 @@ impl Bucket {
         when: &Precondition,
         written: Written,
     ) -> Result<Settled, Unreachable> {
-        let size = AtomicU64::new(body.len() as u64);
+        let size = Progress::of_size(body.len() as u64);
         let attempt = |in_doubt| self.attempt(key, body, when, in_doubt).boxed();
-        let mut attempts =
-            Attempts::start(&self.host, &self.kinds.conditional, &size, attempt).await?;
+        let _permit = self.turn(&self.kinds.conditional, NO_BYTES).await?;
+        let mut attempts = Attempts::start(self, &self.kinds.conditional, &size, attempt);
         loop {
             if let Some(tag) = attempts.answer().await? {
                 return Ok(Settled::Saved(tag));

@@ -1,7 +1,7 @@
 //! The narrow interface to object storage: one call is one request, with no retry.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -62,6 +62,39 @@ pub enum StoreError {
     Failed(String),
 }
 
+/// How far a call has got. It lets the caller tell a slow transfer from a request that hangs.
+#[derive(Debug, Default)]
+pub struct Progress {
+    size_bytes: AtomicU64,
+    received_bytes: AtomicU64,
+}
+
+impl Progress {
+    /// For a body that is expected to have this size.
+    pub fn of_size(bytes: u64) -> Self {
+        Self { size_bytes: bytes.into(), received_bytes: 0.into() }
+    }
+
+    /// Notes the size of the reply's body.
+    pub fn announce(&self, bytes: u64) {
+        self.size_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Notes that more of it has arrived.
+    pub fn advance(&self, bytes: u64) {
+        self.received_bytes.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.size_bytes.load(Ordering::Relaxed)
+    }
+
+    /// By all of the call's attempts together.
+    pub(crate) fn received_bytes(&self) -> u64 {
+        self.received_bytes.load(Ordering::Relaxed)
+    }
+}
+
 /// Object storage with strongly consistent reads, listings and conditional writes.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
@@ -77,17 +110,21 @@ pub trait Store: Send + Sync + 'static {
     /// is absent.
     async fn get(&self, key: &str, range: Option<Range<u64>>)
     -> Result<Option<Object>, StoreError>;
-    /// The whole object. Sets `size` as soon as it is known, so that the caller can tell a long
-    /// transfer from a request that hangs.
-    async fn get_announcing(
+    /// As `get`, reporting the body's size as soon as it is known, and its bytes as they arrive.
+    async fn get_watched(
         &self,
         key: &str,
-        _size: &AtomicU64,
+        range: Option<Range<u64>>,
+        _progress: &Progress,
     ) -> Result<Option<Object>, StoreError> {
-        self.get(key, None).await
+        self.get(key, range).await
     }
     /// Stores an object atomically.
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError>;
+    /// What the store says, if it does not accept our credentials for writing `key`. Stores nothing.
+    async fn denies_writing(&self, _key: &str) -> Option<String> {
+        None
+    }
     /// Stores a large object unconditionally, in parallel parts where the store has them.
     async fn put_large(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
         self.put(key, body, Precondition::None).await.map(drop)

@@ -26,7 +26,7 @@ pub(crate) struct Entry {
     view: ArcSwap<View>,
     /// Not shared with other namespaces, whose copies of a segment may be gone or damaged.
     pub loads: Loads,
-    /// Told whenever a part has reached a tier.
+    /// Told whenever a part has set out for a tier, or reached it.
     pub filled: watch::Sender<()>,
     /// Since the last plan. Queries count themselves here, so that they need no write lock.
     pub new_queries: AtomicU64,

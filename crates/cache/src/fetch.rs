@@ -3,7 +3,7 @@
 //! All that is on disk is read in one batch, across segments. Everything read is verified, from
 //! disk as from the bucket, and what the disk fails to supply comes from the bucket instead.
 //!
-//! A request first waits for its turn in the devices' [queues](crate::queue). Whenever a part of its
+//! A request first waits for its turn in the devices' [queues](freshet_bucket::queue). Whenever a part of its
 //! namespace reaches a faster tier meanwhile, it looks again, and may then need no turn at all.
 //!
 //! Records are not admitted to memory: the next query will want others, and they would only push
@@ -14,7 +14,8 @@ use std::ops::{Add, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_bucket::PART_BYTES;
+use freshet_bucket::queue::{Cost, Permit, Priority, Ticket};
+use freshet_bucket::read_cost;
 use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId, RecordRef, Tier};
 use futures::future::{BoxFuture, try_join, try_join_all};
 use tokio::sync::oneshot;
@@ -23,15 +24,11 @@ use crate::entry::Entry;
 use crate::fetched::{Blocks, FetchError, Fetched};
 use crate::holdings::Arrival;
 use crate::part::{FileName, Part, length};
-use crate::queue::{Cost, Permit, Priority, Ticket};
 use crate::read::{Accepted, Read, verify};
 use crate::runs::{BUCKET_GAP_BYTES, DISK_GAP_BYTES, runs, span};
 use crate::single_flight::{Load, Offer, Wanted};
-use crate::tiers::{ReadFor, count_loaded};
+use crate::tiers::count_loaded;
 
-/// The gaps between records take memory only while their reply arrives, which is a small part of a
-/// round trip. So they count for this many times less against the bytes in flight.
-const GAP_DISCOUNT: u64 = 4;
 /// An audit wants thousands of rows. Sent at once, they would be ahead of every query in the drive.
 const UNHURRIED_BATCH: usize = 16;
 
@@ -170,12 +167,8 @@ async fn enter_disk(entry: &Entry, ticket: Ticket, groups: &[Group]) -> Option<P
 /// The same for the records that are only in the bucket.
 async fn enter_bucket(entry: &Entry, ticket: Ticket, groups: &[Group]) -> Option<Permit> {
     let groups = groups.iter().filter(|group| group.file.is_none() && group.are_records);
-    let cost_of = |run: &[BlockRef]| {
-        let kept_bytes: u64 = run.iter().map(|record| length(&record.range())).sum();
-        Cost::of_bytes(kept_bytes.max(length(&span(run)) / GAP_DISCOUNT))
-    };
     let runs = groups.clone().flat_map(|group| runs(&group.pieces, BUCKET_GAP_BYTES));
-    let cost = runs.map(cost_of).reduce(Cost::add)?;
+    let cost = runs.map(|run| read_cost(length(&span(run)))).reduce(Cost::add)?;
     Some(entry.tiers.bucket_queue.enter(priority(groups), ticket, cost).await)
 }
 
@@ -380,11 +373,16 @@ async fn read_bucket(
 async fn read_records(
     entry: &Entry,
     groups: &[Group],
-    _permit: Option<Permit>,
+    permit: Option<Permit>,
 ) -> Result<Vec<Blocks>, FetchError> {
+    let Some(permit) = &permit else {
+        assert!(groups.is_empty(), "records are read from the bucket only in turn");
+        return Ok(Vec::new());
+    };
     let mut reads = Vec::new();
     for &Group { segment, ref pieces, .. } in groups {
-        let read = |run| read_verified(entry, segment, span(run), verifier(segment, run.to_vec()));
+        let read =
+            |run| read_verified(entry, permit, segment, span(run), verifier(segment, run.to_vec()));
         reads.extend(runs(pieces, BUCKET_GAP_BYTES).map(read));
     }
     try_join_all(reads).await
@@ -419,12 +417,12 @@ fn load(
 ) -> BoxFuture<'static, Result<Blocks, FetchError>> {
     let entry = entry.clone();
     Box::pin(async move {
-        let (queue, bytes) = (&entry.tiers.bucket_queue, length(&range));
-        let cost = Cost { requests: bytes.div_ceil(PART_BYTES).max(1), bytes };
-        let permit = queue.enter(Priority::Blocks, queue.ticket(0), cost).await;
+        let queue = &entry.tiers.bucket_queue;
+        let permit =
+            queue.enter(Priority::Blocks, queue.ticket(0), read_cost(length(&range))).await;
         let (sender, receiver) = oneshot::channel();
         entry.tiers.host.clone().detach(async move {
-            let loaded = read_verified(&entry, segment, range, split).await;
+            let loaded = read_verified(&entry, &permit, segment, range, split).await;
             loaded.iter().for_each(|blocks| entry.admit(blocks));
             // Only now, so that a later caller finds either the load or its blocks.
             drop((offer, permit));
@@ -437,11 +435,12 @@ fn load(
 /// The blocks that `split` finds in a range of the bucket's copy.
 async fn read_verified(
     entry: &Entry,
+    permit: &Permit,
     segment: ObjectId,
     range: Range<u64>,
     split: impl FnOnce(&[u8]) -> Result<Blocks, Damaged> + Send + 'static,
 ) -> Result<Blocks, FetchError> {
-    let (key, body) = read_any_copy(entry, segment, range).await?;
+    let (key, body) = read_any_copy(entry, permit, segment, range).await?;
     let blocks = entry.tiers.process(body.len() as u64, move || split(&body)).await;
     blocks.map_err(|error| FetchError::Damaged(key, error))
 }
@@ -450,17 +449,18 @@ async fn read_verified(
 /// deleted and copied again from the same source, so those who join it may know of a newer key.
 async fn read_any_copy(
     entry: &Entry,
+    permit: &Permit,
     segment: ObjectId,
     range: Range<u64>,
 ) -> Result<(Arc<str>, Bytes), FetchError> {
     let mut keys = entry.keys(segment);
     for _ in 0..MAX_NEWER_COPIES {
-        match entry.tiers.read_bucket(ReadFor::Request, &keys, range.clone()).await {
+        match entry.tiers.read_bucket(permit, &keys, range.clone()).await {
             Err(FetchError::Gone(_)) if entry.keys(segment) != keys => keys = entry.keys(segment),
             read => return read,
         }
     }
-    entry.tiers.read_bucket(ReadFor::Request, &keys, range).await
+    entry.tiers.read_bucket(permit, &keys, range).await
 }
 
 fn verifier(

@@ -2,7 +2,7 @@
 //!
 //! A fill reserves its space first, streams the part in order and verifies every block, so a tier
 //! never exceeds its limit and never gets a damaged copy from the bucket. Each piece takes a turn in
-//! its device's [queue](crate::queue): behind queries at first, and ahead of them once one has missed
+//! its device's [queue](freshet_bucket::queue): behind queries at first, and ahead of them once one has missed
 //! the part. All work on the bytes is done off the async threads.
 
 use std::ops::Range;
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::PART_BYTES;
+use freshet_bucket::queue::{Cost, Permit, Priority, Queue, Ticket};
 use freshet_format::{Block, HEADER_BYTES, ObjectId};
 use freshet_host::{Lane, Task};
 use futures::FutureExt;
@@ -22,17 +23,16 @@ use crate::fetch::take_at_hand;
 use crate::fetched::{Blocks, FetchError};
 use crate::holdings::{Arrival, CachedPart, Filling, InMemory, OnDisk};
 use crate::part::{FileName, Part, length};
-use crate::queue::{Cost, Permit, Priority, Queue, Ticket};
 use crate::read::{Accepted, Read};
 use crate::space::Reservation;
 use crate::splitter::Splitter;
-use crate::tiers::{Keys, ReadFor, Tiers, count_loaded, latest};
+use crate::tiers::{Keys, Tiers, count_loaded, latest};
 
 /// A file is read back this much at a time, so that queries' reads get in between.
 const DISK_PIECE_BYTES: u64 = 1 << 20;
 /// The calls to the bucket for one piece. Each retries for 15 s by itself, so a download
-/// keeps what it has through an outage of over half a minute.
-const CALLS_PER_PIECE: usize = 3;
+/// keeps what it has through an outage of two minutes.
+const CALLS_PER_PIECE: usize = 8;
 /// The pauses before a part is tried again, after the bucket gave no answer or a bad one.
 const UNREACHABLE_BACK_OFF: Duration = Duration::from_secs(2);
 const DAMAGED_BACK_OFF: Duration = Duration::from_secs(600);
@@ -69,6 +69,8 @@ pub(crate) fn start(entry: &Arc<Entry>, cached: &mut CachedPart, fill: Fill) -> 
         let job = Job { entry: entry.clone(), name: Arc::new(name), rank: fill.rank, arrival };
         let source = cached.file_name().cloned();
         entry.tiers.host.detach(async move {
+            // Queries that are waiting for a turn may now wait for this instead.
+            job.entry.filled.send_replace(());
             let _ = sender.send(run(&job, fill, source).await);
             job.entry.filled.send_replace(());
         });
@@ -97,10 +99,10 @@ struct Job {
     arrival: Arc<Arrival>,
 }
 
-/// The pieces of a part, in order. Each is being read, and keeps its turn until it is dropped.
+/// The pieces of a part, in order. Each is being read, and counts as memory until its permit is dropped.
 struct Pieces<T> {
     /// The device's queue bounds this one.
-    started: mpsc::UnboundedReceiver<(Task<T>, Permit)>,
+    started: mpsc::UnboundedReceiver<Task<(T, Permit)>>,
     _starting: Task<()>,
 }
 
@@ -117,11 +119,11 @@ impl Job {
 
     /// Starts reading `ranges`, each when its turn comes. A fill waits for one turn at a time, so its
     /// earliest piece is always under way, whatever else it holds.
-    fn read_ahead<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    fn read_ahead<T: Send + 'static, F: Future<Output = (T, Permit)> + Send + 'static>(
         &self,
         queue: &Queue,
         ranges: impl Iterator<Item = Range<u64>> + Send + 'static,
-        read: impl Fn(Range<u64>) -> F + Send + 'static,
+        read: impl Fn(Range<u64>, Permit) -> F + Send + 'static,
     ) -> Pieces<T> {
         let (sender, started) = mpsc::unbounded_channel();
         let (job, queue) = (self.clone(), queue.clone());
@@ -129,7 +131,7 @@ impl Job {
             let ticket = queue.ticket(job.rank);
             for range in ranges {
                 let permit = job.enter(&queue, ticket, Cost::of_bytes(length(&range))).await;
-                let _ = sender.send((job.entry.tiers.host.spawn(read(range)), permit));
+                let _ = sender.send(job.entry.tiers.host.spawn(read(range, permit)));
             }
         });
         Pieces { started, _starting }
@@ -233,7 +235,7 @@ impl Copy<'_> {
                 batch.iter().for_each(|(key, block)| Block::store(*key, block, &mut stored));
                 Bytes::from(stored)
             };
-            let _permit = queue.enter(Priority::WriteBack, ticket, Cost::of_bytes(bytes)).await;
+            let _permit = queue.enter(Priority::Write, ticket, Cost::of_bytes(bytes)).await;
             self.write(self.job.compute(store).await).await;
         }
     }
@@ -250,11 +252,12 @@ impl Copy<'_> {
             return None;
         }
         let (tiers, source) = (entry.tiers.clone(), file.clone());
-        let read = move |piece| read_piece(tiers.clone(), source.clone(), piece);
+        let read = move |piece, permit| read_piece(tiers.clone(), source.clone(), piece, permit);
         let ranges = pieces(range, DISK_PIECE_BYTES);
         let mut reads = self.job.read_ahead(&entry.tiers.disk_queue, ranges, read);
-        while let Some((read, _permit)) = reads.started.recv().await {
-            let found = read.await?;
+        while let Some(read) = reads.started.recv().await {
+            let (found, _permit) = read.await;
+            let found = found?;
             let push = move |job: &Job| {
                 let is_sound = found.is_some_and(|body| splitter.push(&body).is_ok());
                 (is_sound, job.is_wanted(), splitter)
@@ -279,12 +282,13 @@ impl Copy<'_> {
         let Job { entry, name, .. } = self.job;
         let keys = entry.keys(name.segment);
         let damaged = |error| FetchError::Damaged(latest(&keys), error);
-        let (tiers, source) = (entry.tiers.clone(), keys.clone());
-        let read = move |piece| download_piece(tiers.clone(), source.clone(), piece);
+        let (job, source) = (self.job.clone(), keys.clone());
+        let read = move |piece, permit| download_piece(job.clone(), source.clone(), piece, permit);
         let ranges = pieces(range, PART_BYTES);
         let mut reads = self.job.read_ahead(&entry.tiers.bucket_queue, ranges, read);
-        while let Some((read, _permit)) = reads.started.recv().await {
-            let body = read.await?;
+        while let Some(read) = reads.started.recv().await {
+            let (body, _permit) = read.await;
+            let body = body?;
             let piece = body.clone();
             let push = move |job: &Job| (splitter.push(&piece), job.is_wanted(), splitter);
             let (pushed, is_wanted);
@@ -304,26 +308,32 @@ async fn read_piece(
     tiers: Arc<Tiers>,
     file: Arc<FileName>,
     piece: Range<u64>,
-) -> Option<Option<Vec<u8>>> {
+    mut permit: Permit,
+) -> (Option<Option<Vec<u8>>>, Permit) {
     let in_file = piece.start - file.start..piece.end - file.start;
-    let found = tiers.disk.read(vec![Read::of_bytes(file, in_file)]).await?.pop()?;
-    count_loaded("disk", length(&piece));
-    Some(found.and_then(Accepted::into_bytes))
+    let found = tiers.disk.read(vec![Read::of_bytes(file, in_file)]).await;
+    permit.note_arrival();
+    let found = found.and_then(|mut found| found.pop());
+    if found.is_some() {
+        count_loaded("disk", length(&piece));
+    }
+    (found.map(|found| found.and_then(Accepted::into_bytes)), permit)
 }
 
 async fn download_piece(
-    tiers: Arc<Tiers>,
+    job: Job,
     keys: Keys,
     piece: Range<u64>,
-) -> Result<Bytes, FetchError> {
+    mut permit: Permit,
+) -> (Result<Bytes, FetchError>, Permit) {
     let mut calls = 0;
     loop {
-        let began = tiers.host.now();
-        let read = tiers.read_bucket(ReadFor::Fill, &keys, piece.clone()).await;
-        tiers.note_download(length(&piece), tiers.host.now() - began);
+        let read = job.entry.tiers.read_bucket(&permit, &keys, piece.clone()).await;
         calls += 1;
-        if calls == CALLS_PER_PIECE || !matches!(read, Err(FetchError::Unreachable(_))) {
-            return read.map(|(_, body)| body);
+        let may_pass = matches!(read, Err(FetchError::Unreachable(_)));
+        if !may_pass || calls == CALLS_PER_PIECE || !job.is_wanted() {
+            permit.note_arrival();
+            return (read.map(|(_, body)| body), permit);
         }
     }
 }

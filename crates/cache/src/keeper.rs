@@ -21,7 +21,7 @@ use crate::space::Space;
 use crate::tiers::Tiers;
 
 /// The fills that a pass may leave under way from each tier, for each kind of part. Each has a task,
-/// and may have a file open. Which of them goes first is for the [queues](crate::queue) to say.
+/// and may have a file open. Which of them goes first is for the [queues](freshet_bucket::queue) to say.
 const MAX_FILLS: u64 = 128;
 /// A few seconds of reading. The queries of a namespace that lacks more do not wait for it.
 const MAX_SOON_BYTES: u64 = 2 << 30;

@@ -23,7 +23,6 @@ mod memory;
 mod namespace;
 mod part;
 mod plan;
-mod queue;
 mod read;
 mod report;
 mod runs;
@@ -33,7 +32,6 @@ mod splitter;
 mod tiers;
 mod usage;
 mod view;
-mod window;
 
 pub use cache::Cache;
 pub use disk::{Disk, NewFile};

@@ -1,4 +1,4 @@
-//! A bound that refuses, where a [queue](crate::queue) would make its caller wait.
+//! A bound that refuses, where a [queue](freshet_bucket::queue) would make its caller wait.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -10,12 +10,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_bucket::{Bucket, Listed, MemoryStore, Object, Precondition, Store, StoreError, Tag};
+use freshet_bucket::{
+    Bucket, Listed, MemoryStore, Object, Precondition, Progress, Store, StoreError, Tag,
+};
 use freshet_host::{Host, Instant};
 use parking_lot::Mutex;
 
 pub const ROUND_TRIP: Duration = ms(150);
 const BYTES_PER_SECOND: f64 = (95 << 20) as f64;
+const PROGRESS_BYTES: usize = 8 << 20;
 
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -153,14 +156,22 @@ impl Scripted {
         &self,
         key: &str,
         range: Option<Range<u64>>,
-        size: &AtomicU64,
+        progress: &Progress,
     ) -> Result<Option<Object>, StoreError> {
         self.gets.fetch_add(1, Ordering::Relaxed);
         let found = self.meet(None, self.objects.get(key, range)).await?;
         let bytes = found.as_ref().map_or(0, |object| object.body.len());
-        size.store(bytes as u64, Ordering::Relaxed);
+        progress.announce(bytes as u64);
         self.bytes_read.fetch_add(bytes as u64, Ordering::Relaxed);
-        self.transfer(bytes).await;
+        if self.link.lock().is_some() {
+            self.transfer(bytes).await;
+            return Ok(found);
+        }
+        for start in (0..bytes).step_by(PROGRESS_BYTES) {
+            let piece = PROGRESS_BYTES.min(bytes - start);
+            self.transfer(piece).await;
+            progress.advance(piece as u64);
+        }
         Ok(found)
     }
 }
@@ -181,15 +192,16 @@ impl Store for Scripted {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, StoreError> {
-        self.read(key, range, &AtomicU64::new(0)).await
+        self.read(key, range, &Progress::default()).await
     }
 
-    async fn get_announcing(
+    async fn get_watched(
         &self,
         key: &str,
-        size: &AtomicU64,
+        range: Option<Range<u64>>,
+        progress: &Progress,
     ) -> Result<Option<Object>, StoreError> {
-        self.read(key, None, size).await
+        self.read(key, range, progress).await
     }
 
     async fn put(&self, key: &str, body: Bytes, mut when: Precondition) -> Result<Tag, StoreError> {

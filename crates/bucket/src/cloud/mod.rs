@@ -4,12 +4,12 @@
 //! by status codes alone, so [`genuine`](crate::genuine) checks replies before it sees them.
 #![allow(clippy::disallowed_methods, reason = "real sockets never run under simulation")]
 
+mod credentials;
 mod provider;
 mod upload;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -22,12 +22,16 @@ use object_store::{
 };
 
 use crate::genuine::Call;
-use crate::{Listed, Object, Precondition, Store, StoreError, Tag, parse_upload_note, upload_note};
+use crate::{
+    Listed, Object, Precondition, Progress, Store, StoreError, Tag, parse_upload_note, upload_note,
+};
 pub use provider::BadSettings;
 use provider::{Client, Provider, failed};
 use upload::Upload;
 
 const UPLOAD_PARTS_IN_FLIGHT: usize = 16;
+/// The most memory that is set aside on the word of a reply's headers.
+const MAX_RESERVED_BYTES: u64 = 1 << 30;
 /// Google may answer 429 to a key that is written more often.
 const GOOGLE_REWRITE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -112,12 +116,19 @@ impl CloudStore {
         &self,
         key: &str,
         range: Option<GetRange>,
-        size: &AtomicU64,
+        progress: &Progress,
     ) -> Result<Option<Object>, StoreError> {
         let Some(reply) = self.open(key, range).await? else { return Ok(None) };
-        size.store(reply.range.end - reply.range.start, Ordering::Relaxed);
+        let size_bytes = reply.range.end - reply.range.start;
+        progress.announce(size_bytes);
         let tag = self.tag(reply.meta.e_tag.clone(), reply.meta.version.clone())?;
-        Ok(Some(Object { body: reply.bytes().await.map_err(failed)?, tag }))
+        let mut body = Vec::with_capacity(size_bytes.min(MAX_RESERVED_BYTES) as usize);
+        let mut chunks = reply.into_stream();
+        while let Some(chunk) = chunks.try_next().await.map_err(failed)? {
+            progress.advance(chunk.len() as u64);
+            body.extend_from_slice(&chunk);
+        }
+        Ok(Some(Object { body: body.into(), tag }))
     }
 
     /// Copies an object through this process, holding one part of it at a time.
@@ -171,15 +182,16 @@ impl Store for CloudStore {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, StoreError> {
-        self.read(key, range.map(GetRange::Bounded), &AtomicU64::new(0)).await
+        self.read(key, range.map(GetRange::Bounded), &Progress::default()).await
     }
 
-    async fn get_announcing(
+    async fn get_watched(
         &self,
         key: &str,
-        size: &AtomicU64,
+        range: Option<Range<u64>>,
+        progress: &Progress,
     ) -> Result<Option<Object>, StoreError> {
-        self.read(key, None, size).await
+        self.read(key, range.map(GetRange::Bounded), progress).await
     }
 
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError> {
@@ -201,6 +213,17 @@ impl Store for CloudStore {
             // Some stores answer a swap of an absent key with a 404, and others with a 412.
             Err(Error::NotFound { .. }) if is_swap => Err(StoreError::Refused),
             Err(error) => Err(failed(error)),
+        }
+    }
+
+    async fn denies_writing(&self, key: &str) -> Option<String> {
+        let never = UpdateVersion { e_tag: Some("1".into()), version: Some("1".into()) };
+        let options = PutOptions { mode: PutMode::Update(never), ..PutOptions::default() };
+        match self.client.put_opts(&self.path(key).ok()?, Bytes::new().into(), options).await {
+            Err(error @ (Error::PermissionDenied { .. } | Error::Unauthenticated { .. })) => {
+                Some(error.to_string())
+            }
+            _ => None,
         }
     }
 

@@ -13,11 +13,21 @@ use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
+use super::credentials::{Renewed, unavailable};
 use crate::StoreError;
 use crate::genuine::{self, Connector};
 
 /// S3 closes a connection idle for about 20 s. A PUT that meets that close is of unknown outcome.
 const IDLE_CONNECTION_LIMIT: Duration = Duration::from_secs(15);
+
+/// With none of these, credentials come from the machine's metadata service.
+const AWS_CREDENTIAL_SOURCES: [&str; 5] = [
+    "AWS_ACCESS_KEY_ID",
+    "AWS_WEB_IDENTITY_TOKEN_FILE",
+    "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI",
+    "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+    "AWS_SKIP_SIGNATURE",
+];
 
 /// The bucket's address or settings make no sense.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -96,6 +106,14 @@ fn s3(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>
         signing_chosen |= key == AmazonS3ConfigKey::UnsignedPayload;
         builder = builder.with_config(key, value);
     }
+    let is_set = |wanted| settings.iter().any(|(name, value)| name == wanted && !value.is_empty());
+    let forbids_metadata = settings.iter().any(|(name, value)| {
+        name == "AWS_EC2_METADATA_DISABLED" && value.eq_ignore_ascii_case("true")
+    });
+    // The library does not know that variable, and would ask the metadata service all the same.
+    if forbids_metadata && !AWS_CREDENTIAL_SOURCES.into_iter().any(is_set) {
+        return Err(unavailable("AWS_EC2_METADATA_DISABLED is set, and AWS_ACCESS_KEY_ID is not"));
+    }
     let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
         .iter()
         .find_map(|key| builder.get_config_value(key));
@@ -113,7 +131,8 @@ fn s3(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>
         .with_disable_bulk_delete(false)
         .with_http_connector(Connector(&genuine::S3))
         .with_retry(no_retries());
-    Ok(Arc::new(builder.build()?))
+    let credentials = Renewed::from(builder.clone().build()?.credentials());
+    Ok(Arc::new(builder.with_credentials(credentials).build()?))
 }
 
 fn azure(container: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>> {
@@ -132,7 +151,8 @@ fn azure(container: &str, settings: &Settings) -> object_store::Result<Arc<dyn C
         .with_container_name(container)
         .with_http_connector(Connector(&genuine::AZURE))
         .with_retry(no_retries());
-    Ok(Arc::new(builder.build()?))
+    let credentials = Renewed::from(builder.clone().build()?.credentials());
+    Ok(Arc::new(builder.with_credentials(credentials).build()?))
 }
 
 fn google(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>> {
@@ -148,7 +168,8 @@ fn google(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Cli
         .with_bucket_name(bucket)
         .with_http_connector(Connector(&genuine::GOOGLE))
         .with_retry(no_retries());
-    Ok(Arc::new(builder.build()?))
+    let credentials = Renewed::from(builder.clone().build()?.credentials());
+    Ok(Arc::new(builder.with_credentials(credentials).build()?))
 }
 
 /// The settings whose names start with `prefix`, and that the library knows.

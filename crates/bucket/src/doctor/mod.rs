@@ -101,6 +101,7 @@ impl Doctor {
     async fn probe(&self) -> Result<(), Finding> {
         self.subject.bucket.probe_under(&self.subject.prefix).await.map_err(|error| match error {
             ProbeError::Unreachable(error) => error.into(),
+            ProbeError::Denied(reason) => Unreachable(reason).into(),
             ProbeError::IgnoresConditions(how) => Finding::Unsafe(how.into()),
         })
     }

@@ -116,6 +116,28 @@ async fn over_real_sockets_a_lone_writer_is_never_told_that_it_lost() {
     assert_eq!(bucket.get("head").await.unwrap().unwrap().body, "59");
 }
 
+/// A cap can only make transfers slower, so this holds on a busy machine too.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_emulators_caps_on_bandwidth_are_shared_by_all_connections() {
+    let (data, host) = (TempDir::new().unwrap(), Host::system(1));
+    let (emulator, bucket) = emulator(&data).await;
+    let store = connect(&bucket, "");
+    let body = Bytes::from_iter((0..1_000_000_u32).map(|it| (it % 251) as u8));
+    let of_client = Profile { link_mb_s: Some(20.0), ..Profile::default() };
+    let caps = [
+        Faults { all: of_client, ..Faults::default() },
+        Faults { total_mb_s: Some(20.0), ..Faults::default() },
+    ];
+    for faults in caps {
+        emulator.set_faults(faults);
+        let began = host.now();
+        join_all((0..8).map(|_| store.put("key", body.clone(), Precondition::None))).await;
+        let found = join_all((0..8).map(|_| store.get("key", None))).await;
+        assert!(found.into_iter().all(|it| it.unwrap().unwrap().body == body));
+        assert!(host.now() - began > Duration::from_millis(750));
+    }
+}
+
 async fn an_unfinished_upload_is_listed_and_can_be_aborted(store: &dyn Store) {
     let body = Bytes::from(vec![7; 20 << 20]);
     // The upload moves only when it is polled, so it stands still like a paused or dead indexer's.

@@ -172,3 +172,26 @@ async fn commits_and_roster_reads_do_not_queue_behind_bulk_reads() {
     assert!(bulk > ROUND_TRIP * 5, "the bulk reads must have queued");
     assert_eq!(urgent, ROUND_TRIP);
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_failing_store_are_hardly_retried_and_recover_soon_after_it() {
+    for fate in [Fate::Hangs, Fate::Fails] {
+        let (store, bucket) = Scripted::new();
+        store.plant("key", "0123456789").await;
+        let end = store.host.now() + ms(30_000);
+        store.weather(move |host| if host.now() < end { fate } else { Fate::Takes(ROUND_TRIP) });
+        paced(&store, 3000, ms(10), async |_| bucket.get_range("key", 0..5).await).await;
+        let (recovery, gets) = (store.host.now() - end, take(&store.gets));
+        println!("outage: last read ended {recovery:?} after it; {gets} GETs for 3000 calls");
+        assert!(gets < 2 * 3000 && recovery < ms(2500));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_that_succeed_do_not_use_up_the_budget() {
+    let (store, bucket) = Scripted::new();
+    store.plant("key", "0123456789").await;
+    store.weather(|host| if host.random() % 5 == 0 { Fate::Fails } else { Fate::Takes(ms(150)) });
+    let read = async |_| bucket.get_range("key", 0..5).await.unwrap();
+    assert!(quantile(&paced(&store, 10_000, ms(1), read).await, 0.99) < ms(1000));
+}

@@ -3,5 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic")]
 
 mod contract;
+mod credentials;
+mod health;
 mod hedging;
 mod settling;

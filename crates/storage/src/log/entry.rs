@@ -172,6 +172,7 @@ pub async fn read_entries(
     name: &Name,
     positions: Vec<Position>,
 ) -> Result<Vec<Entry>, Error> {
+    let bucket = &bucket.replaying();
     let read = |position| async move {
         match read_record(host, bucket, name, position).await? {
             Some(Record::Entry(entry)) => Ok(entry),

@@ -57,6 +57,7 @@ pub async fn read_onward(
     until: Position,
     expected: usize,
 ) -> Result<Onward<Entry>, Error> {
+    let bucket = &bucket.replaying();
     let read = |position| async move {
         Ok(match read_record(host, bucket, name, position).await? {
             Some(Record::Entry(entry)) => Found::Entry(entry),

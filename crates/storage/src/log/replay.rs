@@ -97,13 +97,15 @@ impl EpochLog {
     }
 
     async fn read_on(&mut self, host: &Host, bucket: &Bucket, name: &Name) -> Result<(), Error> {
+        let bucket = &bucket.replaying();
         let read = |position| read_record(host, bucket, name, position);
         let mut round = 0;
         loop {
             let start = self.next;
             let window = 0..WINDOWS[round.min(WINDOWS.len() - 1)];
             round += 1;
-            let records = join_all(window.map(|index| read(start.advance(index)))).await;
+            let slots = Vec::from_iter(window.map(|index| start.advance(index)));
+            let records = read_slots(&slots, read).await;
             let sound = records.iter().flatten().flatten();
             self.confirmed = sound.map(Record::confirms).fold(self.confirmed, Ord::max);
             for mut record in records {
@@ -139,6 +141,30 @@ impl EpochLog {
         // Whoever confirmed a later epoch had fenced this one.
         self.sealed |= self.confirmed.epoch > self.next.epoch;
         self.next = self.confirmed;
+    }
+}
+
+/// Reads the slots side by side. Those that got no answer are asked for again, for as long as each
+/// pass gets some, so a few failures do not waste all that has been read.
+async fn read_slots<Read: Future<Output = Result<Option<Record>, Error>>>(
+    slots: &[Position],
+    read: impl Fn(Position) -> Read,
+) -> Vec<Result<Option<Record>, Error>> {
+    let mut records = join_all(slots.iter().map(|slot| read(*slot))).await;
+    let mut asked = slots.len();
+    loop {
+        let is_unanswered = |index: &usize| {
+            records[*index].as_ref().is_err_and(|error| !matches!(error, Error::Damaged(_)))
+        };
+        let unanswered = Vec::from_iter((0..slots.len()).filter(is_unanswered));
+        if unanswered.is_empty() || unanswered.len() == asked {
+            return records;
+        }
+        asked = unanswered.len();
+        let again = join_all(unanswered.iter().map(|index| read(slots[*index]))).await;
+        for (index, record) in unanswered.into_iter().zip(again) {
+            records[index] = record;
+        }
     }
 }
 

@@ -199,5 +199,6 @@ fn draw_weather(dice: &Dice) -> Weather {
         lost_reply: chance(),
         late_landing: chance(),
         bytes_per_second: dice.pick(&[None, None, Some(4 << 20), Some(20 << 20)]),
+        total_bytes_per_second: None,
     }
 }

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use freshet_bucket::{Bucket, Listed, MemoryStore, Object, Precondition, Store, StoreError, Tag};
+use freshet_bucket::{
+    Bucket, Listed, MemoryStore, Object, Precondition, Progress, Store, StoreError, Tag,
+};
 use freshet_cluster::{Member, ROSTER_KEY, Roster};
 use freshet_format::envelope;
 use freshet_host::Host;
@@ -46,6 +48,8 @@ pub struct Weather {
     pub late_landing: f64,
     /// What each process can send and receive in all, if there is a limit.
     pub bytes_per_second: Option<u64>,
+    /// The same for the store, with all processes together.
+    pub total_bytes_per_second: Option<u64>,
 }
 
 impl Weather {
@@ -60,6 +64,7 @@ impl Weather {
             lost_reply: none,
             late_landing: none,
             bytes_per_second: None,
+            total_bytes_per_second: None,
         }
     }
 }
@@ -119,6 +124,12 @@ impl Storage {
     /// Changes the bucket's conduct from now on.
     pub fn set_weather(&self, weather: Weather) {
         *self.weather.lock() = weather;
+    }
+
+    /// The limits on each process's link and on the store's.
+    pub(super) fn bandwidths(&self) -> [Option<u64>; 2] {
+        let weather = self.weather.lock();
+        [weather.bytes_per_second, weather.total_bytes_per_second]
     }
 
     /// The requests sent since this was last called.
@@ -232,13 +243,6 @@ impl Connection {
         Place::Process(self.address)
     }
 
-    async fn transfer(&self, bytes: usize) {
-        let limit = self.world.storage.weather.lock().bytes_per_second;
-        if let Some(bytes_per_second) = limit {
-            self.world.transfer(self.address, bytes, bytes_per_second).await;
-        }
-    }
-
     /// Records a request, and decides how long it and its reply will travel.
     fn send(&self, verb: Verb, key: &str, body: &[u8]) -> Trip {
         let (world, dice) = (&self.world, &self.world.dice);
@@ -268,7 +272,7 @@ impl Connection {
         Trip { passage, body_bytes, legs: [outward, homeward] }: Trip,
         apply: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
-        self.transfer(body_bytes).await;
+        self.world.transfer(self.address, body_bytes, drop).await;
         sleep(outward).await;
         self.world.network.cross(self.place(), Place::Bucket).await;
         let is_unavailable = !self.world.pass(&passage, Phase::Before).await
@@ -311,12 +315,23 @@ impl Store for Connection {
         key: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Object>, StoreError> {
+        self.get_watched(key, range, &Progress::default()).await
+    }
+
+    async fn get_watched(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+        progress: &Progress,
+    ) -> Result<Option<Object>, StoreError> {
         let get = self.world.storage.objects.get(key, range);
         let outcome = self.round_trip(self.send(Verb::Get, key, &[]), get).await;
         if let Ok(Some(object)) = &outcome {
             *self.world.storage.downloaded_bytes.lock().entry(self.address).or_default() +=
                 object.body.len();
-            self.transfer(object.body.len()).await;
+            progress.announce(object.body.len() as u64);
+            let moved = |bytes| progress.advance(bytes as u64);
+            self.world.transfer(self.address, object.body.len(), moved).await;
         }
         if key == ROSTER_KEY {
             self.world.network.cross(Place::Roster, self.place()).await;

@@ -4,6 +4,7 @@
 mod caches;
 mod copies;
 mod followers;
+mod links;
 mod moves;
 mod purging;
 mod read_only;

@@ -1,0 +1,97 @@
+//! A process's link to the bucket: what all of its calls share.
+//!
+//! Every call takes a turn in one [`Queue`], whose [window](Window) follows the link's speed. The
+//! roster, heads and the log count no bytes, so they never wait for it: the window keeps the link
+//! clear for them. Uploads travel the other way, and are bounded by their number.
+
+use std::time::Duration;
+
+use freshet_host::{Host, Instant};
+use metrics::gauge;
+use parking_lot::Mutex;
+
+use crate::health::Monitor;
+use crate::queue::{Cost, Limits, Permit, Priority, Queue};
+use crate::resends::Resends;
+use crate::window::{self, Window};
+
+const MIB: u64 = 1 << 20;
+/// A request costs both ends about as much as receiving this does, so no read counts for less.
+const MIN_READ_BYTES: u64 = 32 << 10;
+/// A call fails if the queue has not moved for this long.
+const MAX_QUEUEING: Duration = Duration::from_secs(10);
+
+pub(crate) struct Link {
+    pub queue: Queue,
+    pub resends: Mutex<Resends>,
+    pub monitor: Mutex<Monitor>,
+    window: Mutex<Window>,
+    last_read: Mutex<Instant>,
+}
+
+/// What the bucket's queue is to be asked for a read of `bytes`.
+pub fn read_cost(bytes: u64) -> Cost {
+    Cost::of_bytes(bytes.max(MIN_READ_BYTES))
+}
+
+/// The requests add up to under 8,000 connections. A cache lowers the bytes to suit its memory.
+fn limits(priority: Priority) -> Limits {
+    let (requests, mebibytes, assured) = match priority {
+        Priority::Commit => (896, 0, 0.0),
+        Priority::Lookup => (768, 0, 0.0),
+        Priority::Replay => (1024, 512, 0.5),
+        Priority::AwaitedFill => (256, 256, 0.5),
+        // The first query to a large namespace reads over 100 MB, and cannot wait for the window to
+        // grow. If these reads do fill the link, the window shrinks until they fit.
+        Priority::Range => (1024, 1024, 4.0),
+        Priority::Blocks => (1024, 512, 4.0),
+        Priority::Records => (1792, 2048, 0.25),
+        // Receiving takes CPU too, so what nobody waits for is kept to about 500 MB/s.
+        Priority::Fill => (128, 96, 0.25),
+        Priority::Deferrable => (256, 512, 0.0),
+        Priority::Write => (8, 0, 0.0),
+        Priority::Upkeep => (384, 0, 0.0),
+    };
+    Limits { most: Cost { requests, bytes: mebibytes * MIB }, assured }
+}
+
+impl Link {
+    pub(crate) fn new() -> Self {
+        Self {
+            queue: Queue::new(window::FIRST_BYTES, limits),
+            resends: Mutex::new(Resends::new()),
+            monitor: Mutex::default(),
+            window: Mutex::new(Window::new()),
+            last_read: Mutex::default(),
+        }
+    }
+
+    /// Waits for a turn. On a slow link a read may wait long, but only while others end.
+    pub(crate) async fn enter(
+        &self,
+        host: &Host,
+        priority: Priority,
+        cost: Cost,
+    ) -> Option<Permit> {
+        let mut entering = std::pin::pin!(self.queue.enter(priority, self.queue.ticket(0), cost));
+        loop {
+            if let Ok(permit) = host.timeout(MAX_QUEUEING, &mut entering).await {
+                return Some(permit);
+            }
+            if cost.bytes == 0 || host.now() - *self.last_read.lock() >= MAX_QUEUEING {
+                return None;
+            }
+        }
+    }
+
+    /// Adjusts the window to how long a read has just taken.
+    pub(crate) fn note_read(&self, bytes: u64, took: Duration, now: Instant) {
+        *self.last_read.lock() = now;
+        self.queue.resize(|travelling_bytes| {
+            let mut window = self.window.lock();
+            window.note_read(read_cost(bytes).bytes, took, travelling_bytes);
+            gauge!("freshet_bucket_window_bytes").set(window.bytes() as f64);
+            window.bytes()
+        });
+    }
+}

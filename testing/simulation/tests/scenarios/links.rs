@@ -1,0 +1,142 @@
+//! Links to the bucket that cannot carry all that is asked of them.
+
+use bytes::Bytes;
+use freshet_model::Name;
+use freshet_storage::head::Head;
+use freshet_storage::log::Replay;
+use freshet_storage::paths::Part;
+use freshet_storage::position::Epoch;
+
+use super::*;
+
+const NODES: usize = 12;
+const TENANTS: usize = 24;
+
+#[test]
+fn a_store_with_half_the_bandwidth_needed_costs_no_member_and_recovers_when_the_load_ends() {
+    let told = world::run(0, async |world| {
+        // With no caches to speak of, each query reads its namespace's large rows from the bucket.
+        let mut plan = Plan::default();
+        plan.nodes = NODES;
+        plan.cache_bytes = 1;
+        plan.has_disks = false;
+        let client = Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let names = Vec::from_iter((0..TENANTS).map(|number| format!("tenant-{number}")));
+        for name in &names {
+            for id in BALLAST_ID..BALLAST_ID + 3 {
+                client.perform(name, upsert(&client, [id], 0)).await;
+            }
+            client.await_index(name).await;
+        }
+        let round = async |second: u64| {
+            sleep(ms(1_000 * second)).await;
+            let mut attempts = Vec::new();
+            for name in &names {
+                for operation in [READ, upsert(&client, [second], 0)] {
+                    attempts.push(client.try_once(client.any_node(), name, operation, ms(10_000)));
+                }
+            }
+            let attempts = join_all(attempts).await;
+            attempts.iter().all(|it| matches!(it, Attempt::Answered(_)))
+        };
+        let downloaded =
+            || (0..NODES).map(|node| world.storage.downloaded_bytes(node)).sum::<usize>();
+
+        let before = downloaded();
+        assert!(join_all((0..5).map(round)).await.into_iter().all(|is_served| is_served));
+        let needed = (downloaded() - before) as u64 / 5;
+        let members = world.storage.roster().unwrap().version;
+        let fair = Weather::fair(100..=200);
+        world.storage.set_weather(Weather { total_bytes_per_second: Some(needed / 2), ..fair });
+
+        let longest_roster_read = async {
+            let host = freshet_host::Host::virtual_time(0);
+            let (bystander, mut longest) = (world.bucket(99, &host), Duration::ZERO);
+            for _ in 0..100 {
+                let began = world.now();
+                bystander.get_once(freshet_cluster::ROSTER_KEY).await.unwrap();
+                longest = longest.max(world.now() - began);
+                sleep(ms(500)).await;
+            }
+            longest
+        };
+        let (served, longest) = tokio::join!(join_all((0..60).map(round)), longest_roster_read);
+        assert!(served.contains(&false), "the cap must have been felt");
+
+        // Each round has waited up to 10 s for its answers.
+        sleep(ms(20_000)).await;
+        let began = world.now();
+        assert!(round(0).await);
+        let took = world.now() - began;
+        println!("{needed} B/s needed; roster read in {longest:?}; a round now takes {took:?}");
+        assert!(longest < ms(1_000), "a read of the roster took longer than a lease");
+        assert!(took < ms(4_000), "its bytes alone take 2 s");
+        assert_eq!(world.storage.roster().unwrap().version, members);
+        client.check();
+    });
+    told.unwrap();
+}
+
+/// Only the reading is staged: the entries are of the right size, and are found damaged.
+#[test]
+fn four_full_backlogs_are_read_over_one_gigabit_in_little_more_than_the_ideal_time() {
+    const ENTRY_BYTES: usize = 4 << 20;
+    const ENTRIES: u64 = 64;
+    const LINK: u64 = 125_000_000;
+    let told = world::run(0, async |world| {
+        let host = freshet_host::Host::virtual_time(0);
+        let bucket = world.bucket(0, &host);
+        let names = ["a", "b", "c", "d"].map(|name| Name::new(name).unwrap());
+        let (start, body) = (Epoch(1).start(), Bytes::from(vec![7; ENTRY_BYTES]));
+        for name in &names {
+            for slot in 0..ENTRIES {
+                let key = Part::Log(start.advance(slot)).key(name);
+                world.storage.overwrite(&key, Some(body.clone()));
+            }
+        }
+        let fair = Weather::fair(100..=200);
+        world.storage.set_weather(Weather { bytes_per_second: Some(LINK), ..fair });
+        let head = Head { epoch: Epoch(2), ..Head::unwritten() };
+
+        let began = world.now();
+        let replay = async |name| {
+            let replay = Replay::read(&host, &bucket, name, start, &head).await.unwrap();
+            replay.seal_all(&host, &bucket, name).await.unwrap().len() as u64
+        };
+        assert_eq!(join_all(names.iter().map(replay)).await, [ENTRIES; 4]);
+        let bytes = 4 * ENTRIES as usize * ENTRY_BYTES;
+        let (took, ideal) = (world.now() - began, ms(bytes as u64 * 1000 / LINK));
+        let carried = world.storage.downloaded_bytes(0);
+        println!("{took:?} against {ideal:?}; {carried} bytes carried for {bytes}");
+        assert!(took < ideal * 5 / 4 && carried < bytes * 6 / 5);
+    });
+    told.unwrap();
+}
+
+#[test]
+fn a_replay_keeps_what_it_has_read_through_an_outage() {
+    const ENTRIES: u64 = 60;
+    let told = world::run(0, async |world| {
+        let host = freshet_host::Host::virtual_time(0);
+        let (bucket, name) = (world.bucket(0, &host), Name::new(NAME).unwrap());
+        let (start, body) = (Epoch(1).start(), Bytes::from(vec![7; 4 << 20]));
+        for slot in 0..ENTRIES {
+            world.storage.overwrite(&Part::Log(start.advance(slot)).key(&name), Some(body.clone()));
+        }
+        let slow = Weather { bytes_per_second: Some(20_000_000), ..Weather::fair(100..=200) };
+        world.storage.set_weather(slow.clone());
+        let outage = async {
+            sleep(ms(6_000)).await;
+            world.storage.set_weather(Weather { unavailable: 1.0, ..slow.clone() });
+            sleep(ms(12_000)).await;
+            world.storage.set_weather(slow);
+        };
+        let head = Head { epoch: Epoch(2), ..Head::unwritten() };
+        let (replay, ()) = tokio::join!(Replay::read(&host, &bucket, &name, start, &head), outage);
+        let log = replay.unwrap().seal_all(&host, &bucket, &name).await.unwrap();
+        assert_eq!(log.len() as u64, ENTRIES);
+        assert!(world.storage.downloaded_bytes(0) < ENTRIES as usize * body.len() * 6 / 5);
+    });
+    told.unwrap();
+}
