@@ -8,6 +8,7 @@ mod faults;
 mod ingestion;
 mod large;
 mod limits;
+mod links;
 mod recall;
 mod replicas;
 pub mod scorecard;
@@ -71,6 +72,8 @@ pub enum Scenario {
     Skew,
     /// The bucket is unreachable for 30 seconds under the headline load.
     Outage,
+    /// Links to the bucket that are full: warming at 20 MB/s, backlogs at 1 Gbit/s, and a slow store.
+    SlowLink,
     /// 60,000 namespaces, of which a shifting 3,000 are active.
     ManyNamespaces,
     /// One node with a namespace of 1, 10 and then 100 million rows, queried during ingestion.
@@ -106,6 +109,7 @@ impl Scenario {
             Self::Replicas => replicas::plan(),
             Self::Skew => skew::plan(),
             Self::Outage => Plan { seconds: 50.0, ..headline },
+            Self::SlowLink => links::PLAN,
             Self::ManyNamespaces => cold::many_namespaces_plan(),
             Self::LargeNamespace => large::plan(),
             Self::ManyNodes => faults::many_nodes_plan(),
@@ -137,6 +141,7 @@ impl Scenario {
             Self::Replicas => replicas::hot_namespace(session).await,
             Self::Skew => skew::one_busy_node(session).await,
             Self::Outage => faults::outage(session).await,
+            Self::SlowLink => links::play(session).await,
             Self::ManyNamespaces => cold::many_namespaces(session).await,
             Self::ManyNodes => faults::many_nodes(session).await,
             Self::Scorecard | Self::Merge => bail!("{self:?} is not played on one cluster"),
