@@ -1,30 +1,31 @@
 """Times top-10 keyword search against tantivy's, on the same paragraphs with a tenth of them deleted.
 
-    python3 benchmarks/against_tantivy.py tantivy FOLDER
-    tests/clients/run target/release/freshet --nodes 1 -- python3 benchmarks/against_tantivy.py freshet FOLDER
+    python3 benchmarks/against_tantivy.py FOLDER [SEED]
 
 FOLDER holds Markdown files, such as the United States Code in `timlabs/uscode`. Each line is a row, and headings
-make queries. Freshet's rows also have a random vector, which scatters them as clustering does. One query runs
-at a time, and its time is the least of three. Freshet's include HTTP and this client: see the line `nothing`.
+make queries. Both engines run as libraries, on one thread and one segment in memory, and take turns three times.
+In each turn the queries run three times over. The first pass is shown apart, since Freshet counts a term's live rows
+when it first meets the term. Only Freshet's times include parsing JSON and reading the ten ids.
 """
 
-import base64
 import json
 import random
 import re
 import statistics
-import struct
 import subprocess
 import sys
-import time
 from pathlib import Path
 
-QUERIES = 300
-DIMENSIONS = 16
-BATCH_ROWS = 10_000
+QUERIES = 1000
+TURNS = 3
+HERE = Path(__file__).parent
+PROGRAMS = {
+    "tantivy": ["--manifest-path", HERE / "tantivy/Cargo.toml"],
+    "Freshet": ["--manifest-path", HERE.parent / "Cargo.toml", "-p", "freshet-search", "--example", "keywords"],
+}
 
 
-def read(folder):
+def read(folder, seed):
     texts, headings = [], []
     for path in sorted(Path(folder).rglob("*.md")):
         for line in path.read_text().splitlines():
@@ -33,7 +34,7 @@ def read(folder):
                 headings.append(words)
             elif len(words) > 20:
                 texts.append(words)
-    draw = random.Random(1)
+    draw = random.Random(seed)
     long = [text.split() for text in draw.sample(texts, 20 * QUERIES) if len(text.split()) >= 25]
 
     def runs(lengths):
@@ -45,64 +46,24 @@ def read(folder):
     return texts, queries
 
 
-def show(name, times):
-    print(f"{name:>16}: p50 {statistics.median(times):.2f} ms, p99 {sorted(times)[len(times) * 99 // 100]:.2f} ms", flush=True)
+def cuts(times):
+    return f"{statistics.median(times):6.3f} /{sorted(times)[len(times) * 99 // 100]:7.2f}"
 
 
-def tantivy(texts, queries):
-    command = ["cargo", "run", "--quiet", "--release", "--manifest-path", Path(__file__).parent / "tantivy/Cargo.toml"]
-    done = subprocess.run(command, input=json.dumps({"texts": texts, "queries": queries}), text=True, stdout=subprocess.PIPE, check=True)
-    report = json.loads(done.stdout)
-    print(f"index: {report['bytes'] / 1e6:.0f} MB")
-    for kind in queries:
-        show(kind, report[kind])
+def show(name, report):
+    print(f"{name}: an index of {report.pop('bytes') / 1e6:.1f} MB. Median / p99 in ms, of the first pass and of each query's best")
+    for kind, passes in report.items():
+        print(f"{kind:>14}: {cuts(passes[0])}   {cuts([min(times) for times in zip(*passes)])}", flush=True)
 
 
-def freshet(texts, queries):
-    from keywords import send
-
-    path, draw = "/v2/namespaces/paragraphs", random.Random(2)
-
-    def settle(path):
-        while send(f"{path}/metadata")["index"]["status"] != "up-to-date":
-            time.sleep(0.2)
-        # Merges go on after everything is indexed.
-        time.sleep(15)
-
-    def measure(name, bodies, repeats=3):
-        def once(body):
-            start = time.perf_counter()
-            send(f"{path}/query", body | {"top_k": 10})
-            return 1000 * (time.perf_counter() - start)
-
-        passes = [[once(body) for body in bodies] for _ in range(repeats)]
-        show(name, [min(times) for times in zip(*passes)])
-
-    vector = lambda: base64.b64encode(struct.pack(f"<{DIMENSIONS}f", *(draw.random() for _ in range(DIMENSIONS)))).decode()
-    # The text index's size is what it adds to that of the same rows without one.
-    for name, is_searched in [(f"{path}-plain", False), (path, True)]:
-        schema = {"text": {"type": "string", "filterable": False, "full_text_search": is_searched}}
-        for start in range(0, len(texts), BATCH_ROWS):
-            batch = enumerate(texts[start : start + BATCH_ROWS], start)
-            rows = [{"id": id, "text": text, "n": draw.randrange(100), "vector": vector()} for id, text in batch]
-            send(name, {"upsert_rows": rows, "schema": schema, "distance_metric": "euclidean_squared"})
-    settle(path)
-    sizes = {each["name"]: each["cache"]["index_bytes"] for each in send("/admin/status")["namespaces"]}
-    print(f"index: {(sizes['paragraphs'] - sizes['paragraphs-plain']) / 1e6:.0f} MB")
-    send(path, {"deletes": list(range(0, len(texts), 10))})
-    settle(path)
-
-    ranked = lambda kind, **rest: [{"rank_by": ["text", "BM25", text]} | rest for text in queries[kind]]
-    measure("nothing", [{"filters": ["Or", []]}] * QUERIES)
-    for kind in ["short", "heading", "long"]:
-        measure(kind, ranked(kind))
-    measure("phrase", [body | {"filters": ["text", "ContainsTokenSequence", body["rank_by"][2]]} for body in ranked("phrase")])
-    for percent in [10, 1]:
-        measure(f"heading, {percent}%", ranked("heading", filters=["n", "Lt", percent]))
-    common = "the of and to or in a any".split()
-    for name, words in [("near, 8 distinct", common), ("near, 2 equal", ["the"] * 2), ("near, 8 equal", ["the"] * 8)]:
-        measure(name, [{"filters": ["text", "ContainsNear", words, {"within": 5}]}], repeats=1)
+def main(folder, seed="1"):
+    texts, queries = read(folder, int(seed))
+    filtered = {f"{kind}, {percent}%": queries[kind] for kind in ["short", "heading", "long"] for percent in [10, 1]}
+    for name, arguments in TURNS * list(PROGRAMS.items()):
+        given = json.dumps({"texts": texts, "queries": queries | filtered if name == "Freshet" else queries})
+        command = ["cargo", "run", "--quiet", "--release", *arguments]
+        show(name, json.loads(subprocess.run(command, input=given, text=True, stdout=subprocess.PIPE, check=True).stdout))
 
 
 if __name__ == "__main__":
-    {"tantivy": tantivy, "freshet": freshet}[sys.argv[1]](*read(sys.argv[2]))
+    main(*sys.argv[1:])

@@ -1,7 +1,7 @@
 //! Times tantivy on one thread, with one segment in memory from which every tenth row is deleted.
 //!
 //! It reads `{"texts": [...], "queries": {kind: [...]}}` from standard input, and prints the size of
-//! the index and, for each query, the least of three times in milliseconds.
+//! the index and, for each query, its time in each of three passes, in milliseconds.
 
 use std::error::Error;
 use std::time::Instant;
@@ -34,11 +34,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut report = json!({"bytes": searcher.space_usage()?.total().get_bytes()});
     for (kind, queries) in input["queries"].as_object().ok_or("no queries")? {
         let queries = strings(queries);
-        let mut least = vec![f64::MAX; queries.len()];
-        for index in (0..3).flat_map(|_| 0..queries.len()) {
+        let mut times = Vec::new();
+        for query in (0..3).flat_map(|_| &queries) {
             let start = Instant::now();
             let mut terms = Vec::new();
-            let mut tokens = tokenizer.token_stream(&queries[index]);
+            let mut tokens = tokenizer.token_stream(query);
             tokens.process(&mut |token| terms.push(Term::from_field_text(text, &token.text)));
             let query: Box<dyn Query> = if kind == "phrase" && terms.len() > 1 {
                 Box::new(PhraseQuery::new(terms))
@@ -46,9 +46,9 @@ fn main() -> Result<(), Box<dyn Error>> {
                 Box::new(BooleanQuery::new_multiterms_query(terms))
             };
             searcher.search(&query, &TopDocs::with_limit(10).order_by_score())?;
-            least[index] = least[index].min(start.elapsed().as_secs_f64() * 1000.0);
+            times.push(start.elapsed().as_secs_f64() * 1000.0);
         }
-        report[kind] = json!(least);
+        report[kind] = json!(Vec::from_iter(times.chunks(queries.len())));
     }
     println!("{report}");
     Ok(())

@@ -1,0 +1,121 @@
+//! Times top-10 keyword search on one thread, in one segment from which every tenth row is deleted.
+//!
+//! It reads `{"texts": [...], "queries": {kind: [...]}}` from standard input. It prints the size of the
+//! text index and, for each query, its time in each of three passes, in milliseconds. A time runs from
+//! the request's JSON to the rows' ids. `benchmarks/against_tantivy.py` runs it beside tantivy.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Reader};
+use freshet_model::{Changes, Id, Name, Scalar, Schema};
+use freshet_search::{Built, Chunk, Search, Segment, Snapshot, fold};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+/// As in a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const DIMENSIONS: usize = 16;
+const BATCH_ROWS: usize = 10_000;
+const PASSES: usize = 3;
+
+/// One segment's blocks, lent as a node's cache lends those that are wholly in memory.
+struct InMemory(Arc<BlockMap>);
+
+impl BlockSource for InMemory {
+    fn get(&self, key: BlockKey) -> Option<Block> {
+        self.0.get(&key.offset).cloned()
+    }
+
+    fn block_map(&self, _: ObjectId) -> Option<Arc<BlockMap>> {
+        Some(self.0.clone())
+    }
+}
+
+/// Each row gets a random vector. Clustering then scatters a word's rows, which is the worst case.
+fn build(texts: &[&str], is_searched: bool) -> Result<(Arc<Schema>, Built)> {
+    let mut random = SmallRng::seed_from_u64(2);
+    let (mut schema, mut changes) = (None, Vec::new());
+    for (batch, first) in texts.chunks(BATCH_ROWS).zip((0..).step_by(BATCH_ROWS)) {
+        let row = |(text, id): (&&str, usize)| {
+            let vector: [f32; DIMENSIONS] = random.random();
+            json!({"id": id, "text": text, "n": random.random_range(0..100), "vector": vector})
+        };
+        let text = json!({"type": "string", "filterable": false, "full_text_search": is_searched});
+        let body = json!({
+            "upsert_rows": Vec::from_iter(batch.iter().zip(first..).map(row)),
+            "schema": {"text": text},
+            "distance_metric": "euclidean_squared",
+        });
+        let write = freshet_api::parse_write(body.to_string().as_bytes())?;
+        let freshet_api::Write::Batch(request) = write else { return Err("not a batch".into()) };
+        let batch = request.bind(&Name::new("texts")?, schema.as_ref())?.ok_or("no rows")?;
+        schema = Some(batch.schema);
+        changes.push(Changes { upserts: batch.upserts, deletes: Vec::new() });
+    }
+    let schema = schema.ok_or("no texts")?;
+    let built = fold(ObjectId(1), &schema, changes, false)?.ok_or("no segment")?;
+    Ok((schema, built))
+}
+
+fn open(schema: Arc<Schema>, built: &Built) -> Result<(Snapshot, Arc<InMemory>)> {
+    let blocks = Block::split(BlockKey { object: built.info.contents, offset: 0 }, &built.bytes)?;
+    let by_offset = blocks.into_iter().map(|(key, block)| (key.offset, block));
+    let source = Arc::new(InMemory(Arc::new(by_offset.collect())));
+    let reader = Reader::new(source.clone());
+    let deleted = (0..u64::from(built.info.rows)).step_by(10).map(|id| Id(Scalar::Uint(id)));
+    let deletes = Chunk::new(&schema, Changes { upserts: Vec::new(), deletes: deleted.collect() })?;
+    let segments = vec![Segment::open(&built.info, &reader)?];
+    let whole = Snapshot::open(schema.clone(), segments, &reader)?;
+    Ok((whole.append(schema, &[deletes], &reader)?, source))
+}
+
+/// A kind such as `heading, 10%` has a filter that so many of the rows pass.
+fn request(kind: &str, text: &str) -> String {
+    let percent = kind.split_once(", ").and_then(|it| it.1.strip_suffix('%')?.parse::<u32>().ok());
+    let filters = match (kind, percent) {
+        ("phrase", _) => json!(["text", "ContainsTokenSequence", text]),
+        (_, Some(percent)) => json!(["n", "Lt", percent]),
+        _ => Value::Null,
+    };
+    json!({"rank_by": ["text", "BM25", text], "filters": filters, "top_k": 10}).to_string()
+}
+
+#[allow(clippy::disallowed_methods, reason = "a benchmark reads the real clock")]
+fn milliseconds(request: &str, snapshot: &Snapshot, source: &Arc<InMemory>) -> Result<f64> {
+    let start = std::time::Instant::now();
+    let (parsed, _) = freshet_api::parse_query(request.as_bytes())?;
+    let query = parsed.bind(snapshot.schema())?.pop().ok_or("no query")?;
+    Search::new(snapshot.clone(), query).run(&Reader::new(source.clone()))?;
+    Ok(start.elapsed().as_secs_f64() * 1000.0)
+}
+
+fn strings(list: &Value) -> Vec<&str> {
+    list.as_array().into_iter().flatten().filter_map(Value::as_str).collect()
+}
+
+fn main() -> Result<()> {
+    let input: Value = serde_json::from_reader(std::io::stdin().lock())?;
+    let texts = strings(&input["texts"]);
+    // The text index's size is what it adds to a segment of the same rows without one.
+    let (plain_bytes, searched) = std::thread::scope(|scope| {
+        let plain = scope.spawn(|| build(&texts, false).map(|it| it.1.info.bytes).ok());
+        let searched = build(&texts, true);
+        (plain.join().ok().flatten(), searched)
+    });
+    let (schema, built) = searched?;
+    let mut report = json!({"bytes": built.info.bytes - plain_bytes.ok_or("no plain segment")?});
+    let (snapshot, source) = open(schema, &built)?;
+    for (kind, queries) in input["queries"].as_object().ok_or("no queries")? {
+        let requests = Vec::from_iter(strings(queries).iter().map(|text| request(kind, text)));
+        let pass = |_| requests.iter().map(|it| milliseconds(it, &snapshot, &source)).collect();
+        report[kind] = json!((0..PASSES).map(pass).collect::<Result<Vec<Vec<f64>>>>()?);
+    }
+    println!("{report}");
+    Ok(())
+}
