@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use freshet_format::Damaged;
 use freshet_model::text::{Analysis, Position};
 
+use super::extent::Extent;
 use super::lengths::{Lengths, Totals};
 use super::list::{List, Posting, put, take};
 use crate::key::{Key, KeyList};
@@ -21,9 +22,9 @@ pub(crate) struct Inverted {
     pub terms: KeyList,
     /// Where each term's list starts in `lists`, and where the last ends.
     pub starts: Vec<u32>,
-    pub lists: Vec<u8>,
+    pub lists: Extent,
     /// For each posting of each term, the distance of each position from the one before.
-    pub positions: Vec<u8>,
+    pub positions: Extent,
 }
 
 /// Where one term has been seen so far. It is compact, because a merge holds one for every term.
@@ -96,6 +97,7 @@ impl Inverter {
         let rows = lengths.len() as u32;
         let totals = Totals::of(lengths.iter().copied());
         let lengths = Lengths::new(&lengths);
+        let (lists, positions) = (Extent::copy_of(&lists), Extent::copy_of(&positions));
         Ok(Inverted { analysis, totals, rows, lengths, terms, starts, lists, positions })
     }
 }

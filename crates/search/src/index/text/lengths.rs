@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use freshet_format::Block;
 
-/// The size of a block of any of a text index's streams.
-pub(super) const PAGE_BYTES: usize = 32 << 10;
+use super::extent::PAGE_BYTES;
+
 /// Every page of lengths holds a multiple of this many.
 pub(crate) const RUN_ROWS: u32 = (PAGE_BYTES / size_of::<u32>()) as u32;
 

@@ -6,14 +6,22 @@
 //! the formula's constants change. One range would not do: the row with the least spacing is usually
 //! short, and that with the greatest frequency long, so together they would describe a row far better than any.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bitpacking::{BitPacker, BitPacker4x};
 use freshet_format::Damaged;
+use smallvec::SmallVec;
+use zerocopy::little_endian::U32;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::blocks::ensure;
+use super::cursor::Cursor;
+use super::extent::Extent;
+use crate::blocks::{ensure, take_array};
 
-const GROUP_POSTINGS: usize = BitPacker4x::BLOCK_LEN;
+pub(crate) const GROUP_POSTINGS: usize = BitPacker4x::BLOCK_LEN;
+/// The most that the two numbers at the start of a list take.
+const MAX_PREAMBLE_BYTES: usize = 15;
 /// Spacings are stored in units of one token divided by this, rounded down, and at most 254.
 const SPACING_SCALE: u64 = 4;
 /// Stands for a range of frequency that no row of the group is in.
@@ -34,30 +42,60 @@ pub(crate) struct Posting {
     pub position_bytes: u32,
 }
 
-/// What is known of some consecutive postings before they are decoded.
-pub(crate) struct Group {
-    /// They lie among these rows, and the last is one of them.
-    pub rows: Range<u32>,
-    max_frequency: u32,
+/// What is known of some postings' scores before they are decoded.
+#[derive(Clone, Copy, PartialEq, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct Ceiling {
     min_spacings: Spacings,
-    /// Where it starts in the list's bytes, and its positions among the list's.
-    offset: u32,
-    pub(super) positions_offset: u32,
+    /// The greatest that a byte holds stands for any more too.
+    max_frequency: u8,
 }
 
-impl Group {
-    /// Frequencies with spacings. For each row, one of them has at least its frequency and at most
-    /// its spacing.
-    #[inline]
-    pub fn best_cases(&self) -> impl Iterator<Item = (f64, f64)> {
-        let [low, middle, high] = FREQUENCY_LIMITS;
-        let frequencies = [low, middle, high, self.max_frequency.max(1)];
-        let present =
-            frequencies.into_iter().zip(self.min_spacings).filter(|it| it.1 != NO_SPACING);
-        present.map(|(frequency, spacing)| {
-            (frequency.into(), f64::from(spacing) / SPACING_SCALE as f64)
-        })
+impl Ceiling {
+    /// That of no postings.
+    const NONE: Self = Self { min_spacings: [NO_SPACING; _], max_frequency: 0 };
+
+    pub(super) fn of(frequency: u32, length: u32) -> Self {
+        let range = FREQUENCY_LIMITS.partition_point(|limit| *limit < frequency);
+        let spacing = u64::from(length) * SPACING_SCALE / u64::from(frequency.max(1));
+        let mut min_spacings = Self::NONE.min_spacings;
+        min_spacings[range] = spacing.min((NO_SPACING - 1).into()) as u8;
+        Self { min_spacings, max_frequency: frequency.min(u8::MAX.into()) as u8 }
     }
+
+    /// That of the postings of both.
+    #[inline]
+    pub(super) fn with(self, other: Self) -> Self {
+        let least = |range: usize| self.min_spacings[range].min(other.min_spacings[range]);
+        let max_frequency = self.max_frequency.max(other.max_frequency);
+        Self { min_spacings: std::array::from_fn(least), max_frequency }
+    }
+
+    /// Inverses of frequencies, with spacings. For each row, one of them has at most the inverse of
+    /// its frequency and at most its spacing.
+    #[inline]
+    pub fn best_cases(self) -> impl Iterator<Item = (f64, f64)> {
+        let [low, middle, high] = FREQUENCY_LIMITS.map(|limit| 1.0 / f64::from(limit));
+        let highest = match self.max_frequency {
+            u8::MAX => 0.0,
+            frequency => 1.0 / f64::from(frequency.max(1)),
+        };
+        let cases = [low, middle, high, highest].into_iter().zip(self.min_spacings);
+        let present = cases.filter(|(_, spacing)| *spacing != NO_SPACING);
+        present.map(|(inverse, spacing)| (inverse, f64::from(spacing) / SPACING_SCALE as f64))
+    }
+}
+
+/// The header of some consecutive postings. All have one size, so that a query need not parse them.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct Group {
+    /// One past its last row.
+    end_row: U32,
+    /// Where it ends among the list's groups, and where its positions do among the list's.
+    end_byte: U32,
+    end_position_byte: U32,
+    pub ceiling: Ceiling,
 }
 
 /// A term's postings in ascending order of row. The default is that of a term which no row holds.
@@ -66,8 +104,9 @@ pub(crate) struct List {
     pub count: u32,
     /// Where the term's positions lie among all the index's.
     pub positions: Range<u64>,
-    pub groups: Vec<Group>,
-    bytes: Vec<u8>,
+    /// Their rows ascend.
+    groups: SmallVec<[Group; 1]>,
+    bytes: Extent,
 }
 
 /// Appends `number` seven bits at a time, the lowest first. Each byte but the last has its top bit set.
@@ -107,72 +146,109 @@ impl List {
     pub fn write(postings: &[Posting], positions: u64, out: &mut Vec<u8>) {
         put(postings.len() as u64, out);
         put(positions, out);
-        let mut first_row = 0;
-        let mut bytes = Vec::new();
+        let (mut first_row, mut position_bytes, mut bytes) = (0, 0u32, Vec::new());
         for group in postings.chunks(GROUP_POSTINGS) {
-            let start = bytes.len();
-            let end_row = group[group.len() - 1].row + 1;
             write_group(group, first_row, &mut bytes);
-            put(end_row - first_row, out);
-            put(group.iter().map(|posting| posting.frequency).fold(0, u32::max), out);
-            out.extend(min_spacings(group));
-            put((bytes.len() - start) as u64, out);
-            put(group.iter().map(|posting| u64::from(posting.position_bytes)).sum::<u64>(), out);
-            first_row = end_row;
+            first_row = group[group.len() - 1].row + 1;
+            position_bytes += group.iter().map(|posting| posting.position_bytes).sum::<u32>();
+            let ceilings = group.iter().map(|it| Ceiling::of(it.frequency, it.length));
+            let header = Group {
+                end_row: first_row.into(),
+                end_byte: (bytes.len() as u32).into(),
+                end_position_byte: position_bytes.into(),
+                ceiling: ceilings.fold(Ceiling::NONE, Ceiling::with),
+            };
+            out.extend(header.as_bytes());
         }
         out.extend(bytes);
     }
 
-    /// Takes one list of an index of `rows` rows off the front of `stored`.
-    pub fn take(stored: &mut &[u8], rows: u32) -> Result<Self, Damaged> {
-        let count: u32 = take(stored)?;
-        let start: u64 = take(stored)?;
-        ensure(count <= rows, "more postings than rows")?;
+    /// Reads the list at `offset` in `stored`, of an index of `rows` rows, and moves `offset` past it.
+    pub fn read(stored: &Extent, offset: &mut usize, rows: u32) -> Result<Self, Damaged> {
+        let preamble = stored.get(*offset..stored.len().min(*offset + MAX_PREAMBLE_BYTES))?;
+        let mut rest = &preamble[..];
+        let count: u32 = take(&mut rest)?;
+        let start: u64 = take(&mut rest)?;
+        let mut next = |bytes: usize| std::mem::replace(offset, *offset + bytes)..*offset;
+        next(preamble.len() - rest.len());
+
         let group_count = (count as usize).div_ceil(GROUP_POSTINGS);
-        let mut groups = Vec::with_capacity(group_count);
-        let (mut first_row, mut offset, mut positions_offset) = (0, 0u32, 0u32);
-        for _ in 0..group_count {
-            let span: u32 = take(stored)?;
-            ensure((1..=rows - first_row).contains(&span), "posting beyond the last row")?;
-            let max_frequency = take(stored)?;
-            let (&min_spacings, rest) = stored.split_first_chunk().ok_or_else(bad_number)?;
-            *stored = rest;
-            let rows = first_row..first_row + span;
-            groups.push(Group { rows, max_frequency, min_spacings, offset, positions_offset });
-            first_row += span;
-            offset = offset.checked_add(take(stored)?).ok_or_else(bad_number)?;
-            positions_offset =
-                positions_offset.checked_add(take(stored)?).ok_or_else(bad_number)?;
-        }
-        let bytes = stored.split_off(..offset as usize);
-        let bytes = bytes.ok_or_else(|| Damaged::new("list too short"))?;
-        let positions = start..start.saturating_add(positions_offset.into());
-        Ok(Self { count, positions, groups, bytes: bytes.to_vec() })
+        let headers = stored.get(next(group_count * size_of::<Group>()))?;
+        let groups: &[Group] = take_array(&headers, group_count)?.0;
+        // No early exit, since only a forged list fails.
+        let ascend = |(all, start): (bool, u32), group: &Group| {
+            (all & (start < group.end_row.get()), group.end_row.get())
+        };
+        let (ascend, end_row) = groups.iter().fold((true, 0), ascend);
+        ensure(ascend && end_row <= rows, "posting beyond the last row")?;
+
+        let size = |end: fn(&Group) -> U32| groups.last().map_or(0, |last| end(last).get());
+        let positions = start..start.saturating_add(size(|it| it.end_position_byte).into());
+        let bytes = stored.part(next(size(|it| it.end_byte) as usize))?;
+        Ok(Self { count, positions, groups: SmallVec::from_slice(groups), bytes })
     }
 
     pub fn stored_bytes(&self) -> u64 {
         self.bytes.len() as u64
     }
 
-    /// Calls `visit` with every row in order, and how often it holds the term.
-    pub fn for_each(&self, mut visit: impl FnMut(u32, u32)) -> Result<(), Damaged> {
-        let mut cursor = Cursor::new(self);
-        for group in 0..self.groups.len() {
-            let (rows, frequencies) = cursor.decode(group)?;
-            rows.iter().zip(frequencies).for_each(|(row, frequency)| visit(*row, *frequency));
-        }
-        Ok(())
+    #[inline]
+    pub fn groups(&self) -> &[Group] {
+        &self.groups
     }
-}
 
-fn min_spacings(group: &[Posting]) -> Spacings {
-    let mut least: Spacings = [NO_SPACING; _];
-    for Posting { frequency, length, .. } in group {
-        let range = FREQUENCY_LIMITS.partition_point(|limit| limit < frequency);
-        let spacing = u64::from(*length) * SPACING_SCALE / u64::from(*frequency);
-        least[range] = least[range].min(spacing.min((NO_SPACING - 1).into()) as u8);
+    /// That of all the postings in these `groups`.
+    #[inline]
+    pub fn ceiling(&self, groups: Range<usize>) -> Ceiling {
+        self.groups[groups].iter().map(|group| group.ceiling).fold(Ceiling::NONE, Ceiling::with)
     }
-    least
+
+    /// The first group, `from` that one on, whose last row is not below `row`; or else their count.
+    #[inline]
+    pub(super) fn group_reaching(&self, row: u32, from: usize) -> usize {
+        let ends_before = |group: &Group| group.end_row.get() <= row;
+        let rest = &self.groups[from..];
+        if !rest.first().is_some_and(ends_before) {
+            return from;
+        }
+        // It is usually near, so the reach doubles until it is enough.
+        let mut reach = 4;
+        while rest.get(reach).is_some_and(ends_before) {
+            reach *= 2;
+        }
+        from + rest[..reach.min(rest.len())].partition_point(ends_before)
+    }
+
+    /// The rows that the group at `index` lies among. The last is one of its own.
+    #[inline]
+    pub fn rows_of(&self, index: usize) -> Range<u32> {
+        self.span(index, |group| group.end_row)
+    }
+
+    #[inline]
+    pub(super) fn bytes_of(&self, index: usize) -> Result<Cow<'_, [u8]>, Damaged> {
+        let Range { start, end } = self.span(index, |group| group.end_byte);
+        self.bytes.get(start as usize..end as usize)
+    }
+
+    /// Where the positions of the group at `index` lie among the list's.
+    #[inline]
+    pub(super) fn positions_of(&self, index: usize) -> Range<usize> {
+        let Range { start, end } = self.span(index, |group| group.end_position_byte);
+        start as usize..end as usize
+    }
+
+    #[inline]
+    fn span(&self, index: usize, end: impl Fn(&Group) -> U32) -> Range<u32> {
+        let start = index.checked_sub(1).map_or(0, |previous| end(&self.groups[previous]).get());
+        start..end(&self.groups[index]).get()
+    }
+
+    /// Calls `visit` with the rows of each group in turn.
+    pub fn for_each_group(&self, mut visit: impl FnMut(&[u32])) -> Result<(), Damaged> {
+        let mut cursor = Cursor::new(self);
+        (0..self.groups.len()).try_for_each(|group| cursor.rows(group).map(&mut visit))
+    }
 }
 
 /// Two columns: the rows skipped before each posting, and its frequency less one.
@@ -194,111 +270,5 @@ fn write_group(group: &[Posting], first_row: u32, out: &mut Vec<u8>) {
             out.push(bits);
             out.extend(&packed[..size]);
         }
-    }
-}
-
-/// The width and the bytes of a full group's column, which are taken off the front of `bytes`.
-fn take_packed<'a>(bytes: &mut &'a [u8]) -> Result<(u8, &'a [u8]), Damaged> {
-    let bits: u8 = take(bytes)?;
-    let packed = bytes.split_off(..BitPacker4x::compressed_block_size(bits));
-    Ok((bits, packed.filter(|_| bits <= 32).ok_or_else(|| Damaged::new("group too short"))?))
-}
-
-/// Walks forward through a list, decoding only the groups that it stops in.
-pub(crate) struct Cursor<'a> {
-    list: &'a List,
-    /// The first group that does not end before the rows last asked for.
-    group: usize,
-    /// The group that `rows` and `frequencies` hold, and how many postings it has.
-    decoded: Option<usize>,
-    count: usize,
-    /// The first of them that [`Self::seek`] has not passed.
-    next: usize,
-    rows: [u32; GROUP_POSTINGS],
-    frequencies: [u32; GROUP_POSTINGS],
-}
-
-impl<'a> Cursor<'a> {
-    pub fn new(list: &'a List) -> Self {
-        let (rows, frequencies) = ([0; GROUP_POSTINGS], [0; GROUP_POSTINGS]);
-        Self { list, group: 0, decoded: None, count: 0, next: 0, rows, frequencies }
-    }
-
-    /// The groups that overlap `rows`, with their indexes. No later call may ask for an earlier row.
-    #[inline]
-    pub fn groups(
-        &mut self,
-        rows: &Range<u32>,
-    ) -> impl Iterator<Item = (usize, &'a Group)> + use<'a> {
-        let groups = &self.list.groups;
-        while groups.get(self.group).is_some_and(|group| group.rows.end <= rows.start) {
-            self.group += 1;
-        }
-        let end = rows.end;
-        (self.group..).zip(&groups[self.group..]).take_while(move |(_, it)| it.rows.start < end)
-    }
-
-    /// The rows of the group at `index`, which ascend within its bounds, and their frequencies.
-    #[inline]
-    pub fn decode(&mut self, index: usize) -> Result<(&[u32], &[u32]), Damaged> {
-        if self.decoded != Some(index) {
-            self.read_group(index)?;
-        }
-        Ok((&self.rows[..self.count], &self.frequencies[..self.count]))
-    }
-
-    fn read_group(&mut self, index: usize) -> Result<(), Damaged> {
-        let group = &self.list.groups[index];
-        let mut bytes = &self.list.bytes[group.offset as usize..];
-        self.decoded = None;
-        self.next = 0;
-        self.count = GROUP_POSTINGS.min(self.list.count as usize - index * GROUP_POSTINGS);
-        let mut previous = group.rows.start.checked_sub(1);
-        if self.count == GROUP_POSTINGS {
-            let packer = BitPacker4x::new();
-            let (bits, packed) = take_packed(&mut bytes)?;
-            packer.decompress_strictly_sorted(previous, packed, &mut self.rows, bits);
-            let (bits, packed) = take_packed(&mut bytes)?;
-            packer.decompress(packed, &mut self.frequencies, bits);
-        } else {
-            for row in &mut self.rows[..self.count] {
-                let skipped: u32 = take(&mut bytes)?;
-                *row = previous.map_or(0, |it| it.wrapping_add(1)).wrapping_add(skipped);
-                previous = Some(*row);
-            }
-            for frequency in &mut self.frequencies[..self.count] {
-                *frequency = take(&mut bytes)?;
-            }
-        }
-        let frequencies = &mut self.frequencies[..self.count];
-        frequencies.iter_mut().for_each(|less_one| *less_one = less_one.wrapping_add(1));
-        // Only a forged block fails this. No early exit, so that it vectorises.
-        let rows = &self.rows[..self.count];
-        let ascend = rows.iter().zip(&rows[1..]).fold(true, |all, (low, high)| all & (low < high));
-        let fit = rows[0] >= group.rows.start && rows[self.count - 1] == group.rows.end - 1;
-        ensure(ascend && fit, "postings outside their bounds")?;
-        self.decoded = Some(index);
-        Ok(())
-    }
-
-    /// If the list has `row`, its group and its place there. No later call may ask for an earlier row.
-    #[inline]
-    pub fn seek(&mut self, row: u32) -> Result<Option<(usize, usize)>, Damaged> {
-        let Some((group, _)) = self.groups(&(row..row + 1)).next() else { return Ok(None) };
-        self.decode(group)?;
-        // The group's last row is not below `row`, so both of these stop within it.
-        const STRIDE: usize = 16;
-        while self.next + STRIDE < self.count && self.rows[self.next + STRIDE] <= row {
-            self.next += STRIDE;
-        }
-        let ahead = &self.rows[self.next..self.count.min(self.next + STRIDE)];
-        self.next += ahead.iter().filter(|other| **other < row).count();
-        Ok((self.rows[self.next] == row).then_some((group, self.next)))
-    }
-
-    /// How often `row` holds the term, which may be never. No later call may ask for an earlier row.
-    #[inline]
-    pub fn frequency(&mut self, row: u32) -> Result<u32, Damaged> {
-        Ok(self.seek(row)?.map_or(0, |(_, place)| self.frequencies[place]))
     }
 }

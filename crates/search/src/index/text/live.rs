@@ -10,8 +10,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 use foldhash::HashMap;
 use freshet_format::Damaged;
 
+use super::cursor::Cursor;
 use super::lengths::{Lengths, Totals};
-use super::list::{Cursor, List};
+use super::list::List;
 use crate::Hidden;
 
 /// Each differing row may cost a group's decoding in each list. Beyond this many, the base moves.
@@ -78,12 +79,14 @@ impl Remembered {
 impl Base {
     fn count(&self, list: &List) -> Result<u32, Damaged> {
         let counts = || self.counts.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_long = list.groups.len() >= MIN_REMEMBERED_GROUPS;
+        let is_long = list.groups().len() >= MIN_REMEMBERED_GROUPS;
         if is_long && let Some(count) = counts().get(&list.positions.start) {
             return Ok(*count);
         }
         let mut count = 0;
-        list.for_each(|row, _| count += u32::from(self.hidden.contains(row)))?;
+        list.for_each_group(|rows| {
+            count += rows.iter().filter(|row| self.hidden.contains(**row)).count() as u32;
+        })?;
         if is_long && counts().len() < MAX_REMEMBERED_TERMS {
             counts().insert(list.positions.start, count);
         }

@@ -3,12 +3,13 @@
 //! Lists are intersected from the shortest up, so a common word is decoded only where the rarer ones
 //! have left candidates. Positions are decoded only for the rows that have all the words.
 
-use std::borrow::Cow;
-
 use freshet_format::{Damaged, ReadError, Round};
 use freshet_model::text::{Phrase, Position, Proximity, TokenRule, TokenTest};
 
-use super::list::{Cursor, List, take};
+use super::cursor::Cursor;
+use super::extent::Extent;
+use super::list::List;
+use super::positions::ListPositions;
 use super::view::TextView;
 use crate::bitmap;
 
@@ -29,11 +30,84 @@ pub(crate) fn matching(index: TextView<'_>, test: &TokenTest) -> Result<Vec<u64>
         TokenRule::All => return Ok(holding_all(terms, everything)?),
         TokenRule::Near(proximity) => proximity,
     };
+    if let [phrases] = &proximity.operands[..]
+        && let [phrase] = &phrases[..]
+        && prefixed.is_empty()
+    {
+        return holding_phrase(index, phrase, &whole);
+    }
     let candidates = holding_operands(proximity, &terms, everything)?;
     if bitmap::is_empty(&candidates) {
         return Ok(candidates);
     }
     near(index, proximity, &terms, &candidates)
+}
+
+/// The rows that hold `phrase`, whose terms have these `lists`. It is by far the commonest test of
+/// positions, so it has a way of its own, which gives up on a row at the first word that does not fit.
+fn holding_phrase(
+    index: TextView<'_>,
+    Phrase(tokens): &Phrase,
+    lists: &[List],
+) -> Result<Vec<u64>, ReadError> {
+    let mut matched = vec![0; bitmap::words_for(index.rows())];
+    if lists.iter().any(|list| list.count == 0) {
+        return Ok(matched);
+    }
+    let stored = index.all_positions(lists.iter())?;
+    let reader = |&(term, offset): &(usize, Position)| {
+        (ListPositions::new(&lists[term], &stored[term]), offset)
+    };
+    let mut tokens = tokens.clone();
+    tokens.sort_by_key(|(term, _)| lists[*term].count);
+    let mut words = Vec::from_iter(tokens.iter().map(reader));
+    let ((rarest, offset), others) = words.split_first_mut().expect("a phrase has a token");
+    let (mut rows, mut starts) = (Vec::new(), Vec::new());
+    for group in 0..rarest.cursor.list().groups().len() {
+        rarest.cursor.rows(group)?.clone_into(&mut rows);
+        for (posting, &row) in rows.iter().enumerate() {
+            // A word's list costs less to look into than its positions do, so the next is asked first.
+            if let Some((next, _)) = others.first_mut()
+                && next.cursor.seek(row)?.is_none()
+            {
+                continue;
+            }
+            starts.clear();
+            rarest.visit((group, posting), |at| starts.extend(at.checked_sub(*offset)))?;
+            if narrow_starts(&mut starts, others, row)? {
+                bitmap::set(&mut matched, row);
+            }
+        }
+    }
+    Ok(matched)
+}
+
+/// Keeps those of a phrase's ascending `starts` at which `row` has each of `words` at its offset.
+/// Says whether any is left.
+#[inline]
+fn narrow_starts(
+    starts: &mut Vec<Position>,
+    words: &mut [(ListPositions<'_>, Position)],
+    row: u32,
+) -> Result<bool, Damaged> {
+    for (word, offset) in words {
+        let Some(place) = word.cursor.seek(row)? else { return Ok(false) };
+        let (mut next, mut kept) = (0, 0);
+        word.visit(place, |at| {
+            while let Some(&start) = starts.get(next)
+                && start.saturating_add(*offset) <= at
+            {
+                starts[kept] = start;
+                kept += usize::from(start.saturating_add(*offset) == at);
+                next += 1;
+            }
+        })?;
+        starts.truncate(kept);
+        if kept == 0 {
+            break;
+        }
+    }
+    Ok(!starts.is_empty())
 }
 
 /// Those of the `candidates` that are in any of the `lists`.
@@ -44,10 +118,11 @@ fn holding_any<'a>(
     let mut holding = vec![0; candidates.len()];
     for list in lists {
         let mut cursor = Cursor::new(list);
-        for (index, group) in list.groups.iter().enumerate() {
-            let words = group.rows.start as usize / 64..bitmap::words_for(group.rows.end);
+        for index in 0..list.groups().len() {
+            let rows = list.rows_of(index);
+            let words = rows.start as usize / 64..bitmap::words_for(rows.end);
             if candidates[words].iter().any(|word| *word != 0) {
-                bitmap::set_each(&mut holding, cursor.decode(index)?.0);
+                bitmap::set_each(&mut holding, cursor.rows(index)?);
             }
         }
     }
@@ -90,12 +165,21 @@ fn near(
     terms: &[&[List]],
     candidates: &[u64],
 ) -> Result<Vec<u64>, ReadError> {
-    let mut round = Round::default();
-    let mut readers = Vec::new();
+    // A prefix may have thousands of lists, and few of them hold a candidate.
+    let mut needed = Vec::new();
     for lists in terms {
-        readers.extend(round.attempt(TermPositions::new(index, lists, candidates))?);
+        needed.push(match lists {
+            [only] => vec![only],
+            _ => lists_with_any(lists, candidates)?,
+        });
     }
-    round.finish()?;
+    let stored = index.all_positions(needed.iter().flatten().copied())?;
+    let (mut readers, mut rest) = (Vec::new(), &stored[..]);
+    for lists in &needed {
+        let own;
+        (own, rest) = rest.split_at(lists.len());
+        readers.push(TermPositions::new(lists, own, candidates)?);
+    }
     let mut positions = vec![Vec::new(); terms.len()];
     let mut matched = vec![0; candidates.len()];
     for row in bitmap::ones(candidates) {
@@ -110,6 +194,19 @@ fn near(
     Ok(matched)
 }
 
+/// Those of the `lists` that have any of the `candidates`.
+fn lists_with_any<'a>(lists: &'a [List], candidates: &[u64]) -> Result<Vec<&'a List>, Damaged> {
+    let mut found = Vec::new();
+    for list in lists {
+        let mut has_any = false;
+        list.for_each_group(|rows| {
+            has_any = has_any || rows.iter().any(|row| bitmap::contains(candidates, *row));
+        })?;
+        found.extend(has_any.then_some(list));
+    }
+    Ok(found)
+}
+
 /// Where the candidates hold one term.
 enum TermPositions<'a> {
     OfList(Box<ListPositions<'a>>),
@@ -119,25 +216,22 @@ enum TermPositions<'a> {
 }
 
 impl<'a> TermPositions<'a> {
-    fn new(index: TextView<'a>, lists: &'a [List], candidates: &[u64]) -> Result<Self, ReadError> {
-        if let [list] = lists {
-            return Ok(Self::OfList(Box::new(ListPositions::new(index, list)?)));
+    fn new(lists: &[&'a List], stored: &'a [Extent], candidates: &[u64]) -> Result<Self, Damaged> {
+        if let ([list], [stored]) = (lists, stored) {
+            return Ok(Self::OfList(Box::new(ListPositions::new(list, stored))));
         }
-        let mut round = Round::default();
-        let (mut gathered, mut rows, mut positions) = (Vec::new(), Vec::new(), Vec::new());
-        for list in lists {
-            list.for_each(|row, _| rows.extend(bitmap::contains(candidates, row).then_some(row)))?;
-            if !rows.is_empty()
-                && let Some(mut reader) = round.attempt(ListPositions::new(index, list))?
-            {
-                for &row in &rows {
-                    reader.read(row, &mut positions)?;
-                    gathered.extend(positions.drain(..).map(|position| (row, position)));
+        let (mut gathered, mut rows) = (Vec::new(), Vec::new());
+        for (list, stored) in lists.iter().zip(stored) {
+            let mut reader = ListPositions::new(list, stored);
+            for group in 0..list.groups().len() {
+                reader.cursor.rows(group)?.clone_into(&mut rows);
+                for (posting, &row) in rows.iter().enumerate() {
+                    if bitmap::contains(candidates, row) {
+                        reader.visit((group, posting), |at| gathered.push((row, at)))?;
+                    }
                 }
             }
-            rows.clear();
         }
-        round.finish()?;
         gathered.sort_unstable_by(|left, right| right.cmp(left));
         Ok(Self::Gathered(gathered))
     }
@@ -154,54 +248,4 @@ impl<'a> TermPositions<'a> {
         }
         Ok(())
     }
-}
-
-/// Walks forward through one list's positions.
-struct ListPositions<'a> {
-    list: &'a List,
-    cursor: Cursor<'a>,
-    bytes: Cow<'a, [u8]>,
-    /// The group that is being read, its first unread posting, and where that one's positions start.
-    group: usize,
-    posting: usize,
-    offset: usize,
-}
-
-impl<'a> ListPositions<'a> {
-    fn new(index: TextView<'a>, list: &'a List) -> Result<Self, ReadError> {
-        let bytes = index.positions(list)?;
-        Ok(Self { list, cursor: Cursor::new(list), bytes, group: 0, posting: 0, offset: 0 })
-    }
-
-    /// Appends the positions of `row`, if it is in the list. It must be after any read before.
-    fn read(&mut self, row: u32, positions: &mut Vec<Position>) -> Result<(), Damaged> {
-        let Some((group, posting)) = self.cursor.seek(row)? else { return Ok(()) };
-        if group != self.group {
-            self.group = group;
-            self.posting = 0;
-            self.offset = self.list.groups[group].positions_offset as usize;
-        }
-        let (_, frequencies) = self.cursor.decode(group)?;
-        let passed = frequencies[self.posting..posting].iter().copied().map(u64::from).sum();
-        let mut bytes = skip_numbers(self.bytes.get(self.offset..).unwrap_or_default(), passed);
-        let mut position: Position = 0;
-        for _ in 0..frequencies[posting] {
-            position = position.saturating_add(take(&mut bytes)?);
-            positions.push(position);
-        }
-        self.posting = posting + 1;
-        self.offset = self.bytes.len() - bytes.len();
-        Ok(())
-    }
-}
-
-/// What follows the first `count` numbers of `bytes`.
-fn skip_numbers(mut bytes: &[u8], mut count: u64) -> &[u8] {
-    // Each number takes at least a byte, so this never goes too far, and its loop vectorises.
-    while count > 0
-        && let Some(skipped) = bytes.split_off(..count as usize)
-    {
-        count -= skipped.iter().filter(|byte| **byte < 0x80).count() as u64;
-    }
-    bytes
 }

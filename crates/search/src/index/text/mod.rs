@@ -4,11 +4,14 @@
 //! index records how the text was analysed. That setting can change at any time, so a query that
 //! finds no index of the analysis that it needs reads the rows instead, until a merge builds one.
 
+mod cursor;
+mod extent;
 mod invert;
 mod lengths;
 mod list;
 mod live;
 mod matching;
+mod positions;
 mod stored;
 mod view;
 
@@ -19,9 +22,11 @@ use freshet_host::planted;
 use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Document, Schema};
 
+pub(crate) use self::cursor::Cursor;
+pub(crate) use self::extent::Extent;
 use self::invert::{Inverted, Inverter};
 pub(crate) use self::lengths::{Lengths, RUN_ROWS, Totals};
-pub(crate) use self::list::{Cursor, Group, List, Posting};
+pub(crate) use self::list::{Ceiling, GROUP_POSTINGS, List, Posting};
 pub(crate) use self::matching::matching;
 use self::stored::StoredText;
 pub(crate) use self::view::{Terms, TextView};
@@ -51,7 +56,7 @@ impl Texts {
         if planted("text-index-of-old-setting") {
             return Some(&self.indexes[place].1);
         }
-        Some(&self.indexes[place].1).filter(|index| index.analysis == analysis.name())
+        Some(&self.indexes[place].1).filter(|index| index.is_of(analysis))
     }
 }
 

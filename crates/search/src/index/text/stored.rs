@@ -4,12 +4,15 @@
 //! short lists share a block, and a long one is fetched in one round.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
-use freshet_format::{BlockRef, BlockWriter, Damaged, ReadError};
+use freshet_format::{Block, BlockRef, BlockWriter, Damaged, ReadError};
+use freshet_model::text::Analysis;
 use serde::{Deserialize, Serialize};
 
+use super::extent::{Extent, PAGE_BYTES};
 use super::invert::Inverted;
-use super::lengths::{Lengths, PAGE_BYTES, Totals};
+use super::lengths::{Lengths, Totals};
 use super::live::Remembered;
 use crate::blocks::{Blocks, check_pages, ensure};
 use crate::dictionary::Dictionary;
@@ -25,28 +28,20 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    fn write(bytes: &[u8], writer: &mut BlockWriter) -> Self {
-        let pages = bytes.chunks(PAGE_BYTES).map(|page| writer.push(page));
-        Self { bytes: bytes.len() as u64, pages: pages.collect() }
+    fn write(pages: &[Block], writer: &mut BlockWriter) -> Self {
+        let bytes = pages.iter().map(|page| page.len() as u64).sum();
+        Self { bytes, pages: pages.iter().map(|page| writer.push(page)).collect() }
     }
 
     /// The pages that hold any of `range`.
-    pub fn pages_over(&self, range: &Range<u64>) -> Result<&[BlockRef], Damaged> {
-        ensure(range.start <= range.end && range.end <= self.bytes, "range outside its stream")?;
-        let pages = range.start as usize / PAGE_BYTES..(range.end as usize).div_ceil(PAGE_BYTES);
-        Ok(if range.is_empty() { &[] } else { &self.pages[pages] })
+    pub fn pages_over(&self, range: &Range<usize>) -> Result<&[BlockRef], Damaged> {
+        let is_inside = range.start <= range.end && range.end as u64 <= self.bytes;
+        ensure(is_inside, "range outside its stream")?;
+        Ok(&self.pages[Extent::pages_over(range)])
     }
 
-    pub fn read(&self, range: Range<u64>, blocks: Blocks<'_>) -> Result<Vec<u8>, ReadError> {
-        let pages = blocks.get_all(self.pages_over(&range)?)?;
-        let (size, mut skip) =
-            ((range.end - range.start) as usize, range.start as usize % PAGE_BYTES);
-        let mut bytes = Vec::with_capacity(size);
-        for page in &pages {
-            let rest = page.get(std::mem::take(&mut skip)..).unwrap_or_default();
-            bytes.extend_from_slice(&rest[..rest.len().min(size - bytes.len())]);
-        }
-        Ok(bytes)
+    pub fn read(&self, range: Range<usize>, blocks: Blocks<'_>) -> Result<Extent, ReadError> {
+        Ok(Extent::new(blocks.get_all(self.pages_over(&range)?)?.into(), range))
     }
 }
 
@@ -54,7 +49,10 @@ impl Stream {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredText {
     /// The name of the analysis that made its terms.
-    pub(super) analysis: String,
+    analysis: String,
+    /// The analysis of that name, once a query has had it. Naming one takes a microsecond.
+    #[serde(skip)]
+    recognised: OnceLock<Analysis>,
     pub(super) totals: Totals,
     /// Its "postings" are the bytes of `lists`.
     pub(super) dictionary: Dictionary,
@@ -70,17 +68,23 @@ impl StoredText {
     pub(super) fn write(index: &Inverted, writer: &mut BlockWriter) -> Result<Self, Damaged> {
         Ok(Self {
             analysis: index.analysis.name(),
+            recognised: OnceLock::new(),
             totals: index.totals,
             dictionary: Dictionary::write_keys(index.terms.view(), &index.starts, writer)?,
-            lengths: Stream {
-                bytes: index.lengths.pages.iter().map(|page| page.len() as u64).sum(),
-                pages: index.lengths.pages.iter().map(|page| writer.push(page)).collect(),
-            },
+            lengths: Stream::write(&index.lengths.pages, writer),
             has_wide_lengths: index.lengths.are_wide,
-            lists: Stream::write(&index.lists, writer),
-            positions: Stream::write(&index.positions, writer),
+            lists: Stream::write(index.lists.pages(), writer),
+            positions: Stream::write(index.positions.pages(), writer),
             remembered: Remembered::default(),
         })
+    }
+
+    /// Whether `analysis` made its terms.
+    pub(super) fn is_of(&self, analysis: &Analysis) -> bool {
+        if self.recognised.get().is_none() && self.analysis == analysis.name() {
+            self.recognised.get_or_init(|| *analysis);
+        }
+        self.recognised.get() == Some(analysis)
     }
 
     pub(super) fn rows(&self) -> u32 {

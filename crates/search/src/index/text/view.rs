@@ -1,14 +1,15 @@
 //! Reads a text index the same way whether it is in a chunk or a segment.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Round};
 use freshet_host::planted;
 
+use super::cursor::Cursor;
+use super::extent::Extent;
 use super::invert::Inverted;
 use super::lengths::{Lengths, Totals};
-use super::list::{Cursor, List};
+use super::list::{Ceiling, List};
 use super::live::count_hidden;
 use super::stored::StoredText;
 use crate::Hidden;
@@ -37,7 +38,7 @@ pub(crate) struct Terms {
     pub lists: Vec<(List, u32)>,
 }
 
-impl<'a> TextView<'a> {
+impl TextView<'_> {
     pub(super) fn rows(self) -> u32 {
         match self {
             Self::Memory(index) => index.rows,
@@ -77,10 +78,9 @@ impl<'a> TextView<'a> {
         // No byte of UTF-8 is 0xff, so this lies above every such term.
         let stored =
             self.lists_between(prefix.as_bytes(), &[prefix.as_bytes(), &[0xff]].concat())?;
-        let mut rest = &stored[..];
-        let mut lists = Vec::new();
-        while !rest.is_empty() {
-            lists.push(List::take(&mut rest, self.rows())?);
+        let (mut offset, mut lists) = (0, Vec::new());
+        while offset < stored.len() {
+            lists.push(List::read(&stored, &mut offset, self.rows())?);
         }
         Ok(lists)
     }
@@ -92,29 +92,39 @@ impl<'a> TextView<'a> {
     ) -> Result<Vec<List>, ReadError> {
         let (mut round, mut lists) = (Round::default(), Vec::new());
         for term in terms {
-            let bytes = self.lists_between(term.as_bytes(), term.as_bytes());
-            match round.attempt(bytes)?.as_deref() {
-                None | Some([]) => lists.push(List::default()),
-                Some(mut bytes) => lists.push(List::take(&mut bytes, self.rows())?),
-            }
+            lists.extend(round.attempt(self.list(term.as_bytes()))?);
         }
         round.finish().map(|()| lists)
     }
 
+    fn list(self, term: &[u8]) -> Result<List, ReadError> {
+        if let Self::Memory(index) = self {
+            // A query looks each of its terms up in every chunk of the tail, so this takes a short cut.
+            let Some(place) = index.terms.view().find(Key::Bytes(term))? else {
+                return Ok(List::default());
+            };
+            return Ok(List::read(&index.lists, &mut (index.starts[place] as usize), index.rows)?);
+        }
+        match self.lists_between(term, term)? {
+            stored if stored.len() == 0 => Ok(List::default()),
+            stored => Ok(List::read(&stored, &mut 0, self.rows())?),
+        }
+    }
+
     /// The stored lists of the terms from `first` to `last`, end to end.
-    fn lists_between(self, first: &[u8], last: &[u8]) -> Result<Cow<'a, [u8]>, ReadError> {
+    fn lists_between(self, first: &[u8], last: &[u8]) -> Result<Extent, ReadError> {
         let (index, blocks) = match self {
             Self::Stored(index, blocks) => (index, blocks),
             Self::Memory(index) => {
                 let terms = index.terms.view();
                 let start = index.starts[terms.rank(Key::Bytes(first), Side::Before)?];
                 let end = index.starts[terms.rank(Key::Bytes(last), Side::After)?];
-                return Ok(index.lists[start as usize..end as usize].into());
+                return Ok(index.lists.part(start as usize..end as usize)?);
             }
         };
         let cut = |term, side| Cut::At(Key::Bytes(term).to_owned(), side);
         let terms = cut(first, Side::Before)..cut(last, Side::After);
-        let widen = |bytes: Range<u32>| u64::from(bytes.start)..u64::from(bytes.end);
+        let widen = |bytes: Range<u32>| bytes.start as usize..bytes.end as usize;
         let found = Finder::new(&index.dictionary, blocks).span(&terms);
         if matches!(found, Err(ReadError::Missing)) {
             let around = index.dictionary.bracket(&terms.start)?.postings();
@@ -122,14 +132,26 @@ impl<'a> TextView<'a> {
                 blocks.want(index.lists.pages_over(&widen(around))?.iter().copied());
             }
         }
-        index.lists.read(widen(found?.postings()), blocks).map(Cow::Owned)
+        index.lists.read(widen(found?.postings()), blocks)
     }
 
-    pub(super) fn positions(self, list: &List) -> Result<Cow<'a, [u8]>, ReadError> {
-        let Range { start, end } = list.positions;
+    /// The positions of each of `lists`. All that is missing is noted at once.
+    pub(super) fn all_positions<'l>(
+        self,
+        lists: impl Iterator<Item = &'l List>,
+    ) -> Result<Vec<Extent>, ReadError> {
+        let (mut round, mut found) = (Round::default(), Vec::new());
+        for list in lists {
+            found.extend(round.attempt(self.positions(list))?);
+        }
+        round.finish().map(|()| found)
+    }
+
+    fn positions(self, list: &List) -> Result<Extent, ReadError> {
+        let range = list.positions.start as usize..list.positions.end as usize;
         match self {
-            Self::Memory(index) => Ok(index.positions[start as usize..end as usize].into()),
-            Self::Stored(index, blocks) => index.positions.read(start..end, blocks).map(Cow::Owned),
+            Self::Memory(index) => Ok(index.positions.part(range)?),
+            Self::Stored(index, blocks) => index.positions.read(range, blocks),
         }
     }
 
@@ -144,7 +166,7 @@ impl<'a> TextView<'a> {
             let page = index.dictionary.page(number, block)?;
             for place in 0..page.keys.len() {
                 let Key::Bytes(term) = page.keys.get(place)? else { continue };
-                let list = List::take(&mut &*view.lists_between(term, term)?, view.rows())?;
+                let list = view.list(term)?;
                 is_valid &= check_list(&list, &view.positions(&list)?, &lengths, &mut tokens)?;
             }
         }
@@ -156,23 +178,20 @@ impl<'a> TextView<'a> {
 /// Whether each group's header is true of it. It adds each row's frequency to its `tokens`.
 fn check_list(
     list: &List,
-    positions: &[u8],
+    positions: &Extent,
     lengths: &[u32],
     tokens: &mut [u64],
 ) -> Result<bool, Damaged> {
     let mut cursor = Cursor::new(list);
     let mut is_valid = true;
-    for (index, group) in list.groups.iter().enumerate() {
+    for (index, group) in list.groups().iter().enumerate() {
         let (rows, frequencies) = cursor.decode(index)?;
         for (&row, &frequency) in rows.iter().zip(frequencies) {
-            let spacing = f64::from(lengths[row as usize]) / f64::from(frequency);
-            is_valid &=
-                group.best_cases().any(|best| f64::from(frequency) <= best.0 && spacing >= best.1);
+            let own = Ceiling::of(frequency, lengths[row as usize]);
+            is_valid &= group.ceiling.with(own) == group.ceiling;
             tokens[row as usize] += u64::from(frequency);
         }
-        let next = list.groups.get(index + 1);
-        let end = next.map_or(positions.len(), |next| next.positions_offset as usize);
-        let bytes = positions.get(group.positions_offset as usize..end).unwrap_or_default();
+        let bytes = positions.get(list.positions_of(index))?;
         let numbers = bytes.iter().filter(|byte| **byte < 0x80).count() as u64;
         is_valid &= numbers == frequencies.iter().copied().map(u64::from).sum::<u64>();
     }

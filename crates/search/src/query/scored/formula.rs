@@ -5,7 +5,7 @@
 
 use freshet_model::{Bm25, Curve, Field, Filter, MAX_SCORE, Score};
 
-use crate::index::text::{Group, Terms};
+use crate::index::text::{Ceiling, Terms};
 
 /// Far above the greatest score that a reply can hold, and far below any overflow.
 const MAX_WEIGHT: f64 = 1e200;
@@ -146,25 +146,32 @@ impl TermScorer {
             let emphasis = f64::from(*repeats) * (k3 + 1.0) / (f64::from(*repeats) + k3);
             Self {
                 weight: weight * rarity * emphasis * (k1 + 1.0),
-                base: k1 * (1.0 - b),
+                // It is never 0, so that a row without the term does not score 0 / 0.
+                base: (k1 * (1.0 - b)).max(f64::MIN_POSITIVE),
                 per_token: k1 * b / mean_length,
             }
         };
         query.terms.iter().enumerate().map(scorer).collect()
     }
 
-    /// It rises with `frequency`, and falls with `length`.
+    /// It rises with `frequency`, from 0 at 0, and falls with `length`.
     #[inline]
     pub fn score(self, frequency: u32, length: u32) -> f64 {
-        let frequency = f64::from(frequency.max(1));
+        self.score_of(frequency.into(), length)
+    }
+
+    /// As [`Self::score`].
+    #[inline]
+    pub fn score_of(self, frequency: f64, length: u32) -> f64 {
         self.weight * frequency / (frequency + self.base + self.per_token * f64::from(length))
     }
 
-    /// No row of the group scores more.
+    /// No row under the `ceiling` scores more.
     #[inline]
-    pub fn bound(self, group: &Group) -> f64 {
+    pub fn bound(self, ceiling: Ceiling) -> f64 {
         let damping =
-            |(frequency, spacing): (f64, f64)| self.base / frequency + self.per_token * spacing;
-        self.weight / (1.0 + group.best_cases().map(damping).fold(f64::INFINITY, f64::min))
+            |(inverse, spacing): (f64, f64)| self.base * inverse + self.per_token * spacing;
+        let lesser = |left: f64, right: f64| if left < right { left } else { right };
+        self.weight / (1.0 + ceiling.best_cases().map(damping).fold(f64::INFINITY, lesser))
     }
 }

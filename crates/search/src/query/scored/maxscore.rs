@@ -6,209 +6,37 @@
 //!
 //! If the formula has no such bounds, or while a row without any leaf could still belong, every row
 //! is scored.
-//!
-//! No row is dropped that scores as well as the answer's last, so ties can be broken by id.
-
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::ops::Range;
 
 use freshet_format::Damaged;
 use freshet_vector::Part;
 
-use super::formula::{Formula, TermScorer};
+use super::best::Best;
+use super::formula::Formula;
+use super::leaf::{Candidate, Leaf, WINDOW_ROWS, WINDOW_WORDS, Walker, Window};
 use crate::bitmap;
-use crate::index::text::{Cursor, Lengths, List, RUN_ROWS};
 use crate::query::rows::Place;
 
-const WINDOW_WORDS: usize = 64;
-const WINDOW_ROWS: u32 = WINDOW_WORDS as u32 * 64;
-const _: () = assert!(RUN_ROWS.is_multiple_of(WINDOW_ROWS), "a window's lengths lie in one page");
-/// Covers the rounding by which a sum may differ when it is added up in another order.
-const ROUNDING_SLACK: f64 = 1.0 + 1e-9;
+/// Looking a row up in a list costs about as much as walking past this many postings.
+const POSTINGS_PER_LOOKUP: u64 = 4;
+/// The rows that are scored first are chosen from at most this many postings of the rarest terms.
+const MAX_LEAD_POSTINGS: u32 = 2048;
 
-/// The best rows so far, of all parts.
-pub(super) struct Best {
-    count: usize,
-    /// The bits of the best `count` scores, which order as the scores do.
-    scores: BinaryHeap<Reverse<u32>>,
-    /// A row must score this much to be kept.
-    threshold: f32,
-    /// A row whose bound is no more than this cannot, however its score is rounded.
-    hopeless: f64,
-    rows: Vec<(f32, Place)>,
-}
-
-impl Best {
-    pub fn new(count: usize, takes_zeros: bool) -> Self {
-        let threshold = if takes_zeros { 0.0 } else { f32::from_bits(1) };
-        Self {
-            count,
-            scores: BinaryHeap::new(),
-            threshold,
-            hopeless: below(threshold),
-            rows: Vec::new(),
-        }
-    }
-
-    fn could_take(&self, bound: f64) -> bool {
-        bound > self.hopeless
-    }
-
-    fn offer(&mut self, score: f32, place: Place) {
-        if score < self.threshold {
-            return;
-        }
-        if self.rows.len() == self.rows.capacity() {
-            self.rows.retain(|(score, _)| *score >= self.threshold);
-            self.rows.reserve(self.rows.len());
-        }
-        self.rows.push((score, place));
-        self.scores.push(Reverse(score.to_bits()));
-        if self.scores.len() > self.count {
-            self.scores.pop();
-        }
-        if let Some(Reverse(last)) = self.scores.peek().filter(|_| self.scores.len() == self.count)
-        {
-            self.threshold = f32::from_bits(*last);
-            self.hopeless = below(self.threshold);
-        }
-    }
-
-    /// The best `count` and all that tie with the last, best first and then in order of place.
-    pub fn finish(mut self) -> Vec<(f32, Place)> {
-        self.rows.retain(|(score, _)| *score >= self.threshold);
-        self.rows.sort_unstable_by_key(|(score, place)| (Reverse(score.to_bits()), *place));
-        self.rows
-    }
-}
-
-fn below(threshold: f32) -> f64 {
-    f64::from(threshold.next_down()) / ROUNDING_SLACK
-}
-
-/// What one leaf of a formula is worth in each row of one part.
-#[derive(Clone, Copy)]
-pub(super) enum Leaf<'a> {
-    Term(&'a List, &'a Lengths, TermScorer),
-    /// A set of rows, and the weight of each.
-    Filter(&'a [u64], f64),
-    /// Each row's worth.
-    Function(&'a [f64]),
-}
-
-/// Walks forward through a leaf.
-enum Walker<'a> {
-    Term(Box<Cursor<'a>>, &'a Lengths, TermScorer),
-    Filter(&'a [u64], f64),
-    Function(&'a [f64]),
-}
-
-impl<'a> Walker<'a> {
-    fn new(leaf: Leaf<'a>) -> Self {
-        match leaf {
-            // Most chunks of the tail lack most terms, and those need no cursor.
-            Leaf::Term(list, ..) if list.count == 0 => Self::Function(&[]),
-            Leaf::Term(list, lengths, scorer) => {
-                Self::Term(Box::new(Cursor::new(list)), lengths, scorer)
-            }
-            Leaf::Filter(set, weight) => Self::Filter(set, weight),
-            Leaf::Function(worths) => Self::Function(worths),
-        }
-    }
-
-    /// No row among `rows` is worth more.
-    fn bound(&mut self, rows: &Range<u32>) -> f64 {
-        match self {
-            Self::Term(cursor, _, scorer) => {
-                cursor.groups(rows).map(|(_, group)| scorer.bound(group)).fold(0.0, f64::max)
-            }
-            Self::Filter(set, _) if bitmap::is_empty(words_of(set, rows)) => 0.0,
-            Self::Filter(_, weight) => *weight,
-            Self::Function(worths) => within(worths, rows).iter().copied().fold(0.0, f64::max),
-        }
-    }
-
-    /// Calls `visit` with each of a window's `allowed` rows that has the leaf, and its worth. It may
-    /// pass over those in which that is not `enough`.
-    #[inline]
-    fn visit(
-        &mut self,
-        rows: Range<u32>,
-        allowed: &[u64],
-        enough: impl Fn(f64) -> bool,
-        mut visit: impl FnMut(u32, f64),
-    ) -> Result<(), Damaged> {
-        let is_allowed = |row: u32| bitmap::contains(allowed, row % WINDOW_ROWS);
-        match self {
-            Self::Term(cursor, lengths, scorer) => {
-                let lengths = lengths.starting_at(rows.start);
-                for (index, _) in cursor.groups(&rows).filter(|it| enough(scorer.bound(it.1))) {
-                    let (listed, frequencies) = cursor.decode(index)?;
-                    let first = listed.partition_point(|row| *row < rows.start);
-                    let end = listed.partition_point(|row| *row < rows.end);
-                    for (&row, &frequency) in listed[first..end].iter().zip(&frequencies[first..]) {
-                        if is_allowed(row) {
-                            visit(row, scorer.score(frequency, lengths.get(row - rows.start)));
-                        }
-                    }
-                }
-            }
-            Self::Filter(set, weight) => bitmap::ones(words_of(set, &rows))
-                .filter(|offset| is_allowed(*offset))
-                .for_each(|offset| visit(rows.start + offset, *weight)),
-            Self::Function(worths) => {
-                within(worths, &rows)
-                    .iter()
-                    .zip(rows)
-                    .filter(|it| is_allowed(it.1))
-                    .for_each(|(worth, row)| visit(row, *worth));
-            }
-        }
-        Ok(())
-    }
-
-    /// No later call may ask for an earlier row.
-    #[inline]
-    fn value(&mut self, row: u32) -> Result<f64, Damaged> {
-        Ok(match self {
-            Self::Term(cursor, lengths, scorer) => match cursor.frequency(row)? {
-                0 => 0.0,
-                frequency => scorer.score(frequency, lengths.get(row)),
-            },
-            Self::Filter(set, weight) if bitmap::contains(set, row) => *weight,
-            Self::Filter(..) => 0.0,
-            Self::Function(worths) => worths.get(row as usize).copied().unwrap_or(0.0),
-        })
-    }
-}
-
-fn words_of<'a>(set: &'a [u64], rows: &Range<u32>) -> &'a [u64] {
-    &set[rows.start as usize / 64..bitmap::words_for(rows.end)]
-}
-
-fn within<'a>(worths: &'a [f64], rows: &Range<u32>) -> &'a [f64] {
-    worths.get(rows.start as usize..worths.len().min(rows.end as usize)).unwrap_or_default()
-}
-
-/// The rows that are being searched. One serves all the parts of a search, since it is large.
-pub(super) struct Window {
-    rows: Range<u32>,
-    allowed: [u64; WINDOW_WORDS],
+/// Working memory. One serves all the parts of a search, since it is large.
+pub(super) struct Scratch {
+    window: Window,
     /// The rows that have an essential leaf, and the sum of those. Both are zero between windows.
     touched: [u64; WINDOW_WORDS],
     sums: Vec<f64>,
-    /// The rows that still have a chance, each with the sum of its leaves so far.
-    candidates: Vec<(u32, f64)>,
-    /// The leaves that any row has, each with its bound, the lowest first.
+    /// The rows that still have a chance, ascending.
+    candidates: Vec<Candidate>,
+    /// The leaves that any row has, the least first. Each has its bound together with all lesser ones.
     leaves: Vec<(f64, usize)>,
 }
 
-impl Window {
+impl Scratch {
     pub fn new() -> Self {
         Self {
-            rows: 0..0,
-            allowed: [0; WINDOW_WORDS],
+            window: Window { rows: 0..0, allowed: [0; WINDOW_WORDS] },
             touched: [0; WINDOW_WORDS],
             sums: Vec::new(),
             candidates: Vec::new(),
@@ -216,45 +44,61 @@ impl Window {
         }
     }
 
-    /// Makes candidates of the allowed rows in which one leaf alone is `enough`.
-    fn list_one(&mut self, leaf: &mut Walker, enough: impl Fn(f64) -> bool) -> Result<(), Damaged> {
-        self.candidates.clear();
-        leaf.visit(self.rows.clone(), &self.allowed, &enough, |row, worth| {
-            if enough(worth) {
-                self.candidates.push((row, worth));
-            }
+    /// Makes candidates of the allowed rows in which one leaf is worth more than `needed`.
+    fn list_one(&mut self, leaf: &mut Walker, needed: f64) -> Result<(), Damaged> {
+        leaf.visit(&self.window, needed, |found| {
+            let first = self.candidates.len();
+            self.candidates.extend_from_slice(found);
+            keep_above(&mut self.candidates, first, needed);
         })
     }
 
     fn add(&mut self, leaf: &mut Walker) -> Result<(), Damaged> {
-        self.sums.resize(self.sums.len().max(self.rows.len()), 0.0);
-        leaf.visit(
-            self.rows.clone(),
-            &self.allowed,
-            |_| true,
-            |row, worth| {
+        self.sums.resize(self.sums.len().max(self.window.rows.len()), 0.0);
+        leaf.visit(&self.window, 0.0, |found| {
+            for &(row, worth) in found {
                 self.sums[(row % WINDOW_ROWS) as usize] += worth;
                 bitmap::set(&mut self.touched, row % WINDOW_ROWS);
-            },
-        )
+            }
+        })
     }
 
-    /// Makes candidates of the allowed rows in which the leaves that were added are `enough`.
-    fn list_sums(&mut self, enough: impl Fn(f64) -> bool) {
-        self.candidates.clear();
+    /// Makes candidates of the rows in which the leaves that were added are worth more than `needed`.
+    fn list_sums(&mut self, needed: f64) {
         bitmap::ones(&std::mem::replace(&mut self.touched, [0; WINDOW_WORDS])).for_each(|offset| {
             let sum = std::mem::take(&mut self.sums[offset as usize]);
-            if enough(sum) {
-                self.candidates.push((self.rows.start + offset, sum));
-            }
+            self.candidates.push((self.window.rows.start + offset, sum));
         });
+        keep_above(&mut self.candidates, 0, needed);
     }
+
+    fn list_allowed(&mut self) {
+        let rows = bitmap::ones(&self.window.allowed).map(|offset| self.window.rows.start + offset);
+        rows.for_each(|row| self.candidates.push((row, 0.0)));
+    }
+
+    fn bound_of_least(&self, count: usize) -> f64 {
+        count.checked_sub(1).map_or(0.0, |last| self.leaves[last].0)
+    }
+}
+
+/// Of the `candidates` from `first` on, keeps those whose sums exceed `needed`, without a branch.
+#[inline]
+fn keep_above(candidates: &mut Vec<Candidate>, first: usize, needed: f64) {
+    let mut kept = first;
+    for index in first..candidates.len() {
+        let candidate = candidates[index];
+        candidates[kept] = candidate;
+        kept += usize::from(candidate.1 > needed);
+    }
+    candidates.truncate(kept);
 }
 
 /// The search of one part.
 pub(super) struct MaxScore<'a> {
     formula: &'a Formula,
     part: Part,
+    leaves: &'a [Leaf<'a>],
     /// One of each for every leaf: to bound rows with, and to score exactly the few that remain.
     bounding: Vec<Walker<'a>>,
     scoring: Vec<Walker<'a>>,
@@ -262,83 +106,144 @@ pub(super) struct MaxScore<'a> {
 }
 
 impl<'a> MaxScore<'a> {
-    pub fn new(formula: &'a Formula, part: Part, leaves: &[Leaf<'a>]) -> Self {
-        let walkers = || leaves.iter().copied().map(Walker::new).collect();
-        let values = vec![0.0; leaves.len()];
-        Self { formula, part, bounding: walkers(), scoring: walkers(), values }
+    pub fn new(formula: &'a Formula, part: Part, leaves: &'a [Leaf<'a>]) -> Self {
+        let bounding = leaves.iter().copied().map(Walker::new).collect();
+        Self { formula, part, leaves, bounding, scoring: Vec::new(), values: Vec::new() }
     }
 
     /// Offers to `best` each row of the set `allowed` that could belong there.
     pub fn run(
         &mut self,
-        allowed: &[u64],
-        window: &mut Window,
+        mut allowed: Vec<u64>,
+        scratch: &mut Scratch,
         best: &mut Best,
     ) -> Result<(), Damaged> {
+        if self.formula.is_bounded && allowed.len() > WINDOW_WORDS {
+            self.offer_likeliest(&mut allowed, best)?;
+        }
         let starts = (0..).step_by(WINDOW_ROWS as usize);
         for (words, start) in allowed.chunks(WINDOW_WORDS).zip(starts) {
             if !self.formula.is_bounded || best.could_take(0.0) {
                 bitmap::ones(words).try_for_each(|offset| self.offer(start + offset, best))?;
             } else if !bitmap::is_empty(words) {
-                window.rows = start..start + words.len() as u32 * 64;
-                window.allowed[..words.len()].copy_from_slice(words);
-                self.search_window(window, best)?;
+                scratch.window.rows = start..start + words.len() as u32 * 64;
+                scratch.window.allowed[..words.len()].copy_from_slice(words);
+                scratch.window.allowed[words.len()..].fill(0);
+                self.search_window(allowed.len() as u64 * 64, scratch, best)?;
             }
         }
         Ok(())
     }
 
-    fn search_window(&mut self, window: &mut Window, best: &mut Best) -> Result<(), Damaged> {
-        let mut leaves = std::mem::take(&mut window.leaves);
+    /// Offers the rows in which a rare term is worth most, and takes them out of `allowed`. Otherwise
+    /// the threshold would be low, and common words essential, until enough such rows had been met.
+    fn offer_likeliest(&mut self, allowed: &mut [u64], best: &mut Best) -> Result<(), Damaged> {
+        let terms = self.leaves.iter().filter_map(|leaf| match *leaf {
+            Leaf::Term(list, lengths, scorer) => Some((list, lengths, scorer)),
+            _ => None,
+        });
+        let mut terms = Vec::from_iter(terms);
+        terms.sort_by_key(|(list, ..)| list.count);
+        let (mut room, mut likely) = (MAX_LEAD_POSTINGS, Vec::new());
+        for (list, lengths, scorer) in terms {
+            let Some(left) = room.checked_sub(list.count) else { break };
+            room = left;
+            let mut cursor = crate::index::text::Cursor::new(list);
+            for group in 0..list.groups().len() {
+                let (rows, frequencies) = cursor.decode(group)?;
+                let postings =
+                    rows.iter().zip(frequencies).filter(|it| bitmap::contains(allowed, *it.0));
+                likely
+                    .extend(postings.map(|(&row, &it)| (row, scorer.score(it, lengths.get(row)))));
+            }
+        }
+        if likely.len() > 2 * best.count() {
+            likely
+                .select_nth_unstable_by(2 * best.count(), |left, right| right.1.total_cmp(&left.1));
+            likely.truncate(2 * best.count());
+        }
+        let mut rows = Vec::from_iter(likely.into_iter().map(|(row, _)| row));
+        rows.sort_unstable();
+        rows.dedup();
+        rows.iter().try_for_each(|row| self.offer(*row, best))?;
+        bitmap::flip_each(allowed, &rows);
+        self.scoring.clear();
+        Ok(())
+    }
+
+    fn search_window(
+        &mut self,
+        part_rows: u64,
+        scratch: &mut Scratch,
+        best: &mut Best,
+    ) -> Result<(), Damaged> {
+        let Scratch { leaves, window, .. } = scratch;
         let bounds = self.bounding.iter_mut().map(|walker| walker.bound(&window.rows)).zip(0..);
         leaves.clear();
         leaves.extend(bounds.filter(|(bound, _)| *bound > 0.0));
         leaves.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
-        // Each bound becomes that of its leaf and all lesser ones together.
         (1..leaves.len()).for_each(|index| leaves[index].0 += leaves[index - 1].0);
         let optional = leaves.partition_point(|(bound, _)| !best.could_take(*bound));
-        if optional < leaves.len() {
-            self.find_candidates(&leaves, optional, window, best)?;
-            for &(row, sum) in &window.candidates {
-                // The threshold rises as rows are offered.
-                if best.could_take(sum) {
-                    self.offer(row, best)?;
-                }
+        if optional == leaves.len() {
+            return Ok(());
+        }
+        let unsummed = self.find_candidates(optional, part_rows, scratch, best)?;
+        // The greatest leaves come first, since they rule out most.
+        for lesser in (0..unsummed).rev() {
+            self.bounding[scratch.leaves[lesser].1]
+                .add_to(&scratch.window, &mut scratch.candidates)?;
+            let needed = best.needs_beside(scratch.bound_of_least(lesser));
+            keep_above(&mut scratch.candidates, 0, needed);
+        }
+        for &(row, sum) in &scratch.candidates {
+            // The threshold rises as rows are offered.
+            if best.could_take(sum) {
+                self.offer(row, best)?;
             }
         }
-        window.leaves = leaves;
         Ok(())
     }
 
-    /// Sums the essential leaves, which follow the `optional` ones. Then it adds each of those, the
-    /// greatest first, to the rows that still have a chance.
+    /// Lists the rows that have an essential leaf, which are those after the `optional` ones. Says
+    /// how many of the least leaves their sums still lack.
     fn find_candidates(
         &mut self,
-        leaves: &[(f64, usize)],
         optional: usize,
-        window: &mut Window,
+        part_rows: u64,
+        scratch: &mut Scratch,
         best: &Best,
-    ) -> Result<(), Damaged> {
-        let bound_of_least = |count: usize| count.checked_sub(1).map_or(0.0, |last| leaves[last].0);
-        let optional_bound = bound_of_least(optional);
-        let enough = |sum| best.could_take(sum + optional_bound);
-        if let [(_, only)] = leaves[optional..] {
-            window.list_one(&mut self.bounding[only], enough)?;
+    ) -> Result<usize, Damaged> {
+        scratch.candidates.clear();
+        let essential = optional..scratch.leaves.len();
+        let postings = |&(_, leaf): &(f64, usize)| match self.leaves[leaf] {
+            Leaf::Term(list, ..) => u64::from(list.count),
+            _ => part_rows,
+        };
+        let postings: u64 = scratch.leaves[essential.clone()].iter().map(postings).sum();
+        let lookups = u64::from(bitmap::count(&scratch.window.allowed)) * essential.len() as u64;
+        // Under a narrow filter it is quicker to look up the few rows that pass.
+        if lookups * POSTINGS_PER_LOOKUP < postings * scratch.window.rows.len() as u64 / part_rows {
+            scratch.list_allowed();
+            return Ok(essential.end);
+        }
+        let needed = best.needs_beside(scratch.bound_of_least(optional));
+        if let [(_, only)] = scratch.leaves[essential.clone()] {
+            scratch.list_one(&mut self.bounding[only], needed)?;
         } else {
-            leaves[optional..].iter().try_for_each(|it| window.add(&mut self.bounding[it.1]))?;
-            window.list_sums(enough);
-        }
-        for lesser in (0..optional).rev() {
-            let walker = &mut self.bounding[leaves[lesser].1];
-            for (row, sum) in &mut window.candidates {
-                *sum += walker.value(*row)?;
+            for place in essential {
+                scratch.add(&mut self.bounding[scratch.leaves[place].1])?;
             }
-            window.candidates.retain(|(_, sum)| best.could_take(sum + bound_of_least(lesser)));
+            scratch.list_sums(needed);
         }
-        Ok(())
+        Ok(optional)
     }
 
     fn offer(&mut self, row: u32, best: &mut Best) -> Result<(), Damaged> {
+        // Most chunks of the tail never get this far.
+        if self.scoring.is_empty() {
+            self.scoring.extend(self.leaves.iter().copied().map(Walker::new));
+            self.values.resize(self.leaves.len(), 0.0);
+        }
         for (value, walker) in self.values.iter_mut().zip(&mut self.scoring) {
             *value = walker.value(row)?;
         }

@@ -3,7 +3,9 @@
 //! A term's worth depends on how many documents hold it in all. So every part's lists are gathered
 //! first, and only then are the parts searched, with one threshold for all and no further reads.
 
+mod best;
 mod formula;
+mod leaf;
 mod maxscore;
 mod scorer;
 mod terms;
@@ -14,8 +16,10 @@ use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Scalar, Score};
 use freshet_vector::Part;
 
+use self::best::Best;
 use self::formula::{Formula, Function, TermScorer};
-use self::maxscore::{Best, Leaf, MaxScore, Window};
+use self::leaf::Leaf;
+use self::maxscore::{MaxScore, Scratch};
 pub(super) use self::scorer::DocumentScorer;
 use self::terms::Gathering;
 use self::ties::Ties;
@@ -164,7 +168,7 @@ impl ByScore {
         let chunks = (0..snapshot.tail().chunks().len() as u32).map(Part::Chunk);
         // A document that scores 0 is left out, unless the score reads an attribute.
         let mut best = Best::new(self.count, !functions.is_empty());
-        let mut window = Window::new();
+        let mut scratch = Scratch::new();
         for (index, part) in segments.chain(chunks).enumerate() {
             let boosted: Vec<_> =
                 boosted.iter_mut().map(|set| set(index)).collect::<Result<_, _>>()?;
@@ -178,7 +182,7 @@ impl ByScore {
             leaves.extend(filters.map(|(set, weight)| Leaf::Filter(set, *weight)));
             leaves.extend(self.worths.iter().map(|it| Leaf::Function(&it[index].by_row)));
             let mut search = MaxScore::new(&self.formula, part, &leaves);
-            search.run(&allowed(index)?, &mut window, &mut best)?;
+            search.run(allowed(index)?, &mut scratch, &mut best)?;
         }
         Ok(best.finish())
     }

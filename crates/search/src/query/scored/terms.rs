@@ -4,7 +4,7 @@
 use freshet_format::{Damaged, ReadError, Reader, Round};
 use freshet_model::Bm25;
 
-use crate::index::text::{Lengths, List, Posting, Terms, Totals};
+use crate::index::text::{Extent, Lengths, List, Posting, Terms, Totals};
 use crate::query::scope::Scope;
 use crate::scan::{RowScan, Window};
 use crate::segment::LiveSegment;
@@ -146,7 +146,7 @@ impl Tally {
             let mut stored = Vec::new();
             postings.sort_unstable();
             List::write(&postings, 0, &mut stored);
-            let list = List::take(&mut &stored[..], self.lengths.len() as u32)?;
+            let list = List::read(&Extent::copy_of(&stored), &mut 0, self.lengths.len() as u32)?;
             lists.push((list, postings.len() as u32));
         }
         let totals = Totals::of(self.lengths.iter().copied());
