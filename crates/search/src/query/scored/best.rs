@@ -44,11 +44,6 @@ impl Best {
         self.hopeless - rest * ROUNDING_SLACK
     }
 
-    /// How many rows the answer has room for.
-    pub fn count(&self) -> usize {
-        self.count
-    }
-
     pub fn offer(&mut self, score: f32, place: Place) {
         if score < self.threshold {
             return;

@@ -18,8 +18,6 @@ use crate::query::rows::Place;
 
 /// Looking a row up in a list costs about as much as walking past this many postings.
 const POSTINGS_PER_LOOKUP: u64 = 4;
-/// The rows that are scored first are chosen from at most this many postings of the rarest terms.
-const MAX_LEAD_POSTINGS: u32 = 2048;
 
 /// Working memory. One serves all the parts of a search, since it is large.
 pub(super) struct Scratch {
@@ -114,13 +112,10 @@ impl<'a> MaxScore<'a> {
     /// Offers to `best` each row of the set `allowed` that could belong there.
     pub fn run(
         &mut self,
-        mut allowed: Vec<u64>,
+        allowed: &[u64],
         scratch: &mut Scratch,
         best: &mut Best,
     ) -> Result<(), Damaged> {
-        if self.formula.is_bounded && allowed.len() > WINDOW_WORDS {
-            self.offer_likeliest(&mut allowed, best)?;
-        }
         let starts = (0..).step_by(WINDOW_ROWS as usize);
         for (words, start) in allowed.chunks(WINDOW_WORDS).zip(starts) {
             if !self.formula.is_bounded || best.could_take(0.0) {
@@ -132,42 +127,6 @@ impl<'a> MaxScore<'a> {
                 self.search_window(allowed.len() as u64 * 64, scratch, best)?;
             }
         }
-        Ok(())
-    }
-
-    /// Offers the rows in which a rare term is worth most, and takes them out of `allowed`. Otherwise
-    /// the threshold would be low, and common words essential, until enough such rows had been met.
-    fn offer_likeliest(&mut self, allowed: &mut [u64], best: &mut Best) -> Result<(), Damaged> {
-        let terms = self.leaves.iter().filter_map(|leaf| match *leaf {
-            Leaf::Term(list, lengths, scorer) => Some((list, lengths, scorer)),
-            _ => None,
-        });
-        let mut terms = Vec::from_iter(terms);
-        terms.sort_by_key(|(list, ..)| list.count);
-        let (mut room, mut likely) = (MAX_LEAD_POSTINGS, Vec::new());
-        for (list, lengths, scorer) in terms {
-            let Some(left) = room.checked_sub(list.count) else { break };
-            room = left;
-            let mut cursor = crate::index::text::Cursor::new(list);
-            for group in 0..list.groups().len() {
-                let (rows, frequencies) = cursor.decode(group)?;
-                let postings =
-                    rows.iter().zip(frequencies).filter(|it| bitmap::contains(allowed, *it.0));
-                likely
-                    .extend(postings.map(|(&row, &it)| (row, scorer.score(it, lengths.get(row)))));
-            }
-        }
-        if likely.len() > 2 * best.count() {
-            likely
-                .select_nth_unstable_by(2 * best.count(), |left, right| right.1.total_cmp(&left.1));
-            likely.truncate(2 * best.count());
-        }
-        let mut rows = Vec::from_iter(likely.into_iter().map(|(row, _)| row));
-        rows.sort_unstable();
-        rows.dedup();
-        rows.iter().try_for_each(|row| self.offer(*row, best))?;
-        bitmap::flip_each(allowed, &rows);
-        self.scoring.clear();
         Ok(())
     }
 

@@ -182,7 +182,7 @@ impl ByScore {
             leaves.extend(filters.map(|(set, weight)| Leaf::Filter(set, *weight)));
             leaves.extend(self.worths.iter().map(|it| Leaf::Function(&it[index].by_row)));
             let mut search = MaxScore::new(&self.formula, part, &leaves);
-            search.run(allowed(index)?, &mut scratch, &mut best)?;
+            search.run(&allowed(index)?, &mut scratch, &mut best)?;
         }
         Ok(best.finish())
     }
