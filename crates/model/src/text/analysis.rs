@@ -110,8 +110,9 @@ thread_local! {
 }
 
 impl Analysis {
-    /// Raised whenever the same options would give other tokens, so that indexes are rebuilt.
-    const VERSION: u32 = 1;
+    /// Raised whenever the same options would give other tokens, or an index's lists are laid out
+    /// otherwise, so that indexes are rebuilt.
+    const VERSION: u32 = 2;
 
     /// What an index stores to say how it was built. Equal names mean equal tokens.
     pub fn name(&self) -> String {
