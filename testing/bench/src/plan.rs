@@ -4,10 +4,10 @@ use crate::arguments::Arguments;
 use crate::check::ledger::Mix;
 use crate::data::filter::Filters;
 use crate::data::layout;
-use crate::load::{Popularity, Stream, Work};
+use crate::load::{Popularity, Ranking, Stream, Work};
 
 /// Of the rows written under load, the rest being inserts.
-const MIX: Mix = Mix { overwrites: 0.3, deletes: 0.1 };
+pub const MIX: Mix = Mix { overwrites: 0.3, deletes: 0.1 };
 
 /// The other namespaces together get this share of the hot one's batches, in larger batches.
 const OTHER_WRITE_SHARE: f64 = 0.025;
@@ -28,6 +28,8 @@ pub struct Plan {
     pub dimensions: usize,
     /// Whether each row has about a kilobyte of text, which queries return.
     pub has_text: bool,
+    /// Unless it is by vector alone, that text is indexed.
+    pub ranking: Ranking,
     /// Queries a second, over all namespaces.
     pub query_rate: f64,
     /// The exponent of Zipf's law, by which they are spread.
@@ -55,6 +57,7 @@ impl Plan {
         largest: 1_000_000,
         dimensions: 128,
         has_text: false,
+        ranking: Ranking::Vector,
         query_rate: 20_000.0,
         zipf: 1.0,
         top_k: 10,
@@ -139,12 +142,13 @@ impl Plan {
     }
 
     pub fn queries(&self, name: &'static str, rate: f64, popularity: Popularity) -> Stream {
-        Stream {
-            name,
-            rate,
-            popularity,
-            work: Work::Queries { top_k: self.top_k, filters: Filters::All },
-        }
+        let (top_k, filters) = (self.top_k, Filters::All);
+        let work = match self.ranking {
+            Ranking::Vector => Work::Queries { top_k, filters },
+            Ranking::Keywords => Work::Keywords { top_k, filters, is_hybrid: false },
+            Ranking::Hybrid => Work::Keywords { top_k, filters, is_hybrid: true },
+        };
+        Stream { name, rate, popularity, work }
     }
 
     pub fn other_writes(&self, popularity: Popularity) -> Stream {

@@ -7,19 +7,21 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow};
 use freshet_local::{LocalCluster, Options};
 use parking_lot::RwLock;
+use rayon::prelude::*;
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::block_in_place;
 
 use crate::arguments::Arguments;
-use crate::check::ledger::Ledger;
+use crate::check::ledger::{Ledger, Window};
+use crate::check::statistics::Statistics;
 use crate::client::nodes::Nodes;
 use crate::client::wire::Wire;
 use crate::data::hard::Copies;
 use crate::data::{Dataset, Source};
 use crate::load::bulk::Bulk;
 use crate::load::observations::Observations;
-use crate::load::{Running, Stream};
+use crate::load::{Ranking, Running, Stream};
 use crate::meter::Reading;
 use crate::plan::Plan;
 use crate::report::{Report, Run};
@@ -209,9 +211,21 @@ impl Session {
         let encoding = self.arguments.load.encoding;
         let data = Dataset::new(&corpus.source, corpus.sizes.clone(), seed.into())?;
         let returns_text = data.has_text();
+        let indexes_text = self.plan.ranking != Ranking::Vector;
+        let now = Window { sent: clock::now() + 1, answered: clock::now() + 1 };
+        let searched = ledgers.par_iter().enumerate().filter(|_| indexes_text);
+        let statistics = searched.map(|(namespace, it)| Statistics::of(&data, namespace, it, now));
         Ok(Target {
+            statistics: statistics.collect(),
             nodes: Nodes::new(&urls)?,
-            wire: Wire { api_key, prefix, metric: corpus.metric, encoding, returns_text },
+            wire: Wire {
+                api_key,
+                prefix,
+                metric: corpus.metric,
+                encoding,
+                returns_text,
+                indexes_text,
+            },
             data,
             ledgers: ledgers.into_iter().map(RwLock::new).collect(),
             shard: self.arguments.load.shard,

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use parking_lot::RwLock;
 
 use crate::check::ledger::Ledger;
+use crate::check::statistics::Statistics;
 use crate::client::nodes::Nodes;
 use crate::client::wire::Wire;
 use crate::data::Dataset;
@@ -15,6 +16,8 @@ pub struct Target {
     pub data: Dataset,
     /// One for each namespace.
     pub ledgers: Vec<RwLock<Ledger>>,
+    /// The same, if their text is searched.
+    pub statistics: Vec<Statistics>,
     pub shard: Shard,
 }
 

@@ -44,6 +44,16 @@ async fn a_second_command_carries_on_from_kept_data() {
 }
 
 #[tokio::test]
+async fn hybrid_and_keyword_queries_are_answered_rightly_during_writes() {
+    let folder = Folder::new();
+    let arguments = SMALL_HEADLINE.replace("headline", "hybrid") + " --nodes 2 --indexers 1";
+    let output = bench(folder.0.path(), &format!("{arguments} --out .")).await;
+    assert!(output.status.success(), "{output:?}");
+    let report = std::fs::read(folder.0.path().join("report.json")).unwrap();
+    assert!(serde_json::from_slice::<Value>(&report).unwrap()["runs"][1]["queries_in_time"] != 0);
+}
+
+#[tokio::test]
 async fn the_scorecard_ends_with_one_line_that_has_each_part() {
     let folder = Folder::new();
     let arguments = "scorecard --parts headline,restart,emptied,tiny --scale 0.002 --nodes 2 \

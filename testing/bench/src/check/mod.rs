@@ -4,8 +4,10 @@
 //! writes were in flight or lost. It judges each row alone, so it does not notice a batch in flight
 //! that is seen in part.
 
+pub mod keywords;
 pub mod ledger;
 pub mod recall;
+pub mod statistics;
 
 use std::fmt;
 use std::hash::{DefaultHasher, Hasher};
@@ -71,6 +73,15 @@ pub enum Wrong {
         reported: f64,
         actual: f64,
     },
+    Score {
+        id: u32,
+        reported: f64,
+        actual: f64,
+    },
+    /// The row's fused score is that of no ranks, or of ranks that the other rows contradict.
+    Fusion {
+        id: u32,
+    },
     /// The row's text is missing, or is not that of its version.
     Text {
         id: u32,
@@ -88,7 +99,7 @@ pub enum Wrong {
         id: u32,
         version: u32,
     },
-    /// The answer is short, and lacks a row that matched throughout.
+    /// The answer lacks a row that matched throughout, though it is short or has one of a lower score.
     RowMissing {
         id: u32,
     },
@@ -114,26 +125,13 @@ pub struct Answered {
 impl Answered {
     /// The checks that need no ledger: count, order, duplicates, filter, text and distances.
     pub fn check_rows(&self, data: &Dataset, metric: Metric) -> Result<(), Wrong> {
-        if self.hits.len() > self.query.top_k {
-            return Err(Wrong::TooManyRows);
-        }
-        let mut ids: Vec<u32> = self.hits.iter().map(|hit| hit.id).collect();
-        ids.sort_unstable();
-        if let Some(pair) = ids.windows(2).find(|pair| pair[0] == pair[1]) {
-            return Err(Wrong::Duplicate { id: pair[0] });
-        }
+        self.check_contents(data)?;
         let rank = |hit: &Hit| (hit.distance, hit.id);
         if let Some(pair) = self.hits.windows(2).find(|pair| rank(&pair[0]) > rank(&pair[1])) {
             return Err(Wrong::OutOfOrder { id: pair[1].id });
         }
         let mut vector = Vec::with_capacity(data.dimensions());
-        for &Hit { id, distance: reported, version, text } in &self.hits {
-            if !self.matches(data, id, Some(version)) {
-                return Err(Wrong::FilterNotMet { id });
-            }
-            if text != data.text(self.key(id, version)).map(Fingerprint::from) {
-                return Err(Wrong::Text { id });
-            }
+        for &Hit { id, distance: reported, version, .. } in &self.hits {
             data.vector(self.key(id, version), &mut vector);
             let actual = f64::from(metric.distance(&self.query.vector, &vector));
             if (reported - actual).abs() > DISTANCE_TOLERANCE * (1.0 + actual) {
@@ -143,8 +141,29 @@ impl Answered {
         Ok(())
     }
 
-    /// Checks that each row was current during the query, and that a short answer lacks none.
-    pub fn check_history(&self, data: &Dataset, ledger: &Ledger) -> Result<(), Wrong> {
+    /// Those of them that hold for any ranking.
+    fn check_contents(&self, data: &Dataset) -> Result<(), Wrong> {
+        if self.hits.len() > self.query.top_k {
+            return Err(Wrong::TooManyRows);
+        }
+        let mut ids: Vec<u32> = self.hits.iter().map(|hit| hit.id).collect();
+        ids.sort_unstable();
+        if let Some(pair) = ids.windows(2).find(|pair| pair[0] == pair[1]) {
+            return Err(Wrong::Duplicate { id: pair[0] });
+        }
+        for &Hit { id, version, text, .. } in &self.hits {
+            if !self.matches(data, id, Some(version)) {
+                return Err(Wrong::FilterNotMet { id });
+            }
+            if text != data.text(self.key(id, version)).map(Fingerprint::from) {
+                return Err(Wrong::Text { id });
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that each row was current during the query.
+    pub fn check_versions(&self, ledger: &Ledger) -> Result<(), Wrong> {
         for &Hit { id, version, .. } in &self.hits {
             if !ledger.states(id, self.window).any(|state| state == Some(version)) {
                 return Err(match ledger.fate_of(id, version) {
@@ -154,6 +173,12 @@ impl Answered {
                 });
             }
         }
+        Ok(())
+    }
+
+    /// Checks that each row was current during the query, and that a short answer lacks none.
+    pub fn check_history(&self, data: &Dataset, ledger: &Ledger) -> Result<(), Wrong> {
+        self.check_versions(ledger)?;
         if self.hits.len() == self.query.top_k {
             return Ok(());
         }

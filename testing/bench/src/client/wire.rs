@@ -7,6 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Deserialize;
 
+use crate::check::keywords::FUSION_WEIGHTS;
 use crate::check::ledger::Change;
 use crate::check::{Hit, Query, Wrong};
 use crate::data::filter::Filter;
@@ -32,6 +33,8 @@ pub struct Wire {
     pub encoding: Encoding,
     /// Whether queries ask for each row's text.
     pub returns_text: bool,
+    /// Whether that text has `full_text_search`.
+    pub indexes_text: bool,
 }
 
 impl Wire {
@@ -46,25 +49,54 @@ impl Wire {
     /// A query for the rows that follow the first `offset`.
     pub fn page(&self, query: &Query, offset: usize) -> Vec<u8> {
         let mut body = Vec::with_capacity(OVERHEAD_BYTES + 6 * query.vector.len());
+        self.put_query(&mut body, query, None, offset);
+        self.request("POST /v2", query.namespace, "/query", &body)
+    }
+
+    /// The same query ranked by `words`, in place of its vector.
+    pub fn keywords(&self, query: &Query, words: &str) -> Vec<u8> {
+        let mut body = Vec::with_capacity(OVERHEAD_BYTES);
+        self.put_query(&mut body, query, Some(words), 0);
+        self.request("POST /v2", query.namespace, "/query", &body)
+    }
+
+    /// Both rankings, fused.
+    pub fn hybrid(&self, query: &Query, words: &str) -> Vec<u8> {
+        let mut body = Vec::with_capacity(2 * OVERHEAD_BYTES + 6 * query.vector.len());
+        put(&mut body, format_args!(r#"{{"rerank_by":["RRF",{{"weights":{FUSION_WEIGHTS:?}}}],"#));
+        body.extend_from_slice(br#""queries":["#);
+        self.put_query(&mut body, query, None, 0);
+        body.push(b',');
+        self.put_query(&mut body, query, Some(words), 0);
+        body.extend_from_slice(b"]}");
+        self.request("POST /v2", query.namespace, "/query", &body)
+    }
+
+    fn put_query(&self, body: &mut Vec<u8>, query: &Query, words: Option<&str>, offset: usize) {
         let text = if self.returns_text { r#","text""# } else { "" };
-        put(&mut body, format_args!(r#"{{"include_attributes":["version"{text}],"#));
-        body.extend_from_slice(br#""rank_by":["vector","ANN","#);
-        self.put_vector(&mut body, &query.vector);
-        put(&mut body, format_args!(r#"],"top_k":{}"#, query.top_k));
+        put(body, format_args!(r#"{{"include_attributes":["version"{text}],"#));
+        if let Some(words) = words {
+            put(body, format_args!(r#""rank_by":["text","BM25","{words}""#));
+        } else {
+            body.extend_from_slice(br#""rank_by":["vector","ANN","#);
+            self.put_vector(body, &query.vector);
+        }
+        put(body, format_args!(r#"],"top_k":{}"#, query.top_k));
         if offset > 0 {
-            put(&mut body, format_args!(r#","offset":{offset}"#));
+            put(body, format_args!(r#","offset":{offset}"#));
         }
         if !matches!(query.filter, Filter::All) {
-            put(&mut body, format_args!(r#","filters":{}"#, query.filter));
+            put(body, format_args!(r#","filters":{}"#, query.filter));
         }
         body.push(b'}');
-        self.request("POST /v2", query.namespace, "/query", &body)
     }
 
     pub fn write(&self, data: &Dataset, namespace: usize, changes: &[Change]) -> Vec<u8> {
         let mut body = Vec::with_capacity(changes.len() * (OVERHEAD_BYTES + 6 * data.dimensions()));
         put(&mut body, format_args!(r#"{{"distance_metric":"{}""#, self.metric.wire_name()));
-        let text = data.has_text().then(|| r#""text":{"type":"string","filterable":false}"#.into());
+        let indexed = if self.indexes_text { r#","full_text_search":true"# } else { "" };
+        let text = || format!(r#""text":{{"type":"string","filterable":false{indexed}}}"#);
+        let text = data.has_text().then(text);
         let narrow = || format!(r#""vector":{{"type":"[{}]f16","ann":true}}"#, data.dimensions());
         let declared = Vec::from_iter(text.into_iter().chain(data.is_narrow().then(narrow)));
         if !declared.is_empty() {
@@ -142,13 +174,24 @@ fn put(body: &mut Vec<u8>, text: Arguments) {
     body.write_fmt(text).expect("a Vec takes any bytes");
 }
 
+#[derive(Deserialize)]
+struct Answer {
+    rows: Vec<Hit>,
+}
+
 pub fn parse_hits(body: &[u8]) -> Result<Vec<Hit>, Wrong> {
-    #[derive(Deserialize)]
-    struct Answer {
-        rows: Vec<Hit>,
-    }
     let answer = serde_json::from_slice::<Answer>(body);
     answer.map(|answer| answer.rows).map_err(|error| Wrong::Unreadable(error.to_string()))
+}
+
+/// The one list of a hybrid query's reply.
+pub fn parse_fused_hits(body: &[u8]) -> Result<Vec<Hit>, Wrong> {
+    #[derive(Deserialize)]
+    struct Fused {
+        results: [Answer; 1],
+    }
+    let fused = serde_json::from_slice(body).map_err(|error| Wrong::Unreadable(error.to_string()));
+    fused.map(|Fused { results: [answer] }| answer.rows)
 }
 
 /// What a reply says of how its query was served.

@@ -10,7 +10,7 @@ mod generated;
 pub mod hard;
 pub mod layout;
 pub mod metric;
-mod text;
+pub mod text;
 
 use std::path::PathBuf;
 
@@ -28,7 +28,7 @@ use file::FileVectors;
 use filter::FarTopics;
 use generated::Topics;
 use hard::{Copies, Shape, Shaped};
-use text::Vocabulary;
+use text::{PASSAGE_BYTES, Vocabulary, Word};
 
 /// Every vector belongs to one of this many regions of the space, named by a `u8`.
 pub const TOPICS: usize = 256;
@@ -217,7 +217,25 @@ impl Dataset {
 
     /// The row's text, if rows have any. It needs no escaping in JSON.
     pub fn text(&self, key: RowKey) -> Option<String> {
-        Some(self.vocabulary.as_ref()?.passage(&mut self.draws(key).fork().fork()))
+        let vocabulary = self.vocabulary.as_ref()?;
+        let mut text = String::with_capacity(PASSAGE_BYTES.end as usize);
+        vocabulary.passage(&mut self.draws(key).fork().fork(), |word, gap| {
+            text.extend([vocabulary.spelling(word), gap]);
+        });
+        Some(text)
+    }
+
+    /// The tokens of the row's text.
+    pub fn words(&self, key: RowKey) -> Vec<Word> {
+        let mut words = Vec::new();
+        if let Some(vocabulary) = &self.vocabulary {
+            vocabulary.passage(&mut self.draws(key).fork().fork(), |word, _| words.push(word));
+        }
+        words
+    }
+
+    pub fn vocabulary(&self) -> Option<&Vocabulary> {
+        self.vocabulary.as_ref()
     }
 
     /// Replaces `vector` with the row's.

@@ -44,8 +44,18 @@ pub struct Stream {
 pub enum Work {
     /// Each with a filter from a class chosen evenly.
     Queries { top_k: usize, filters: Filters },
+    /// The same, ranked by a few words. If they are hybrid, that is fused with the vector's ranking.
+    Keywords { top_k: usize, filters: Filters, is_hybrid: bool },
     /// Batch sizes are uniform from one row to twice the mean.
     Writes { mean_rows: f64, mix: Mix },
+}
+
+/// What a plan's queries rank by.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ranking {
+    Vector,
+    Keywords,
+    Hybrid,
 }
 
 /// What the threads of one run share.
@@ -138,6 +148,7 @@ impl Drop for Running {
 fn default_threads(streams: &[Stream], target: &Target) -> usize {
     let cost = |stream: &Stream| match stream.work {
         Work::Queries { top_k, .. } => stream.rate * (top_k as f64 / 20.0).max(1.0),
+        Work::Keywords { top_k, .. } => stream.rate * top_k as f64,
         Work::Writes { mean_rows, .. } => stream.rate * (mean_rows / 10.0).max(1.0),
     };
     let width = (target.data.dimensions() as f64 / 256.0).max(1.0);

@@ -8,6 +8,7 @@ use rand::rngs::SmallRng;
 
 use super::Work;
 use crate::check::Answered;
+use crate::check::keywords::Ranked;
 use crate::clock::Micros;
 
 /// At most this many different descriptions of misses, and of wrong answers, are kept.
@@ -99,14 +100,19 @@ pub struct Stratum {
 }
 
 /// A uniform sample of the answers offered to it.
-#[derive(Default)]
-pub struct Sample {
+pub struct Sample<T = Answered> {
     offered: usize,
-    pub answers: Vec<Answered>,
+    pub answers: Vec<T>,
 }
 
-impl Sample {
-    pub(super) fn offer(&mut self, answer: Answered, size: usize, rng: &mut SmallRng) {
+impl<T> Default for Sample<T> {
+    fn default() -> Self {
+        Self { offered: 0, answers: Vec::new() }
+    }
+}
+
+impl<T> Sample<T> {
+    pub(super) fn offer(&mut self, answer: T, size: usize, rng: &mut SmallRng) {
         self.offered += 1;
         if self.answers.len() < size {
             self.answers.push(answer);
@@ -125,6 +131,8 @@ pub struct Observations {
     /// The requests that were due before the span.
     pub warm_up: Vec<Record>,
     pub samples: BTreeMap<Stratum, Sample>,
+    /// Of all keyword queries together.
+    pub ranked: Sample<Ranked>,
     /// Both include those of the warm-up.
     pub misses: Descriptions,
     pub wrong_answers: Descriptions,
@@ -137,6 +145,7 @@ impl Observations {
         for (stratum, sample) in other.samples {
             self.samples.entry(stratum).or_default().answers.extend(sample.answers);
         }
+        self.ranked.answers.extend(other.ranked.answers);
         self.misses.absorb(other.misses);
         self.wrong_answers.absorb(other.wrong_answers);
     }

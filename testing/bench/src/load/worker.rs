@@ -16,13 +16,16 @@ use tokio::time::timeout_at;
 use super::alarm::Alarm;
 use super::observations::{Observations, Outcome, Purpose, Record, Stratum};
 use super::{MAX_IN_FLIGHT, Popularity, Shared, Work};
+use crate::check::keywords::{Ranked, restore_distances, unfuse};
 use crate::check::ledger::{Batch, Change, Fate, Mix, Window};
+use crate::check::statistics::{Passage, Scorer};
 use crate::check::{Answered, Query, Wrong};
 use crate::client::http::{Failure, Pool};
-use crate::client::wire::parse_hits;
+use crate::client::wire::{parse_fused_hits, parse_hits};
 use crate::clock::{self, MILLISECOND, Micros, SECOND};
 use crate::data::RowKey;
 use crate::data::filter::{CLASSES, Filter, Filters};
+use crate::target::Target;
 
 /// A request not answered this long after it was sent is abandoned. Were it counted from the time it
 /// was due, a queue in the generator would send only requests about to expire, and never clear.
@@ -43,6 +46,8 @@ const SAMPLE_SIZE: usize = 200;
 /// Each sample is compared with every row, so a large namespace gets fewer, down to the least.
 const MAX_SAMPLES_TIMES_ROWS: usize = 2_000_000_000;
 const MIN_SAMPLE_SIZE: usize = 40;
+/// Answers to keyword queries kept, to check that they lack no row.
+const RANKED_SAMPLE_SIZE: usize = 2_000;
 /// A description of a miss quotes this much of the reply.
 const QUOTED_BYTES: usize = 160;
 
@@ -122,24 +127,101 @@ impl Worker {
             Work::Queries { top_k, filters } => {
                 self.scheduled_query(&mut arrival, top_k, filters).await
             }
+            Work::Keywords { top_k, filters, is_hybrid } => {
+                self.keyword_query(&mut arrival, top_k, filters, is_hybrid).await;
+            }
             Work::Writes { mean_rows, mix } => self.write(&mut arrival, mean_rows, mix).await,
         }
     }
 
     async fn scheduled_query(&self, arrival: &mut Arrival, top_k: usize, filters: Filters) {
+        let (class, query) = self.draw_query(arrival, top_k, filters);
+        if let Some(answer) = self.query(arrival, Purpose::Query { class }, query).await {
+            self.sample(arrival, class, answer);
+        }
+    }
+
+    /// A query, and the class of its filter.
+    fn draw_query(&self, arrival: &mut Arrival, top_k: usize, filters: Filters) -> (u8, Query) {
         let (data, namespace) = (&self.shared.target.data, arrival.namespace);
         let class = arrival.rng.random_range(filters.classes());
         let (vector, topic) = data.query(namespace, &mut arrival.rng);
         let filter = CLASSES[usize::from(class)].draw(data, namespace, topic, &mut arrival.rng);
-        let query = Query { namespace, vector, filter, top_k };
-        let answer = self.query(arrival, Purpose::Query { class }, query).await;
-        if let Some(answer) = answer.filter(|_| arrival.due >= self.shared.measured_from) {
+        (class, Query { namespace, vector, filter, top_k })
+    }
+
+    /// Perhaps keeps `answer`, to measure its recall.
+    fn sample(&self, arrival: &mut Arrival, class: u8, answer: Answered) {
+        let (data, namespace) = (&self.shared.target.data, arrival.namespace);
+        if arrival.due >= self.shared.measured_from {
             let mut observations = self.observations.lock();
             let sample = observations.samples.entry(Stratum { class, is_hot: namespace == 0 });
             let affordable = MAX_SAMPLES_TIMES_ROWS / data.sizes()[namespace].max(1) as usize;
             let size = affordable.clamp(MIN_SAMPLE_SIZE, SAMPLE_SIZE).div_ceil(self.shared.threads);
             sample.or_default().offer(answer, size, &mut arrival.rng);
         }
+    }
+
+    async fn keyword_query(
+        &self,
+        arrival: &mut Arrival,
+        top_k: usize,
+        filters: Filters,
+        is_hybrid: bool,
+    ) {
+        let target = &self.shared.target;
+        let (class, query) = self.draw_query(arrival, top_k, filters);
+        let vocabulary = target.data.vocabulary().expect("a plan with keywords has text");
+        let words = vocabulary.query(&mut arrival.rng);
+        let text = Vec::from_iter(words.iter().map(|word| vocabulary.spelling(*word))).join(" ");
+        let request = match is_hybrid {
+            true => target.wire.hybrid(&query, &text),
+            false => target.wire.keywords(&query, &text),
+        };
+        let statistics = &target.statistics[arrival.namespace];
+        let before = statistics.before_query(&words);
+        let (record, window, reply) =
+            self.exchange(arrival, Purpose::Query { class }, &request).await;
+        let body = match reply {
+            Ok(body) => body,
+            Err(miss) => return self.record(record, Some(miss)),
+        };
+        let scorer = statistics.after_query(&words, &before);
+        let checked = self.check_keywords(query, window, scorer, &body, is_hybrid);
+        self.record(record, checked.as_ref().err().map(|wrong| self.note_wrong(arrival, wrong)));
+        if let Ok((ranked, nearest)) = checked {
+            let size = RANKED_SAMPLE_SIZE.div_ceil(self.shared.threads);
+            self.observations.lock().ranked.offer(ranked, size, &mut arrival.rng);
+            nearest.into_iter().for_each(|answer| self.sample(arrival, class, answer));
+        }
+    }
+
+    /// The keywords' list in a reply, and the vector's if it has one, provided that both are right.
+    fn check_keywords(
+        &self,
+        query: Query,
+        window: Window,
+        scorer: Scorer,
+        body: &[u8],
+        is_hybrid: bool,
+    ) -> Result<(Ranked, Option<Answered>), Wrong> {
+        let Target { data, wire, ledgers, .. } = &*self.shared.target;
+        let (hits, mut nearest) = if is_hybrid {
+            let [hits, ranked] = unfuse(&parse_fused_hits(body)?, query.top_k)?;
+            (ranked, Some(Answered { query: query.clone(), window, hits }))
+        } else {
+            (parse_hits(body)?, None)
+        };
+        let ledger = &ledgers[query.namespace];
+        if let Some(nearest) = &mut nearest {
+            restore_distances(nearest, data, wire.metric);
+            nearest.check_rows(data, wire.metric)?;
+            nearest.check_history(data, &ledger.read())?;
+        }
+        let ranked = Ranked { answer: Answered { query, window, hits }, scorer };
+        ranked.check(data, !is_hybrid)?;
+        ranked.answer.check_versions(&ledger.read())?;
+        Ok((ranked, nearest))
     }
 
     /// Sends a query, records it, and returns its answer if that is right.
@@ -164,6 +246,9 @@ impl Worker {
         let rows = arrival.rng.random_range(1..=((2.0 * mean_rows).round() as u16).max(2) - 1);
         let batch = ledger.write().begin(rows.into(), mix, clock::now(), &mut arrival.rng);
         let request = target.wire.write(&target.data, arrival.namespace, &batch.changes);
+        let statistics = target.statistics.get(arrival.namespace);
+        let counted = statistics.map(|it| (it, self.passages(arrival.namespace, &batch)));
+        counted.iter().for_each(|(statistics, [old, new])| statistics.begin(old, new));
         let (record, window, reply) =
             self.exchange(arrival, Purpose::Write { rows }, &request).await;
         let fate = match &reply {
@@ -172,6 +257,7 @@ impl Worker {
             Err(_) => Fate::Unknown,
         };
         ledger.write().settle(&batch, fate);
+        counted.iter().for_each(|(statistics, [old, new])| statistics.settle(old, new, fate));
         self.record(record, reply.err());
         let stream = &self.shared.streams[arrival.stream];
         // A namespace that is to get one request must not get a probe as its second.
@@ -181,6 +267,20 @@ impl Worker {
         if may_probe && arrival.rng.random::<f64>() < probed_share {
             self.probe(arrival, &batch, fate, window.sent).await;
         }
+    }
+
+    /// The texts that a batch which has just been begun replaces, and those that it writes.
+    fn passages(&self, namespace: usize, batch: &Batch) -> [Vec<Passage>; 2] {
+        let Target { data, ledgers, .. } = &*self.shared.target;
+        let now = Window { sent: clock::now(), answered: clock::now() };
+        // A row's newest state is this batch's.
+        [1, 0].map(|age| {
+            let passage = |&Change { id, .. }: &Change| {
+                let version = ledgers[namespace].read().states(id, now).nth(age)??;
+                Some(Passage::of(data, RowKey { namespace, id, version }))
+            };
+            batch.changes.iter().filter_map(passage).collect()
+        })
     }
 
     /// Looks through another node for a batch that was just acknowledged, or just refused: either by

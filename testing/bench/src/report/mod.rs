@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::check::Answered;
+use crate::check::keywords::missing_rows;
 use crate::check::recall::recalls;
 use crate::clock::{self, SECOND};
 use crate::data::filter::CLASSES;
@@ -119,6 +120,21 @@ pub fn p99_ms_by_second(seen: &Observations, includes: impl Fn(&Record) -> bool)
     tallies.iter().map(p99).collect()
 }
 
+/// Those that were noticed at once, and the sampled answers to keyword queries that lack a row.
+fn wrong_answers(seen: &Observations, target: &Target) -> Descriptions {
+    let mut wrong_answers = seen.wrong_answers.clone();
+    let mut by_namespace = BTreeMap::<usize, Vec<_>>::new();
+    for ranked in &seen.ranked.answers {
+        by_namespace.entry(ranked.answer.query.namespace).or_default().push(ranked);
+    }
+    for (namespace, samples) in by_namespace {
+        for wrong in missing_rows(&target.data, &target.ledgers[namespace].read(), &samples) {
+            wrong_answers.add(format!("{wrong} in {}", target.wire.name(namespace)), 1);
+        }
+    }
+    wrong_answers
+}
+
 /// What a warm-up would otherwise hide: how the cluster took the first seconds of its load.
 fn warm_up_figures(seen: &Observations) -> Figures {
     let mut by_second = BTreeMap::<clock::Micros, Tally>::new();
@@ -165,7 +181,7 @@ impl Run {
     /// Sums up a run, and computes the recall of its samples by brute force.
     pub fn new(name: &str, seen: &Observations, target: &Target, recall_samples: usize) -> Self {
         let mut series = Vec::new();
-        let is_queries = |(_, work): &&(_, Work)| matches!(work, Work::Queries { .. });
+        let is_queries = |(_, work): &&(_, Work)| !matches!(work, Work::Writes { .. });
         if seen.streams.iter().filter(is_queries).count() > 1 {
             series.push(Series::new("all queries", seen, Record::is_query));
         }
@@ -187,7 +203,7 @@ impl Run {
             classes: classes(seen, target, recall_samples),
             lateness,
             misses: seen.misses.clone(),
-            wrong_answers: seen.wrong_answers.clone(),
+            wrong_answers: wrong_answers(seen, target),
             figures: warm_up_figures(seen),
         }
     }

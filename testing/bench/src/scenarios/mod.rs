@@ -6,6 +6,7 @@ mod churn;
 mod cold;
 mod faults;
 mod ingestion;
+mod keywords;
 mod large;
 mod limits;
 mod links;
@@ -16,6 +17,7 @@ mod skew;
 
 use anyhow::{Result, bail};
 
+use crate::load::Ranking;
 use crate::plan::Plan;
 use crate::session::Session;
 pub use scorecard::Part;
@@ -34,6 +36,8 @@ pub enum Scenario {
     Hot768,
     /// 4,000 batches a second into one namespace.
     Writes,
+    /// 5,000 filtered hybrid queries a second, and then keyword queries, during 1,000 batches of text.
+    Hybrid,
     /// Recall on hard data, by filter and depth, warm and cold; new rows; and paging through ties.
     Recall,
     /// Recall at 10 and at 100, by data, metric and filter, before and after half the rows change.
@@ -60,6 +64,8 @@ pub enum Scenario {
     ColdSmall,
     /// The first query to released namespaces of a million rows.
     ColdLarge,
+    /// The first keyword query to a released namespace of a million rows.
+    ColdKeywords,
     /// The first query to each of the headline's namespaces after all nodes were killed and wiped.
     ColdMix,
     /// The busiest node is killed, paused, and cut off from the bucket, under the headline load.
@@ -92,6 +98,7 @@ impl Scenario {
             Self::Headline768 => Plan { dimensions: 768, ..headline.scaled(0.25) },
             Self::Hot768 => Plan { dimensions: 768, ..Plan::one_namespace(250_000) },
             Self::Writes => Plan { query_rate: 0.0, seconds: 30.0, ..Plan::one_namespace(10_000) },
+            Self::Hybrid => keywords::PLAN,
             Self::Recall => recall::plan(),
             Self::Churn => churn::plan(),
             Self::StalledIndexers => Plan { seconds: 90.0, ..Plan::one_namespace(200_000) },
@@ -104,6 +111,10 @@ impl Scenario {
             Self::Sweep | Self::Overload => Plan { seconds: 10.0, ..headline },
             Self::ColdSmall => cold::released_plan(200, 10_000, 800_000, 20.0),
             Self::ColdLarge => cold::released_plan(4, 1_000_000, 4_000_000, 1.0),
+            Self::ColdKeywords => {
+                let released = cold::released_plan(1, 1_000_000, 1_000_000, 1.0);
+                Plan { has_text: true, ranking: Ranking::Keywords, ..released }
+            }
             Self::ColdMix => Plan { query_rate: 40.0, ..headline },
             Self::Failover => Plan { seconds: 20.0, ..headline },
             Self::Replicas => replicas::plan(),
@@ -126,6 +137,7 @@ impl Scenario {
             Self::Turnover => caches::turnover::play(session).await,
             Self::SmallDisk => caches::small_disk::play(session).await,
             Self::FirstQuery => caches::first_query::play(session).await,
+            Self::Hybrid => keywords::play(session).await,
             Self::Recall => recall::hard_data(session).await,
             Self::Churn => churn::matrix(session).await,
             Self::StalledIndexers => ingestion::stalled_indexers(session).await,
@@ -134,7 +146,9 @@ impl Scenario {
             Self::Sweep => capacity::sweep(session).await,
             Self::Overload => capacity::overload(session).await,
             Self::ColdSmall => cold::released(session, 1).await,
-            Self::ColdLarge => cold::released(session, cold::LARGE_ROUNDS).await,
+            Self::ColdLarge | Self::ColdKeywords => {
+                cold::released(session, cold::LARGE_ROUNDS).await
+            }
             Self::ColdMix => cold::after_a_crash(session).await,
             Self::Failover => faults::failover(session).await,
             Self::Handover => faults::handover(session).await,
