@@ -34,13 +34,16 @@ struct Base {
     counts: Mutex<HashMap<u64, u32>>,
 }
 
-/// The totals of the rows that are `hidden`, and how many of them each list has.
+/// The totals of the rows that are `hidden`, and if there are any, how many of them each list has.
 pub(super) fn count_hidden(
     remembered: Option<&Remembered>,
     hidden: &Hidden,
     lengths: &Lengths,
     lists: &[List],
 ) -> Result<(Totals, Vec<u32>), Damaged> {
+    if hidden.count() == 0 {
+        return Ok(Default::default());
+    }
     let totals_of = |rows: &[u32]| Totals::of(rows.iter().map(|row| lengths.get(*row)));
     let Some(remembered) = remembered.filter(|_| hidden.count() as usize > MAX_DIFFERENCES) else {
         let rows = Vec::from_iter(hidden.rows());

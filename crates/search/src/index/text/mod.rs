@@ -13,6 +13,7 @@ mod live;
 mod matching;
 mod positions;
 mod stored;
+mod tail;
 mod view;
 
 use std::sync::Arc;
@@ -24,11 +25,12 @@ use freshet_model::{AttributeId, Document, Schema};
 
 pub(crate) use self::cursor::Cursor;
 pub(crate) use self::extent::Extent;
-use self::invert::{Inverted, Inverter};
+use self::invert::Inverter;
 pub(crate) use self::lengths::{Lengths, RUN_ROWS, Totals};
 pub(crate) use self::list::{Ceiling, GROUP_POSTINGS, List, Posting};
 pub(crate) use self::matching::matching;
 use self::stored::StoredText;
+use self::tail::TailText;
 pub(crate) use self::view::{Terms, TextView};
 use super::kind::{Benefit, Builder, Kind, NewRows, Prefetch, Source, cover};
 use crate::blocks::{Blocks, ensure};
@@ -40,7 +42,7 @@ pub(crate) struct Texts {
 }
 
 /// The text indexes of a chunk.
-pub(crate) struct TailTexts(Vec<(AttributeId, Inverted)>);
+pub(crate) struct TailTexts(Vec<(AttributeId, TailText)>);
 
 pub(crate) struct TextsBuilder<'a>(NewRows<'a>);
 
@@ -62,7 +64,8 @@ impl Texts {
 
 impl TailTexts {
     pub fn get(&self, attribute: AttributeId, analysis: &Analysis) -> Option<TextView<'_>> {
-        let found = self.0.iter().find(|(id, it)| *id == attribute && it.analysis == *analysis);
+        let found =
+            self.0.iter().find(|(id, it)| *id == attribute && it.index.analysis == *analysis);
         found.map(|(_, index)| TextView::Memory(index))
     }
 }
@@ -115,7 +118,7 @@ impl Kind for Texts {
                     inverter.add(row, value.texts());
                 }
             }
-            Ok((attribute, inverter.finish()?))
+            Ok((attribute, TailText::new(inverter.finish()?)))
         };
         searchable(schema).map(invert).collect::<Result<_, _>>().map(TailTexts)
     }

@@ -7,11 +7,11 @@ use freshet_host::planted;
 
 use super::cursor::Cursor;
 use super::extent::Extent;
-use super::invert::Inverted;
 use super::lengths::{Lengths, Totals};
 use super::list::{Ceiling, List};
 use super::live::count_hidden;
 use super::stored::StoredText;
+use super::tail::TailText;
 use crate::Hidden;
 use crate::blocks::{Blocks, ensure};
 use crate::dictionary::Finder;
@@ -24,7 +24,7 @@ const MAX_READ_AHEAD_BYTES: usize = 256 << 10;
 /// One attribute's text index.
 #[derive(Clone, Copy)]
 pub(crate) enum TextView<'a> {
-    Memory(&'a Inverted),
+    Memory(&'a TailText),
     Stored(&'a StoredText, Blocks<'a>),
 }
 
@@ -34,14 +34,23 @@ pub(crate) struct Terms {
     /// Those of its live rows.
     pub totals: Totals,
     pub lengths: Lengths,
-    /// For each term, its list and how many of the rows in that are live.
-    pub lists: Vec<(List, u32)>,
+    /// One for each term. Their counts include hidden rows.
+    pub lists: Vec<List>,
+    /// How many hidden rows each has. It is empty if none is hidden.
+    pub hidden_counts: Vec<u32>,
+}
+
+impl Terms {
+    /// How many live rows hold the term at that place.
+    pub fn live_count(&self, term: usize) -> u32 {
+        self.lists[term].count.saturating_sub(self.hidden_counts.get(term).copied().unwrap_or(0))
+    }
 }
 
 impl TextView<'_> {
     pub(super) fn rows(self) -> u32 {
         match self {
-            Self::Memory(index) => index.rows,
+            Self::Memory(TailText { index, .. }) => index.rows,
             Self::Stored(index, _) => index.rows(),
         }
     }
@@ -56,7 +65,7 @@ impl TextView<'_> {
             return self.terms(terms, &Hidden::default());
         }
         let (lengths, all, remembered) = match self {
-            Self::Memory(index) => (Ok(index.lengths.clone()), index.totals, None),
+            Self::Memory(TailText { index, .. }) => (Ok(index.lengths.clone()), index.totals, None),
             Self::Stored(index, blocks) => {
                 (index.lengths(blocks), index.totals, Some(&index.remembered))
             }
@@ -65,12 +74,7 @@ impl TextView<'_> {
         let lists = self.lists(terms)?;
         let lengths = lengths?;
         let (gone, hidden_counts) = count_hidden(remembered, hidden, &lengths, &lists)?;
-        let with_live_count = |(list, hidden): (List, u32)| {
-            let live = list.count.saturating_sub(hidden);
-            (list, live)
-        };
-        let lists = lists.into_iter().zip(hidden_counts).map(with_live_count).collect();
-        Ok(Terms { totals: all.minus(gone), lengths, lists })
+        Ok(Terms { totals: all.minus(gone), lengths, lists, hidden_counts })
     }
 
     /// The lists of all the terms that start with `prefix`.
@@ -90,7 +94,7 @@ impl TextView<'_> {
         self,
         terms: impl Iterator<Item = &'t String>,
     ) -> Result<Vec<List>, ReadError> {
-        let (mut round, mut lists) = (Round::default(), Vec::new());
+        let (mut round, mut lists) = (Round::default(), Vec::with_capacity(terms.size_hint().0));
         for term in terms {
             lists.extend(round.attempt(self.list(term.as_bytes()))?);
         }
@@ -98,12 +102,8 @@ impl TextView<'_> {
     }
 
     fn list(self, term: &[u8]) -> Result<List, ReadError> {
-        if let Self::Memory(index) = self {
-            // A query looks each of its terms up in every chunk of the tail, so this takes a short cut.
-            let Some(place) = index.terms.view().find(Key::Bytes(term))? else {
-                return Ok(List::default());
-            };
-            return Ok(List::read(&index.lists, &mut (index.starts[place] as usize), index.rows)?);
+        if let Self::Memory(tail) = self {
+            return Ok(tail.list(term)?);
         }
         match self.lists_between(term, term)? {
             stored if stored.len() == 0 => Ok(List::default()),
@@ -115,7 +115,7 @@ impl TextView<'_> {
     fn lists_between(self, first: &[u8], last: &[u8]) -> Result<Extent, ReadError> {
         let (index, blocks) = match self {
             Self::Stored(index, blocks) => (index, blocks),
-            Self::Memory(index) => {
+            Self::Memory(TailText { index, .. }) => {
                 let terms = index.terms.view();
                 let start = index.starts[terms.rank(Key::Bytes(first), Side::Before)?];
                 let end = index.starts[terms.rank(Key::Bytes(last), Side::After)?];
@@ -150,7 +150,7 @@ impl TextView<'_> {
     fn positions(self, list: &List) -> Result<Extent, ReadError> {
         let range = list.positions.start as usize..list.positions.end as usize;
         match self {
-            Self::Memory(index) => Ok(index.positions.part(range)?),
+            Self::Memory(TailText { index, .. }) => Ok(index.positions.part(range)?),
             Self::Stored(index, blocks) => index.positions.read(range, blocks),
         }
     }

@@ -141,7 +141,7 @@ impl TermScorer {
         let mean_length = length.max(1.0) / documents.max(1.0);
         let (k1, b, k3) = (query.parameters.k1, query.parameters.b, query.parameters.k3);
         let scorer = |(term, (_, repeats)): (usize, &(String, u32))| {
-            let holding: f64 = parts.iter().map(|part| f64::from(part.lists[term].1)).sum();
+            let holding: f64 = parts.iter().map(|part| f64::from(part.live_count(term))).sum();
             let rarity = (((documents - holding).max(0.0) + 0.5) / (holding + 0.5)).ln_1p();
             let emphasis = f64::from(*repeats) * (k3 + 1.0) / (f64::from(*repeats) + k3);
             Self {

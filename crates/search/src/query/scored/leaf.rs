@@ -24,6 +24,18 @@ pub(super) enum Leaf<'a> {
     Function(&'a [f64]),
 }
 
+impl Leaf<'_> {
+    /// No row is worth more, by what is known without a pass over the rows or a long list.
+    pub fn rough_bound(&self) -> f64 {
+        match *self {
+            Self::Term(list, ..) if list.count == 0 => 0.0,
+            Self::Term(list, _, scorer) if let [only] = list.groups() => scorer.bound(only.ceiling),
+            Self::Filter(_, weight) => weight,
+            Self::Term(..) | Self::Function(_) => f64::INFINITY,
+        }
+    }
+}
+
 /// Rows that are searched together. They start at a multiple of [`WINDOW_ROWS`].
 pub(super) struct Window {
     pub rows: Range<u32>,

@@ -155,10 +155,10 @@ impl ByScore {
             let parts = gathering.finish(query, snapshot)?;
             terms.push((TermScorer::for_query(query, *weight, &parts), parts));
         }
-        let mut allowed = sets(snapshot, scope.filter.as_ref(), &scope.selections)?;
+        let allowed = Sets::new(snapshot, scope.filter.as_ref(), &scope.selections)?;
         let boosted =
-            self.filters.iter().map(|(it, selections)| sets(snapshot, Some(it), selections));
-        let mut boosted: Vec<_> = boosted.collect::<Result<_, _>>()?;
+            self.filters.iter().map(|(it, selections)| Sets::new(snapshot, Some(it), selections));
+        let boosted: Vec<_> = boosted.collect::<Result<_, _>>()?;
         for (function, worths) in functions.iter().zip(&mut self.worths) {
             let in_tail = snapshot.chunks().map(|chunk| Worths::of_chunk(function, chunk));
             worths.extend(in_tail.map(|by_row| Worths { by_row, scan: ValueScan::default() }));
@@ -169,37 +169,60 @@ impl ByScore {
         // A document that scores 0 is left out, unless the score reads an attribute.
         let mut best = Best::new(self.count, !functions.is_empty());
         let mut scratch = Scratch::new();
+        let mut leaves = Vec::new();
         for (index, part) in segments.chain(chunks).enumerate() {
-            let boosted: Vec<_> =
-                boosted.iter_mut().map(|set| set(index)).collect::<Result<_, _>>()?;
-            let mut leaves = Vec::new();
+            leaves.clear();
             for (scorers, parts) in &terms {
                 let lengths = &parts[index].lengths;
                 let lists = parts[index].lists.iter().zip(scorers);
-                leaves.extend(lists.map(|((list, _), scorer)| Leaf::Term(list, lengths, *scorer)));
+                leaves.extend(lists.map(|(list, scorer)| Leaf::Term(list, lengths, *scorer)));
             }
             let filters = boosted.iter().zip(filter_weights);
-            leaves.extend(filters.map(|(set, weight)| Leaf::Filter(set, *weight)));
+            leaves.extend(filters.map(|(set, weight)| Leaf::Filter(set.of(index), *weight)));
             leaves.extend(self.worths.iter().map(|it| Leaf::Function(&it[index].by_row)));
-            let mut search = MaxScore::new(&self.formula, part, &leaves);
-            search.run(&allowed(index)?, &mut scratch, &mut best)?;
+            // Most chunks of the tail are too small to have a chance.
+            if !self.formula.is_bounded
+                || best.could_take(leaves.iter().map(Leaf::rough_bound).sum())
+            {
+                let mut search = MaxScore::new(&self.formula, part, &leaves);
+                search.run(allowed.of(index), &mut scratch, &mut best)?;
+            }
         }
         Ok(best.finish())
     }
 }
 
-/// Gives, once each, the live rows that pass `filter` in a part. Segments count first, then chunks.
-fn sets<'a>(
-    snapshot: &'a Snapshot,
-    filter: Option<&Prepared>,
-    selections: &'a [SegmentFilter],
-) -> Result<impl FnMut(usize) -> Result<Vec<u64>, ReadError> + use<'a>, ReadError> {
-    let (segments, in_tail) = (snapshot.live_segments(), snapshot.tail().select(filter)?);
-    let mut chunks = Vec::from_iter(in_tail.by_chunk(snapshot.tail()).map(|(_, set)| set.to_vec()));
-    Ok(move |index: usize| match segments.get(index) {
-        Some(live) => Ok(selections[index].matches(live)?.to_bitmap()),
-        None => Ok(std::mem::take(&mut chunks[index - segments.len()])),
-    })
+/// The live rows that pass a filter in each part. Segments count first, and then chunks.
+struct Sets {
+    in_segments: Vec<Vec<u64>>,
+    /// The chunks' sets end to end, where each starts, and where the last ends.
+    in_tail: Vec<u64>,
+    starts: Vec<usize>,
+}
+
+impl Sets {
+    fn new(
+        snapshot: &Snapshot,
+        filter: Option<&Prepared>,
+        selections: &[SegmentFilter],
+    ) -> Result<Self, ReadError> {
+        let mut sets = Self { in_segments: Vec::new(), in_tail: Vec::new(), starts: vec![0] };
+        for (selection, live) in selections.iter().zip(snapshot.live_segments()) {
+            sets.in_segments.push(selection.matches(live)?.to_bitmap());
+        }
+        for (_, set) in snapshot.tail().select(filter)?.by_chunk(snapshot.tail()) {
+            sets.in_tail.extend_from_slice(set);
+            sets.starts.push(sets.in_tail.len());
+        }
+        Ok(sets)
+    }
+
+    fn of(&self, part: usize) -> &[u64] {
+        match part.checked_sub(self.in_segments.len()) {
+            Some(chunk) => &self.in_tail[self.starts[chunk]..self.starts[chunk + 1]],
+            None => &self.in_segments[part],
+        }
+    }
 }
 
 /// A rough forecast of the warm CPU time, in nanoseconds, of searching a text for so many `terms`.

@@ -95,7 +95,7 @@ impl SegmentTerms {
                 tally.finish()?
             }
         };
-        window.consume(terms.lists.iter().map(|(list, _)| list.stored_bytes()).sum());
+        window.consume(terms.lists.iter().map(List::stored_bytes).sum());
         *self = Self::Ready(terms);
         Ok(())
     }
@@ -146,10 +146,9 @@ impl Tally {
             let mut stored = Vec::new();
             postings.sort_unstable();
             List::write(&postings, 0, &mut stored);
-            let list = List::read(&Extent::copy_of(&stored), &mut 0, self.lengths.len() as u32)?;
-            lists.push((list, postings.len() as u32));
+            lists.push(List::read(&Extent::copy_of(&stored), &mut 0, self.lengths.len() as u32)?);
         }
         let totals = Totals::of(self.lengths.iter().copied());
-        Ok(Terms { totals, lengths: Lengths::new(&self.lengths), lists })
+        Ok(Terms { totals, lengths: Lengths::new(&self.lengths), lists, hidden_counts: Vec::new() })
     }
 }
