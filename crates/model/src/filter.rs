@@ -2,7 +2,7 @@
 //!
 //! [`Filter::matches`] is the definition; the indexes must agree with it.
 
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
 use crate::text::{Fragmenting, Fuzzy, Pattern, TokenTest};
@@ -71,15 +71,24 @@ impl Filter {
         }
     }
 
-    /// Its token tests that are under no `Not`.
-    pub fn sought_tokens(&self) -> Vec<&TokenTest> {
+    /// Its tests under no `Not` whose matches have a place in a text: token tests and fuzzy ones.
+    pub fn sought(&self) -> Vec<&Self> {
         match self {
-            Self::And(parts) | Self::Or(parts) => {
-                parts.iter().flat_map(Self::sought_tokens).collect()
-            }
-            Self::Tokens(_, test) => vec![test],
+            Self::And(parts) | Self::Or(parts) => parts.iter().flat_map(Self::sought).collect(),
+            Self::Tokens(..) => vec![self],
+            Self::Value(_, test) if matches!(**test, ValueTest::Fuzzy(_)) => vec![self],
             _ => Vec::new(),
         }
+    }
+
+    /// The bytes of `text` that those tests match, in no order.
+    pub fn locate(&self, text: &str) -> Vec<Range<usize>> {
+        let locate = |sought: &Self| match sought {
+            Self::Tokens(_, test) if test.matches([text]) => test.locate(text),
+            Self::Value(_, test) if let ValueTest::Fuzzy(fuzzy) = &**test => fuzzy.locate(text),
+            _ => Vec::new(),
+        };
+        self.sought().into_iter().flat_map(locate).collect()
     }
 
     /// The filter that a scalar `field` has just this value, or is null.

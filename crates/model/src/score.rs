@@ -127,7 +127,7 @@ impl Score {
         Some(score.clamp(-MAX_SCORE, MAX_SCORE))
     }
 
-    /// Only what it makes of the tokens of `attribute`, unless that is nothing.
+    /// Only what it makes of the text of `attribute`, unless that is nothing.
     pub fn about_text(&self, attribute: AttributeId) -> Option<Self> {
         let kept = |parts: &[Self]| {
             let parts = Vec::from_iter(parts.iter().filter_map(|part| part.about_text(attribute)));
@@ -147,7 +147,7 @@ impl Score {
                 let is_alone = filter.fields().iter().all(|it| *it == Field::Attribute(attribute));
                 // A text that has no tokens is bound as a filter that reads nothing.
                 let is_void = *filter == Filter::Or(Vec::new());
-                (is_void || is_alone && !filter.sought_tokens().is_empty()).then(|| self.clone())
+                (is_void || is_alone && !filter.sought().is_empty()).then(|| self.clone())
             }
             Self::Constant(_) | Self::Attribute { .. } | Self::Distance(..) => None,
         }

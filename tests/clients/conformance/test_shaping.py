@@ -66,6 +66,17 @@ def test_computed_attributes_survive_fusion(cases):
     assert found == [(scores.get(row["id"], 0), row["year"] > 2000, row["id"] ** 2) for row in ROWS]
 
 
+def test_fuzzy_matches_are_highlighted_without_a_text_index(namespace):
+    text = "Née Smyth signed. Nobody else did. Mr Smithe and Ms Smith saw it."
+    namespace.write(upsert_rows=[{"id": 1, "text": text}], schema={"text": {"type": "string", "fuzzy": True}})
+    near = ["Fuzzy", "Smithe", {"max_edit_distance": [{"min_query_chars": 6, "distance": 1}]}]
+    for options in [{}, {"rank_fragments_by": ["$fragment", *near]}]:
+        computed = {"why": ["Highlight", "text", {"include_offsets": "codepoints", **options}]}
+        [row] = namespace.query(rank_by=["text", *near], top_k=1, compute_attributes=computed)["rows"]
+        [fragment] = row["why"]
+        assert [text[start:end] for start, end in fragment["match_ranges"]] == ["Smithe", "Smith"]
+
+
 def test_a_whole_array_can_be_compared(cases):
     find = lambda *filter: ids(cases.query(rank_by=("id", "asc"), filters=filter, top_k=9))
     assert find("tags", "Eq", ["a", "b", "a"]) == [1] and find("tags", "Eq", ["a", "b"]) == []

@@ -27,6 +27,15 @@ impl<'a> Binder<'a> {
         Self { schema, purpose, fragment: Cell::new(None), patterns: Cell::new(0) }
     }
 
+    /// The name of the attribute that `name` stands for, which is usually itself.
+    pub fn resolve<'n>(&self, name: &'n str) -> &'n str
+    where
+        'a: 'n,
+    {
+        let fragment = self.fragment.get().filter(|_| name == "$fragment");
+        fragment.map_or(name, |id| &self.schema.attributes[usize::from(id.0)].name)
+    }
+
     /// Counts a pattern that is about to be compiled, which costs far more than its length suggests.
     pub fn count_pattern(&self) -> Result<(), Error> {
         self.patterns.update(|count| count + 1);

@@ -3,7 +3,10 @@
 use super::binder::Binder;
 use super::text::TextField;
 use super::{ScoreRequest, excerpt};
-use crate::{Computation, Error, Highlight, HighlightOptions, Ranking, Score, Vector, refuse};
+use crate::text::{Analysis, TextOptions};
+use crate::{
+    AttributeId, Computation, Error, Highlight, HighlightOptions, Ranking, Score, Vector, refuse,
+};
 
 /// A [`Computation`] that names its attributes.
 #[derive(Clone, Debug)]
@@ -32,8 +35,7 @@ impl ComputeRequest {
                 Ok(Computation::Distance(attribute, vector.clone()))
             }
             Self::Highlight(name, options, rank_by) => {
-                let field = TextField::find(binder, name, "`Highlight`")?;
-                let (attribute, analysis) = (field.attribute, field.options.analysis());
+                let (attribute, analysis) = highlighted(binder, name)?;
                 if analysis.is_pre_tokenized() {
                     refuse!("cannot highlight `{name}`, which has `pre_tokenized_array`");
                 }
@@ -44,8 +46,8 @@ impl ComputeRequest {
                     own.as_ref().or(score_of(ranking)).and_then(|it| it.about_text(attribute));
                 let Some(score) = score else {
                     refuse!(
-                        "to highlight `{name}`, `rank_by` must search its tokens, or else \
-                         `rank_fragments_by` those of \"$fragment\""
+                        "to highlight `{name}`, `rank_by` must search its text, or else \
+                         `rank_fragments_by` that of \"$fragment\""
                     );
                 };
                 Ok(Computation::Highlight(Highlight {
@@ -56,6 +58,17 @@ impl ComputeRequest {
                 }))
             }
         }
+    }
+}
+
+/// The attribute, and how it is divided into words. One that is only `fuzzy` has the default way.
+fn highlighted(binder: &Binder, name: &str) -> Result<(AttributeId, Analysis), Error> {
+    match binder.schema.attribute(name) {
+        Some((id, attribute)) if attribute.fuzzy && attribute.full_text_search.is_none() => {
+            Ok((id, TextOptions::parse("true", None).expect("the defaults are valid").analysis()))
+        }
+        _ => TextField::find(binder, name, "`Highlight`")
+            .map(|it| (it.attribute, it.options.analysis())),
     }
 }
 

@@ -39,7 +39,7 @@ impl PatternRequest {
     pub(super) fn bind(&self, binder: &Binder, name: &str) -> Result<Filter, Error> {
         binder.count_pattern()?;
         let (field, is_filterable) =
-            self.check_field(binder, name).map_err(|it| in_key(name, it))?;
+            self.check_field(binder, binder.resolve(name)).map_err(|it| in_key(name, it))?;
         let is_fuzzy = matches!(self.kind, PatternKind::Fuzzy { .. });
         let most = if is_fuzzy { MAX_FUZZY_CHARS } else { MAX_QUERY_TEXT_CHARS };
         if self.text.chars().count() > most {

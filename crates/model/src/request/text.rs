@@ -78,11 +78,7 @@ pub(super) struct TextField<'a> {
 impl<'a> TextField<'a> {
     pub fn find(binder: &Binder<'_>, name: &'a str, context: &'static str) -> Result<Self, Error> {
         let Binder { schema, purpose, .. } = *binder;
-        let fragment = binder.fragment.get().filter(|_| name == "$fragment");
-        let fragment = fragment.map(|id| (id, &schema.attributes[usize::from(id.0)]));
-        let found = fragment
-            .or_else(|| schema.attribute(name))
-            .map(|(id, attribute)| (id, attribute.text_options()));
+        let found = schema.attribute(binder.resolve(name)).map(|(id, it)| (id, it.text_options()));
         let problem = match found {
             Some((attribute, Some(options))) => {
                 return Ok(Self { name, context, purpose, attribute, options });

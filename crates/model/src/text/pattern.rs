@@ -2,6 +2,8 @@
 //!
 //! Each takes time in proportion to the string, since patterns cannot backtrack and are limited in size.
 
+use std::ops::{ControlFlow, Range};
+
 use globset::GlobBuilder;
 use regex::bytes::{Regex, RegexBuilder};
 
@@ -57,29 +59,69 @@ impl Fuzzy {
         Self { characters, max_edits, case_sensitive }
     }
 
-    /// Whether `text` has such a substring. This is Levenshtein's table, a column at a time, with
-    /// Ukkonen's cut-off: only the prefixes that are still within reach are worked out.
+    /// Whether `text` has such a substring.
     pub fn matches(&self, text: &str) -> bool {
+        self.search(text, |_, _| ControlFlow::Break(())).is_break()
+    }
+
+    /// The bytes of each such substring, without white space around it. Of those that overlap, it
+    /// is the one with the fewest edits.
+    pub fn locate(&self, text: &str) -> Vec<Range<usize>> {
+        let mut found: Vec<(Range<usize>, u64)> = Vec::new();
+        let _ = self.search(text, |bytes, edits| {
+            match found.last_mut().filter(|(last, _)| bytes.start < last.end) {
+                None => found.push((bytes, edits)),
+                Some(last) if (edits, bytes.start) <= (last.1, last.0.start) => {
+                    *last = (bytes, edits)
+                }
+                Some(_) => {}
+            }
+            ControlFlow::Continue(())
+        });
+        let trimmed = |(bytes, _): (Range<usize>, u64)| {
+            let rest = text[bytes.clone()].trim_start();
+            let start = bytes.end - rest.len();
+            start..start + rest.trim_end().len()
+        };
+        found.into_iter().map(trimmed).filter(|bytes| !bytes.is_empty()).collect()
+    }
+
+    /// Calls `found` for each place where such a substring ends, with the one that has the fewest
+    /// edits. This is Levenshtein's table, a column at a time, with Ukkonen's cut-off: only the
+    /// prefixes that are still within reach are worked out.
+    fn search(
+        &self,
+        text: &str,
+        mut found: impl FnMut(Range<usize>, u64) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        /// A cell has its edits above the byte at which its substring starts, so both compare at once.
+        const EDIT: u64 = 1 << 40;
         let length = self.characters.len();
-        // For each prefix, the fewest edits to a substring that ends here.
-        let mut edits = Vec::from_iter(0..=length);
+        if length <= self.max_edits {
+            return found(0..0, 0);
+        }
+        // For each prefix, the best substring that ends here.
+        let mut cells = Vec::from_iter((0..=length as u64).map(|edits| edits * EDIT));
         let mut longest = self.max_edits;
-        for character in text.chars().map(|it| fold(it, self.case_sensitive)) {
-            if longest >= length {
-                break;
+        for (start, character) in text.char_indices() {
+            let end = start + character.len_utf8();
+            let character = fold(character, self.case_sensitive);
+            let mut diagonal = std::mem::replace(&mut cells[0], end as u64);
+            longest = length.min(longest + 1);
+            for prefix in 1..=longest {
+                let replaced =
+                    diagonal + EDIT * u64::from(self.characters[prefix - 1] != character);
+                diagonal = cells[prefix];
+                cells[prefix] = replaced.min(cells[prefix].min(cells[prefix - 1]) + EDIT);
             }
-            let mut diagonal = 0;
-            for prefix in 1..=longest + 1 {
-                let replaced = diagonal + usize::from(self.characters[prefix - 1] != character);
-                diagonal = edits[prefix];
-                edits[prefix] = replaced.min(edits[prefix] + 1).min(edits[prefix - 1] + 1);
-            }
-            longest += 1;
-            while edits[longest] > self.max_edits {
+            while cells[longest] / EDIT > self.max_edits as u64 {
                 longest -= 1;
             }
+            if longest == length {
+                found((cells[length] % EDIT) as usize..end, cells[length] / EDIT)?;
+            }
         }
-        longest >= length
+        ControlFlow::Continue(())
     }
 }
 

@@ -227,7 +227,12 @@ fn a_fuzzy_text_agrees_with_the_distance_of_every_substring() {
         let edits = below(3);
         let mut substrings =
             (0..=text.len()).flat_map(|end| (0..=end).map(move |start| start..end));
-        let expected = substrings.any(|range| distance(&sought, &text[range]) <= edits);
+        let is_near = |range| distance(&sought, &text[range]) <= edits;
+        let expected = substrings.any(is_near);
+        let located = Fuzzy::new(str::from_utf8(&sought).unwrap(), edits, true)
+            .locate(str::from_utf8(&text).unwrap());
+        assert!(located.is_sorted_by(|left, right| left.end <= right.start));
+        assert!(located.is_empty() != expected && located.into_iter().all(is_near));
         let [sought, text] = [sought, text].map(|bytes| String::from_utf8(bytes).unwrap());
         assert_eq!(Fuzzy::new(&sought, edits, true).matches(&text), expected, "{sought} {text}");
         assert_eq!(Fuzzy::new(&sought, edits, false).matches(&text.to_uppercase()), expected);

@@ -66,10 +66,7 @@ fn matches(score: &Score, fragment: &str) -> Vec<Range<usize>> {
                     found.push(bytes);
                 }
             }),
-            Score::Filter(filter) => {
-                let passed = filter.sought_tokens().into_iter().filter(|it| it.matches([fragment]));
-                found.extend(passed.flat_map(|test| test.locate(fragment)));
-            }
+            Score::Filter(filter) => found.extend(filter.locate(fragment)),
             _ => {}
         }
     }
