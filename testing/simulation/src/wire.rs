@@ -10,7 +10,7 @@ use http::{Method, Request};
 use serde_json::{Value, json};
 
 use crate::reference::{
-    Answer, Batch, Operation, Options, Query, Relevance, Row, Shape, Space, TextSearch,
+    Answer, Batch, Operation, Options, Query, Relevance, Row, Shape, Shaped, Space, TextSearch,
     TokenFilter, Vector, distance, text,
 };
 
@@ -110,7 +110,9 @@ fn declare(schema: &mut Value, Options { text_search, is_stamp_unfilterable }: O
         let case_sensitive = search == TextSearch::CaseSensitive;
         json!({"tokenizer": tokenizer, "case_sensitive": case_sensitive, "k1": k1, "b": b})
     });
-    schema["text"] = json!({"type": "string", "full_text_search": setting});
+    let is_on = text_search.is_some();
+    schema["text"] =
+        json!({"type": "string", "full_text_search": setting, "regex": is_on, "fuzzy": is_on});
     schema["stamp"] = json!({"type": "int", "filterable": !is_stamp_unfilterable});
 }
 
@@ -188,6 +190,7 @@ fn query_body(query: &Query) -> Option<Value> {
         }
         Query::Among(ref ids) => rows_where(json!(["id", "In", ids])),
         Query::Containing(ref filter) => rows_where(token_filter(filter)),
+        Query::Shaped(ref shaped) => shaped_body(shaped),
         Query::Latest(limit) => ranked(json!(["stamp", "desc"]), limit, None),
         Query::Keywords { ref words, limit, below } => {
             ranked(json!(["text", "BM25", words]), limit, below)
@@ -202,6 +205,47 @@ fn query_body(query: &Query) -> Option<Value> {
             ranked(json!([name, method, coordinates(space, to)]), limit, below)
         }
     })
+}
+
+fn shaped_body(shaped: &Shaped) -> Value {
+    let with_rows = |mut body: Value| {
+        body["exclude_attributes"] = json!(["ballast"]);
+        body
+    };
+    let rows_where = |filter: Value| with_rows(json!({"top_k": ROW_LIMIT, "filters": filter}));
+    match *shaped {
+        Shaped::Glob(digit) => rows_where(json!(["mark", "Glob", format!("{MARK}*{digit}/*")])),
+        Shaped::Regex(word) => rows_where(json!(["text", "Regex", format!("^{word}")])),
+        Shaped::Fuzzy => {
+            let options = json!({"max_edit_distance": [{"min_query_chars": 6, "distance": 1}]});
+            rows_where(json!(["text", "Fuzzy", "xort w", options]))
+        }
+        Shaped::Sorted { limit, per_score } => {
+            let per = per_score.map(|limit| json!({"attributes": ["score"], "limit": limit}));
+            let keys = json!([["score", "desc"], ["id", "desc"]]);
+            with_rows(json!({"rank_by": keys, "limit": {"total": limit, "per": per}}))
+        }
+        Shaped::Groups => {
+            json!({"aggregate_by": {"n": ["Count"], "last": ["Max", "id"]}, "group_by": ["score"]})
+        }
+        Shaped::Highlights(word) => {
+            let rank_by = json!(["$fragment", "BM25", word]);
+            let options =
+                json!({"fragment_by": "word", "fragment_limit": 9, "rank_fragments_by": rank_by});
+            let mut body = rows_where(json!(["text", "ContainsAnyToken", word]));
+            body["compute_attributes"] = json!({"found": ["Highlight", "text", options]});
+            body
+        }
+        Shaped::Hybrid { to, word, limit } => {
+            let rankings = [
+                json!(["vector", "kNN", coordinates(Space::First, to)]),
+                json!(["text", "BM25", word]),
+            ];
+            let queries =
+                rankings.map(|rank_by| with_rows(json!({"rank_by": rank_by, "top_k": limit})));
+            json!({"queries": queries, "rerank_by": ["RRF"]})
+        }
+    }
 }
 
 fn score_below(limit: u64) -> Value {
@@ -233,8 +277,13 @@ pub fn answer(
             Answer::Rows(rows.collect::<Option<_>>()?)
         }
         (Operation::Read(query @ Query::Keywords { .. }), 200) => parse_ranking(query, reply)?,
+        (Operation::Read(query @ Query::Shaped(shaped)), 200) => {
+            parse_shaped(query, shaped, reply)?
+        }
         (
-            Operation::Read(Query::Keywords { .. } | Query::Containing(_) | Query::Latest(_)),
+            Operation::Read(
+                Query::Keywords { .. } | Query::Containing(_) | Query::Latest(_) | Query::Shaped(_),
+            ),
             400,
         ) => Answer::Disallowed,
         (Operation::Read(query), 200) => {
@@ -267,6 +316,27 @@ fn parse_ranking(query: &Query, reply: &Value) -> Option<Answer> {
     (is_ordered && ids.len() == ranked.len()).then_some(Answer::Ranked(ranked))
 }
 
+fn parse_shaped(query: &Query, shaped: &Shaped, reply: &Value) -> Option<Answer> {
+    if *shaped == Shaped::Groups {
+        let group =
+            |it: &Value| Some([it["score"].as_u64()?, it["n"].as_u64()?, it["last"].as_u64()?]);
+        let groups = reply["aggregation_groups"].as_array()?.iter().map(group);
+        return groups.collect::<Option<_>>().map(Answer::Groups);
+    }
+    let is_fused = matches!(shaped, Shaped::Hybrid { .. });
+    let rows = (if is_fused { &reply["results"][0] } else { reply })["rows"].as_array()?.iter();
+    let Shaped::Highlights(_) = shaped else {
+        return rows.map(|row| parse_row(query, row)).collect::<Option<_>>().map(Answer::Rows);
+    };
+    let highlighted = |value: &Value| {
+        let (id, row) = parse_row(query, value)?;
+        let words =
+            value["found"].as_array()?.iter().map(|it| it["text"].as_str().map(String::from));
+        Some((id, row, words.collect::<Option<_>>()?))
+    };
+    rows.map(highlighted).collect::<Option<_>>().map(Answer::Highlighted)
+}
+
 fn parse_row(query: &Query, value: &Value) -> Option<(u64, Row)> {
     let (born, id) = marks(value["mark"].as_str()?.as_bytes()).next()?;
     let shape = Shape {
@@ -280,7 +350,10 @@ fn parse_row(query: &Query, value: &Value) -> Option<(u64, Row)> {
             expected["$dist"] = (distance(to, space.vector(born, id)) as f64).into();
         }
         // It depends on every other row, so the checker judges it.
-        Query::Keywords { .. } => expected["$dist"] = value["$dist"].clone(),
+        Query::Keywords { .. } | Query::Shaped(Shaped::Hybrid { .. }) => {
+            expected["$dist"] = value["$dist"].clone()
+        }
+        Query::Shaped(Shaped::Highlights(_)) => expected["found"] = value["found"].clone(),
         _ => {}
     }
     (*value == expected).then_some((id, row))

@@ -1,10 +1,12 @@
 //! The trivially correct namespace that the real one is compared with: a map and a full scan.
 
+mod shaping;
 mod text;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub use self::shaping::Shaped;
 pub use self::text::{Relevance, TextSearch, TokenFilter, TokenRule, WORDS, text};
 
 /// Vectors have small whole coordinates, so every distance is exact and ties are common.
@@ -144,6 +146,8 @@ pub enum Query {
     Keywords { words: String, limit: usize, below: Option<u64> },
     /// The rows whose text passes this.
     Containing(TokenFilter),
+    /// It is asked only of rows that have texts.
+    Shaped(Shaped),
 }
 
 /// Something that a client asks of a namespace.
@@ -183,6 +187,10 @@ pub enum Answer {
     Rows(Vec<(u64, Row)>),
     /// A keyword query's rows, best first.
     Ranked(Vec<(u64, Row, Relevance)>),
+    /// Rows by id, each with its highlights.
+    Highlighted(Vec<(u64, Row, Vec<String>)>),
+    /// Each group's key and numbers.
+    Groups(Vec<[u64; 3]>),
     /// A count.
     Count(u64),
     /// The schema does not allow the query.
@@ -195,6 +203,7 @@ impl Answer {
         match self {
             Self::Rows(rows) => rows.clone(),
             Self::Ranked(rows) => rows.iter().map(|&(id, row, _)| (id, row)).collect(),
+            Self::Highlighted(rows) => rows.iter().map(|&(id, row, _)| (id, row)).collect(),
             _ => Vec::new(),
         }
     }
@@ -304,12 +313,14 @@ impl Batch {
 }
 
 impl Query {
-    fn answer(&self, Contents { rows, options, .. }: &Contents) -> Answer {
+    fn answer(&self, contents: &Contents) -> Answer {
+        let Contents { rows, options, .. } = contents;
         let matching = |below| {
             rows.iter().filter(move |(_, row)| is_below(row, below)).map(|(&id, &row)| (id, row))
         };
         match *self {
             Self::All | Self::Halves(_) => Answer::Rows(matching(None).collect()),
+            Self::Shaped(ref shaped) => shaped.answer(contents),
             Self::Size => Answer::Count(rows.len() as u64),
             Self::Among(ref ids) => {
                 Answer::Rows(matching(None).filter(|(id, _)| ids.contains(id)).collect())

@@ -77,6 +77,13 @@ impl TextSearch {
         text.split_whitespace().map(token).collect()
     }
 
+    /// The words of `text` that give the same token as `word`, without what is no part of a token.
+    pub(super) fn spellings(self, text: &str, word: &str) -> Vec<String> {
+        let same = text.split_whitespace().filter(|it| self.tokens(it) == self.tokens(word));
+        let punctuation: &[char] = if self == Self::Whitespace { &[] } else { &[',', '.'] };
+        same.map(|it| it.trim_end_matches(punctuation).to_owned()).collect()
+    }
+
     fn tokens_of(self, id: u64, row: &Row) -> Option<Vec<String>> {
         let text = text(row.born, id).filter(|_| row.shape.has_text)?;
         Some(self.tokens(&text))

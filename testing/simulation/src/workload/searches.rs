@@ -2,7 +2,7 @@
 
 use super::{SCORES, Workload};
 use crate::reference::{
-    Batch, Operation, Options, Query, Space, TextSearch, TokenFilter, TokenRule, WORDS,
+    Batch, Operation, Options, Query, Shaped, Space, TextSearch, TokenFilter, TokenRule, WORDS,
 };
 
 /// With more rows than this, an approximate search may differ from the reference.
@@ -37,13 +37,30 @@ impl Workload {
 
     pub(super) fn text_query(&self) -> Query {
         let dice = self.dice();
-        if dice.chance(0.4) {
+        if dice.chance(0.35) {
+            return Query::Shaped(self.shaped_query());
+        }
+        if dice.chance(0.35) {
             return Query::Containing(self.token_filter());
         }
         Query::Keywords {
             words: self.words(dice.within(1..=3)),
             limit: dice.pick(&[1, 3, 6, 300]),
             below: dice.chance(0.3).then(|| dice.within(1..=SCORES)),
+        }
+    }
+
+    fn shaped_query(&self) -> Shaped {
+        let dice = self.dice();
+        let (word, limit) = (dice.pick(&WORDS), dice.within(1..=6) as usize);
+        match dice.within(0..=9) {
+            0 => Shaped::Glob(dice.within(0..=9)),
+            1 => Shaped::Regex(dice.pick(&["law", "court", "fact"])),
+            2 => Shaped::Fuzzy,
+            3 | 4 => Shaped::Sorted { limit, per_score: dice.pick(&[None, Some(1), Some(2)]) },
+            5 => Shaped::Groups,
+            6 => Shaped::Highlights(word),
+            _ => Shaped::Hybrid { to: Space::First.vector(dice.within(0..=999), 0), word, limit },
         }
     }
 
