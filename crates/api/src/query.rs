@@ -146,7 +146,8 @@ pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
         refuse!("`queries` must hold 1 to {MAX_SUBQUERIES} queries");
     }
     let parse = |raw| parse_part::<Object<QueryBody>>("queries", raw)?.0.into_subquery();
-    let queries: Vec<_> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
+    let mut queries: Vec<Subquery> = queries.into_iter().map(parse).collect::<Result<_, _>>()?;
+    queries.iter_mut().for_each(|query| query.is_fused = fusing.is_some());
     let fusion = fusing.map(|(raw, offset, limit)| Fusion::parse(raw, &queries, offset, limit));
     Ok((QueryRequest(queries), ReplyOptions { fusion: fusion.transpose()?, ..options }))
 }
@@ -233,7 +234,7 @@ impl QueryBody<'_> {
         if recall_target.is_some() && !is_approximate {
             refuse!("`recall_target` is only for a `rank_by` with `ANN`");
         }
-        Ok(Subquery { filter, metric, recall_target, output })
+        Ok(Subquery { filter, metric, recall_target, output, is_fused: false })
     }
 
     fn row_limit(&self) -> Result<(Option<usize>, Option<PerGroup>), Error> {

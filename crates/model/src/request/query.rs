@@ -23,6 +23,8 @@ pub struct Subquery {
     pub recall_target: Option<RecallTarget>,
     /// What to return.
     pub output: OutputRequest,
+    /// Whether its rows go into a fusion, which keeps their order but not their scores.
+    pub is_fused: bool,
 }
 
 /// An [`Output`] that names its attributes.

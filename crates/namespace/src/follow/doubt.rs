@@ -3,19 +3,26 @@
 //! After a probe, the true state is the confirmed one followed by some number of the entries in
 //! doubt, and nobody can say how many. If no entry, judged alone, could change the confirmed state's
 //! answer, then that answer is right however many of them count.
+//!
+//! A score or a count depends on every row, so no entry can be judged alone. Such a query is run in
+//! each of the possible states, and answered if the client could not tell the results apart. A fusion
+//! shows only the order of a keyword query's rows, which a few more rows seldom change.
 
 use std::sync::Arc;
 
 use freshet_host::{Instant, Lane, planted};
 use freshet_model::request::QueryRequest;
-use freshet_model::{Error, QueryOutcome};
+use freshet_model::{Answer, Error, QueryOutcome, Row};
 use freshet_search::{Doubt, Widened};
 use freshet_storage::errors::unavailable;
 
-use super::probe::Probe;
+use super::probe::{InDoubt, Probe};
 use crate::failure::Failure;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Live, State};
+
+/// A query is run in at most this many states. An owner has a few entries in flight when it fails.
+const MAX_POSSIBLE_STATES: usize = 12;
 
 /// Answers from the confirmed state, or fails with `Unavailable`.
 pub(super) async fn answer(
@@ -47,19 +54,79 @@ pub(super) async fn answer(
     if doubts.is_empty() {
         return replica.answer(probe, deadline, live, request, queries, false).await;
     }
-    let widened: Option<Vec<Widened>> = queries.into_iter().map(Widened::new).collect();
-    let widened = widened.ok_or_else(|| refusal("query"))?;
-    let queries = widened.iter().map(|widened| widened.query().clone()).collect();
-    let mut outcome = replica.answer(probe, deadline, live, request, queries, false).await?;
+    let widened = Vec::from_iter(queries.iter().cloned().map(Widened::new));
+    let unjudged = Vec::from_iter((0..widened.len()).filter(|index| widened[*index].is_none()));
+    if !unjudged.is_empty() && in_doubt.len() >= MAX_POSSIBLE_STATES {
+        return Err(refusal("query").into());
+    }
+    let widen = |(query, widened): (_, &Option<Widened>)| {
+        widened.as_ref().map_or(query, |widened| widened.query().clone())
+    };
+    let queries = queries.into_iter().zip(&widened).map(widen).collect();
+    let mut outcome =
+        replica.answer(probe, deadline, live.clone(), request, queries, false).await?;
     let answers = std::mem::take(&mut outcome.answers);
     let judge = move || {
-        let answers = widened.into_iter().zip(answers);
-        answers.map(|(widened, answer)| widened.judge(answer, &doubts)).collect::<Option<_>>()
+        let judge_one = |(widened, answer): (Option<Widened>, _)| match widened {
+            Some(widened) => widened.judge(answer, &doubts),
+            None => Some(answer),
+        };
+        widened.into_iter().zip(answers).map(judge_one).collect::<Option<_>>()
     };
     outcome.answers =
         context.host.compute(Lane::Query, judge).await.ok_or_else(|| refusal("rows"))?;
+    for index in unjudged {
+        let possible = probe.possible.get_or_try_init(|| states_from(replica, &live, &in_doubt));
+        let alone = QueryRequest(vec![request.0[index].clone()]);
+        check_in(possible.await?, replica, probe, deadline, &alone, &outcome.answers[index])
+            .await?;
+    }
     metrics::counter!("freshet_follower_doubts_total", "verdict" => "harmless").increment(1);
     Ok(outcome)
+}
+
+/// `confirmed`, and the state after each entry. They serve all of a probe's queries, since each of
+/// those came before the probe began.
+async fn states_from(
+    replica: &Replica,
+    confirmed: &Live,
+    in_doubt: &[&InDoubt],
+) -> Result<Vec<Live>, Error> {
+    let mut states = vec![confirmed.clone()];
+    for InDoubt { committed, .. } in in_doubt {
+        let (before, schema) = (states.last().cloned(), committed.schema.clone());
+        let chunks = vec![committed.chunk.clone()];
+        states.push(
+            Live::append(replica.context(), replica.name(), before, schema, chunks, 0).await?,
+        );
+    }
+    Ok(states)
+}
+
+/// Fails unless `request`, which has one query, gets what looks like `answer` in all the `states`.
+async fn check_in(
+    states: &[Live],
+    replica: &Arc<Replica>,
+    probe: &Probe,
+    deadline: Instant,
+    request: &QueryRequest,
+    answer: &Answer,
+) -> Result<(), Failure> {
+    // The last is the likeliest to differ.
+    for live in states.iter().rev() {
+        let queries = request.bind(live.snapshot.schema())?;
+        let other = replica.answer(probe, deadline, live.clone(), request, queries, false).await?;
+        if !look_alike(answer, &other.answers[0], request.0[0].is_fused) {
+            return Err(refusal("query").into());
+        }
+    }
+    Ok(())
+}
+
+fn look_alike(one: &Answer, other: &Answer, is_fused: bool) -> bool {
+    let shown = |Row { document, computed, .. }| (document, computed);
+    let rows = |answer: &Answer| answer.clone().into_rows().into_iter().map(shown);
+    if is_fused { rows(one).eq(rows(other)) } else { one == other }
 }
 
 fn refusal(reason: &'static str) -> Error {

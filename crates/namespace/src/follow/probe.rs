@@ -26,12 +26,13 @@ use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::{Shared, try_join_all};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::knowledge::Knowledge;
 use super::rounds::{Pace, Rounds};
 use crate::feed::Applied;
 use crate::replica::Committed;
-use crate::state::{State, TailEntry};
+use crate::state::{Live, State, TailEntry};
 
 /// Enough in flight to keep that spacing when each takes two round trips.
 const PACE: Pace = Pace { spacing: Duration::from_millis(25), max_in_flight: 16 };
@@ -44,6 +45,8 @@ pub(super) struct Probe {
     pub from: Applied,
     /// The whole log after that.
     pub in_doubt: Vec<InDoubt>,
+    /// Every state that may be the true one, once a query has needed them.
+    pub possible: OnceCell<Vec<Live>>,
 }
 
 /// An entry that is in the bucket.
@@ -133,7 +136,7 @@ impl Prober {
         let in_doubt = try_join_all(entries.into_iter().map(|entry| entry.result)).await;
         // Otherwise every later probe would share the failure.
         let in_doubt = in_doubt.inspect_err(|_| *self.furthest.lock() = None)?;
-        Ok(Arc::new(Probe { from, in_doubt }))
+        Ok(Arc::new(Probe { from, in_doubt, possible: OnceCell::new() }))
     }
 
     /// The log after `known`, and a head that would show it if any of that had been collected.
