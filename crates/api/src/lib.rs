@@ -33,7 +33,8 @@ pub use purge::{parse_purge_settings, render_purge};
 pub use query::{ReplyOptions, parse_query, parse_recall};
 pub use reply::{
     Timing, describe_recall, render_branch, render_delete, render_error, render_list,
-    render_metadata, render_query, render_recall, render_schema, render_warm, render_write,
+    render_metadata, render_purged_cache, render_query, render_recall, render_schema, render_warm,
+    render_write,
 };
 pub use status::{retry_after, status};
 pub use write::{Write, parse_schema_update, parse_write};

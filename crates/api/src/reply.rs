@@ -170,6 +170,11 @@ pub fn render_warm() -> Vec<u8> {
     render(&json!({"status": "ACCEPTED", "message": "cache warm hint accepted"}))
 }
 
+/// The reply to a request to empty the cache.
+pub fn render_purged_cache() -> Vec<u8> {
+    render(&json!({"status": "OK", "message": "cache purged"}))
+}
+
 /// The reply to a request to measure recall.
 pub fn render_recall(recall: &Recall) -> Vec<u8> {
     let mut out = Buffer(Vec::with_capacity(FIXED_BYTES));

@@ -147,7 +147,7 @@ fn assign(place: &mut Place, surveyed: Level, allotted: Level) {
 }
 
 /// Takes out of each tier what has no place there.
-fn evict(tiers: &Tiers, holdings: &mut Holdings) {
+pub(crate) fn evict(tiers: &Tiers, holdings: &mut Holdings) {
     let (memory, disk) = (holdings.memory.level, holdings.disk.level);
     for segment in holdings.segments.values_mut() {
         for part in Part::BOTH {

@@ -12,7 +12,7 @@ use crate::entry::Entry;
 use crate::fetch;
 use crate::fetched::{FetchError, Fetched};
 use crate::holdings::Holder;
-use crate::keeper::{Occasion, start_fills};
+use crate::keeper::{Occasion, evict, start_fills};
 use crate::part::{SegmentRef, length};
 use crate::plan::{Level, Rent};
 use crate::report::Residency;
@@ -90,6 +90,19 @@ impl NamespaceCache {
         let mut holdings = self.0.holdings_mut();
         let queries = Rent::price(holdings.residency().bytes());
         holdings.note_uses(queries, 0);
+    }
+
+    /// Drops all that is cached of the namespace, which must then earn its place again. A part that
+    /// is on its way still arrives.
+    pub fn purge(&self) {
+        let (tiers, mut holdings) = (&self.0.tiers, self.0.holdings_mut());
+        self.0.new_queries.store(0, Ordering::Relaxed);
+        (holdings.memory, holdings.disk, holdings.heat) = Default::default();
+        evict(tiers, &mut holdings);
+        let segments = holdings.segments.iter_mut();
+        let loose = Vec::from_iter(segments.flat_map(|(id, it)| it.take_loose(*id, 0..u64::MAX)));
+        drop(holdings);
+        loose.iter().for_each(|key| drop(tiers.memory.blocks.remove(key)));
     }
 
     /// For a waiting request: the blocks and records, from memory, disk or the bucket, in one

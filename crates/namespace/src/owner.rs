@@ -140,6 +140,13 @@ impl Owner {
         Ok(())
     }
 
+    /// Takes the namespace out of the caches, if it exists.
+    pub async fn purge_cache(&self, call: &Call) -> Result<(), Failure> {
+        self.replica.fresh(&*self.tenure, call.deadline).await?;
+        self.replica.purge_cache();
+        Ok(())
+    }
+
     /// Applies a write. Dropping the future before the write is sequenced withdraws it.
     pub fn write(
         &self,

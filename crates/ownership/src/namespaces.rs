@@ -279,6 +279,11 @@ impl Namespaces {
         self.open(call).await?.for_request().warm(call).await
     }
 
+    /// Takes the namespace out of this node's caches.
+    pub async fn purge_cache(&self, call: &Call) -> Result<(), Failure> {
+        self.open(call).await?.for_request().purge_cache(call).await
+    }
+
     /// Measures recall.
     pub async fn recall(&self, call: &Call, request: &RecallRequest) -> Result<Recall, Failure> {
         Box::pin(self.open(call).await?.for_request().recall(call, request)).await

@@ -25,6 +25,7 @@ pub(crate) enum Operation {
     PurgeStatus,
     PurgeNow,
     SetPurge,
+    PurgeCache,
 }
 
 impl Operation {
@@ -56,6 +57,7 @@ impl Operation {
             Self::Schema => "schema",
             Self::Metadata => "metadata",
             Self::Warm => "warm",
+            Self::PurgeCache => "purge_cache",
             Self::Recall => "recall",
             Self::Explain => "explain",
             Self::PurgeStatus | Self::PurgeNow | Self::SetPurge => "purge",
@@ -91,6 +93,8 @@ impl Endpoint {
         match self {
             Self::Namespace(_, operation) if operation.is_about_purging() => Access::Admin,
             Self::Namespace(_, operation) if operation.changes_state() => Access::Write,
+            // It changes no data, but it slows every reader down.
+            Self::Namespace(_, Operation::PurgeCache) => Access::Write,
             Self::Namespace(..) | Self::List => Access::Read,
             Self::Status => Access::Admin,
         }
@@ -121,9 +125,8 @@ fn operation(version: &str, action: &str, method: &Method) -> Result<Operation, 
         ("/v1", "/purge", _) => (Method::GET, Operation::PurgeStatus),
         ("/v1", "/_debug/recall", _) => (Method::POST, Operation::Recall),
         ("/v2", "/explain_query", _) => (Method::POST, Operation::Explain),
-        ("/v1", "/_debug/purge_cache", _) | ("/v2", "/async", _) => {
-            return unsupported(&action[1..]);
-        }
+        ("/v1", "/_debug/purge_cache", _) => (Method::GET, Operation::PurgeCache),
+        ("/v2", "/async", _) => return unsupported("async"),
         ("/v1", _, _) if action.starts_with("/operations/") => return unsupported("operations"),
         _ => return Err(no_such_path()),
     };

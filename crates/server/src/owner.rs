@@ -187,6 +187,9 @@ impl Owner {
             Operation::Schema => api::render_schema(&namespaces.metadata(call).await?.schema),
             Operation::Metadata => api::render_metadata(&namespaces.metadata(call).await?),
             Operation::Warm => namespaces.warm(call).await.map(|()| api::render_warm())?,
+            Operation::PurgeCache => {
+                namespaces.purge_cache(call).await.map(|()| api::render_purged_cache())?
+            }
             Operation::Explain => {
                 let ((request, _), _memory) = self.parse(work, api::parse_query).await?;
                 let metadata = namespaces.metadata(call).await?;

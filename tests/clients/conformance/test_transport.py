@@ -19,11 +19,11 @@ ENDPOINTS = [
     ("GET", "/v1/namespaces/{}/hint_cache_warm", None),
     ("POST", "/v1/namespaces/{}/_debug/recall", {}),
     ("GET", "/v1/namespaces/{}/_debug/warm_cache", None),
+    ("GET", "/v1/namespaces/{}/_debug/purge_cache", None),
     ("POST", "/v2/namespaces/{}/explain_query", {"top_k": 1}),
 ]
 WRITE = ("POST", "/v2/namespaces/{}", {"upsert_rows": [{"id": 1}]})
 NOT_BUILT = [
-    ("GET", "/v1/namespaces/{}/_debug/purge_cache", None),
     ("POST", "/v2/namespaces/{}/async", {"copy_from_namespace": "a"}),
     ("GET", "/v1/namespaces/{}/operations/token", None),
 ]

@@ -91,6 +91,9 @@ fn paths() -> Value {
         "/v1/namespaces/{namespace}/_debug/warm_cache": {
             "get": read("warmCache", "The same as `hint_cache_warm`.", None, "Warming"),
         },
+        "/v1/namespaces/{namespace}/_debug/purge_cache": {
+            "get": read("purgeCache", "Empty the owner's cache of it. For keys that can write.", None, "CachePurged"),
+        },
         "/v1/namespaces/{namespace}/_debug/recall": {
             "post": read("recall", "Compare ANN with exact search.", Some("RecallTest"), "Recall"),
         },

@@ -11,6 +11,7 @@ pub fn schemas() -> Vec<(String, Value)> {
         ("Error", record([status("error"), message("error")])),
         ("Deleted", record([status("OK")])),
         ("Warming", record([status("ACCEPTED"), message("message")])),
+        ("CachePurged", record([status("OK"), message("message")])),
         ("Written", written([status("OK"), message("message")])),
         ("Found", found()),
         ("Explained", record([message("plan_text")])),

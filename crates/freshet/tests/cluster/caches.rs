@@ -55,6 +55,20 @@ async fn data_four_times_the_memory_cache_is_served_from_disk() {
 }
 
 #[tokio::test]
+async fn after_its_cache_is_purged_a_namespace_is_read_from_the_bucket() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (client, node) = (cluster.client(0), cluster.node(0));
+    let table = indexed_table(&client, 4).await;
+    let fetched = async || {
+        cluster.stats().await.unwrap().by_client[node.name()].of(KeyKind::Segments).get_bytes
+    };
+    let before = fetched().await;
+    client.get("/v1/namespaces/cached/_debug/purge_cache").await.unwrap().ok().unwrap();
+    table.check(&client).await;
+    assert!(fetched().await - before >= 4 << 20, "every vector is read again");
+}
+
+#[tokio::test]
 async fn data_larger_than_both_caches_is_served_within_the_disk_limit() {
     let cluster = Cluster::start(1, &["--cache-memory=4MiB", "--cache-disk=16MiB"]).await;
     // One namespace that can never fit, and three that compete for the room.

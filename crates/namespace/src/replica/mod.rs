@@ -214,6 +214,11 @@ impl Replica {
         self.cache.expect_queries();
     }
 
+    /// Takes the segments out of the caches, so that the next query reads the bucket.
+    pub(crate) fn purge_cache(&self) {
+        self.cache.purge();
+    }
+
     /// Frees what queries that were given up have left behind. Call it now and then.
     pub fn drop_abandoned_searches(&self) {
         self.scans.drop_abandoned();
