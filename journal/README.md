@@ -65,6 +65,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Where the headline's extra CPU goes](headline-gap.md)
 - [How nodes talk to each other](peer-transport.md)
 - [Refusing queries under overload](admission.md)
+- [One controller, and a handover in which no query waits](placement.md)
 - [Shedding: placement that copes with skew](shedding.md)
 - [Choosing replicas, and routing among them](spreading.md)
 - [Profile-guided optimisation](profile-guided.md)

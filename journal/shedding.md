@@ -1,6 +1,6 @@
 # Shedding: placement that copes with skew
 
-**Shedding for cores, which this page describes, has been replaced by [followers](spreading.md).** Nodes now shed only for cache space.
+**Shedding for cores, which this page describes, has been replaced by [followers](spreading.md),** and shedding for cache space by [the controller](placement.md).
 
 ## The problem
 Rendezvous hashing evens out the number of namespaces, and knows nothing of their traffic. A few busy ones can land on one node and
@@ -11,7 +11,7 @@ Weights in the roster could be lowered instead, but they move a random share of 
 the one object that everybody reads. The head already says who owns a namespace, so a move needs nobody's agreement but the receiver's.
 
 Every 8 s a node whose searches keep more than `--shed-above` cores busy asks three peers for their load, and hands namespaces to the least busy
-([`shedding.rs`](../crates/ownership/src/shedding.rs)). They stay there as *guests* while they are in use. Three rules prevent flapping: a move never
+(`shedding.rs`). They stay there as *guests* while they are in use. Three rules prevent flapping: a move never
 leaves the receiver busier than the giver; a node offers its room to one peer at a time; and a guest stays for at least a minute.
 
 ## Measured

@@ -105,6 +105,15 @@ impl NamespaceCache {
         loose.iter().for_each(|key| drop(tiers.memory.blocks.remove(key)));
     }
 
+    /// Ranks the namespace as if it had at least this [heat](Residency::heat), and at least enough
+    /// to pay for its segments. This keeps a replica warm while another gets its queries.
+    pub fn keep_warm(&self, heat: f64) {
+        let mut holdings = self.0.holdings_mut();
+        let least = heat.max(Rent::price(holdings.residency().bytes()) as f64);
+        let lacking = (least - holdings.heat.0).round() as u64;
+        holdings.note_uses(lacking, 0);
+    }
+
     /// For a waiting request: the blocks and records, from memory, disk or the bucket, in one
     /// parallel round. Neighbours are read together, and concurrent fetches of a block share a read.
     pub async fn fetch(

@@ -85,8 +85,8 @@ impl Lease {
         }
     }
 
-    pub(crate) fn is_zero(&self) -> bool {
-        self.trusted.is_zero()
+    pub(crate) fn trusted(&self) -> Duration {
+        self.trusted
     }
 
     pub(crate) fn next_read(&self) -> Instant {

@@ -12,7 +12,7 @@ pub enum Service {
     Cluster,
     /// A client's request, forwarded by a router.
     Forward,
-    /// Handover, replicas, shedding and copying, between nodes.
+    /// Placement, following and copying, between nodes.
     Namespace,
     /// A job for an indexer.
     Job,

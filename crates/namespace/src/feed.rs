@@ -34,7 +34,7 @@ const MAX_QUEUED_ITEMS: usize = 1024;
 
 /// How far an owner has applied the log. Later values are greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Applied {
+pub(crate) struct Applied {
     /// A deletion or a copy changes this, and leaves `end` where it was.
     pub(crate) generation: Generation,
     /// The first slot that is not applied.
@@ -51,11 +51,19 @@ impl Applied {
     }
 }
 
+/// An owner's answer to a follower's question.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Confirmation {
+    pub(crate) applied: Applied,
+    /// See [`Feed::handed_over_at`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) handed_over_at: Option<Position>,
+}
+
 /// A follower's request for news.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Pull {
     pub(crate) follower: Incarnation,
-    pub(crate) is_ready: bool,
     /// From the last news that it had.
     pub(crate) cursor: Option<Cursor>,
 }
@@ -76,6 +84,9 @@ pub struct News {
     /// The last head that the owner has applied, if the follower has not had it.
     pub(crate) head: Option<Arc<Head>>,
     pub(crate) items: Vec<Item>,
+    /// See [`Feed::handed_over_at`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) handed_over_at: Option<Position>,
 }
 
 /// Something that a follower will probably need soon.
@@ -98,6 +109,9 @@ impl Item {
 
 /// One tenure's feed.
 pub(crate) struct Feed {
+    /// Where the last owner's log ended, if it handed the namespace over. With this a follower
+    /// enters our epoch without reading the bucket.
+    pub handed_over_at: Option<Position>,
     replica: Arc<Replica>,
     queue: Mutex<Queue>,
     changed: watch::Sender<()>,
@@ -116,13 +130,17 @@ struct Queue {
 
 struct Subscriber {
     heard_at: Instant,
-    is_ready: bool,
     next_item: u64,
 }
 
 impl Feed {
-    pub fn new(replica: Arc<Replica>, head: &Head) -> Self {
-        Self { replica, queue: Mutex::new(Queue::new(head)), changed: watch::Sender::new(()) }
+    pub fn new(replica: Arc<Replica>, head: &Head, handed_over_at: Option<Position>) -> Self {
+        Self {
+            handed_over_at,
+            replica,
+            queue: Mutex::new(Queue::new(head)),
+            changed: watch::Sender::new(()),
+        }
     }
 
     /// Feeds an entry that is on its way to the bucket.
@@ -141,10 +159,9 @@ impl Feed {
         self.changed.send_replace(());
     }
 
-    pub fn ready_followers(&self) -> Vec<Incarnation> {
-        let mut queue = self.queue.lock();
-        queue.trim(self.now());
-        queue.followers.iter().filter(|(_, it)| it.is_ready).map(|(node, _)| *node).collect()
+    /// Keeps items for `follower` as if it had just pulled.
+    pub fn expect(&self, follower: Incarnation) {
+        self.queue.lock().subscribe(&Pull { follower, cursor: None }, self.now());
     }
 
     pub async fn pull(&self, pull: Pull) -> Result<News, Error> {
@@ -155,6 +172,7 @@ impl Feed {
             // Read first, so that every entry that it counts has been queued.
             let applied = self.replica.read(Applied::of)?;
             let news = self.queue.lock().news(pull.cursor, applied);
+            let news = News { handed_over_at: self.handed_over_at, ..news };
             if Some(news.cursor) != pull.cursor {
                 return Ok(news);
             }
@@ -192,7 +210,7 @@ impl Queue {
 
     fn subscribe(&mut self, pull: &Pull, now: Instant) {
         let next_item = self.own(pull.cursor).map_or(self.first_item, |cursor| cursor.next_item);
-        let subscriber = Subscriber { heard_at: now, is_ready: pull.is_ready, next_item };
+        let subscriber = Subscriber { heard_at: now, next_item };
         self.followers.insert(pull.follower, subscriber);
         self.trim(now);
     }
@@ -226,6 +244,7 @@ impl Queue {
             head: cursor.is_none_or(|it| it.revision != revision).then(|| self.head.clone()),
             items: self.items.iter().skip(seen as usize).cloned().collect(),
             cursor: Cursor { applied, revision, next_item },
+            handed_over_at: None,
         }
     }
 }
@@ -244,7 +263,7 @@ mod tests {
 
     fn pull(queue: &mut Queue, token: u64, cursor: Option<Cursor>) -> News {
         let follower = Incarnation { admitted: RosterVersion(1), token };
-        queue.subscribe(&Pull { follower, is_ready: true, cursor }, Instant::default());
+        queue.subscribe(&Pull { follower, cursor }, Instant::default());
         queue.news(cursor, Applied { generation: Generation(0), end: Epoch(0).start() })
     }
 

@@ -1,8 +1,9 @@
 //! The last steps of an owner that gives its namespace up, whether to nobody or to a successor.
 //!
-//! Whoever comes next waits out no quarantine, so the owner must be silent *before* its last head can
-//! land. It therefore settles its writes, stops its replica, and only then sends the swap. Stopping
-//! is final, since a swap whose outcome is unknown may land at any later time.
+//! The owner first settles its writes, so that its log and its head stand still. After a release,
+//! whoever comes next waits for nothing, so the owner stops answering *before* it sends the swap. In a
+//! handover it answers through the swap, under the conditions of an [`Overlap`], and stops before
+//! anybody is told. Stopping is final, since a swap whose outcome is unknown may land at any later time.
 
 use freshet_host::{Instant, planted};
 use freshet_model::Error;
@@ -11,11 +12,11 @@ use freshet_storage::position::Position;
 use tokio::sync::MutexGuard;
 
 use crate::failure::no_longer_owner;
-use crate::tenure::{Ending, Tenure};
+use crate::tenure::{Ending, Overlap, Tenure};
 use crate::write::{PausedWrites, Writer};
 
 /// An owner whose log and head stand still, and which still answers queries.
-/// Dropping it before [`Self::stop_and_swap`] lets the owner carry on.
+/// Dropping it before either swap lets the owner carry on.
 pub struct Leaving<'a> {
     tenure: &'a Tenure,
     paused: PausedWrites,
@@ -47,24 +48,34 @@ impl<'a> Leaving<'a> {
         self.tenure.revise(&self.saved).released(self.paused.end)
     }
 
-    /// Stops answering, and swaps in `head`. The caller then [ends](Tenure::end) the tenure.
-    pub async fn stop_and_swap(&mut self, head: Head) -> Result<SavedHead, Error> {
-        assert_ne!(
-            head.owner,
-            Some(self.tenure.incarnation),
-            "the last head names another or none"
-        );
-        if planted("handover-serves-through-swap") && head.owner.is_some()
-            || planted("release-serves-through-swap") && head.owner.is_none()
-        {
-            self.tenure.swap_head(&mut self.saved, head).await?;
-            self.tenure.replica.stop();
-            return Ok(self.saved.clone());
+    /// Stops answering, and swaps in a head that names nobody. The caller then [ends](Tenure::end)
+    /// the tenure.
+    pub async fn release(&mut self) -> Result<(), Error> {
+        let head = self.released_head();
+        if planted("release-serves-through-swap") {
+            return self.tenure.swap_head(&mut self.saved, head).await;
         }
         if !self.tenure.replica.stop() {
             return Err(no_longer_owner());
         }
+        self.tenure.swap_head(&mut self.saved, head).await
+    }
+
+    /// Swaps in `head`, which names the successor, and then stops answering. The caller may now tell
+    /// the successor, and then ends the tenure.
+    pub async fn hand_over(&mut self, head: Head) -> Result<SavedHead, Error> {
+        let Tenure { context, replica, incarnation, overlap, .. } = self.tenure;
+        let successor = head.owner.filter(|it| it != incarnation).expect("it names another node");
+        if !replica.is_serving() {
+            return Err(no_longer_owner());
+        }
+        let until = context.host.now() + context.cluster.trusted_lease();
+        overlap.set(Overlap { successor, until }).expect("a tenure has one last swap");
+        // A swap that fails has ended the tenure, and so has stopped the replica too.
         self.tenure.swap_head(&mut self.saved, head).await?;
+        if !planted("accept-before-stop") {
+            replica.stop();
+        }
         Ok(self.saved.clone())
     }
 }

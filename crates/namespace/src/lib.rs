@@ -42,7 +42,7 @@ pub use collect::{Collector, Output};
 pub use context::Context;
 pub use copy::{Description, StagedCopy};
 pub use failure::{Failure, no_longer_owner};
-pub use feed::{Applied, News, Pull};
+pub use feed::{Confirmation, News, Pull};
 pub use follow::{Follower, Upstream};
 pub use holds::{HOLD_TIME, Holds};
 pub use leaving::Leaving;

@@ -14,17 +14,18 @@ use freshet_model::{
 };
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
+use freshet_storage::position::Position;
 
 use crate::call::Call;
 use crate::collect::Collector;
 use crate::copy::{self, Description, StagedCopy};
 use crate::failure::Failure;
-use crate::feed::{Applied, News, Pull};
+use crate::feed::{Applied, Confirmation, News, Pull};
 use crate::head_change::{HeadChange, change_head};
 use crate::index::{self, PublisherHandle};
 use crate::leaving::Leaving;
 use crate::purge;
-use crate::replica::{Freshness, Replica, Update, measure_recall};
+use crate::replica::{Replica, Update, measure_recall};
 use crate::save_hint::keep_hint_saved;
 use crate::state::{Documents, State};
 use crate::tenure::Tenure;
@@ -42,11 +43,12 @@ pub struct Owner {
 impl Owner {
     /// Starts serving. `saved` names this node, no earlier owner can still answer or commit, and
     /// `replica` holds all that they did commit. It is consumed, so it serves for one tenure only.
-    pub fn start(replica: Replica, saved: SavedHead) -> Self {
+    /// After a handover, `handed_over_at` is where the last owner's log ended.
+    pub fn start(replica: Replica, saved: SavedHead, handed_over_at: Option<Position>) -> Self {
         let state = replica.read(State::clone).expect("a replica is loaded before it is promoted");
         let (replica, head) = (Arc::new(replica), saved.head.clone());
         replica.follow_hint(&head);
-        let tenure = Arc::new(Tenure::new(replica.clone(), &state, saved));
+        let tenure = Arc::new(Tenure::new(replica.clone(), &state, saved, handed_over_at));
         let collector = Collector::start(tenure.clone());
         let writer = Writer::start(tenure.clone(), collector.clone(), &head, &state);
         let publisher = PublisherHandle::start(tenure.clone(), collector.clone(), &head);
@@ -80,11 +82,13 @@ impl Owner {
     }
 
     /// Answers a follower's question exactly as it would a query: under the lease.
-    pub async fn confirm(&self, deadline: Instant) -> Result<Applied, Failure> {
-        if planted("confirm-unproved") {
-            return Ok(self.tenure.look(deadline, Applied::of).await?);
+    pub async fn confirm(&self, deadline: Instant) -> Result<Confirmation, Failure> {
+        let tenure = &self.tenure;
+        let applied = tenure.look(deadline, Applied::of).await?;
+        if !planted("confirm-unproved") {
+            tenure.prove(deadline).await?;
         }
-        self.tenure.read(&self.replica, deadline, Applied::of).await
+        Ok(Confirmation { applied, handed_over_at: tenure.feed.handed_over_at })
     }
 
     /// What has happened since a follower last asked. If nothing has, it waits a little.
@@ -92,9 +96,9 @@ impl Owner {
         self.tenure.feed.pull(pull).await
     }
 
-    /// The followers that are ready to answer, and have been heard from lately.
-    pub fn followers(&self) -> Vec<Incarnation> {
-        self.tenure.feed.ready_followers()
+    /// Keeps the feed's first items for the last owner's follower, which is about to ask for them.
+    pub fn expect_follower(&self, follower: Incarnation) {
+        self.tenure.feed.expect(follower);
     }
 
     /// Describes the namespace, schema included.

@@ -20,6 +20,8 @@ pub struct Settings {
     pub idle_release: Duration,
     /// Past this many, the least recently used namespaces are released early.
     pub max_open_namespaces: usize,
+    /// A stopping node leaves after this time even if it still owns something, which is then taken over.
+    pub drain_limit: Duration,
     /// A namespace that gets this many requests a second has a follower.
     pub steady_requests_per_second: f64,
     /// How many searches the node can run at once.
@@ -50,6 +52,7 @@ impl Default for Settings {
             purge_within: Duration::from_secs(24 * 3600),
             idle_release: Duration::from_secs(900),
             max_open_namespaces: 8192,
+            drain_limit: Duration::from_secs(90),
             steady_requests_per_second: 10.0,
             search_threads: 1,
             commit_interval: Duration::from_millis(45),

@@ -11,10 +11,12 @@
 //! raises the generation until it has applied it, the owner is *silent*: it gives no reply that is
 //! drawn from its state. Otherwise a client could see a namespace deleted, and then find it again.
 //!
+//! In a handover the owner goes on answering while its last swap is in flight. See [`Overlap`].
+//!
 //! Locks are taken in this order: the sequencer's, then the head's, then any other.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use freshet_bucket::Swapped;
 use freshet_cluster::Incarnation;
@@ -24,13 +26,13 @@ use freshet_storage::age::{Age, AgeClock};
 use freshet_storage::errors::{unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths;
-use freshet_storage::position::Epoch;
+use freshet_storage::position::{Epoch, Position};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
 use crate::backlog::Backlog;
 use crate::context::Context;
-use crate::failure::{Failure, unsettled};
+use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::feed::Feed;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State};
@@ -47,6 +49,18 @@ pub enum Ending {
     Untidy,
     /// Handed over to this successor.
     HandedTo(Incarnation),
+}
+
+/// The time in which the head may already name the successor, and the old owner still answers.
+///
+/// Both have the same state, so that is sound until somebody else acknowledges a write. Whoever
+/// deposes either node waits for that one's lease, so each answer needs a proof that shows *both*.
+/// A successor that finds its own name in the head waits a quarantine, which ends after `until`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Overlap {
+    pub successor: Incarnation,
+    /// One lease after a moment before the swap was first sent. No retry extends it.
+    pub until: Instant,
 }
 
 /// The right to change a namespace, and the little that an owner's parts share.
@@ -66,6 +80,7 @@ pub struct Tenure {
     pub(crate) feed: Feed,
     /// The generation of the last head that was sent to the bucket.
     sent_generation: AtomicU64,
+    pub(crate) overlap: OnceLock<Overlap>,
     ending: watch::Sender<Option<Ending>>,
     /// As in the saved head, whose lock may be held for a long time.
     pinned_replicas: AtomicU16,
@@ -73,7 +88,12 @@ pub struct Tenure {
 
 impl Tenure {
     /// `saved` names this node, and `state` is the replica's.
-    pub(crate) fn new(replica: Arc<Replica>, state: &State, saved: SavedHead) -> Self {
+    pub(crate) fn new(
+        replica: Arc<Replica>,
+        state: &State,
+        saved: SavedHead,
+        handed_over_at: Option<Position>,
+    ) -> Self {
         assert_eq!(state.end, saved.head.epoch.start(), "a tenure starts with an empty log");
         assert_eq!(state.generation, saved.head.generation, "the replica follows the head");
         let context = replica.context().clone();
@@ -85,7 +105,8 @@ impl Tenure {
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
             epoch: saved.head.epoch,
             clock: AgeClock::resume(issued.fold(saved.head.age, Ord::max), now),
-            feed: Feed::new(replica.clone(), &saved.head),
+            feed: Feed::new(replica.clone(), &saved.head, handed_over_at),
+            overlap: OnceLock::new(),
             sent_generation: AtomicU64::new(saved.head.generation.0),
             replica,
             pinned_replicas: saved.head.pinned_replicas.into(),
@@ -121,7 +142,26 @@ impl Tenure {
         if planted("no-proof") {
             return Ok(());
         }
-        Ok(self.context.cluster.prove(self.incarnation, deadline).await?)
+        self.context.cluster.prove(self.incarnation, deadline).await?;
+        // Second, so that the view is at least as new as the roster that the proof rests on.
+        self.overlap.get().map_or(Ok(()), |overlap| self.check_overlap(*overlap))
+    }
+
+    fn check_overlap(&self, Overlap { successor, until }: Overlap) -> Result<(), Failure> {
+        let mut is_successor_shown = self.context.cluster.view().member(successor).is_some();
+        if planted("overlap-without-successors-proof") {
+            is_successor_shown = true;
+        }
+        let mut is_in_time = self.context.host.now() < until;
+        if planted("overlap-without-deadline") {
+            is_in_time = true;
+        }
+        if is_successor_shown && is_in_time {
+            return Ok(());
+        }
+        // Neither can become true again. Once we have stopped, requests wait for the swap.
+        self.replica.stop();
+        Err(no_longer_owner().into())
     }
 
     /// Fails while the owner must be silent. Call it *before* reading the state for a reply.

@@ -149,7 +149,7 @@ pub(crate) async fn take(
     }
     let how = if found.owner.is_some() { "takeover" } else { "free" };
     metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
-    let owner = Owner::start(replica.with_state(state), SavedHead { head, tag });
+    let owner = Owner::start(replica.with_state(state), SavedHead { head, tag }, None);
     if !planted("takeover-skips-creation") {
         owner.finish_creation().await.map_err(|_| no_longer_owner())?;
     }

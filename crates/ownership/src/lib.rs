@@ -2,8 +2,8 @@
 //!
 //! Two nodes that both answered for a namespace would miss each other's writes. So a node becomes the
 //! owner only by swapping its name into the head, and serves only once the last owner is certain to
-//! have stopped. Either that owner stopped first (`release`, `handover`), or it was evicted and its
-//! lease has run out (`claim`).
+//! have stopped. Either that owner has said so (`release`, `handover`), or its lease has
+//! run out (`claim`). `placement` decides when a namespace moves, and who follows it.
 //!
 //! [`Namespaces`] serves the namespaces that this node owns, each of them linearizably. Routing a
 //! request to the owner is the caller's part.
@@ -15,26 +15,22 @@
 
 mod claim;
 mod copy;
-mod followers;
-mod following;
+mod follower_rpc;
 mod handover;
-mod housekeeping;
 mod incoming_copy;
 mod intent;
 mod namespaces;
 mod owned;
 mod peer;
+mod placement;
 mod planted;
 mod prepared;
 mod registry;
 mod release;
-mod replicas;
-mod replication;
-mod shedding;
 mod successors;
 mod sweep;
 
-pub use following::Following;
+pub use follower_rpc::Following;
 pub use namespaces::{Namespaces, Status};
 pub use peer::{Subject, subject};
-pub use replicas::{BUSY_SEARCH_DELAY, ReplicaSet};
+pub use placement::{BUSY_SEARCH_DELAY, ReplicaSet};

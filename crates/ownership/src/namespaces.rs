@@ -22,15 +22,14 @@ use freshet_storage::indexer::Indexer;
 use freshet_storage::list;
 use serde::{Deserialize, Serialize};
 
-use crate::following::{self, Following};
+use crate::follower_rpc::{self, Following, start_follower};
 use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
 use crate::peer::{Message, Reply};
+use crate::placement::{ReplicaSet, controller};
 use crate::registry::Registry;
-use crate::replicas::ReplicaSet;
-use crate::shedding::Shedder;
 use crate::sweep::Sweeper;
-use crate::{copy, handover, housekeeping, replication};
+use crate::{copy, handover};
 
 /// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;
@@ -64,7 +63,6 @@ pub struct Status {
 #[derive(Clone)]
 pub struct Namespaces {
     registry: Arc<Registry>,
-    shedder: Arc<Shedder>,
     sweeper: Arc<Sweeper>,
     local_indexer: Indexer,
 }
@@ -80,13 +78,11 @@ impl Namespaces {
     ) -> Self {
         let local_indexer = Indexer::new(host.clone(), bucket.clone(), LOCAL_JOB_BYTES);
         let registry = Registry::new(Context::new(host.clone(), bucket, cache, cluster, settings));
-        let (shedder, sweeper) = (Shedder::new(registry.clone()), Sweeper::new(registry.clone()));
-        host.detach(housekeeping::run(registry.clone()));
-        host.detach(replication::run(registry.clone()));
-        host.detach(shedder.clone().run());
+        let sweeper = Sweeper::new(registry.clone());
+        host.detach(controller::run(registry.clone()));
         host.detach(freshet_namespace::audit_cache(registry.context.clone()));
         host.detach(sweeper.clone().run());
-        Self { registry, shedder, sweeper, local_indexer }
+        Self { registry, sweeper, local_indexer }
     }
 
     /// How much is asked of this node's caches.
@@ -114,28 +110,33 @@ impl Namespaces {
     /// Starts following `name` in the background, unless this node owns or follows it already.
     /// That lasts through changes of `owner`, until it is ended or this node becomes the owner.
     pub fn follow(&self, name: &Name, owner: Incarnation) {
-        following::follow(&self.registry, name, owner);
+        let mut followed = self.registry.followed.write();
+        if self.registry.serving(name).is_none() {
+            followed.insert(name, None, || start_follower(&self.registry, name.clone(), owner));
+        }
     }
 
     /// Stops following `name`.
     pub fn unfollow(&self, name: &Name) {
-        self.registry.followers.remove(name);
+        self.registry.followed.write().remove(name);
     }
 
     /// Whether this node follows `name`, and has warmed and caught up. It stays so while the owner
     /// is away, since it then probes the bucket.
     pub fn is_ready_follower(&self, name: &Name) -> bool {
-        self.registry.followers.get(name).is_some_and(|follower| follower.is_ready())
+        self.registry.followed.read().get(name).is_some_and(|follower| follower.is_ready())
+    }
+
+    /// The member that this node's follower of `name` last heard to be its owner, if that is another.
+    pub fn followed_owner(&self, name: &Name) -> Option<Incarnation> {
+        let owner = self.registry.followed.read().get(name)?.owner()?;
+        let view = self.registry.context.cluster.view();
+        (view.member(owner).is_some() && view.me != Some(owner)).then_some(owner)
     }
 
     /// The namespaces that this node follows.
     pub fn following(&self) -> Vec<Following> {
-        self.registry.followers.all().iter().map(|follower| Following::of(follower)).collect()
-    }
-
-    /// The ready followers of `name`, if this node owns it.
-    pub fn followers(&self, name: &Name) -> Vec<Incarnation> {
-        self.registry.serving(name).map_or_else(Vec::new, |owned| owned.owner.followers())
+        self.registry.followed.read().all().map(|follower| Following::of(follower)).collect()
     }
 
     /// The nodes that answer for `name`, if there are several and this node is one of them.
@@ -143,7 +144,7 @@ impl Namespaces {
         if let Some(owned) = self.registry.serving(name) {
             return owned.replica_set();
         }
-        let set = self.registry.assignments.read().get(name)?.assignment.set.clone();
+        let set = self.registry.followed.read().assignment(name)?.set.clone();
         set.followers.contains(&self.registry.context.cluster.view().me?).then_some(set)
     }
 
@@ -153,7 +154,7 @@ impl Namespaces {
         call: &Call,
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
-        let follower = self.registry.followers.get(&call.name).ok_or(Failure::Elsewhere(None))?;
+        let follower = self.registry.follower(&call.name).ok_or(Failure::Elsewhere(None))?;
         follower.query(call.deadline, request).await
     }
 
@@ -328,9 +329,10 @@ impl Namespaces {
         envelope::encode(&reply.unwrap_or_else(|error| Reply::Failed(error.to_string())))
     }
 
-    /// Hands every namespace over. Call it after `Cluster::set_weight(0)` and before `leave`.
+    /// Hands every namespace over, and waits until its followers are not needed.
+    /// Call it after `Cluster::set_weight(0)` and before `leave`.
     pub async fn drain(&self) {
-        housekeeping::drain(&self.registry).await;
+        controller::drain(&self.registry).await;
     }
 
     async fn open(&self, call: &Call) -> Result<Arc<Owned>, Failure> {
@@ -340,17 +342,17 @@ impl Namespaces {
     async fn reply_to(&self, message: Message) -> Result<Reply, Error> {
         let registry = &self.registry;
         match message {
-            Message::Warm(name, segments) => handover::warm(registry, name, segments).await?,
-            Message::Assign(all) => return Ok(Reply::Reports(replication::accept(registry, all))),
+            Message::Place(orders) => {
+                return Ok(Reply::Reports(controller::obey(registry, orders)));
+            }
             Message::Prepare(name, prepare) => {
                 return handover::prepare(registry, &name, prepare).await.map(Reply::Prepared);
             }
             Message::Accept(name, saved) => handover::accept(registry, &name, saved).await?,
             Message::Confirm { name, may_claim } => {
-                return Ok(following::confirm(registry, &name, may_claim).await);
+                return Ok(follower_rpc::confirm(registry, &name, may_claim).await);
             }
-            Message::Pull(name, pull) => return following::feed(registry, &name, pull).await,
-            Message::Room => return Ok(Reply::Room(self.shedder.offer_room())),
+            Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,
             Message::Describe { name, may_claim } => {
                 return Ok(copy::describe(registry, &name, may_claim).await);
             }

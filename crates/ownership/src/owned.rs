@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cluster::Incarnation;
 use freshet_host::Instant;
 use freshet_model::Name;
 use freshet_namespace::{Activity, Owner};
 use parking_lot::{Mutex, RwLock};
 
 use crate::incoming_copy::IncomingCopy;
-use crate::replicas::{Assignment, Plan, ReplicaSet, Report};
+use crate::placement::{Assignment, Duty, Plan, ReplicaSet, Usage};
 
 pub(crate) struct Owned {
     pub owner: Owner,
@@ -21,7 +20,7 @@ pub(crate) struct Owned {
     replica_set: RwLock<Option<Arc<ReplicaSet>>>,
 }
 
-/// What housekeeping knows of a namespace.
+/// How the namespace has been used here, and what is being done to it.
 #[derive(Clone, Default)]
 pub(crate) struct Record {
     pub first_seen: Option<Instant>,
@@ -30,22 +29,17 @@ pub(crate) struct Record {
     pub last_used: Option<Instant>,
     /// It is never idle or cold, however little it is used.
     pub is_pinned: bool,
-    pub report: Report,
-    /// A node that lacked room shed it here, so it stays, whatever placement says, while it is in use.
-    pub is_guest: bool,
-    /// Where this node has decided to shed it.
-    pub shed_to: Option<Incarnation>,
+    pub usage: Usage,
     /// A release or a handover is under way.
-    pub is_acting: bool,
-    /// The visits by sweeps that are under way. A release would make them start again.
-    pub visits: u32,
-    /// A copy into it is under way, which a change of owner would make start again.
-    pub is_receiving_copy: bool,
-    /// No action starts before this, because the last one failed.
-    pub next_action: Instant,
+    pub is_leaving: bool,
+    /// Neither starts before this, because the last one failed.
+    pub next_try: Instant,
+    /// The visits by sweeps that are under way.
+    visits: u32,
+    is_receiving_copy: bool,
 }
 
-/// Keeps housekeeping from giving a namespace up while a sweep visits it.
+/// Keeps the controller from giving a namespace up while a sweep visits it.
 pub(crate) struct Visiting<'a>(&'a Owned);
 
 impl Drop for Visiting<'_> {
@@ -56,9 +50,10 @@ impl Drop for Visiting<'_> {
 
 impl Owned {
     /// `inherited` is what the last owner said of the namespace's followers.
-    pub fn new(owner: Owner, is_guest: bool, inherited: Option<Assignment>) -> Self {
+    pub fn new(owner: Owner, inherited: Option<Assignment>) -> Self {
         let (me, now) = (owner.tenure().incarnation, owner.replica().context().host.now());
-        let record = Mutex::new(Record { is_guest, ..Record::default() });
+        let usage = inherited.as_ref().map_or_else(Usage::default, |last| last.usage);
+        let record = Mutex::new(Record { usage, ..Record::default() });
         let owned = Self {
             owner,
             record,
@@ -68,6 +63,8 @@ impl Owned {
         };
         if let Some(last) = inherited {
             owned.change_plan(|plan| *plan = Plan::inherit(&last, me, now));
+            let followers = last.set.followers.iter().filter(|node| **node != me);
+            followers.for_each(|node| owned.owner.expect_follower(*node));
         }
         owned
     }
@@ -87,7 +84,7 @@ impl Owned {
     }
 
     /// What its followers, and its next owner, are told.
-    pub fn assignment(&self) -> Assignment {
+    pub fn assignment(&self, duty: Duty) -> Assignment {
         let (tenure, plan) = (self.owner.tenure(), self.plan.lock());
         Assignment {
             name: self.name().clone(),
@@ -95,7 +92,9 @@ impl Owned {
             set: Arc::new(plan.set(tenure.incarnation)),
             demanded: plan.demanded(),
             residency: self.owner.replica().residency(),
-            is_for_load: false,
+            usage: plan.usage(),
+            duty,
+            owner_fullness: self.owner.replica().context().cache.load().fullness(),
         }
     }
 
@@ -143,7 +142,17 @@ impl Record {
             self.last_used = Some(now);
         }
         let elapsed = now - self.last_seen.replace(now).unwrap_or(now);
-        self.report.add(activity, elapsed);
+        self.usage.add(activity, elapsed);
+    }
+
+    /// `None` if it has never been used here.
+    pub fn is_unused_for(&self, period: Duration, now: Instant) -> Option<bool> {
+        Some(now - self.last_used? >= period)
+    }
+
+    /// Whether a change of owner would make a sweep's visit or a copy start again.
+    pub fn would_lose_work(&self) -> bool {
+        self.visits > 0 || self.is_receiving_copy
     }
 
     pub fn owned_for(&self, now: Instant) -> Duration {

@@ -1,41 +1,36 @@
-//! What nodes say to one another about namespaces: handover, replicas, shedding, copying,
-//! sweeping and following.
+//! What nodes say to one another about namespaces: placement, handover, following, copying and
+//! sweeping.
 
 use freshet_cluster::{Incarnation, Service};
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
-use freshet_namespace::{Applied, Context, Description, News, Pull};
-use freshet_search::SegmentInfo;
+use freshet_namespace::{Confirmation, Context, Description, News, Pull};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths::{Marker, Part};
 use freshet_storage::position::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::replicas::{Assignment, Reports};
+use crate::placement::{Assignment, Orders, Reports};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Bring these segments into your caches.
-    Warm(Name, Vec<SegmentInfo>),
-    /// Load the state that a handover will give you.
+    /// Have your follower catch up, and keep its state for a handover.
     Prepare(Name, Prepare),
-    /// The handover's swap was saved.
+    /// The handover's swap was saved, and I have stopped answering.
     Accept(Name, SavedHead),
     /// Say how to copy the namespace as it is now.
     Describe { name: Name, may_claim: bool },
     /// Do not delete these objects for a while, since a copy is reading them.
     Hold(Name, Vec<Part>),
-    /// Say how full your caches are, if you will take namespaces from a node that lacks room.
-    Room,
     /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
     Visit(Name, Vec<Marker>),
     /// Say, under your lease, how far you have applied the log.
     Confirm { name: Name, may_claim: bool },
     /// Send what your feed has for me.
     Pull(Name, Pull),
-    /// Follow these for the next few seconds, if you have room.
-    Assign(Vec<Assignment>),
+    /// Follow some namespaces for the next few seconds if you have room, and stop following others.
+    Place(Orders),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,11 +39,10 @@ pub(crate) enum Reply {
     Described(Description),
     Elsewhere(Option<Incarnation>),
     NotFound,
-    Room(Option<freshet_cache::Load>),
     Failed(String),
     /// The state is loaded, and the handover's head must have this token.
     Prepared(u64),
-    Confirmed(Applied),
+    Confirmed(Confirmation),
     News(News),
     Reports(Reports),
 }
@@ -59,12 +53,10 @@ pub(crate) struct Prepare {
     /// The head that the owner is about to swap in, except for its token.
     #[serde(deserialize_with = "freshet_format::lossless")]
     pub head: Head,
-    pub tail: Vec<Position>,
-    /// Placement prefers another node, which lacks room.
-    pub as_guest: bool,
-    /// The followers that the successor inherits.
-    #[serde(default)]
-    pub followers: Option<Assignment>,
+    /// The first empty slot of the owner's log.
+    pub end_of_log: Position,
+    /// The replicas as they will be, and what the owner has learned of the namespace's use.
+    pub inheritance: Assignment,
 }
 
 impl Stored for Message {

@@ -17,6 +17,7 @@ use freshet_model::{Error, Name};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::release::PAUSE_LIMIT;
 
@@ -28,20 +29,23 @@ const _: () = assert!(KEPT_FOR.as_secs() > PAUSE_LIMIT.as_secs(), "the owner may
 const MAX_PREPARED: usize = 4096;
 
 /// At most one `T`, a replica and what goes with it, for each namespace.
-pub(crate) struct Prepared<T>(Mutex<BTreeMap<Name, Waiting<T>>>);
+pub(crate) struct Prepared<T> {
+    waiting: Mutex<BTreeMap<Name, Waiting<T>>>,
+    confirmed: Notify,
+}
 
 struct Waiting<T> {
     replica: T,
     /// The head that will confirm it, with the token that we chose.
     head: Head,
-    /// Known once the owner says that its swap was saved.
+    /// Known once the owner says that its swap was saved, and that it has stopped.
     tag: Option<Tag>,
     until: Instant,
 }
 
 impl<T> Default for Prepared<T> {
     fn default() -> Self {
-        Self(Mutex::default())
+        Self { waiting: Mutex::default(), confirmed: Notify::new() }
     }
 }
 
@@ -56,7 +60,7 @@ impl<T> Prepared<T> {
         fresh_token: u64,
         now: Instant,
     ) -> Result<u64, Error> {
-        let mut all = self.0.lock();
+        let mut all = self.waiting.lock();
         match all.get(name) {
             // A repeat that comes while the first still waits must not displace it.
             Some(waiting)
@@ -79,16 +83,34 @@ impl<T> Prepared<T> {
 
     /// Notes that the owner has swapped `saved` in.
     pub fn confirm(&self, name: &Name, saved: SavedHead) {
-        if let Some(waiting) = self.0.lock().get_mut(name)
+        if let Some(waiting) = self.waiting.lock().get_mut(name)
             && waiting.head == saved.head
         {
             waiting.tag = Some(saved.tag);
         }
+        self.confirmed.notify_waiters();
+    }
+
+    /// Completes once the owner has said so.
+    pub async fn accepted(&self, name: &Name) {
+        loop {
+            let confirmed = self.confirmed.notified();
+            if self.waiting.lock().get(name).is_some_and(|waiting| waiting.tag.is_some()) {
+                return;
+            }
+            confirmed.await;
+        }
+    }
+
+    /// Whether the head that was `found` is the one that a replica is waiting for.
+    pub fn is_shown_by(&self, name: &Name, found: Option<&SavedHead>) -> bool {
+        let all = self.waiting.lock();
+        all.get(name).zip(found).is_some_and(|(waiting, found)| waiting.head == found.head)
     }
 
     /// The replica and its head, if the owner or the head that was `found` has confirmed the swap.
     pub fn take_confirmed(&self, name: &Name, found: Option<&SavedHead>) -> Option<(T, SavedHead)> {
-        let mut all = self.0.lock();
+        let mut all = self.waiting.lock();
         let waiting = all.get(name)?;
         let mut awaited = found.filter(|saved| saved.head == waiting.head);
         if planted("adopt-by-revision") {
@@ -100,11 +122,11 @@ impl<T> Prepared<T> {
     }
 
     pub fn cancel(&self, name: &Name) {
-        self.0.lock().remove(name);
+        self.waiting.lock().remove(name);
     }
 
     pub fn expire(&self, now: Instant) {
-        self.0.lock().retain(|_, waiting| waiting.until > now);
+        self.waiting.lock().retain(|_, waiting| waiting.until > now);
     }
 }
 

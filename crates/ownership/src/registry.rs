@@ -6,25 +6,27 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use freshet_cluster::Incarnation;
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
-use freshet_namespace::{Context, Ending, Failure, Owner, Replica, no_longer_owner};
+use freshet_namespace::state::State;
+use freshet_namespace::{Context, Ending, Failure, Follower, Owner, Replica, no_longer_owner};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
 use crate::claim::{self, Facts};
-use crate::followers::Followers;
 use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
+use crate::placement::{Assignment, Followed};
 use crate::prepared::Prepared;
-use crate::replicas::{Assignment, Assignments};
 use crate::successors::Successors;
 
 /// Openings and endings that one call waits through before it goes back to its router.
@@ -52,15 +54,16 @@ struct Opening {
 /// What a handover brings.
 pub(crate) struct Arrival {
     pub replica: Replica,
-    pub as_guest: bool,
-    pub followers: Option<Assignment>,
+    pub end_of_log: Position,
+    pub inheritance: Assignment,
 }
 
 pub(crate) struct Registry {
     pub context: Arc<Context>,
     held: RwLock<BTreeMap<Name, Held>>,
-    pub followers: Followers,
-    pub assignments: RwLock<Assignments>,
+    /// Its lock may be held while that of `held` is taken, and never the other way round.
+    pub followed: RwLock<Followed>,
+    is_stopping: AtomicBool,
     /// The cores that all the replicas here keep busy.
     pub busy_cores: Mutex<f64>,
     pub prepared: Prepared<Arrival>,
@@ -71,18 +74,15 @@ pub(crate) struct Registry {
 
 impl Registry {
     pub fn new(context: Context) -> Arc<Self> {
-        let (held, assignments, busy_cores, prepared, successors) = Default::default();
-        let (context, followers) = (Arc::new(context), Followers::default());
-        let sweep_queue = tokio::sync::Mutex::default();
         Arc::new(Self {
-            context,
-            held,
-            followers,
-            assignments,
-            busy_cores,
-            prepared,
-            successors,
-            sweep_queue,
+            context: Arc::new(context),
+            held: RwLock::default(),
+            followed: RwLock::default(),
+            is_stopping: AtomicBool::new(false),
+            busy_cores: Mutex::default(),
+            prepared: Prepared::default(),
+            successors: Successors::default(),
+            sweep_queue: tokio::sync::Mutex::default(),
         })
     }
 
@@ -90,8 +90,20 @@ impl Registry {
         self.held.read().contains_key(name)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.held.read().is_empty()
+    pub fn count(&self) -> usize {
+        self.held.read().len()
+    }
+
+    pub fn follower(&self, name: &Name) -> Option<Arc<Follower>> {
+        self.followed.read().get(name).cloned()
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
+    pub fn begin_stopping(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
     }
 
     /// Sweeps have places beyond the setting, or on a busy node they would never finish.
@@ -235,7 +247,8 @@ impl Registry {
         };
         let _ = sender.send(opened.clone());
         let Ok(owned) = opened else { return };
-        self.followers.remove(owned.name());
+        let follower = self.followed.write().remove(owned.name());
+        drop(follower);
         let tenure = owned.owner.tenure();
         let serve = async {
             // From here on, no other replica on this node speaks for the namespace.
@@ -264,7 +277,13 @@ impl Registry {
         if let Some(owned) = self.promote_prepared(name, None) {
             return Ok(owned);
         }
-        let found = SavedHead::read(&context.bucket, name).await?;
+        let found = tokio::select! {
+            biased;
+            () = self.prepared.accepted(name) => {
+                return self.promote_prepared(name, None).ok_or_else(|| no_longer_owner().into());
+            }
+            found = self.read_head(name) => found?,
+        };
         if let Some(owned) = self.promote_prepared(name, found.as_ref()) {
             return Ok(owned);
         }
@@ -280,20 +299,37 @@ impl Registry {
         // our claim to it. One that was saved and has been replaced names an evicted incarnation.
         self.prepared.cancel(name);
         let replica = Replica::new(context.clone(), name.clone());
-        let held = self.followers.state_to_resume(name, head);
+        // The follower carries on meanwhile, so it can answer during the quarantine.
+        let held = self.follower(name).and_then(|it| it.replica().read(State::clone).ok());
+        let held = held.filter(|state| state.can_resume(head));
         let owner = claim::take(replica, held, found, claim, intent.purpose, preview).await?;
-        Ok(Arc::new(Owned::new(owner, false, self.assignments.write().remove(name))))
+        let inherited = self.followed.read().assignment(name).cloned();
+        Ok(Arc::new(Owned::new(owner, inherited)))
+    }
+
+    /// If the head shows a handover to this node, the last owner may still be answering. So this
+    /// gives such a head only after a quarantine, and the caller hopes for that owner's word sooner.
+    async fn read_head(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
+        let context = &self.context;
+        let found = SavedHead::read(&context.bucket, name).await?;
+        if planted("adopt-without-quarantine") {
+            return Ok(found);
+        }
+        if self.prepared.is_shown_by(name, found.as_ref()) {
+            context.host.sleep(context.cluster.view().quarantine()).await;
+        }
+        Ok(found)
     }
 
     /// Completes a handover, if the last owner or the head that was `found` confirms its swap.
     fn promote_prepared(&self, name: &Name, found: Option<&SavedHead>) -> Option<Arc<Owned>> {
-        let (Arrival { replica, as_guest, followers }, saved) =
+        let (Arrival { replica, end_of_log, inheritance }, saved) =
             self.prepared.take_confirmed(name, found)?;
         metrics::counter!("freshet_claims_total", "kind" => "handover").increment(1);
-        self.assignments.write().remove(name);
         // Only a namespace that is in use is handed over.
         replica.usage().note_request();
-        Some(Arc::new(Owned::new(Owner::start(replica, saved), as_guest, followers)))
+        let owner = Owner::start(replica, saved, Some(end_of_log));
+        Some(Arc::new(Owned::new(owner, Some(inheritance))))
     }
 
     fn remove(&self, ended: &Arc<Owned>) {

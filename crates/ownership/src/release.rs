@@ -19,7 +19,7 @@ pub(crate) async fn release(owner: &Owner) -> Result<(), Error> {
 pub(crate) async fn finish_release(owner: &Owner, mut leaving: Leaving<'_>) -> Result<(), Error> {
     // Asked first, since a replica that has stopped cannot say.
     let ending = leaving.ending_by_release();
-    leaving.stop_and_swap(leaving.released_head()).await?;
+    leaving.release().await?;
     owner.tenure().end(ending);
     metrics::counter!("freshet_releases_total", "kind" => "free").increment(1);
     Ok(())

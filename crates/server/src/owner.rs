@@ -45,9 +45,16 @@ impl Owner {
     ) -> Outcome {
         let may_follow = attempt.known_replicas.is_some();
         let as_follower = may_follow && self.namespaces.is_ready_follower(&request.name);
-        let is_guess = attempt.from_memory && !attempt.may_claim;
-        if is_guess && !as_follower && !self.namespaces.holds(&request.name) {
-            return if may_follow { Outcome::NotAReplica } else { Outcome::Elsewhere(None) };
+        if attempt.from_memory && !as_follower && !self.namespaces.holds(&request.name) {
+            if may_follow {
+                return Outcome::NotAReplica;
+            }
+            // An heir is the preferred node before it is the owner, and need not read the head to
+            // say so. The router's next attempt is not from memory, so hints cannot lead in a circle.
+            let hint = self.namespaces.followed_owner(&request.name);
+            if hint.is_some() || !attempt.may_claim {
+                return Outcome::Elsewhere(hint);
+            }
         }
         let began = self.host.now();
         let call = Call {

@@ -26,7 +26,7 @@ spec:
   serviceAccountName: {{ include "freshet.name" $chart }}
   # They would add variables that start with FRESHET_.
   enableServiceLinks: false
-  # The pause before the signal, the two minutes that a process allows its drain, and a margin.
+  # The pause before the signal, the two minutes that a process allows its stop by default, and a margin.
   terminationGracePeriodSeconds: 135
   imagePullSecrets: {{ toJson $values.image.pullSecrets }}
   nodeSelector: {{ toJson $own.nodeSelector }}

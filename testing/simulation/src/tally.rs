@@ -23,6 +23,7 @@ const MARKS: &[&str] = &[
     "writes dropped after a pause",
     "writes refused as read-only",
     "waits for bandwidth",
+    "handovers stalled",
     "matches of tokens",
     "processes with settings of their own",
     "queries that the schema disallowed",

@@ -118,7 +118,12 @@ impl Cluster {
 
     /// Whether this process trusts its clock: neither its own lease nor the roster's is zero.
     pub fn has_lease(&self) -> bool {
-        self.shared.has_lease
+        !self.trusted_lease().is_zero()
+    }
+
+    /// The shorter of this process's lease and the roster's. Every quarantine outlasts it.
+    pub fn trusted_lease(&self) -> Duration {
+        self.shared.trusted_lease
     }
 
     /// The grace period that a reader may rely on. Without a lease, no clock may measure one.

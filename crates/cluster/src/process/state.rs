@@ -30,7 +30,7 @@ pub(super) struct Shared {
     /// Names the object by which members can tell that we share their store.
     pub(super) challenge: u64,
     /// It never changes, and is kept here so that a query need not take the lock.
-    pub(super) has_lease: bool,
+    pub(super) trusted_lease: Duration,
     state: Mutex<State>,
     /// These three change only under the lock, and are read without it.
     pub(super) view: ArcSwap<View>,
@@ -103,7 +103,7 @@ impl Shared {
             bucket,
             transport,
             challenge: state.membership.token(),
-            has_lease: !state.lease.is_zero(),
+            trusted_lease: state.lease.trusted(),
             proof: ArcSwapOption::from_pointee(me.map(|me| state.lease.proof(me, sent))),
             state: Mutex::new(state),
             views: watch::Sender::new(view.clone()),

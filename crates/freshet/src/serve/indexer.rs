@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use freshet_cluster::Role;
+use freshet_namespace::Settings;
 use freshet_server::IndexerNode;
 use freshet_server::net::{NetworkThreads, Peers, Server};
 
@@ -36,7 +37,7 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
         .start_handler(|_| process::lower_thread_priority())
         .build_global()?;
     let workers = arguments.member.threads().clamp(2, MAX_TASK_THREADS);
-    arguments.clone().member.run(workers, async move |stop| {
+    arguments.clone().member.run(workers, Settings::default().drain_limit, async move |stop| {
         if let Some((server, indexer)) = stop.or(arguments.start()).await? {
             server.run_indexer(indexer, stop.asked()).await;
         }

@@ -60,6 +60,10 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_IDLE_RELEASE", value_name = "DURATION", value_parser = units::duration)]
     #[arg(default_value = units::duration_text(Settings::default().idle_release))]
     idle_release: Duration,
+    /// How long a stopping node may take to move its namespaces. It exits 30 s later at most.
+    #[arg(long, env = "FRESHET_DRAIN_LIMIT", value_name = "DURATION", value_parser = units::duration)]
+    #[arg(default_value = units::duration_text(Settings::default().drain_limit))]
+    drain_limit: Duration,
     /// Past this many open namespaces, the least recently used are released early.
     #[arg(long, env = "FRESHET_MAX_OPEN_NAMESPACES")]
     #[arg(default_value_t = Settings::default().max_open_namespaces)]
@@ -108,7 +112,7 @@ impl From<CacheIo> for IoMode {
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let arguments = Arc::new(arguments);
     let task_threads = arguments.member.threads().div_ceil(CORES_FOR_A_TASK_THREAD).max(2);
-    arguments.clone().member.run(task_threads, async move |stop| {
+    arguments.clone().member.run(task_threads, arguments.drain_limit, async move |stop| {
         let Some((server, node, cache)) = stop.or(arguments.start()).await? else { return Ok(()) };
         server.run_node(node, stop.asked()).await;
         cache.close().await;
@@ -170,6 +174,7 @@ impl NodeArguments {
             grace: self.grace,
             purge_within: self.purge_within,
             idle_release: self.idle_release,
+            drain_limit: self.drain_limit,
             max_open_namespaces: self.max_open_namespaces,
             search_threads: self.member.threads(),
             ..usual

@@ -21,6 +21,7 @@ use super::knowledge::{Heard, Knowledge};
 use crate::feed::Applied;
 use crate::replica::Committed;
 use crate::state::{Documents, Live, State, TailEntry};
+use crate::warming::prefetch;
 
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(2));
 /// An answer to a question can overtake the feed. This is how long the feed gets before the bucket
@@ -121,26 +122,34 @@ async fn fetch_entries(
 ) -> Result<Vec<Committed>, Error> {
     let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
     let first = from.end.max(end.epoch.start());
-    if end.slot.0 - first.slot.0 > MAX_ENTRIES_AT_ONCE as u64 {
+    // After a handover the new owner says where the old log ended, all of which was applied.
+    let handed_over_at = knowledge.handover_between(from.end, end);
+    let mut rest_of_epoch = slots(from.end, handed_over_at.unwrap_or(from.end));
+    if planted("cross-handover-from-anywhere") {
+        rest_of_epoch = slots(from.end, from.end);
+    }
+    let slots = rest_of_epoch.chain(slots(first, end));
+    if slots.size_hint().0 > MAX_ENTRIES_AT_ONCE {
         return Err(unavailable("the follower is far behind"));
     }
-    let slots = (first.slot.0..end.slot.0).map(|slot| Position { slot: Slot(slot), ..end });
     let mut waiting = knowledge.waiting.subscribe();
     let fed = waiting.wait_for(|waiting| slots.clone().all(|slot| waiting.contains_key(&slot)));
     let _ = context.host.timeout(MAX_FEED_LAG, async { fed.await.is_ok() }).await;
 
-    // Only the owner of `end`'s epoch has said which of the entries that were fed count. Of those
-    // that an earlier owner fed, any number may have come after its seal, or never have landed.
-    let mut trusted = first;
+    let mut entries =
+        Vec::from_iter(slots.clone().filter_map(|it| waiting.borrow().get(&it).cloned()));
+    // After a takeover, nobody has said which of the earlier owner's fed entries count. Any number
+    // may have come after its seal, or never have landed. So the bucket has to show them.
+    let mut unvouched_end = if handed_over_at.is_some() { from.end } else { first };
     if planted("feed-across-epochs") {
-        trusted = from.end;
+        entries = waiting.borrow().range(from.end..end).map(|it| it.1.clone()).collect();
+        unvouched_end = from.end;
     }
-    let mut entries: Vec<_> = waiting.borrow().range(trusted..end).map(|it| it.1.clone()).collect();
     let is_fed =
         |slot: &Position| entries.binary_search_by_key(slot, |it| it.entry.position).is_ok();
     let lacking = slots.filter(|slot| !is_fed(slot)).collect();
     let (mut read, current) = futures::try_join!(
-        read_sealed_epochs(knowledge, from, trusted),
+        read_sealed_epochs(knowledge, from, unvouched_end),
         read_entries(&context.host, &context.bucket, name, lacking),
     )?;
     read.extend(current);
@@ -150,6 +159,11 @@ async fn fetch_entries(
         entries.sort_by_key(|committed| committed.entry.position);
     }
     Ok(entries)
+}
+
+/// The positions from `from` up to `end`, which is in the same epoch.
+fn slots(from: Position, end: Position) -> impl Iterator<Item = Position> + Clone {
+    (from.slot.0..end.slot.0).map(move |slot| Position { slot: Slot(slot), ..end })
 }
 
 /// The entries from `from` up to `end`, the start of a later epoch.
@@ -235,8 +249,12 @@ pub(super) async fn follow_heads(knowledge: Arc<Knowledge>) {
 async fn follow_head(knowledge: &Knowledge, head: &Head) -> Result<(), Error> {
     let replica = &knowledge.replica;
     let _announced = knowledge.take_announced(head).await;
-    let reaches_head =
-        |state: &State| state.generation == head.generation && state.end >= head.position;
+    let reaches_head = |state: &State| {
+        // A handover's head starts the next epoch if the old log was all indexed.
+        let is_next = head.position == head.epoch.start()
+            && knowledge.handover_between(state.end, head.position).is_some();
+        state.generation == head.generation && (state.end >= head.position || is_next)
+    };
     if replica.read(reaches_head) != Ok(true) {
         return reload(knowledge, head).await;
     }
@@ -287,7 +305,7 @@ async fn reload(knowledge: &Knowledge, head: &Head) -> Result<(), Error> {
     let schema = head.contents.as_ref().map(|contents| contents.schema.clone());
     let indexed = async {
         if !replica.is_serving() {
-            replica.prefetch(head.segments().to_vec()).await?;
+            prefetch(context, name, head.segments()).await?;
         }
         State::load_segments(context, name, head, Purpose::Query).await
     };

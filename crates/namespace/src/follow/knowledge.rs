@@ -56,6 +56,8 @@ pub(super) struct Knowledge {
 pub(super) struct Heard {
     pub head: Option<Arc<Head>>,
     pub applied: Option<Applied>,
+    /// The end of the latest log whose owner handed the namespace over.
+    handed_over_at: Option<Position>,
 }
 
 impl Knowledge {
@@ -106,6 +108,20 @@ impl Knowledge {
             heard.applied = heard.applied.max(Some(applied));
             is_news
         });
+    }
+
+    /// Call it before hearing of a position in the next epoch, or that is reached by the bucket.
+    pub fn hear_of_handover(&self, end_of_log: Option<Position>) {
+        self.heard.send_if_modified(|heard| {
+            heard.handed_over_at = heard.handed_over_at.max(end_of_log);
+            false
+        });
+    }
+
+    /// Where the log of `from`'s epoch ends, if a handover leads from there straight to `to`'s.
+    pub fn handover_between(&self, from: Position, to: Position) -> Option<Position> {
+        let end = self.heard.borrow().handed_over_at?;
+        (end.epoch == from.epoch && end.epoch.next() == to.epoch).then_some(end)
     }
 
     /// Notes a head that was saved.

@@ -18,7 +18,7 @@ use futures::future::{BoxFuture, join_all};
 
 use super::knowledge::Knowledge;
 use super::rounds::{Pace, Rounds};
-use crate::feed::{Applied, Cursor, Item, MAX_PULL_WAIT, News, Pull};
+use crate::feed::{Applied, Confirmation, Cursor, Item, MAX_PULL_WAIT, News, Pull};
 use crate::replica::Committed;
 use crate::state::TailEntry;
 
@@ -39,7 +39,7 @@ pub trait Upstream: Send + Sync + 'static {
         &'a self,
         name: &'a Name,
         guess: Option<Incarnation>,
-    ) -> BoxFuture<'a, Result<(Incarnation, Applied), Error>>;
+    ) -> BoxFuture<'a, Result<(Incarnation, Confirmation), Error>>;
 
     /// Has `owner` answer a [pull](crate::Owner::pull).
     fn pull<'a>(
@@ -60,7 +60,9 @@ pub(super) async fn ask_questions(
     let ask = || async {
         metrics::counter!("freshet_follower_questions_total").increment(1);
         let answer = host.timeout(QUESTION_LIMIT, upstream.ask(name, knowledge.owner())).await;
-        let (owner, applied) = answer.map_err(|_| unavailable("the owner did not answer"))??;
+        let (owner, Confirmation { applied, handed_over_at }) =
+            answer.map_err(|_| unavailable("the owner did not answer"))??;
+        knowledge.hear_of_handover(handed_over_at);
         knowledge.hear_of_owner(applied.end.epoch, Some(owner));
         knowledge.hear_applied(applied);
         Ok(applied)
@@ -105,12 +107,13 @@ async fn pull(
     let (context, name) = (knowledge.replica.context(), knowledge.replica.name());
     let ends = context.cluster.view().me.zip(owner);
     let (follower, owner) = ends.ok_or_else(|| unavailable("there is nobody to listen to"))?;
-    let pull = Pull { follower, is_ready: knowledge.is_ready(), cursor };
+    let pull = Pull { follower, cursor };
     let news = context.host.timeout(PULL_LIMIT, upstream.pull(name, owner, pull)).await;
     news.unwrap_or_else(|_| Err(unavailable("the owner did not answer")))
 }
 
-async fn take_in(knowledge: &Knowledge, News { cursor, head, items }: News) {
+async fn take_in(knowledge: &Knowledge, News { cursor, head, items, handed_over_at }: News) {
+    knowledge.hear_of_handover(handed_over_at);
     let mut entries = Vec::new();
     for item in items {
         match item {

@@ -26,8 +26,10 @@ use std::time::Duration;
 use freshet_cluster::Incarnation;
 use freshet_host::{Instant, Task, planted};
 use freshet_model::request::QueryRequest;
-use freshet_model::{Error, Name, QueryOutcome};
+use freshet_model::{Error, QueryOutcome};
 use freshet_storage::errors::unavailable;
+use freshet_storage::head::Head;
+use freshet_storage::position::Position;
 
 use self::knowledge::Knowledge;
 pub use self::listen::Upstream;
@@ -47,6 +49,9 @@ const PROBE_AFTER_WITHOUT_LEASE: Duration = Duration::from_millis(300);
 /// If the owner has answered and we cannot catch up in this time, it had better answer the query.
 const MAX_CATCH_UP_WAIT: Duration = Duration::from_millis(50);
 
+/// A follower that lacks more of the newest head's segments than a fold or two is not warm.
+const MAX_LACKING_BYTES: u64 = 32 << 20;
+
 /// This node's following of one namespace. Dropping it stops its tasks.
 pub struct Follower {
     knowledge: Arc<Knowledge>,
@@ -62,15 +67,24 @@ enum Proof {
 }
 
 impl Follower {
-    /// Starts loading `name`, and listening to its `owner` and to those that come after.
-    pub fn start(
-        context: Arc<Context>,
-        name: Name,
-        owner: Incarnation,
-        upstream: Arc<dyn Upstream>,
-    ) -> Self {
-        let host = context.host.clone();
-        let knowledge = Arc::new(Knowledge::new(Replica::new(context, name), owner));
+    /// Starts loading `replica`, which holds nothing, and listening to `owner` and its successors.
+    pub fn start(replica: Replica, owner: Incarnation, upstream: Arc<dyn Upstream>) -> Self {
+        Self::run(Knowledge::new(replica, owner), upstream)
+    }
+
+    /// Carries on from the last state of an owner that has handed the namespace over with `head`.
+    pub fn after_handover(replica: Replica, head: Head, upstream: Arc<dyn Upstream>) -> Self {
+        let end_of_log = replica.read(State::end).expect("it has the owner's last state");
+        let knowledge = Knowledge::new(replica, head.owner.expect("it names the successor"));
+        knowledge.hear_of_handover(Some(end_of_log));
+        knowledge.hear_head(Arc::new(head));
+        knowledge.note_caught_up();
+        Self::run(knowledge, upstream)
+    }
+
+    fn run(knowledge: Knowledge, upstream: Arc<dyn Upstream>) -> Self {
+        let host = knowledge.replica.context().host.clone();
+        let knowledge = Arc::new(knowledge);
         let (questions, probes) = (Rounds::new(host.clone()), Rounds::new(host.clone()));
         let tasks = [
             host.spawn(listen::read_feed(knowledge.clone(), upstream.clone())),
@@ -95,6 +109,35 @@ impl Follower {
     /// Whether it has warmed its caches and caught up, at least once.
     pub fn is_ready(&self) -> bool {
         self.knowledge.is_ready()
+    }
+
+    /// Whether it could become the owner now with no download: it is ready, and has not fallen
+    /// behind on a large merge since.
+    pub fn is_warm(&self) -> bool {
+        let head = self.knowledge.heard.borrow().head.clone();
+        let (Some(head), Ok(documents)) = (head, self.replica().documents()) else { return false };
+        let held = documents.segments();
+        let lacking =
+            head.segments().iter().filter(|info| held.iter().all(|it| it.info() != *info));
+        self.is_ready() && lacking.map(|info| info.bytes).sum::<u64>() <= MAX_LACKING_BYTES
+    }
+
+    /// The state in which to become the owner under `head`. The present owner has paused its writes,
+    /// and has applied its log up to `end`.
+    pub async fn state_for_handover(&self, head: &Head, end: Position) -> Result<State, Error> {
+        let replica = self.replica();
+        let mut last = Applied { generation: head.generation, end };
+        if planted("promote-before-catching-up") {
+            last = replica.read(Applied::of)?;
+        }
+        self.knowledge.hear_applied(last);
+        let has_caught_up = |_: &()| replica.read(Applied::of).is_ok_and(|ours| ours >= last);
+        let _ = replica.watch().wait_for(has_caught_up).await;
+        let state = replica.read(State::clone)?;
+        if Applied::of(&state) != last || state.revision >= head.revision {
+            return Err(unavailable("the namespace has moved on since that handover"));
+        }
+        state.resume(replica.context(), replica.name(), head, Vec::new()).await
     }
 
     /// Answers one query or several, or says with [`Failure::Elsewhere`] that the owner must.
@@ -200,8 +243,10 @@ impl Freshness for CatchUp<'_> {
             if let Some(seen) = replica.read(look_if_caught_up)? {
                 return Ok(seen);
             }
-            // Only the bucket can take us into another epoch, which is slower than forwarding.
-            let is_in_reach = replica.read(|state| state.end.epoch >= end.epoch)?;
+            // After a takeover only the bucket can take us on, which is slower than forwarding.
+            let ours = replica.read(State::end)?;
+            let is_in_reach = ours.epoch >= end.epoch
+                || self.follower.knowledge.handover_between(ours, end).is_some();
             if !is_in_reach || host.until(deadline, updates.changed()).await.is_err() {
                 return Err(unavailable("the follower is behind").into());
             }

@@ -4,7 +4,6 @@
 //! answers a client takes a [`Freshness`], which vouches for the state that it answers from. That is
 //! what lets one type stand for all of these:
 //!
-//! - a successor that is warming up, which has only [prefetched](Replica::prefetch) segments;
 //! - a *preview* of a namespace that is opening, which lacks the log and can only
 //!   make a [dry run](Replica::dry_run) of a query;
 //! - the final state of a handover, which waits to hear that the handover took place;
@@ -25,7 +24,6 @@ use std::sync::Arc;
 
 use freshet_cache::{NamespaceCache, Residency};
 use freshet_model::{Error, MeasuredRecall, Name};
-use freshet_search::SegmentInfo;
 use freshet_storage::head::Head;
 use parking_lot::RwLock;
 use tokio::sync::{Mutex as AsyncMutex, watch};
@@ -81,17 +79,12 @@ impl Replica {
     }
 
     /// Tells the cache again that this replica's segments are the namespace's. The cache believes
-    /// whoever spoke last, which may have been a follower or a warming that was behind.
+    /// whoever spoke last, which may have been a follower that was behind.
     pub async fn list_segments_again(&self) {
         let _updating = self.updating.lock().await;
         if let Ok(documents) = self.documents() {
             warming::adopt(&self.cache, &self.name, &documents.segments());
         }
-    }
-
-    /// Caches `segments` as far as there is room, in place of any that were cached before.
-    pub async fn prefetch(&self, segments: Vec<SegmentInfo>) -> Result<(), Error> {
-        warming::prefetch(&self.context, &self.name, &segments).await
     }
 
     /// What the node's caches hold of it.
@@ -217,6 +210,11 @@ impl Replica {
     /// Takes the segments out of the caches, so that the next query reads the bucket.
     pub(crate) fn purge_cache(&self) {
         self.cache.purge();
+    }
+
+    /// See [`NamespaceCache::keep_warm`].
+    pub fn keep_warm(&self, heat: f64) {
+        self.cache.keep_warm(heat);
     }
 
     /// Frees what queries that were given up have left behind. Call it now and then.

@@ -27,6 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CROWDED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Before idle connections are closed, requests already on their way get this long to arrive.
 const CLOSING_NOTICE: Duration = Duration::from_millis(500);
+const LAST_REQUESTS_TIMEOUT: Duration = Duration::from_secs(3);
 const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An open port. It answers probes at once, and the rest once it has a node or an indexer.
@@ -58,8 +59,13 @@ impl Server {
             found_empty: host.now(),
         };
         let places = Arc::new(Semaphore::new(settings.max_connections as usize));
-        let (process, closing) = (OnceLock::new(), AtomicBool::new(false));
-        let site = Arc::new(Site { host: host.clone(), settings, process, closing });
+        let site = Arc::new(Site {
+            host: host.clone(),
+            settings,
+            process: OnceLock::new(),
+            closing: AtomicBool::new(false),
+            has_late_request: AtomicBool::new(false),
+        });
         let port = Arc::new(Port { site, places, sweeps: watch::Sender::default() });
         Ok(Self { address, accepting: host.spawn(port.clone().accept(listener)), port })
     }
@@ -120,7 +126,15 @@ impl Server {
         let Self { port, accepting, .. } = self;
         drop(accepting);
         port.site.closing.store(true, Relaxed);
-        sleep(CLOSING_NOTICE).await;
+        // A client that reuses a connection just as we close it cannot tell whether its write was
+        // applied. Each reply now closes its own connection, so a busy pool soon has none left.
+        let until_quiet = async {
+            sleep(CLOSING_NOTICE).await;
+            while port.site.has_late_request.swap(false, Relaxed) {
+                sleep(CLOSING_NOTICE).await;
+            }
+        };
+        let _ = timeout(LAST_REQUESTS_TIMEOUT, until_quiet).await;
         port.sweeps.send_modify(|sweep| sweep.opened_before = port.site.host.now());
         let all = port.places.acquire_many(port.site.settings.max_connections);
         if timeout(LAST_REPLIES_TIMEOUT, all).await.is_err() {

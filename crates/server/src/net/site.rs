@@ -48,6 +48,8 @@ pub(super) struct Site {
     pub(super) process: OnceLock<Process>,
     /// Clients are to go elsewhere.
     pub(super) closing: AtomicBool,
+    /// A request has been answered since then, and since this was last cleared.
+    pub(super) has_late_request: AtomicBool,
 }
 
 pub(super) struct Process {
@@ -76,7 +78,11 @@ impl Site {
         body::discard(body);
         let spent =
             response.status().is_server_error() && self.last_pause().has_held(connection.opened);
-        if spent || self.closing.load(Relaxed) {
+        let is_closing = self.closing.load(Relaxed);
+        if is_closing {
+            self.has_late_request.store(true, Relaxed);
+        }
+        if spent || is_closing {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response

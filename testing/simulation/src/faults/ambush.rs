@@ -113,7 +113,12 @@ impl Strike {
     }
 
     /// Calls to peers are not resent.
-    fn obstruct_resends(&self, passage: &Passage, phase: Phase, fails: bool) -> Option<Obstructed> {
+    pub(super) fn obstruct_resends(
+        &self,
+        passage: &Passage,
+        phase: Phase,
+        fails: bool,
+    ) -> Option<Obstructed> {
         let (steps, key) = (Step::ALL.to_vec(), Some(passage.key.clone()));
         let obstruction = Obstruction { sender: self.victim, steps, key, phase, fails };
         (!passage.key.is_empty()).then(|| self.world().obstruct(obstruction))

@@ -4,6 +4,7 @@
 
 mod ambush;
 mod followers;
+mod handovers;
 mod links;
 mod moves;
 mod pauses;
@@ -63,6 +64,8 @@ pub(crate) enum Fault {
     PauseWithWrite,
     /// An owner without a lease is frozen in the instant of a roster read, and replaced.
     FreezeAtRead,
+    /// An old owner does not hear how its handover ended, while its successor takes a write.
+    StallHandover,
     /// A follower hears nothing from the owner. This and the next three need a plan with followers.
     Deafen,
     /// A follower learns nothing from anywhere, and is queried the moment that it can again.
@@ -153,6 +156,7 @@ impl Strike {
             Fault::Detour => self.at_owner().force_detour().await,
             Fault::PauseWithWrite => self.at_owner().pause_with_write().await,
             Fault::FreezeAtRead => self.at_owner().freeze_at_read().await,
+            Fault::StallHandover => self.stall_handover().await,
             Fault::Deafen | Fault::Strand | Fault::DeafenIntoAmbush | Fault::Mislead => {
                 self.strike_follower(fault).await
             }
@@ -217,6 +221,7 @@ impl Strike {
             | Fault::Mislead
             | Fault::Detour
             | Fault::FreezeAtRead
+            | Fault::StallHandover
             | Fault::PauseWithWrite => {
                 unreachable!("these are aimed")
             }

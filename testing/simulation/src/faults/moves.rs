@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::workload::Workload;
 use crate::world::ms;
 
-/// Long enough for the owner's housekeeping to notice.
+/// Long enough for the owner's controller to warm a successor.
 const MAX_TIME_AWAY_MS: u64 = 3_000;
 
 /// Goes on until `end`, and then waits for the last weight to be restored.

@@ -61,7 +61,7 @@ fn apply_one(plan: Plan, dice: &Dice) -> Plan {
     theme(plan, dice)
 }
 
-/// Handovers, releases and shedding without end, with faults at their steps.
+/// Handovers and releases without end, with faults at their steps.
 fn moves(plan: Plan, dice: &Dice) -> Plan {
     let steps = [
         Step::Handover,
@@ -75,6 +75,7 @@ fn moves(plan: Plan, dice: &Dice) -> Plan {
     ];
     let mut plan = aimed_at(&steps, plan, dice);
     plan.targets.push(dice.pick(&[Step::Handover, Step::Prepare]));
+    plan.faults.push(Fault::StallHandover);
     if dice.chance(0.5) {
         // Namespaces that are not in use yet, or any more, are released between their rare reads.
         plan.settings.idle_release = ms(100);

@@ -62,6 +62,15 @@ impl Workload {
         }
     }
 
+    /// One attempt at an upsert through `node`, unless too many writes are under way or in doubt. It
+    /// is never resent, since the caller may be holding up the very owner that a resend would need.
+    pub(crate) async fn upsert_through(self: &Arc<Self>, node: usize, namespace: &str) {
+        let Ok(_place) = self.probe_places[namespace].around_victim.try_acquire() else { return };
+        if self.may_be_left_in_doubt(namespace) {
+            self.submit(namespace, self.upsert(), Some(node)).await;
+        }
+    }
+
     /// A change to `namespace` has just been acknowledged: asks those who should know of it.
     pub(super) fn follow_up(self: &Arc<Self>, namespace: &str) {
         for node in self.client.fleet.followers(namespace) {

@@ -113,6 +113,11 @@ impl Network {
         *self.trouble.lock() = chance;
     }
 
+    /// The address of the node that was last asked to prepare for a handover.
+    pub(crate) fn last_successor(&self) -> Option<usize> {
+        self.last_preparation.lock().as_ref()?.0.address.parse().ok()
+    }
+
     pub(crate) fn set_delays(&self, delays: Delays) {
         *self.delays.lock() = delays;
     }

@@ -208,7 +208,7 @@ fn a_namespace_is_not_released_as_idle_while_a_copy_into_it_runs() {
             let world = &client.fleet.world;
             client.perform("source", upsert(client, 0..20, 0)).await;
             client.await_index("source").await;
-            // The job takes several of housekeeping's ticks, as a large one does.
+            // The job takes several of the controller's ticks, as a large one does.
             world.storage.set_weather(Weather::fair(600..=700));
             let copy = Operation::Copy("source".into(), Default::default());
             assert_eq!(client.insist(1_001, NAME, &copy).await.0, Answer::Yes);

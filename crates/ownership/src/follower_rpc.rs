@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_cluster::{Incarnation, Standing};
 use freshet_model::{Error, Name};
 use freshet_namespace::{
-    Applied, Failure, Follower, News, Pull, Replica, Upstream, no_longer_owner,
+    Confirmation, Failure, Follower, News, Pull, Replica, Upstream, no_longer_owner,
 };
 use futures::future::BoxFuture;
 
@@ -44,15 +44,12 @@ impl Following {
     }
 }
 
-pub(crate) fn follow(registry: &Arc<Registry>, name: &Name, owner: Incarnation) {
-    registry.followers.insert(name, || {
-        let upstream = Arc::new(Peers(Arc::downgrade(registry)));
-        Follower::start(registry.context.clone(), name.clone(), owner, upstream)
-    });
-    // Checked last, because a node that becomes the owner removes its follower only once.
-    if registry.serving(name).is_some() {
-        registry.followers.remove(name);
-    }
+pub(crate) fn start_follower(registry: &Arc<Registry>, name: Name, owner: Incarnation) -> Follower {
+    Follower::start(Replica::new(registry.context.clone(), name), owner, upstream(registry))
+}
+
+pub(crate) fn upstream(registry: &Arc<Registry>) -> Arc<dyn Upstream> {
+    Arc::new(Peers(Arc::downgrade(registry)))
 }
 
 /// The owner's answer to a question, which counts as use of the namespace. A claimant serves only
@@ -64,7 +61,7 @@ pub(crate) async fn confirm(registry: &Arc<Registry>, name: &Name, may_claim: bo
         owned.for_request().confirm(deadline).await
     };
     match confirmed.await {
-        Ok(applied) => Reply::Confirmed(applied),
+        Ok(confirmation) => Reply::Confirmed(confirmation),
         Err(Failure::Elsewhere(owner)) => Reply::Elsewhere(owner),
         Err(Failure::Error(error)) => Reply::Failed(error.to_string()),
     }
@@ -84,7 +81,7 @@ impl Upstream for Peers {
         &'a self,
         name: &'a Name,
         guess: Option<Incarnation>,
-    ) -> BoxFuture<'a, Result<(Incarnation, Applied), Error>> {
+    ) -> BoxFuture<'a, Result<(Incarnation, Confirmation), Error>> {
         Box::pin(async move {
             let registry = self.0.upgrade().ok_or_else(no_longer_owner)?;
             ask_owner(&registry, name, guess).await
@@ -111,7 +108,7 @@ async fn ask_owner(
     registry: &Arc<Registry>,
     name: &Name,
     mut guess: Option<Incarnation>,
-) -> Result<(Incarnation, Applied), Error> {
+) -> Result<(Incarnation, Confirmation), Error> {
     for _ in 0..MAX_NODES_ASKED {
         let view = registry.context.cluster.view();
         let preferred = || view.preferred(name).map(|member| member.incarnation);
@@ -126,7 +123,7 @@ async fn ask_owner(
             peer::ask(&registry.context, node, question).await?
         };
         match reply {
-            Reply::Confirmed(applied) => return Ok((node, applied)),
+            Reply::Confirmed(confirmation) => return Ok((node, confirmation)),
             Reply::Elsewhere(other) => guess = other,
             _ => break,
         }

@@ -61,10 +61,51 @@ pub(crate) struct Assignment {
     pub set: Arc<ReplicaSet>,
     /// How many replicas the namespace's load calls for. The next owner starts from this.
     pub demanded: usize,
-    /// The size of its segments.
+    /// The use of all its replicas, which the next owner starts from too.
+    pub usage: Usage,
+    /// Its size, and the heat by which the follower's caches are to rank it.
     pub residency: Residency,
-    /// The node is wanted only for its cores, so it should decline if it has none to spare.
-    pub is_for_load: bool,
+    pub duty: Duty,
+    /// See [`freshet_cache::Load::fullness`].
+    pub owner_fullness: f64,
+}
+
+impl Assignment {
+    pub fn density(&self) -> f64 {
+        density(&self.residency)
+    }
+}
+
+/// A namespace's use for each of its bytes, which is how the caches rank it.
+pub(super) fn density(residency: &Residency) -> f64 {
+    residency.heat / residency.bytes().max(1) as f64
+}
+
+/// What a follower is wanted for, which decides how readily it declines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Duty {
+    /// Only for its cores.
+    Load,
+    /// In case the owner fails, or because the namespace is pinned.
+    Standby,
+    /// To be promoted once it is warm.
+    Heir,
+    /// The same, with room or without, since the owner has to leave and nobody has any.
+    LastResort,
+}
+
+impl Duty {
+    pub fn is_heir(self) -> bool {
+        matches!(self, Self::Heir | Self::LastResort)
+    }
+}
+
+/// All that one owner's tick has to say to one node.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    pub follow: Vec<Assignment>,
+    /// Each with the owner's epoch.
+    pub unfollow: Vec<(Name, u32)>,
 }
 
 /// How busy a node is.
@@ -88,16 +129,25 @@ impl NodeLoad {
     }
 }
 
-/// How one replica is doing.
+/// How one follower is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Report {
+    /// It answers queries.
     pub is_ready: bool,
+    /// It could be promoted with no download.
+    pub is_warm: bool,
+    pub usage: Usage,
+}
+
+/// How much a replica is used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Usage {
     pub requests_per_second: f64,
     /// The cores that it keeps busy.
     pub cores: f64,
 }
 
-impl Report {
+impl Usage {
     /// Averages in what the replica has done in the last `elapsed`.
     pub fn add(&mut self, activity: Activity, elapsed: Duration) {
         let requests = activity.requests as f64;

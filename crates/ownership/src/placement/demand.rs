@@ -43,8 +43,6 @@ pub(super) struct Load {
     pub busy_replicas: usize,
     /// Those of the busy ones that are at or near the point of refusing queries.
     pub swamped_replicas: usize,
-    /// Help is already on its way.
-    pub has_warming_replicas: bool,
     /// How many replicas there could be.
     pub nodes: usize,
 }
@@ -79,16 +77,15 @@ fn has_lasted(since: &mut Option<Instant>, holds: bool, period: Duration, now: I
 
 impl Demand {
     pub fn new(replicas: usize) -> Self {
-        let (steady_since, overloaded_since, low_since, calm_since) = Default::default();
         Self {
             replicas: replicas.max(1),
             peak_cores: 0.0,
             repaid: 0.0,
             last_update: None,
-            steady_since,
-            overloaded_since,
-            low_since,
-            calm_since,
+            steady_since: None,
+            overloaded_since: None,
+            low_since: None,
+            calm_since: None,
             last_growth: None,
         }
     }
@@ -105,8 +102,7 @@ impl Demand {
     pub fn update(&mut self, load: &Load, now: Instant) {
         self.peak_cores = self.peak_cores.max(load.cores);
         let is_overloaded = 2 * load.busy_replicas > load.ready_replicas
-            && load.cores > MIN_SHARE_OF_LOAD * load.node_cores
-            && !load.has_warming_replicas;
+            && load.cores > MIN_SHARE_OF_LOAD * load.node_cores;
         let is_unused = load.relative_rate < CALM_SHARE_OF_RATE && !is_overloaded;
         let has_halved = self.replicas > 2 && load.cores < self.peak_cores / 2.0;
         let is_low = is_unused || has_halved && !is_overloaded;
@@ -123,7 +119,7 @@ impl Demand {
         if should_grow {
             let is_swamped = load.swamped_replicas == load.ready_replicas;
             let growth = if is_swamped { GROWTH_IF_SWAMPED } else { 2 };
-            // From those that are ready, or it would go on doubling while every node declines.
+            // From those that are ready, or it would go on doubling while nodes warm up or decline.
             self.resize((growth * load.ready_replicas).min(load.nodes).max(self.replicas), load);
             self.last_growth = Some(now);
         } else if should_shrink && is_unused {
@@ -179,7 +175,6 @@ mod tests {
                 ready_replicas: replicas,
                 busy_replicas: if cores > 0.8 * replicas as f64 { replicas } else { 0 },
                 swamped_replicas: 0,
-                has_warming_replicas: false,
                 nodes: 32,
             }
         }
@@ -232,7 +227,6 @@ mod tests {
         let mut story = Story { demand: Demand::new(2), second: 0 };
         let overloaded = story.load(9.0);
         let useless = [
-            Load { has_warming_replicas: true, ..overloaded },
             Load { node_cores: 50.0, ..overloaded },
             Load { busy_replicas: 1, ..overloaded },
             Load { nodes: 2, ..overloaded },

@@ -1,0 +1,427 @@
+//! The node's one loop for placement: it gathers facts, asks [`decide`], and carries the actions out.
+//!
+//! Looking costs no request. A tick sends one message to each node that follows anything for this
+//! one, so a cluster with nothing busy, pinned or moving sends none.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use freshet_cache::{Load, Residency};
+use freshet_cluster::{Incarnation, Role, View};
+use freshet_host::Instant;
+
+use super::decide::{Action, Condition, Facts, Node, Peer, Rank, Recency, decide};
+use super::followed::Room;
+use super::messages::{Assignment, NodeLoad, Orders, Reports, density};
+use super::plan::Plan;
+use crate::follower_rpc::start_follower;
+use crate::handover::hand_over;
+use crate::owned::{Owned, Record};
+use crate::peer::{self, Message, Reply};
+use crate::registry::Registry;
+use crate::release::release;
+
+/// A change of the roster brings the next tick forward.
+const TICK: Duration = Duration::from_secs(1);
+const TICK_WHILE_MOVING: Duration = Duration::from_millis(100);
+/// A follower that takes longer to reply is heard again at a later tick.
+const MAX_REPLY_TIME: Duration = Duration::from_secs(3);
+
+/// The bytes of the namespaces that may be on their way off this node at once. Each counts as at
+/// least the minimum, so that this bounds their number too, and that of releases.
+const MAX_MOVING_BYTES: u64 = 1 << 30;
+const MIN_MOVING_BYTES: u64 = 8 << 20;
+/// The pause before another try at a promotion or a release that failed.
+const RETRY_PAUSE: Duration = Duration::from_secs(3);
+/// A stopping node leaves if nothing has left it, and no heir has been warming, for this long.
+const MAX_DRAIN_STALL: Duration = Duration::from_secs(30);
+
+/// A namespace unused for this long is not worth warming an heir for.
+const UNUSED_AFTER: Duration = Duration::from_secs(120);
+/// An idle namespace that no indexer has compacted in this time is released as it is.
+const COMPACTION_LIMIT: Duration = Duration::from_secs(600);
+/// A damaged namespace is opened afresh this often, in case its objects have been restored.
+const DAMAGED_RELEASE: Duration = Duration::from_secs(10);
+/// A namespace that only a sweep wants stays for this long, in case the next sweep wants it too,
+/// unless other namespaces may be waiting for its place.
+const SWEEP_STAY: Duration = Duration::from_secs(10);
+/// A namespace that has been unused for this long may have to give its place to a sweep.
+const YIELD_AFTER: Duration = Duration::from_secs(10);
+
+/// One namespace, as a tick found it.
+struct Surveyed {
+    owned: Arc<Owned>,
+    record: Record,
+    residency: Residency,
+    recency: Recency,
+    is_moving: bool,
+}
+
+/// What one tick carries from one namespace to the next.
+struct Tick {
+    registry: Arc<Registry>,
+    view: Arc<View>,
+    now: Instant,
+    load: NodeLoad,
+    nodes: usize,
+    /// What the node has to say about all its namespaces alike.
+    node: Node,
+    /// The demand on the caches once the moves so far are done.
+    cache: Load,
+    /// Followers give way before anything moves for lack of room, since that costs nothing.
+    has_dropped_follower: bool,
+    moving_bytes: u64,
+    is_moving: bool,
+    orders: BTreeMap<Incarnation, (Vec<Arc<Owned>>, Orders)>,
+}
+
+pub(crate) async fn run(registry: Arc<Registry>) {
+    let host = &registry.context.host;
+    let mut roster = registry.context.cluster.watch();
+    let mut last_tick = host.now();
+    let mut is_moving = false;
+    loop {
+        host.sleep(TICK_WHILE_MOVING).await;
+        if !is_moving && !registry.is_stopping() {
+            let _ = host.timeout(TICK - TICK_WHILE_MOVING, roster.changed()).await;
+        }
+        roster.mark_unchanged();
+        let elapsed = host.now() - std::mem::replace(&mut last_tick, host.now());
+        is_moving = tick(&registry, elapsed);
+    }
+}
+
+/// Waits until this node owns nothing and no owner needs it as a follower, for as long as that makes
+/// progress and the operator allows.
+pub(crate) async fn drain(registry: &Registry) {
+    let host = &registry.context.host;
+    registry.begin_stopping();
+    let deadline = host.now() + registry.context.settings.drain_limit;
+    let mut last_progress = host.now();
+    let mut fewest = usize::MAX;
+    while host.now() < deadline.min(last_progress + MAX_DRAIN_STALL) {
+        let is_needed = registry.followed.read().is_any_needed(host.now());
+        if registry.count() == 0 && !is_needed {
+            return;
+        }
+        // An owner gives up on a follower that does not get warm, so neither of these lasts for ever.
+        let is_warming =
+            is_needed || registry.all_serving().iter().any(|it| it.plan.lock().is_heir_warming());
+        if registry.count() < fewest || is_warming {
+            fewest = registry.count();
+            last_progress = host.now();
+        }
+        host.sleep(TICK_WHILE_MOVING).await;
+    }
+    tracing::warn!(namespaces = registry.count(), "stopping before the drain has finished");
+}
+
+/// True if a move is under way, whose next step should not wait for long.
+fn tick(registry: &Arc<Registry>, elapsed: Duration) -> bool {
+    let context = &registry.context;
+    let now = context.host.now();
+    let view = context.cluster.view();
+    registry.prepared.expire(now);
+    registry.successors.expire(now);
+    let mut namespaces = survey(registry, now);
+    let followed_cores = registry.followed.write().measure(elapsed);
+    report(registry, &namespaces, followed_cores);
+
+    let cache = context.cache.load();
+    let members = view.roster.members.iter();
+    let moving = namespaces.iter().filter(|it| it.is_moving);
+    let mut tick = Tick {
+        registry: registry.clone(),
+        now,
+        load: node_load(registry),
+        nodes: members.filter(|it| it.role == Role::Node && it.weight > 0).count(),
+        node: node_state(registry, &view),
+        cache,
+        has_dropped_follower: registry.followed.write().drop_unwanted(cache, now),
+        moving_bytes: moving.map(Surveyed::moving_bytes).sum(),
+        is_moving: false,
+        orders: BTreeMap::new(),
+        view,
+    };
+    // Moves that have begun come first, so that none is abandoned for another. Then come the namespaces
+    // that the caches are least able to keep if they overflow, and otherwise the busiest.
+    let order = |it: &Surveyed| match tick.node == Node::Willing && cache.fullness() > 1.0 {
+        true => density(&it.residency),
+        false => -it.record.usage.requests_per_second,
+    };
+    namespaces.sort_by(|a, b| b.is_moving.cmp(&a.is_moving).then(order(a).total_cmp(&order(b))));
+    for namespace in &namespaces {
+        tick.place(namespace);
+    }
+    for (node, (namespaces, orders)) in tick.orders {
+        context.host.detach(send(registry.clone(), node, namespaces, orders));
+    }
+    tick.is_moving
+}
+
+/// Brings every namespace's record up to date, and judges how recently it was used.
+fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
+    let settings = &registry.context.settings;
+    let mut all =
+        Vec::from_iter(registry.all_serving().into_iter().map(|it| (it.update_record(now), it)));
+    all.sort_by_key(|(record, _)| (Reverse(record.last_used), record.first_seen));
+    // Never less than a tick: a request that has just opened a namespace may not be counted yet.
+    let sweep_stay = if registry.has_room_for_sweep() { SWEEP_STAY } else { TICK };
+    // For a sweep that waits for a place, the least recently used counts as idle early. A purge has a
+    // deadline, whereas this costs at most one cold open for each tick.
+    let may_yield =
+        |record: &Record| !record.is_pinned && record.is_unused_for(YIELD_AFTER, now) == Some(true);
+    let yielding = all.iter().rposition(|(record, _)| may_yield(record));
+    let yielding = yielding.filter(|_| registry.is_sweep_waiting());
+
+    let judge = |(rank, (record, owned)): (usize, (Record, Arc<Owned>))| {
+        let (places, mut idle_from) = match record.last_used {
+            Some(used) => (settings.max_open_namespaces, used + settings.idle_release),
+            None => (registry.places_with_sweeps(), record.first_seen.unwrap_or(now) + sweep_stay),
+        };
+        if yielding == Some(rank) {
+            idle_from = idle_from.min(now);
+        }
+        let is_idle = now >= idle_from && !record.is_pinned;
+        let is_finished =
+            is_idle && (now >= idle_from + COMPACTION_LIMIT || owned.owner.is_compacted());
+        let recency = if rank >= places || is_finished {
+            Recency::Finished
+        } else if record.is_pinned || record.is_unused_for(UNUSED_AFTER, now) == Some(false) {
+            Recency::InUse
+        } else {
+            Recency::Unused
+        };
+        // An idle namespace is first compacted, so that it opens quickly and needs no sweep for now.
+        if is_idle != owned.owner.is_retiring() && !record.would_lose_work() {
+            owned.owner.set_retiring(is_idle);
+        }
+        let is_moving = record.is_leaving || owned.plan.lock().has_heir_accepted().is_some();
+        Surveyed { residency: owned.owner.replica().residency(), owned, record, recency, is_moving }
+    };
+    all.into_iter().enumerate().map(judge).collect()
+}
+
+impl Surveyed {
+    fn moving_bytes(&self) -> u64 {
+        let downloaded = if self.record.is_leaving { 0 } else { self.residency.bytes() };
+        downloaded.max(MIN_MOVING_BYTES)
+    }
+}
+
+fn report(registry: &Registry, namespaces: &[Surveyed], followed_cores: f64) {
+    let context = &registry.context;
+    let cores = followed_cores + namespaces.iter().map(|it| it.record.usage.cores).sum::<f64>();
+    *registry.busy_cores.lock() = cores;
+    let recalls = namespaces.iter().filter_map(|it| it.owned.owner.replica().lowest_recall());
+    metrics::gauge!("freshet_lowest_recall").set(recalls.fold(1.0, f64::min));
+    metrics::gauge!("freshet_load_cores").set(cores);
+    metrics::gauge!("freshet_search_delay_seconds").set(context.host.search_delay());
+    metrics::gauge!("freshet_open_namespaces").set(namespaces.len() as f64);
+    metrics::gauge!("freshet_backlog_bytes")
+        .set(context.backlog_bytes.load(Ordering::Relaxed) as f64);
+}
+
+fn node_state(registry: &Registry, view: &View) -> Node {
+    if registry.is_stopping() {
+        Node::Stopping
+    } else if !registry.context.cluster.is_ready() {
+        Node::Unproved
+    } else if view.me.and_then(|me| view.member(me)).is_none_or(|me| me.weight == 0) {
+        Node::Closed
+    } else {
+        Node::Willing
+    }
+}
+
+fn node_load(registry: &Registry) -> NodeLoad {
+    NodeLoad {
+        search_delay: registry.context.host.search_delay(),
+        cores: *registry.busy_cores.lock(),
+        threads: registry.context.settings.search_threads,
+    }
+}
+
+impl Tick {
+    fn place(&mut self, namespace: &Surveyed) {
+        let Surveyed { owned, record, residency, .. } = namespace;
+        owned.owner.replica().drop_abandoned_searches();
+        if record.is_pinned {
+            owned.owner.replica().keep_warm(0.0);
+        }
+        let lacks_room = self.node == Node::Willing
+            && self.cache.fullness() > 1.0
+            && residency.is_in_use()
+            && !self.has_dropped_follower;
+        let node = if lacks_room { Node::LacksRoom } else { self.node };
+        for action in owned.change_plan(|plan| self.decide(namespace, plan, node)) {
+            self.act(namespace, action, lacks_room);
+        }
+        if let Some(has_accepted) = owned.plan.lock().has_heir_accepted() {
+            if residency.is_in_use() {
+                self.cache.remove(residency);
+            }
+            // Where no node has room, offers go on for ever, and so keep to the usual pace.
+            self.is_moving |= has_accepted || !lacks_room;
+            if !namespace.is_moving {
+                self.moving_bytes += namespace.moving_bytes();
+            }
+        }
+    }
+
+    fn decide(&self, namespace: &Surveyed, plan: &mut Plan, node: Node) -> Vec<Action> {
+        let Surveyed { owned, record, residency, recency, .. } = namespace;
+        let Self { view, now, .. } = self;
+        let pinned = owned.owner.tenure().pinned_replicas();
+        let steady_rate = self.registry.context.settings.steady_requests_per_second;
+        plan.update_demand((record.usage, self.load), pinned, self.nodes, steady_rate, *now);
+        plan.prune(residency.bytes(), |node| Some(view.member(node)?.weight), *now);
+        if record.is_leaving {
+            return plan.followers().map(|(node, duty)| Action::Follow(node, duty)).collect();
+        }
+        let me = owned.owner.tenure().incarnation;
+        // This runs for thousands of namespaces, of which most are alone and where they belong.
+        let is_alone = plan.demanded().max(pinned) < 2 && plan.followers().next().is_none();
+        let is_home = || view.preferred(owned.name()).is_some_and(|it| it.incarnation == me);
+        let needs_peers = !is_alone || node != Node::Willing || !is_home();
+        let peers = if needs_peers { self.peers(owned, plan) } else { Vec::new() };
+        let condition = match owned.owner.replica().read(|state| state.documents.existing().is_ok())
+        {
+            Ok(false) => Condition::Damaged {
+                is_due: record.owned_for(*now) >= DAMAGED_RELEASE || *recency == Recency::Finished,
+            },
+            _ => Condition::Sound,
+        };
+        decide(&Facts {
+            peers: &peers,
+            zone: view.member(me).and_then(|member| member.zone.as_deref()),
+            demanded: plan.demanded(),
+            pinned,
+            awaits_lost_follower: plan.awaits_lost_follower(*now),
+            recency: *recency,
+            condition,
+            node,
+            would_lose_work: record.would_lose_work(),
+            must_queue: self.moving_bytes >= MAX_MOVING_BYTES,
+        })
+    }
+
+    fn peers(&self, owned: &Owned, plan: &Plan) -> Vec<Peer<'_>> {
+        let peer =
+            |node, zone, rank| Peer { node, zone, rank, standing: plan.standing(node, self.now) };
+        let mut peers = Vec::new();
+        let mut rank = Rank::Higher;
+        for member in self.view.ranked(owned.name(), Role::Node) {
+            if member.incarnation == owned.owner.tenure().incarnation {
+                rank = Rank::Lower;
+            } else {
+                peers.push(peer(member.incarnation, member.zone.as_deref(), rank));
+            }
+        }
+        for (node, _) in plan.followers() {
+            if peers.iter().all(|it| it.node != node) {
+                peers.push(peer(node, None, Rank::Unranked));
+            }
+        }
+        peers
+    }
+
+    fn act(&mut self, namespace: &Surveyed, action: Action, lacks_room: bool) {
+        let owned = &namespace.owned;
+        let heir = match action {
+            Action::Follow(node, duty) => {
+                let duty = owned.plan.lock().follow(node, duty, self.now);
+                let (namespaces, orders) = self.orders.entry(node).or_default();
+                namespaces.push(owned.clone());
+                return orders.follow.push(owned.assignment(duty));
+            }
+            Action::Unfollow(node) => {
+                owned.change_plan(|plan| plan.unfollow(node));
+                let dismissal = (owned.name().clone(), owned.owner.tenure().epoch.0);
+                return self.orders.entry(node).or_default().1.unfollow.push(dismissal);
+            }
+            Action::Promote(heir) => Some(heir),
+            Action::Release if self.moving_bytes >= MAX_MOVING_BYTES => return,
+            Action::Release => None,
+        };
+        if self.now < namespace.record.next_try {
+            return;
+        }
+        if heir.is_none() {
+            self.moving_bytes += MIN_MOVING_BYTES;
+        } else if lacks_room {
+            metrics::counter!("freshet_shed_namespaces_total").increment(1);
+        }
+        owned.record.lock().is_leaving = true;
+        let leaving = leave(self.registry.clone(), owned.clone(), heir, lacks_room);
+        self.registry.context.host.detach(leaving);
+    }
+}
+
+async fn leave(
+    registry: Arc<Registry>,
+    owned: Arc<Owned>,
+    heir: Option<Incarnation>,
+    lacks_room: bool,
+) {
+    // It stays on as a follower if the namespace needs any, until the new owner dismisses it.
+    let replicas = owned.plan.lock().demanded().max(owned.owner.tenure().pinned_replicas());
+    let left = match heir {
+        Some(heir) => hand_over(&registry, &owned, heir, replicas > 1 && !lacks_room).await,
+        None => release(&owned.owner).await,
+    };
+    let mut record = owned.record.lock();
+    record.is_leaving = false;
+    if let Err(error) = left {
+        tracing::debug!(namespace = %owned.name(), %error, "a namespace could not be given up");
+        record.next_try = registry.context.host.now() + RETRY_PAUSE;
+    }
+}
+
+/// `namespaces` has the namespace of each assignment in `orders`.
+async fn send(
+    registry: Arc<Registry>,
+    node: Incarnation,
+    namespaces: Vec<Arc<Owned>>,
+    orders: Orders,
+) {
+    let context = &registry.context;
+    let duties = Vec::from_iter(orders.follow.iter().map(|assignment| assignment.duty));
+    let asking = peer::ask(context, node, Message::Place(orders));
+    let Ok(Ok(Reply::Reports(reports))) = context.host.timeout(MAX_REPLY_TIME, asking).await else {
+        return;
+    };
+    let now = context.host.now();
+    for ((owned, duty), report) in namespaces.iter().zip(duties).zip(reports.replicas) {
+        owned.change_plan(|plan| plan.hear(node, duty, report, reports.load, now));
+    }
+}
+
+/// The follower's part: takes on what it has room for, and says how each is doing.
+pub(crate) fn obey(registry: &Arc<Registry>, Orders { follow, unfollow }: Orders) -> Reports {
+    let context = &registry.context;
+    let load = node_load(registry);
+    let is_closed =
+        matches!(node_state(registry, &context.cluster.view()), Node::Stopping | Node::Closed);
+    let mut room = Room { cache: context.cache.load(), is_busy: load.is_busy(), is_closed };
+    registry.followed.read().reserve(&mut room);
+    for (name, epoch) in unfollow {
+        registry.followed.write().dismiss(&name, epoch);
+    }
+    let consider = |offer: Assignment| {
+        // Held across the check, because a node that becomes the owner removes its follower only once.
+        let mut followed = registry.followed.write();
+        // The offer has come late, from an owner that this node has replaced.
+        if registry.serving(&offer.name).is_some() {
+            return None;
+        }
+        let (name, owner) = (offer.name.clone(), offer.set.owner);
+        followed.consider(offer, &mut room, context.host.now(), || {
+            start_follower(registry, name, owner)
+        })
+    };
+    Reports { load, replicas: follow.into_iter().map(consider).collect() }
+}

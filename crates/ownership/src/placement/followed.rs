@@ -1,0 +1,233 @@
+//! The namespaces that this node follows, and which offers it takes on.
+//!
+//! A follower is a convenience, so it gives way to the node's own namespaces: it is declined if the
+//! caches lack room, and given up if they overflow. An assignment that its owner does not renew runs
+//! out, so a crash leaves nothing behind. Losing a follower costs only time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_cache::Load;
+use freshet_host::Instant;
+use freshet_model::Name;
+use freshet_namespace::Follower;
+
+use super::messages::{Assignment, Duty, Report, Usage};
+
+/// Several takeovers' worth, so that followers outlast their owner and the next one finds them.
+const KEPT_FOR: Duration = Duration::from_secs(10);
+/// An owner that has not renewed an assignment for this long is not waiting for its follower.
+const NEEDED_FOR: Duration = Duration::from_millis(1500);
+const MAX_FOLLOWED: usize = 2048;
+/// A new follower may fill the caches to this share of the point at which it would be given up.
+const ACCEPTED_SHARE: f64 = 0.9;
+
+#[derive(Default)]
+pub(crate) struct Followed(BTreeMap<Name, Entry>);
+
+struct Entry {
+    /// It stops once it is removed and the queries that it holds are answered.
+    follower: Arc<Follower>,
+    /// The last one, and when it came. `None` if no owner has asked for this follower.
+    assignment: Option<(Assignment, Instant)>,
+    usage: Usage,
+}
+
+/// What this node has to spare.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub cache: Load,
+    pub is_busy: bool,
+    /// The node is stopping, unhealthy, or only routes.
+    pub is_closed: bool,
+}
+
+impl Room {
+    /// Whether a new follower fits. If so it is counted, for the sake of the next offer.
+    fn take(&mut self, offer: &Assignment) -> bool {
+        let mut cache = self.cache;
+        // A namespace that is hardly used makes no demand on the caches of whoever owns it.
+        if !offer.duty.is_heir() || offer.residency.is_in_use() {
+            cache.add(&offer.residency);
+        }
+        let lacks_cores = self.is_busy && offer.duty == Duty::Load;
+        let lacks_room = cache.fullness() > ACCEPTED_SHARE * max_fullness(offer);
+        let fits = !self.is_closed && !lacks_cores && !lacks_room;
+        if fits {
+            self.cache = cache;
+        }
+        fits
+    }
+}
+
+/// How full the caches may be with this follower.
+fn max_fullness(assignment: &Assignment) -> f64 {
+    match assignment.duty {
+        Duty::Load | Duty::Standby => 1.0,
+        // Where every node overflows, a move must leave its heir less full than its owner was. So no
+        // series of moves leads back to where it began.
+        Duty::Heir => assignment.owner_fullness.max(1.0),
+        Duty::LastResort => f64::INFINITY,
+    }
+}
+
+impl Followed {
+    pub fn get(&self, name: &Name) -> Option<&Arc<Follower>> {
+        Some(&self.0.get(name)?.follower)
+    }
+
+    pub fn assignment(&self, name: &Name) -> Option<&Assignment> {
+        Some(&self.0.get(name)?.assignment.as_ref()?.0)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Follower>> {
+        self.0.values().map(|entry| &entry.follower)
+    }
+
+    /// Keeps the follower that `start` makes, unless there is one already or there are too many.
+    pub fn insert(
+        &mut self,
+        name: &Name,
+        assignment: Option<(Assignment, Instant)>,
+        start: impl FnOnce() -> Follower,
+    ) {
+        if self.0.len() < MAX_FOLLOWED && !self.0.contains_key(name) {
+            let follower = Arc::new(start());
+            self.0.insert(name.clone(), Entry { follower, assignment, usage: Usage::default() });
+        }
+    }
+
+    pub fn remove(&mut self, name: &Name) -> Option<Arc<Follower>> {
+        Some(self.0.remove(name)?.follower)
+    }
+
+    /// Counts against `room` the followers that do not show in the caches' load yet.
+    pub(super) fn reserve(&self, room: &mut Room) {
+        let warming = self.0.values().filter(|entry| !entry.follower.is_ready());
+        for (assignment, _) in warming.filter_map(|entry| entry.assignment.as_ref()) {
+            room.cache.add(&assignment.residency);
+        }
+    }
+
+    /// Accepts or renews `offer` and says how its follower is doing, or declines it.
+    pub(super) fn consider(
+        &mut self,
+        offer: Assignment,
+        room: &mut Room,
+        now: Instant,
+        start: impl FnOnce() -> Follower,
+    ) -> Option<Report> {
+        if self.assignment(&offer.name).is_none() {
+            if !room.take(&offer) {
+                count_change("declined");
+                return None;
+            }
+            self.insert(&offer.name, None, start);
+            count_change("added");
+        }
+        let Entry { follower, assignment, usage } = self.0.get_mut(&offer.name)?;
+        if assignment.as_ref().is_none_or(|(last, _)| last.epoch <= offer.epoch) {
+            follower.replica().keep_warm(offer.residency.heat);
+            *assignment = Some((offer, now));
+        }
+        Some(Report { is_ready: follower.is_ready(), is_warm: follower.is_warm(), usage: *usage })
+    }
+
+    /// Stops following, unless a later owner than that of `epoch` has asked for it.
+    pub(super) fn dismiss(&mut self, name: &Name, epoch: u32) {
+        if self.assignment(name).is_some_and(|last| last.epoch <= epoch) {
+            self.0.remove(name);
+            count_change("dropped");
+        }
+    }
+
+    /// Brings the usage up to date, and gives the cores that the followers keep busy.
+    pub(super) fn measure(&mut self, elapsed: Duration) -> f64 {
+        for Entry { follower, usage, .. } in self.0.values_mut() {
+            usage.add(follower.replica().take_activity(), elapsed);
+        }
+        metrics::gauge!("freshet_followed_namespaces").set(self.0.len() as f64);
+        self.0.values().map(|entry| entry.usage.cores).sum()
+    }
+
+    /// Drops the followers that have run out, and if the caches overflow, the one that does least for
+    /// its size. False if there was none to drop.
+    pub(super) fn drop_unwanted(&mut self, cache: Load, now: Instant) -> bool {
+        let assigned = self.0.values().filter_map(|entry| entry.assignment.as_ref());
+        let (expired, current): (Vec<_>, Vec<_>) =
+            assigned.partition(|(_, at)| now - *at >= KEPT_FOR);
+        let in_the_way = current.into_iter().filter(|(it, _)| cache.fullness() > max_fullness(it));
+        let least = in_the_way.min_by(|(a, _), (b, _)| a.density().total_cmp(&b.density()));
+        let unwanted =
+            Vec::from_iter(expired.into_iter().chain(least).map(|(it, _)| it.name.clone()));
+        for name in &unwanted {
+            self.dismiss(name, u32::MAX);
+        }
+        !unwanted.is_empty()
+    }
+
+    /// Whether an owner still asks for any of the followers.
+    pub(super) fn is_any_needed(&self, now: Instant) -> bool {
+        let mut assigned = self.0.values().filter_map(|entry| entry.assignment.as_ref());
+        assigned.any(|(_, at)| now - *at < NEEDED_FOR)
+    }
+}
+
+fn count_change(kind: &'static str) {
+    metrics::counter!("freshet_follower_changes_total", "kind" => kind).increment(1);
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_cache::Residency;
+    use freshet_cluster::{Incarnation, RosterVersion};
+
+    use super::super::ReplicaSet;
+    use super::*;
+
+    fn offer(duty: Duty, row_bytes: u64, owner_fullness: f64) -> Assignment {
+        Assignment {
+            name: Name::new("a").unwrap(),
+            epoch: 1,
+            set: ReplicaSet::alone(Incarnation { admitted: RosterVersion(1), token: 0 }).into(),
+            demanded: 2,
+            usage: Usage::default(),
+            residency: Residency { row_bytes, heat: 100.0, ..Residency::default() },
+            duty,
+            owner_fullness,
+        }
+    }
+
+    /// With a disk of 100 bytes.
+    fn room(used_bytes: u64) -> Room {
+        let mut cache = Load::default();
+        cache.disk.capacity_bytes = 100;
+        cache.disk.demand_bytes = used_bytes;
+        Room { cache, is_busy: false, is_closed: false }
+    }
+
+    #[test]
+    fn an_offer_is_accepted_only_within_the_room_that_its_duty_allows() {
+        let table = [
+            (room(50), offer(Duty::Standby, 40, 0.0), true),
+            (room(50), offer(Duty::Standby, 41, 3.0), false),
+            (room(50), offer(Duty::Heir, 41, 1.0), false),
+            (room(50), offer(Duty::Heir, 100, 2.0), true),
+            (room(100), offer(Duty::Heir, 100, 2.0), false),
+            (room(500), offer(Duty::LastResort, 100, 0.0), true),
+            (Room { is_closed: true, ..room(0) }, offer(Duty::LastResort, 1, 0.0), false),
+            (Room { is_busy: true, ..room(0) }, offer(Duty::Load, 1, 0.0), false),
+            (Room { is_busy: true, ..room(0) }, offer(Duty::Standby, 1, 0.0), true),
+        ];
+        for (mut room, offer, fits) in table {
+            assert_eq!(room.take(&offer), fits, "{offer:?}");
+        }
+    }
+
+    #[test]
+    fn the_same_room_is_not_given_twice() {
+        let mut room = room(50);
+        assert_eq!([(); 2].map(|()| room.take(&offer(Duty::Standby, 30, 0.0))), [true, false]);
+    }
+}

@@ -1,0 +1,24 @@
+//! Where each namespace lives: which node owns it, and which nodes follow it.
+//!
+//! Each node has one [`controller`]. At every tick it gathers the facts of each namespace that it owns,
+//! and one plain function, [`decide`], turns them into actions: follow, unfollow, promote or release.
+//! Joins, stops, full caches, pins and load are all just facts. A move is a follower that is promoted
+//! once it is warm, so a move needs no machinery of its own.
+//!
+//! An owner only *offers* a namespace. The other node keeps the account of its own room, and may
+//! decline ([`followed`]). The owner's [`Plan`] remembers the replies.
+//!
+//! No choice here can make an answer wrong. A follower proves each of its answers fresh by itself,
+//! and a release or a handover is safe at any time.
+
+pub(crate) mod controller;
+mod decide;
+mod demand;
+mod followed;
+mod messages;
+mod plan;
+
+pub(crate) use self::followed::Followed;
+pub(crate) use self::messages::{Assignment, Duty, Orders, Reports, Usage};
+pub use self::messages::{BUSY_SEARCH_DELAY, ReplicaSet};
+pub(crate) use self::plan::Plan;

@@ -1,0 +1,296 @@
+//! An owner's memory of one namespace's followers: whom it has asked, and what they have replied.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_cluster::Incarnation;
+use freshet_host::Instant;
+use freshet_model::PinningStatus;
+
+use super::decide::Standing;
+use super::demand::{Demand, Load};
+use super::messages::{Assignment, Duty, NodeLoad, ReplicaSet, Report, Usage};
+
+/// A node that has declined or failed is not asked again for this long.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(15);
+/// A follower has failed if it does not reply for this long,
+const MAX_SILENCE: Duration = Duration::from_secs(5);
+/// or takes longer to warm up than this, plus the time that its bytes need at this rate.
+const MAX_WARMING: Duration = Duration::from_secs(60);
+const MIN_WARMING_BYTES_PER_SECOND: u64 = 10 << 20;
+/// Writes pause for a promotion, so it needs a report as recent as this.
+const WARM_FOR: Duration = Duration::from_millis(500);
+/// A replica whose node has gone is replaced only after this long, unless its cores may be needed.
+/// The others have just taken on that node's work, and if it is only restarting it will be back.
+const REPLACE_AFTER: Duration = Duration::from_secs(15);
+/// A namespace that keeps this many cores busy may need its followers' at any moment.
+const HEAVY_CORES: f64 = 0.25;
+
+#[derive(Clone, Default)]
+pub(crate) struct Plan {
+    demand: Demand,
+    followers: BTreeMap<Incarnation, Follower>,
+    /// Who has declined or failed, and until when that stands.
+    refusals: BTreeMap<Incarnation, (Standing, Instant)>,
+    shares_load: bool,
+    /// When a node that had a replica last left, or began to.
+    last_loss: Option<Instant>,
+    /// The owner's own replica at the last tick.
+    own: (Usage, NodeLoad),
+}
+
+#[derive(Clone)]
+struct Follower {
+    duty: Duty,
+    /// When it last was ready, or else was first asked.
+    last_ready: Instant,
+    last_heard: Instant,
+    report: Option<Report>,
+    load: NodeLoad,
+}
+
+impl Follower {
+    fn new(report: Option<Report>, now: Instant) -> Self {
+        let load = NodeLoad::default();
+        Self { duty: Duty::Standby, last_ready: now, last_heard: now, report, load }
+    }
+
+    fn is_ready(&self) -> bool {
+        self.report.is_some_and(|report| report.is_ready)
+    }
+}
+
+impl Plan {
+    /// Carries on from the last owner, so that a change of owner drops no replica.
+    pub fn inherit(last: &Assignment, me: Incarnation, now: Instant) -> Self {
+        let mut plan = Self { demand: Demand::new(last.demanded), ..Self::default() };
+        plan.shares_load = last.set.shares_load;
+        for node in last.set.nodes().filter(|node| *node != me) {
+            let report = Report { is_ready: node != last.set.owner, ..Report::default() };
+            plan.followers.insert(node, Follower::new(Some(report), now));
+        }
+        plan
+    }
+
+    /// Takes in this tick's load. `steady_rate` is the rate of requests that earns a follower.
+    pub(super) fn update_demand(
+        &mut self,
+        own: (Usage, NodeLoad),
+        pinned: usize,
+        nodes: usize,
+        steady_rate: f64,
+        now: Instant,
+    ) {
+        self.own = own;
+        let mut load = Load { nodes, ..Load::default() };
+        for (usage, node) in self.ready_replicas() {
+            load.relative_rate += usage.requests_per_second / steady_rate;
+            load.cores += usage.cores;
+            load.node_cores += node.cores;
+            load.ready_replicas += 1;
+            load.busy_replicas += usize::from(node.is_busy());
+            load.swamped_replicas += usize::from(node.is_swamped());
+        }
+        self.demand.update(&load, now);
+        self.shares_load = self.demand.replicas() > 2 || pinned > 1;
+    }
+
+    /// Forgets the followers that have gone or failed. `weight` is a node's, if it is a member.
+    pub(super) fn prune(
+        &mut self,
+        bytes: u64,
+        weight: impl Fn(Incarnation) -> Option<u32>,
+        now: Instant,
+    ) {
+        self.refusals.retain(|_, (_, until)| now < *until);
+        let max_warming = MAX_WARMING + Duration::from_secs(bytes / MIN_WARMING_BYTES_PER_SECOND);
+        self.followers.retain(|node, follower| {
+            if weight(*node).is_none_or(|weight| weight == 0) {
+                self.last_loss = Some(now);
+            }
+            let has_failed =
+                now - follower.last_heard > MAX_SILENCE || now - follower.last_ready > max_warming;
+            if has_failed {
+                self.refusals.insert(*node, (Standing::Failed, now + ASK_AGAIN_AFTER));
+            }
+            weight(*node).is_some() && !has_failed
+        });
+    }
+
+    pub(super) fn standing(&self, node: Incarnation, now: Instant) -> Standing {
+        let Some(follower) = self.followers.get(&node) else {
+            return self.refusals.get(&node).map_or(Standing::NotAsked, |(standing, _)| *standing);
+        };
+        match follower.report {
+            Some(report) if report.is_warm && now - follower.last_heard <= WARM_FOR => {
+                Standing::Warm
+            }
+            Some(report) if report.is_ready => Standing::Ready,
+            _ => Standing::Warming,
+        }
+    }
+
+    pub(super) fn awaits_lost_follower(&self, now: Instant) -> bool {
+        let needs_cores =
+            self.shares_load || self.demand.is_overloaded(now) || self.usage().cores >= HEAVY_CORES;
+        !needs_cores && self.last_loss.is_some_and(|loss| now - loss < REPLACE_AFTER)
+    }
+
+    /// Notes that `node` is being asked to follow, and gives the duty to ask for. A last resort
+    /// stays one for as long as it is the heir, or it would decline again.
+    pub(super) fn follow(&mut self, node: Incarnation, duty: Duty, now: Instant) -> Duty {
+        let follower = self.followers.entry(node).or_insert(Follower::new(None, now));
+        if (follower.duty, duty) != (Duty::LastResort, Duty::Heir) {
+            follower.duty = duty;
+        }
+        follower.duty
+    }
+
+    pub(super) fn unfollow(&mut self, node: Incarnation) {
+        self.followers.remove(&node);
+    }
+
+    /// Takes in the reply to an offer of `duty`, in which `None` declines.
+    pub(super) fn hear(
+        &mut self,
+        node: Incarnation,
+        duty: Duty,
+        report: Option<Report>,
+        load: NodeLoad,
+        now: Instant,
+    ) {
+        let Some(follower) = self.followers.get_mut(&node) else { return };
+        if report.is_some() {
+            *follower = Follower { report, load, last_heard: now, ..*follower };
+            if follower.is_ready() {
+                follower.last_ready = now;
+            }
+        } else if duty == follower.duty {
+            let standing =
+                if duty == Duty::LastResort { Standing::Failed } else { Standing::Declined };
+            self.followers.remove(&node);
+            self.refusals.insert(node, (standing, now + ASK_AGAIN_AFTER));
+        }
+    }
+
+    /// Every node that is being asked to follow, ready or not.
+    pub(super) fn followers(&self) -> impl Iterator<Item = (Incarnation, Duty)> {
+        self.followers.iter().map(|(node, follower)| (*node, follower.duty))
+    }
+
+    /// Whether an heir has been asked, and if so, whether it has accepted.
+    pub(super) fn has_heir_accepted(&self) -> Option<bool> {
+        let heir = self.followers.values().find(|follower| follower.duty.is_heir())?;
+        Some(heir.report.is_some())
+    }
+
+    pub(super) fn is_heir_warming(&self) -> bool {
+        self.followers.values().any(|follower| follower.duty.is_heir() && !follower.is_ready())
+    }
+
+    pub fn demanded(&self) -> usize {
+        self.demand.replicas()
+    }
+
+    /// Of all the ready replicas together.
+    pub fn usage(&self) -> Usage {
+        self.ready_replicas().fold(Usage::default(), |sum, (usage, _)| Usage {
+            requests_per_second: sum.requests_per_second + usage.requests_per_second,
+            cores: sum.cores + usage.cores,
+        })
+    }
+
+    pub fn set(&self, owner: Incarnation) -> ReplicaSet {
+        let ready = self.followers.iter().filter(|(_, follower)| follower.is_ready());
+        let followers = ready.map(|(node, _)| *node).collect();
+        ReplicaSet { owner, followers, shares_load: self.shares_load }
+    }
+
+    pub fn status(&self, wall_time: i64) -> PinningStatus {
+        let threads: usize = self.ready_replicas().map(|(_, node)| node.threads).sum();
+        PinningStatus {
+            replicas: 1 + self.followers.len(),
+            ready_replicas: self.ready_replicas().count(),
+            utilization: (self.usage().cores / threads.max(1) as f64).min(1.0),
+            updated_at: wall_time,
+        }
+    }
+
+    fn ready_replicas(&self) -> impl Iterator<Item = (Usage, NodeLoad)> {
+        let ready = self.followers.values().filter(|follower| follower.is_ready());
+        let followers = ready.filter_map(|follower| Some((follower.report?.usage, follower.load)));
+        std::iter::once(self.own).chain(followers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_cluster::RosterVersion;
+
+    use super::*;
+
+    const PEER: Incarnation = Incarnation { admitted: RosterVersion(1), token: 1 };
+
+    fn at(second: u64) -> Instant {
+        Instant::after_boot(Duration::from_secs(second))
+    }
+
+    fn hear(plan: &mut Plan, duty: Duty, report: Option<Report>, second: u64) {
+        plan.hear(PEER, duty, report, NodeLoad::default(), at(second));
+    }
+
+    fn standing(plan: &mut Plan, second: u64) -> Standing {
+        plan.prune(0, |_| Some(1), at(second));
+        plan.standing(PEER, at(second))
+    }
+
+    #[test]
+    fn a_follower_is_warm_only_just_after_it_says_so_and_fails_if_it_falls_silent() {
+        let plan = &mut Plan::default();
+        plan.follow(PEER, Duty::Heir, at(0));
+        assert!(plan.set(PEER).followers.is_empty());
+        hear(
+            plan,
+            Duty::Heir,
+            Some(Report { is_ready: true, is_warm: true, ..Report::default() }),
+            1,
+        );
+        assert_eq!(plan.set(PEER).followers, [PEER]);
+        let standings = [1, 2, 7, 22].map(|second| standing(plan, second));
+        assert_eq!(
+            standings,
+            [Standing::Warm, Standing::Ready, Standing::Failed, Standing::NotAsked]
+        );
+    }
+
+    #[test]
+    fn a_follower_that_replies_but_never_gets_ready_fails() {
+        let plan = &mut Plan::default();
+        plan.follow(PEER, Duty::Heir, at(0));
+        hear(plan, Duty::Heir, Some(Report::default()), 60);
+        assert_eq!([standing(plan, 60), standing(plan, 61)], [Standing::Warming, Standing::Failed]);
+    }
+
+    #[test]
+    fn a_late_refusal_of_a_lesser_offer_does_not_rule_a_last_resort_out() {
+        let plan = &mut Plan::default();
+        plan.follow(PEER, Duty::Heir, at(0));
+        hear(plan, Duty::Heir, None, 0);
+        assert_eq!(standing(plan, 0), Standing::Declined);
+        plan.follow(PEER, Duty::LastResort, at(0));
+        hear(plan, Duty::Heir, None, 0);
+        assert_eq!(plan.follow(PEER, Duty::Heir, at(0)), Duty::LastResort);
+        hear(plan, Duty::LastResort, None, 0);
+        assert_eq!(standing(plan, 0), Standing::Failed);
+    }
+
+    #[test]
+    fn only_a_light_namespace_waits_for_a_lost_follower_to_come_back() {
+        let plan = &mut Plan::default();
+        plan.follow(PEER, Duty::Standby, at(0));
+        plan.prune(0, |_| None, at(1));
+        assert!(plan.awaits_lost_follower(at(15)) && !plan.awaits_lost_follower(at(16)));
+        plan.own.0.cores = 1.0;
+        assert!(!plan.awaits_lost_follower(at(2)));
+    }
+}

@@ -1,0 +1,30 @@
+# One controller, and a handover in which no query waits
+
+## The problem
+Three timers decided where a namespace lived: housekeeping, replication and shedding. They talked through shared fields, and had two ways to ask a peer for room and two to warm it.
+At full load a rolling restart refused 1% of queries. A successor warmed a list of segments that a merge then replaced, a namespace that needed two nodes was left on one, and
+every query waited out the handover's swap and then went to the new owner at once.
+
+## A move is a follower that gets promoted
+A follower already keeps the *current* segments warm, and already declines for lack of room. So a move now only asks its heir to follow, and hands over when the heir says that it is warm.
+That replaced warming for handovers, the search for room, guests, and loading a successor's state from the bucket. The handover's `Prepare` is now one position, which the follower has nearly reached.
+
+- **Guests are gone because declining does their job.** A namespace that left a full node is offered back to it every 15 s, and stays away for as long as it is declined.
+- **Where every node overflows,** a limit of nine tenths would have left a joining node at 0.9 and the others at 3. So an heir accepts if it would be a tenth less full than the owner is. Each move then lowers the worse of the two, so no series of moves is a circle.
+- **A stopping node first looks for room, and then insists.** If three nodes are silent or never warm up, it releases.
+- **One budget paces moves:** 1 GiB on its way off each node. It replaced 128 actions at once, 32 moves a round, and two limits on a follower's warming.
+- **A follower ranks in its cache by its owner's heat,** which comes with each assignment. That replaced pretended queries every minute.
+
+## No query waits for the swap
+The old owner answers while its swap is in flight, if its roster still shows the successor, and for one lease at most. [The model](../model/README.md) has the rule, and nine new bugs.
+
+| When the successor learns of the swap from the head, and not from the old owner | Verdict |
+|---|---|
+| It answers queries, and holds every change for a quarantine | Model-checked first. It needs a third state of an owner, which five kinds of change must each respect. |
+| **It sits out a quarantine, as in a takeover** | Chosen: four lines. It happens only if the old owner dies within that one round trip, and the successor's follower answers meanwhile. |
+
+Followers cross into the new epoch without the bucket, since the successor tells them where the old log ended. Its feed keeps its first entries for them, because the writes that were held
+arrive before their first pull does.
+
+The simulation's routers keep to the old owner for as long as it answers, so nothing would ever test the overlap. The fault `StallHandover` holds the swap's reply, or the reply to `Accept`, and writes through the successor.
+Its first version could wait for ever for a write that it was itself holding up, which looked like a stuck cluster.
