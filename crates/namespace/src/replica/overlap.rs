@@ -2,6 +2,10 @@
 
 use freshet_model::Row;
 
+/// Distances within this share of each other are a tie. Rounding the query to `f32` moves them by
+/// about a quarter of it, so not even the client knows which is nearer.
+const TIE_SHARE: f32 = 1e-6;
+
 pub(super) fn distances(rows: &[Row]) -> Vec<f32> {
     rows.iter().filter_map(|row| row.distance).collect()
 }
@@ -10,8 +14,9 @@ pub(super) fn distances(rows: &[Row]) -> Vec<f32> {
 /// for last place may stand in for another such row, but not for a nearer one that was missed.
 pub(super) fn share_found(found: &[f32], exact: &[f32]) -> f64 {
     let Some(&last) = exact.last() else { return 1.0 };
-    let nearer = found.iter().filter(|&&distance| distance < last).count();
-    let ties = |distances: &[f32]| distances.iter().filter(|&&distance| distance == last).count();
+    let is_tie = |distance: f32| (distance - last).abs() <= TIE_SHARE * last.abs();
+    let nearer = found.iter().filter(|&&distance| distance < last && !is_tie(distance)).count();
+    let ties = |distances: &[f32]| distances.iter().filter(|&&distance| is_tie(distance)).count();
     (nearer + ties(found).min(ties(exact))) as f64 / exact.len() as f64
 }
 
@@ -25,5 +30,12 @@ mod tests {
         assert_eq!(share_found(&[2.0, 2.0, 2.0, 2.0], &[1.0, 1.5, 1.5, 2.0]), 0.25);
         assert_eq!(share_found(&[1.5, 2.0, 3.0, 3.0], &[1.0, 1.5, 1.5, 2.0]), 0.5);
         assert_eq!(share_found(&[], &[]), 1.0);
+    }
+
+    #[test]
+    fn a_row_that_is_further_only_by_rounding_is_no_miss() {
+        assert_eq!(share_found(&[0.2_f32.next_up().next_up()], &[0.2]), 1.0);
+        assert_eq!(share_found(&[0.200_01], &[0.2]), 0.0);
+        assert_eq!(share_found(&[1e-9], &[0.0]), 0.0);
     }
 }
