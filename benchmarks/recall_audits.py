@@ -5,14 +5,15 @@
     recall_audits.py PROGRAM ROWS.npy QUESTIONS.npy WORDS.npy   # your own rows, with easy and hard queries
 
 Every trial starts a node of its own on a bucket that has never been queried, so it has no evidence.
-One client sends each query as soon as the last is answered. Recall is judged by brute force.
+One client sends each query as soon as the last is answered, except where a trial saturates the node. Recall is judged by brute force.
 """
-import argparse, base64, contextlib, http.client, itertools, json, os, re, shutil, signal, subprocess, tempfile, time
+import argparse, base64, concurrent.futures, contextlib, copy, http.client, itertools, json, multiprocessing, os, re, shutil, signal, subprocess, tempfile, time
 import numpy as np
 
 DEPTHS, FILTERS, KINDS = (1, 10, 100), ("none", "10%", "1%", "away"), ("easy", "hard")
 REGIONS, WRITE_ROWS = 16, 50_000
-WARM, COLD = "--cache-memory 3GiB --cache-disk 0", "--cache-memory 1MiB --cache-disk 0"
+WARM, COLD = "--cache-memory 3GiB --cache-disk 0", "--cache-memory 1MiB --cache-disk 0 --latency 1-2"
+CLIENT_PROCESSES, CONNECTIONS_EACH = 4, 16
 random = np.random.default_rng(1)
 
 
@@ -61,10 +62,10 @@ class Data:
 class Cluster:
     """`freshet dev` on a folder."""
 
-    def __init__(self, folder, flags, nodes=1):
+    def __init__(self, folder, flags, nodes=1, threads=4):
         with contextlib.suppress(FileNotFoundError):
             os.remove(folder + "/cluster.json")
-        command = f"dev --nodes {nodes} --port 0 {flags} --data {folder} -- --threads 4"
+        command = f"dev --nodes {nodes} --port 0 {flags} --data {folder} -- --threads {threads}"
         self.process = subprocess.Popen([arguments.program, *command.split()], stdout=subprocess.DEVNULL)
         while not os.path.exists(folder + "/cluster.json"):
             assert self.process.poll() is None, "the cluster did not start"
@@ -137,11 +138,11 @@ def load(folder):
 
 
 @contextlib.contextmanager
-def fresh(flags=WARM, nodes=1):
+def fresh(flags=WARM, nodes=1, threads=4):
     folder = work + "/trial"
     shutil.copytree(work + "/loaded", folder, copy_function=lambda old, new: (os.link if os.path.getsize(old) > 1 << 20 else shutil.copy2)(old, new))
     try:
-        with Cluster(folder, flags, nodes) as cluster:
+        with Cluster(folder, flags, nodes, threads) as cluster:
             if flags == WARM:
                 cluster.warm()
             yield cluster
@@ -149,9 +150,15 @@ def fresh(flags=WARM, nodes=1):
         shutil.rmtree(folder)
 
 
+def part(*choices):
+    """This run's share of all the combinations."""
+    index, count = map(int, arguments.part.split("/"))
+    return list(itertools.product(*choices))[index::count]
+
+
 def first_and_steady():
     print("queries  filter  top  first 250  steady  poor  reported  audits  search us: first  steady")
-    for kind, name, depth in itertools.product(KINDS, FILTERS, DEPTHS):
+    for kind, name, depth in part(KINDS, FILTERS, DEPTHS):
         with fresh() as cluster:
             first, first_cost = cluster.recalls(250, kind, depth, name)
             middle, _ = cluster.recalls(arguments.queries, kind, depth, name)
@@ -163,13 +170,13 @@ def first_and_steady():
 def cold():
     print("cold, and so never audited: 250 queries at top 1, 10 and 100")
     with fresh(COLD) as cluster:
-        for kind, name in itertools.product(KINDS, FILTERS):
+        for kind, name in part(KINDS, FILTERS):
             print(f"{kind:8} {name:6}", *(f"{cluster.recalls(250, kind, depth, name)[0].mean():.3f}" for depth in DEPTHS))
 
 
 def interleaved():
     print("one query in 20 among easy ones without a filter: its recall at top 1 and 10, and the mean of all against the reported one")
-    for kind, name in list(itertools.product(KINDS, FILTERS))[1:]:
+    for kind, name in part(KINDS, FILTERS):
         figures = []
         for depth in DEPTHS[:2]:
             with fresh() as cluster:
@@ -180,7 +187,7 @@ def interleaved():
 
 def change():
     print("hard queries after 10,000 easy ones: the worst 20 in a row, and the mean of queries 1-100, 101-300 and 301-1000")
-    for name, depth in itertools.product(("none", "10%"), DEPTHS[:2]):
+    for name, depth in part(("none", "10%"), DEPTHS[:2]):
         with fresh() as cluster:
             cluster.recalls(10_000, "easy", depth, name)
             hard, _ = cluster.recalls(1000, "hard", depth, name)
@@ -190,7 +197,7 @@ def change():
 
 def targets():
     print("steady recall, and search time in microseconds, at targets of 0.9, 0.93, 0.95, 0.97 and 0.99")
-    for kind, depth in itertools.product(KINDS, DEPTHS):
+    for kind, depth in part(KINDS, DEPTHS):
         with fresh() as cluster:
             cluster.recalls(2 * arguments.queries, kind, depth)
             runs = [cluster.recalls(arguments.queries, kind, depth, "none", target) for target in (0.9, 0.93, 0.95, 0.97, 0.99)]
@@ -199,7 +206,7 @@ def targets():
 
 def takeover():
     print("recall, search time and audits over 100 queries: at first, before the owner is killed, and on its successor")
-    for kind in KINDS:
+    for kind, in part(KINDS):
         with fresh(nodes=2) as cluster:
             owner = [node["name"] for node in cluster.description["nodes"]].index(cluster.status()["owner"])
 
@@ -219,12 +226,50 @@ def takeover():
             print(f"{kind:8}", *figures, sample())
 
 
-TRIALS = {trial.__name__: trial for trial in (first_and_steady, cold, interleaved, change, targets, takeover)}
+def saturate(cluster, depth, phases):
+    """Many clients send each phase's kind of query for its seconds, to a node on one core. Gives each answer's time and recall."""
+    node = cluster.description["nodes"][0]["pid"]
+    subprocess.run(["taskset", "--all-tasks", "--cpu-list", "--pid", "0", str(node)], stdout=subprocess.DEVNULL, check=True)
+    began, results = time.time(), multiprocessing.Queue()
+
+    def connection(_):
+        client, answers, until = copy.copy(cluster), [], 0
+        client.connect(0)
+        for kind, seconds in phases:
+            until += seconds
+            while (sent := time.time() - began) < until:
+                answers.append((sent, client.recall(kind, depth)))
+        return answers
+
+    def process(seed):
+        random.bit_generator.state = np.random.default_rng(seed).bit_generator.state
+        os.sched_setaffinity(0, os.sched_getaffinity(0) - {0})
+        with concurrent.futures.ThreadPoolExecutor(CONNECTIONS_EACH) as threads:
+            results.put(sum(threads.map(connection, range(CONNECTIONS_EACH)), []))
+
+    for seed in range(CLIENT_PROCESSES):
+        multiprocessing.get_context("fork").Process(target=process, args=[seed]).start()
+    return np.array(sorted(answer for _ in range(CLIENT_PROCESSES) for answer in results.get(timeout=300))).T
+
+
+def saturated():
+    print("a saturated node: the recall of the first 250 queries, then recall (answers a second) in seconds 0-5, 5-10, 10-20, 20-30 and 30-40")
+    for (earlier_seconds, kind), depth in part(((0, "easy"), (0, "hard"), (30, "hard")), DEPTHS[:2]):
+        with fresh(threads=1) as cluster:
+            times, recalls = saturate(cluster, depth, [("easy", earlier_seconds), (kind, 40)])
+            times -= earlier_seconds
+            spans = [(recalls[(start <= times) & (times < end)], end - start) for start, end in itertools.pairwise((0, 5, 10, 20, 30, 40))]
+            print(f"{kind} {'after easy' if earlier_seconds else 'from new':10} top {depth:<3} {recalls[times >= 0][:250].mean():.3f} |",
+                  *(f"{span.mean():.3f} ({len(span) / seconds:4.0f})" for span, seconds in spans), "audits:", cluster.reported()["audits"])
+
+
+TRIALS = {trial.__name__: trial for trial in (first_and_steady, cold, interleaved, change, targets, takeover, saturated)}
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 parser.add_argument("program")
 parser.add_argument("files", nargs="*")
 parser.add_argument("--only", action="append", choices=TRIALS)
 parser.add_argument("--queries", type=int, default=1500, help="for each steady figure")
+parser.add_argument("--part", default="0/1", help="INDEX/COUNT: only this share of each trial, so that several machines can divide them")
 parser.add_argument("--keep", help="a folder in which the loaded bucket is kept for the next run")
 arguments = parser.parse_args()
 data = Data(*([unit(np.load(path).astype("f4")) for path in arguments.files] or generated()))
