@@ -95,3 +95,5 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A stopping process shut its runtime down while the network threads still used its timers. | 2 of 118 orderly stops logged a panic. No data was at risk. | The independent fault run | No staged test. The fault run fails on any panic |
 | An exact search read its segments one after another. | Cold, over dozens of tiny segments, it outlasted its client at every attempt. | Simulation: seeds 90008435 and 90027694, of 100,000 | `a_cold_exact_search_takes_no_more_rounds_for_being_over_many_segments` |
 | Only the start of a request counted as use of a namespace. | A search that outlasted `--idle-release` had its namespace released under it, and the next attempt began cold again. | The same seeds | `a_namespace_is_not_released_as_idle_while_a_search_of_it_runs`, in `regressions.rs` |
+| Audits that had seen no miss were taken to have no variance. | At top 1, a lucky run of 18 lowered the effort too far: after a change to rare words, recall stayed under 0.9 in one run of eleven. | `benchmarks/recall_audits.py --only change` | `at_top_one_a_run_of_lucky_audits_seldom_brings_the_recall_under_its_target` |
+| An audit counted a row as missed that was nearer than the one found only by rounding. | Queries halfway between two rows were reported at 0.977 for a true 1.000, and got needless effort. | `benchmarks/recall_classes.py growing` | `a_row_that_is_further_only_by_rounding_is_no_miss` |

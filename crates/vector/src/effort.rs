@@ -15,7 +15,8 @@ pub(crate) const FIRST_DEVIATIONS: f32 = 1.55;
 
 /// For each step: the [confidence](crate::stopping) that ends a walk, and the deviations by which a
 /// row's estimate may exceed the answer's for the row still to be measured in full.
-const LADDER: [(f32, f32); 14] = [
+const LADDER: [(f32, f32); 15] = [
+    (3.1, 1.15),
     (3.5, 1.3),
     (3.9, 1.35),
     (4.3, 1.4),
@@ -37,7 +38,7 @@ const LADDER: [(f32, f32); 14] = [
 pub struct Effort(u8);
 
 impl Effort {
-    /// The floor, which is enough for ordinary queries on ordinary data.
+    /// The floor. It is just enough for ordinary queries on the easiest data that we have.
     pub const LEAST: Self = Self(0);
     /// Scores every matching code, and measures so many rows in full that it hardly ever errs.
     pub const FULL: Self = Self(LADDER.len() as u8 - 1);
@@ -133,13 +134,19 @@ impl QueryClass {
         }
     }
 
+    /// Whether one missed cluster spoils an answer. Misses are then rare and large, so a few audits
+    /// that have seen none show little.
+    pub fn is_all_or_nothing(self) -> bool {
+        matches!(self.depth, Depth::Single | Depth::Concentrated)
+    }
+
     /// The step that gives a recall of about 0.95 on ordinary data (journal/search-effort.md).
     fn usual_step(self) -> usize {
         let for_depth = match self.depth {
-            Depth::Single => 5,
-            Depth::Concentrated => 6,
-            Depth::Ordinary => 1,
-            Depth::Deep => 0,
+            Depth::Single => 6,
+            Depth::Concentrated => 7,
+            Depth::Ordinary => 2,
+            Depth::Deep => 1,
         };
         for_depth + if self.guidance == Guidance::Poor { 3 } else { 0 }
     }
@@ -147,9 +154,9 @@ impl QueryClass {
     /// The step that gave that recall on the hardest queries that we have: single rare words.
     fn safe_step(self) -> usize {
         let for_depth = match self.depth {
-            Depth::Single | Depth::Concentrated => 10,
-            Depth::Ordinary => 9,
-            Depth::Deep => 6,
+            Depth::Single | Depth::Concentrated => 11,
+            Depth::Ordinary => 10,
+            Depth::Deep => 7,
         };
         for_depth + usize::from(self.guidance == Guidance::Poor)
     }

@@ -3,7 +3,7 @@
 //! The starting effort is safe for the hardest data that we know, and costs several times what
 //! ordinary data needs. Most namespaces have too few queries to earn each class its own
 //! [evidence](super::evidence) soon. So audits are also *pooled* across classes, as a number of steps
-//! above each class's usual effort. A handful of them then speak for every class that has few of its
+//! from each class's usual effort. A handful of them then speak for every class that has few of its
 //! own, though never against those few.
 
 use std::collections::BTreeMap;
@@ -22,6 +22,9 @@ const MIN_POOLED_AUDITS: f32 = 6.0;
 const TELLING_DEPTH: f32 = 10.0;
 const POOL_MEMORY: f32 = 32.0;
 const POOL_STANDARD_ERRORS: f32 = 0.5;
+/// From this many audits on, the pool may suggest up to so many steps less than the usual effort.
+const CONVINCING_POOL: f32 = POOL_MEMORY / 2.0;
+const STEPS_BELOW_USUAL: usize = 2;
 
 /// A class with this many audits would have every query audited, if audits were free.
 const EAGER_AUDITS: f32 = 8.0;
@@ -38,7 +41,7 @@ const DRIFTED_WEIGHT: f32 = 4.0;
 /// What is known of one vector attribute.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Controller {
-    /// Indexed by the steps above the usual effort.
+    /// Indexed as [`step_at`] says.
     pool: Losses,
     /// The audits that have been pooled since the queries last drifted.
     pooled_audits: f32,
@@ -67,10 +70,9 @@ impl Controller {
     /// Takes in an audit, and says whether it was a surprise.
     pub fn add(&mut self, class: QueryClass, audit: &Audit) -> bool {
         self.is_audited_here = true;
-        let (losses, usual) = (audit.losses(), usual_step(class));
-        let above_usual =
-            std::array::from_fn(|extra| losses[Effort::from_step(usual + extra).step()]);
-        self.pool.add(&above_usual, POOL_MEMORY);
+        let losses = audit.losses();
+        let shifted = std::array::from_fn(|index| losses[step_at(class, index)]);
+        self.pool.add(&shifted, audit.depth, POOL_MEMORY);
         self.pooled_audits += (audit.depth as f32 / TELLING_DEPTH).sqrt().min(1.0);
         let guess = self.guess(class);
         let evidence = self.classes.entry(class.number()).or_default();
@@ -117,23 +119,28 @@ impl Controller {
         self.pooled_audits < MIN_POOLED_AUDITS
     }
 
-    /// What the pool suggests for `class`: something between its usual and its starting effort.
+    /// What the pool suggests for `class`: no more than its starting effort, and little less than its usual one.
     fn guess(&self, class: QueryClass) -> Steps {
         let (mut steps, usual) = (starting_steps(class), usual_steps(class));
         if self.is_starting() {
             return steps;
         }
-        for target in RecallTarget::all() {
-            let allowed = allowed_loss(target) * self.pool.weight;
-            let extra = least_step(|at| self.pool.upper_sum(at, POOL_STANDARD_ERRORS) <= allowed);
-            let suggested = (usual_step(class) as u8 + extra).max(usual[target.number()]);
-            steps[target.number()] = suggested.min(steps[target.number()]);
+        let may_go_below = self.pool.weight >= CONVINCING_POOL && !class.is_all_or_nothing();
+        let below_usual = if may_go_below { STEPS_BELOW_USUAL as u8 } else { 0 };
+        for (number, target) in RecallTarget::all().enumerate() {
+            let allowed = allowed_loss(target);
+            let loss_at = |index| self.pool.cautious_sum(index, POOL_STANDARD_ERRORS, allowed);
+            let index = least_step(|index| loss_at(index) <= allowed * self.pool.weight);
+            let suggested = step_at(class, index.into()) as u8;
+            let least = usual[number].saturating_sub(below_usual);
+            steps[number] = suggested.max(least).min(steps[number]);
         }
         steps
     }
 }
 
-/// What the pool's steps are counted from.
-fn usual_step(class: QueryClass) -> usize {
-    usual_steps(class)[RecallTarget::DEFAULT.number()].into()
+/// The step of `class` for which the pool's `index` stands.
+fn step_at(class: QueryClass, index: usize) -> usize {
+    let usual = usize::from(usual_steps(class)[RecallTarget::DEFAULT.number()]);
+    Effort::from_step((usual + index).saturating_sub(STEPS_BELOW_USUAL)).step()
 }

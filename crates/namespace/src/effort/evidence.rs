@@ -154,8 +154,8 @@ impl Evidence {
         let losses = audit.losses();
         let is_surprise = self.test_for_surprise(&losses, audit.depth);
         self.audits = self.audits.saturating_add(1);
-        self.recent.add(&losses, SHORT_MEMORY);
-        self.lasting.add(&losses, LONG_MEMORY);
+        self.recent.add(&losses, audit.depth, SHORT_MEMORY);
+        self.lasting.add(&losses, audit.depth, LONG_MEMORY);
         // A class's first audits come while its effort is still high, and stand for few queries.
         self.served
             .add(audit.recalls[audit.served.step()], self.audits.min(FULL_WEIGHT_AUDITS) as f32);
@@ -195,8 +195,8 @@ impl Evidence {
 
     fn lower(&self, held: u8, target: RecallTarget, usual: u8) -> u8 {
         let allowed = allowed_loss(target) * self.lasting.weight;
-        let proven =
-            least_step(|at| self.lasting.upper_sum(at, LOWERING.0) + LOWERING.1 <= allowed);
+        let loss_at = |step| self.lasting.cautious_sum(step, LOWERING.0, allowed_loss(target));
+        let proven = least_step(|step| loss_at(step) + LOWERING.1 <= allowed);
         if proven >= held {
             return held;
         }

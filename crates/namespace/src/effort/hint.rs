@@ -11,7 +11,7 @@ use freshet_search::{Effort, QueryClass};
 use super::controller::Controller;
 
 /// Raise it when a step or a class changes its meaning, or a controller its fields.
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// What a hint starts with.
 const LAYOUT: [u8; 3] = [VERSION, Effort::STEPS as u8, QueryClass::COUNT as u8];
 /// A difference of fewer steps than this is not worth a request to the bucket.

@@ -11,6 +11,8 @@ pub(crate) type ByStep = [f32; Effort::STEPS];
 pub(super) struct Losses {
     /// How many audits the sums stand for.
     pub weight: f32,
+    /// The sum of what one missed row would have cost each: 1 at top 1, and 0.1 at top 10.
+    row_shares: f32,
     steps: [Sums; Effort::STEPS],
 }
 
@@ -22,10 +24,11 @@ struct Sums {
 }
 
 impl Losses {
-    /// Adds one audit. The weight never exceeds `memory`.
-    pub fn add(&mut self, losses: &ByStep, memory: f32) {
+    /// Adds one audit of an answer with `depth` rows. The weight never exceeds `memory`.
+    pub fn add(&mut self, losses: &ByStep, depth: usize, memory: f32) {
         self.discount(memory - 1.0);
         self.weight += 1.0;
+        self.row_shares += 1.0 / depth.max(1) as f32;
         for (sums, loss) in self.steps.iter_mut().zip(losses) {
             sums.losses += loss;
             sums.squares += loss * loss;
@@ -36,6 +39,7 @@ impl Losses {
     pub fn discount(&mut self, weight: f32) {
         let kept = (weight / self.weight).min(1.0);
         self.weight = self.weight.min(weight);
+        self.row_shares *= kept;
         for sums in &mut self.steps {
             *sums = Sums { losses: kept * sums.losses, squares: kept * sums.squares };
         }
@@ -44,7 +48,7 @@ impl Losses {
     /// Whether sums that were read from a hint are numbers that audits could have given.
     pub fn is_sound(&self) -> bool {
         let sums = self.steps.iter().flat_map(|sums| [sums.losses, sums.squares]);
-        sums.chain([self.weight]).all(|sum| (0.0..1e6).contains(&sum))
+        sums.chain([self.weight, self.row_shares]).all(|sum| (0.0..1e6).contains(&sum))
     }
 
     pub fn mean(&self, step: usize) -> f32 {
@@ -56,6 +60,17 @@ impl Losses {
         let Sums { losses, squares } = self.steps[step];
         let variance = (squares - losses * self.mean(step)).max(0.0);
         losses + standard_errors * variance.sqrt()
+    }
+
+    /// The same, for showing that the mean loss is under `allowed_loss`.
+    ///
+    /// Audits that have seen no miss have no variance, yet at top 1 eighteen in a row see none one time
+    /// in ten when the recall is 0.88. So the variance is taken to be at least what it would be if
+    /// rows were missed independently at the allowed rate, as in a score test.
+    pub fn cautious_sum(&self, step: usize, standard_errors: f32, allowed_loss: f32) -> f32 {
+        let least_error = (allowed_loss * self.row_shares).sqrt();
+        let by_chance = self.steps[step].losses + standard_errors * least_error;
+        by_chance.max(self.upper_sum(step, standard_errors))
     }
 }
 

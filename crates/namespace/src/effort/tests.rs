@@ -134,14 +134,35 @@ async fn a_few_easy_audits_give_every_class_its_usual_effort_and_many_give_their
     trial.audits(flawless, 5, DEFAULT);
     assert_eq!(efforts(), Efforts::start(0.95));
     trial.audit(flawless);
-    let mut expected = Efforts::usual(0.95);
-    assert_eq!(efforts(), expected);
+    assert_eq!(efforts(), Efforts::usual(0.95));
 
     let later = trial.audits(EASY, 2000, DEFAULT);
     assert!(later[100..].iter().all(|&effort| effort == Effort::LEAST));
-    expected[trial.class] = Effort::LEAST;
-    assert_eq!(efforts(), expected);
     assert_eq!(trial.tuning.efforts(VectorId(1), DEFAULT), Efforts::start(0.95));
+}
+
+#[tokio::test]
+async fn more_easy_audits_take_every_class_under_its_usual_effort_unless_it_is_all_or_nothing() {
+    let trial = Trial::new(0);
+    trial.audits(Queries { missed: 0.0, ..EASY }, 24, DEFAULT);
+    let (efforts, usual) = (trial.tuning.efforts(VectorId::FIRST, DEFAULT), Efforts::usual(0.95));
+    for class in QueryClass::all() {
+        let fewer_steps = if class.is_all_or_nothing() { 0 } else { 2 };
+        let expected = usual[class].step().saturating_sub(fewer_steps);
+        assert_eq!(efforts[class].step(), expected, "{class}");
+    }
+}
+
+#[tokio::test]
+async fn at_top_one_a_run_of_lucky_audits_seldom_brings_the_recall_under_its_target() {
+    let queries = Queries { depth: 1, missed: 0.9, ..EASY };
+    let is_under_target = |&seed: &u64| {
+        let mut trial = Trial::new(seed);
+        trial.class = QueryClass::all().next().unwrap();
+        mean_recall(queries, &trial.audits(queries, 80, DEFAULT)[20..]) < 0.94
+    };
+    let unlucky = (0..400).filter(is_under_target).count();
+    assert!(unlucky <= 4, "{unlucky} of 400");
 }
 
 #[tokio::test]
