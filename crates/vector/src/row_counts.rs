@@ -7,7 +7,7 @@ thread_local! {
 }
 
 /// Running totals of the rows that searches have looked at.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct RowCounts {
     /// Rows whose distance was estimated from their codes.
     pub scored: u64,
@@ -19,6 +19,11 @@ impl RowCounts {
     /// The totals since the calling thread started.
     pub fn of_this_thread() -> Self {
         COUNTS.get()
+    }
+
+    /// What has been added since the totals were `earlier`.
+    pub fn since(self, earlier: Self) -> Self {
+        Self { scored: self.scored - earlier.scored, reranked: self.reranked - earlier.reranked }
     }
 
     pub(crate) fn add_scored(rows: usize) {

@@ -16,10 +16,7 @@ use rustix::time::ClockId;
 
 use crate::table::Table;
 use crate::tiers::{Memory, Reads};
-use crate::{Options, timed};
-
-/// The classes take turns this many times, and the fastest turn of each counts.
-const TURNS: usize = 3;
+use crate::{Options, kept, timed};
 
 /// A class's queries, and the exact answer to each.
 struct Trial {
@@ -49,9 +46,9 @@ pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
     if !options.efforts.is_empty() {
         println!("top {top_k} at the usual efforts, then at steps {:?}", options.efforts);
         println!("each: recall, poor %, us, codes scored, rows measured");
-        return trials.iter().try_for_each(|trial| trial.report_efforts(table, &options.efforts));
+        return trials.iter().try_for_each(|trial| trial.report_efforts(table, options));
     }
-    for _ in 0..TURNS {
+    for _ in 0..options.turns {
         for trial in &mut trials {
             let answer_all =
                 || trial.queries.iter().try_for_each(|query| warm(table, query).map(drop));
@@ -68,7 +65,7 @@ pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
         let state_name = format!("{state:?}");
         println!("{state_name:13} recall  rounds   reads      KB (4 KiB sectors)      us");
         let memory = Memory::new(table, state);
-        trials.iter().try_for_each(|trial| trial.report_reads(table, &memory))?;
+        trials.iter().try_for_each(|trial| trial.report_reads(table, &memory, options.turns))?;
     }
     Ok(())
 }
@@ -82,37 +79,39 @@ impl Trial {
             if options.own_vectors {
                 let hundreds = (options.segments.iter().sum::<u32>() + options.tail) / 100;
                 let id = 100 * (hundreds - 1 - sample as u32 % hundreds);
-                vector = options.distortions.row(&table.data, id).0;
+                vector = options.distortions.row(&table.data, 0, id).0;
             }
             let filter = class.draw(&table.data, 0, topic, &mut random);
             let query = |kind| table.query(kind, &vector, &filter, top_k);
-            Ok((query("ANN")?, distances(answer(table, &query("kNN")?)?)?))
+            Ok((query("ANN")?, query("kNN")?))
         });
-        let (queries, truths) = samples.collect::<Result<_>>()?;
+        let (queries, exact): (Vec<_>, Vec<_>) = samples.collect::<Result<_>>()?;
+        let name = format!("{}-{top_k}-{}-{}", class.name, options.samples, options.query_source());
+        let truths = kept::truths(options, &name, || {
+            exact.par_iter().map(|query| distances(answer(table, query)?)).collect()
+        })?;
         Ok(Self { name: class.name, queries, truths, seconds: f64::INFINITY })
     }
 
-    /// The mean recall, and the share of queries that get less than half. A row is right if it is
-    /// no further than the last of the exact answer.
+    /// The mean recall, and the share of queries that get less than half.
     fn recall(&self, mut search: impl FnMut(&Query) -> Result<Answer>) -> Result<(f64, f64)> {
         let (mut total, mut poor) = (0.0, 0.0);
         for (query, truth) in self.queries.iter().zip(&self.truths) {
             let answer = distances(search(query)?)?;
             ensure!(answer.len() == truth.len(), "{} rows of {}", answer.len(), truth.len());
-            let right = answer.iter().filter(|&distance| Some(distance) <= truth.last()).count();
-            total += if truth.is_empty() { 1.0 } else { right as f64 / truth.len() as f64 };
-            poor += f64::from(2 * right < truth.len());
+            total += recall(&answer, truth);
+            poor += f64::from(recall(&answer, truth) < 0.5);
         }
         Ok((total / self.queries.len() as f64, poor / self.queries.len() as f64))
     }
 
-    fn report_efforts(&self, table: &Table, steps: &[usize]) -> Result<()> {
-        let steps = steps.iter().map(|&step| Efforts::uniform(Effort::from_step(step)));
+    fn report_efforts(&self, table: &Table, options: &Options) -> Result<()> {
+        let steps = options.efforts.iter().map(|&step| Efforts::uniform(Effort::from_step(step)));
         let mut classes = BTreeMap::new();
         print!("{:13}", self.name);
         for efforts in [Efforts::default()].into_iter().chain(steps) {
             classes.clear();
-            let search = |query: &Query| {
+            let mut search = |query: &Query| {
                 let mut search = Search::new(table.snapshot.clone(), query.clone());
                 search.set_efforts(efforts);
                 let answer = search.run(&Reader::new(table.block_maps.clone()))?;
@@ -121,21 +120,27 @@ impl Trial {
                 Ok(answer)
             };
             let before = RowCounts::of_this_thread();
-            let (outcome, seconds) = timed(ClockId::ThreadCPUTime, || self.recall(search));
+            let (outcome, mut seconds) = timed(ClockId::ThreadCPUTime, || self.recall(&mut search));
             let (after, queries) = (RowCounts::of_this_thread(), self.queries.len() as u64);
+            for _ in 1..options.turns {
+                seconds = seconds.min(timed(ClockId::ThreadCPUTime, || self.recall(&mut search)).1);
+            }
             let ((recall, poor), micros) = (outcome?, 1e6 * seconds / self.queries.len() as f64);
             print!(" | {recall:.3} {:4.1} {micros:5.0}", 100.0 * poor);
             let scored = (after.scored - before.scored) / queries;
             print!(" {scored:6} {:4}", (after.reranked - before.reranked) / queries);
         }
-        classes.retain(|_, count| *count * 10 >= self.queries.len());
+        classes.retain(|_, count| {
+            *count /= options.turns;
+            *count * 10 >= self.queries.len()
+        });
         println!(" {classes:?}");
         Ok(())
     }
 
-    fn report_reads(&self, table: &Table, memory: &Arc<Memory>) -> Result<()> {
+    fn report_reads(&self, table: &Table, memory: &Arc<Memory>, turns: usize) -> Result<()> {
         let (mut reads, mut recall, mut seconds) = (Reads::default(), 0.0, f64::INFINITY);
-        for _ in 0..TURNS {
+        for _ in 0..turns {
             reads = Reads::default();
             let answer_all = || self.recall(|query| memory.answer(table, query, &mut reads));
             let (outcome, spent) = timed(ClockId::ThreadCPUTime, answer_all);
@@ -173,12 +178,18 @@ impl Trial {
     }
 }
 
+/// The share of `answer` that is no further than the last of the exact answer.
+pub fn recall(answer: &[f32], truth: &[f32]) -> f64 {
+    let right = answer.iter().filter(|&distance| Some(distance) <= truth.last()).count();
+    if truth.is_empty() { 1.0 } else { right as f64 / truth.len() as f64 }
+}
+
 pub fn ids(answer: Answer) -> Result<Vec<Id>> {
     let Answer::Rows(rows) = answer else { bail!("not rows") };
     Ok(rows.into_iter().map(|row| row.document.id).collect())
 }
 
-fn distances(answer: Answer) -> Result<Vec<f32>> {
+pub fn distances(answer: Answer) -> Result<Vec<f32>> {
     let Answer::Rows(rows) = answer else { bail!("not rows") };
     Ok(rows.into_iter().filter_map(|row| row.distance).collect())
 }
@@ -187,7 +198,7 @@ pub fn warm(table: &Table, query: &Query) -> Result<Vec<Id>> {
     ids(answer(table, query)?)
 }
 
-fn answer(table: &Table, query: &Query) -> Result<Answer> {
+pub fn answer(table: &Table, query: &Query) -> Result<Answer> {
     let reader = Reader::new(table.block_maps.clone());
     Ok(Search::new(table.snapshot.clone(), query.clone()).run(&reader)?)
 }

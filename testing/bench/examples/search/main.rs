@@ -4,12 +4,15 @@
 //! `cargo run --release -p freshet-bench --example search -- --help`
 
 mod classes;
+mod kept;
+mod mix;
 mod peer;
 mod rows;
 mod scan;
 mod table;
 mod tiers;
 
+use std::borrow::Cow;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -18,7 +21,7 @@ use freshet_bench::data::metric::Metric;
 use freshet_bench::data::{Dataset, Source};
 use rustix::time::{ClockId, clock_gettime};
 
-use table::Table;
+use table::{Shape, Table};
 
 /// As in a node. Its huge pages matter to a search that jumps about in memory.
 #[global_allocator]
@@ -86,8 +89,34 @@ struct Options {
     /// Take turns with another engine, whose script finds the same rows and queries in this folder.
     #[arg(long, value_name = "DIR")]
     peer: Option<PathBuf>,
+    /// The headline's namespaces and its mix of this many queries, in place of one namespace.
+    #[arg(long, value_name = "QUERIES")]
+    mix: Option<usize>,
+    /// Keep segments and exact answers in this folder, for later runs on the same data.
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// Each timing is the least of this many turns.
+    #[arg(long, default_value_t = 3)]
+    turns: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+}
+
+impl Options {
+    /// A name for where the queries come from.
+    fn query_source(&self) -> Cow<'_, str> {
+        let file = self.queries.as_ref().and_then(|path| path.file_stem());
+        match file {
+            _ if self.own_vectors => "own".into(),
+            Some(file) => file.to_string_lossy(),
+            None => "drawn".into(),
+        }
+    }
+
+    fn shape(&self) -> Shape {
+        let (segments, tail) = (self.segments.clone(), self.tail);
+        Shape { namespace: 0, segments, tail, tail_entry_rows: table::ENTRY_ROWS }
+    }
 }
 
 fn main() -> Result<()> {
@@ -100,6 +129,9 @@ fn main() -> Result<()> {
         None if options.noise => Source::Gaussian { dimensions },
         None => Source::Generated { dimensions },
     };
+    if let Some(queries) = options.mix {
+        return mix::measure(&source, &options, queries);
+    }
     let rows = options.segments.iter().sum::<u32>() + options.tail;
     // Topics go once round their ring in as many rows as the data set is said to have.
     let rows = if options.no_drift { 1024 } else { rows };
@@ -107,7 +139,7 @@ fn main() -> Result<()> {
     if let Some(folder) = &options.peer {
         return peer::take_turns(data, &options, folder);
     }
-    let table = Table::load(data, &options)?;
+    let table = Table::load(data.into(), &options.shape(), &options)?;
     if options.scan {
         return scan::compare(&table, &options);
     }

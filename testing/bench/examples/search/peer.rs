@@ -24,7 +24,7 @@ use crate::{Options, timed};
 pub fn take_turns(data: Dataset, options: &Options, folder: &Path) -> Result<()> {
     export(&data, options, folder)?;
     println!("exported");
-    let table = Table::load(data, options)?;
+    let table = Table::load(data.into(), &options.shape(), options)?;
     for class in std::io::stdin().lines() {
         println!("{}", turn(&table, options, &class?)?);
     }
@@ -40,7 +40,7 @@ fn export(data: &Dataset, options: &Options, folder: &Path) -> Result<()> {
     let mut vectors = BufWriter::new(File::create(folder.join("vectors.f32"))?);
     let mut attributes = BufWriter::new(File::create(&unfinished)?);
     for id in 0..data.sizes()[0] {
-        let (vector, members) = options.distortions.row(data, id);
+        let (vector, members) = options.distortions.row(data, 0, id);
         vector.iter().try_for_each(|value| vectors.write_all(&value.to_le_bytes()))?;
         writeln!(attributes, "{{{members}}}")?;
     }

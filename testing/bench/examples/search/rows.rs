@@ -31,8 +31,8 @@ pub struct Distortions {
 
 impl Distortions {
     /// The vector of row `id`, and its attributes as members of a JSON object.
-    pub fn row(&self, data: &Dataset, id: u32) -> (Vec<f32>, String) {
-        let key = |id| RowKey { namespace: 0, id, version: 0 };
+    pub fn row(&self, data: &Dataset, namespace: usize, id: u32) -> (Vec<f32>, String) {
+        let key = |id| RowKey { namespace, id, version: 0 };
         let original = self.original(id);
         let (mut vector, mut attributes) = (Vec::new(), data.attributes(key(id)));
         data.vector(key(original), &mut vector);

@@ -12,9 +12,18 @@ use freshet_search::{Built, Chunk, Segment, SegmentInfo, Snapshot, fold, merge};
 use rayon::prelude::*;
 use rustix::time::ClockId;
 
-use crate::{Options, timed};
+use crate::{Options, kept, timed};
 
-const ENTRY_ROWS: u32 = 500;
+pub const ENTRY_ROWS: u32 = 500;
+
+/// Which namespace of the data set a table holds, and how its rows are divided.
+pub struct Shape {
+    pub namespace: usize,
+    /// The rows of each segment, oldest first.
+    pub segments: Vec<u32>,
+    pub tail: u32,
+    pub tail_entry_rows: u32,
+}
 
 pub type Blocks = foldhash::HashMap<BlockKey, Block>;
 
@@ -42,7 +51,7 @@ impl BlockSource for BlockMaps {
 }
 
 pub struct Table {
-    pub data: Dataset,
+    pub data: Arc<Dataset>,
     pub snapshot: Snapshot,
     pub blocks: Arc<Blocks>,
     pub block_maps: Arc<BlockMaps>,
@@ -52,35 +61,40 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn load(data: Dataset, options: &Options) -> Result<Self> {
-        let (schema, _) = write(&data, options, 0..1, None)?;
-        let entries = |ids: Range<u32>| -> Result<Vec<Changes>> {
-            let starts = ids.clone().into_par_iter().step_by(ENTRY_ROWS as usize);
+    pub fn load(data: Arc<Dataset>, shape: &Shape, options: &Options) -> Result<Self> {
+        let namespace = shape.namespace;
+        let (schema, _) = write((&data, namespace), options, 0..1, None)?;
+        let entries = |ids: Range<u32>, entry_rows: u32| -> Result<Vec<Changes>> {
+            let starts = ids.clone().into_par_iter().step_by(entry_rows as usize);
             let entry = |start: u32| {
-                let ids = start..ids.end.min(start + ENTRY_ROWS);
-                let (_, upserts) = write(&data, options, ids, Some(&schema))?;
+                let ids = start..ids.end.min(start + entry_rows);
+                let (_, upserts) = write((&data, namespace), options, ids, Some(&schema))?;
                 Ok(Changes { upserts, deletes: Vec::new() })
             };
             starts.map(entry).collect()
         };
         let mut blocks = Blocks::default();
         let (mut infos, mut indexed) = (Vec::new(), 0);
-        for (object, &rows) in (0..).map(ObjectId).zip(&options.segments) {
-            let changes = entries(indexed..indexed + rows)?;
-            let folding = || fold(object, &schema, changes, false);
-            let (built, seconds) = timed(ClockId::ProcessCPUTime, folding);
-            let Some(built) = built? else { continue };
-            println!(
-                "segment of {rows} rows: {} MB, {seconds:.2} s of CPU",
-                built.info.bytes >> 20
-            );
+        for (number, &rows) in shape.segments.iter().enumerate().filter(|(_, rows)| **rows > 0) {
+            let build = || {
+                let changes = entries(indexed..indexed + rows, ENTRY_ROWS)?;
+                let folding = || fold(ObjectId(number as u128), &schema, changes, false);
+                let (built, seconds) = timed(ClockId::ProcessCPUTime, folding);
+                let built = built?.context("no rows")?;
+                if namespace == 0 {
+                    let megabytes = built.info.bytes >> 20;
+                    println!("segment of {rows} rows: {megabytes} MB, {seconds:.2} s of CPU");
+                }
+                Ok(built)
+            };
+            let built = kept::segment(options, &format!("{namespace}-{number}-{rows}"), build)?;
             infos.push(store(built, &mut blocks)?);
             indexed += rows;
         }
         if let Some(mebibytes) = options.merge_within {
             (infos, blocks) = merge_all(&schema, &infos, blocks, mebibytes << 20)?;
         }
-        let mut tail = entries(indexed..indexed + options.tail)?;
+        let mut tail = entries(indexed..indexed + shape.tail, shape.tail_entry_rows)?;
         if options.hide_half {
             let deletes =
                 (0..u64::from(indexed)).step_by(2).map(|id| Id(Scalar::Uint(id))).collect();
@@ -102,7 +116,8 @@ impl Table {
         let snapshot = Snapshot::open(schema.clone(), segments?, &reader)?
             .append(schema, &chunks?, &reader)?;
         let block_maps = Arc::new(BlockMaps::new(&blocks));
-        Ok(Self { data, snapshot, blocks, block_maps, fronts, has_text: options.text_bytes > 0 })
+        let has_text = options.text_bytes > 0;
+        Ok(Self { data, snapshot, blocks, block_maps, fronts, has_text })
     }
 
     /// The query that a client would make, with `ANN` or `kNN` as its `kind`.
@@ -156,7 +171,7 @@ fn merge_all(
 
 /// The rows with `ids`, as a client's write would give them, and the schema afterwards.
 fn write(
-    data: &Dataset,
+    (data, namespace): (&Dataset, usize),
     options: &Options,
     ids: Range<u32>,
     schema: Option<&Arc<Schema>>,
@@ -168,12 +183,12 @@ fn write(
     }
     declared.extend(options.further.then_some(r#""further":{"ann":true}"#));
     let rows = ids.map(|id| {
-        let (vector, attributes) = options.distortions.row(data, id);
+        let (vector, attributes) = options.distortions.row(data, namespace, id);
         if !options.further {
             return format!(r#"{{"id":{id},"vector":{vector:?},{attributes}{text}}}"#);
         }
         let unrelated = id.wrapping_mul(0x9e37_79b9) % options.segments[0].max(1);
-        let (first, _) = options.distortions.row(data, unrelated);
+        let (first, _) = options.distortions.row(data, namespace, unrelated);
         format!(r#"{{"id":{id},"vector":{first:?},"further":{vector:?},{attributes}{text}}}"#)
     });
     let (rows, metric) = (rows.collect::<Vec<_>>().join(","), options.metric.wire_name());
