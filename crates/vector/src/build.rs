@@ -12,16 +12,21 @@ use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
 use crate::frame::{Frame, MAX_COORDINATE};
 use crate::groups::Groups;
 use crate::index::{Directory, VECTOR_ALIGNMENT};
-use crate::kernels::{Width, floats};
+use crate::kernels::{Width, floats, sieve};
+use crate::kmeans::Cluster;
 use crate::mapping::MappingPages;
+use crate::paged_array::PagedArray;
 use crate::points::{Points, map_tasks};
 use crate::rotation::rotate;
+use crate::signs::Signs;
 use crate::{home, kmeans};
 
 /// Codes up to this size go in the front, which saves a cold query a round trip.
 const MAX_FRONT_CODE_BYTES: u64 = 4 << 20;
 /// How many blocks of codes are encoded before they are written, to bound memory.
 const BLOCKS_AT_ONCE: usize = 128;
+/// One part in this many of a segment's rows is too few to decide how the others are coded.
+const SLIVER_DIVISOR: usize = 50;
 
 /// The rows to aim for in each cluster. A query pays for every centroid that it ranks and for the
 /// rows of the clusters that it visits, and these balance near a multiple of the square root. Once
@@ -43,6 +48,20 @@ fn code_width(rows: usize, dimensions: usize) -> Width {
     }
 }
 
+/// A thin filter leaves a cluster so few rows that its centroid is most of what a search reads. Four
+/// bits move a centroid by a tenth of its length, which matters only to a cluster that is not much
+/// wider than that. So they are used unless more than a sliver of the clusters are so tight.
+fn centroid_width(points: &Points, clusters: &[Cluster]) -> Width {
+    const TIGHT_SQUARED_LENGTH_SHARE: f32 = 1.0 / 16.0;
+    let is_tight = |Cluster { centroid, rows }: &&Cluster| {
+        let row = points.mean(&rows[..1]);
+        let squared_length = floats::dot(centroid, centroid);
+        floats::squared_error(&row, centroid, 1.0) < TIGHT_SQUARED_LENGTH_SHARE * squared_length
+    };
+    let tight = clusters.iter().filter(is_tight).count();
+    if tight * SLIVER_DIVISOR > clusters.len() { Width::Eight } else { Width::Four }
+}
+
 /// Clusters vectors, then writes their index.
 pub struct IndexBuilder<'a> {
     vectors: Vec<&'a [f32]>,
@@ -51,6 +70,8 @@ pub struct IndexBuilder<'a> {
     centroid_codes: Codes,
     /// The centroids exactly as a search will decode them.
     centroids: Vec<Vec<f32>>,
+    /// The signs of the rows whose codes have been written, if it has signs.
+    signs: Vec<u8>,
     directory: Directory,
 }
 
@@ -74,6 +95,8 @@ impl<'a> IndexBuilder<'a> {
             groups,
             centroids_offset: 0,
             codes_offset: 0,
+            signs_offset: None,
+            centroid_width: Some(centroid_width(&points, &clusters)),
             record_offset: 0,
             mapping: None,
         };
@@ -92,7 +115,14 @@ impl<'a> IndexBuilder<'a> {
             directory.starts.push(order.len() as u32);
             centroids.push(centroid);
         }
-        Self { vectors: vectors.to_vec(), order, centroid_codes, centroids, directory }
+        Self {
+            vectors: vectors.to_vec(),
+            order,
+            centroid_codes,
+            centroids,
+            signs: Vec::new(),
+            directory,
+        }
     }
 
     /// The code at position `p` is that of `vectors[order[p]]`. Unless a mapping is written, row `p` of
@@ -140,7 +170,17 @@ impl<'a> IndexBuilder<'a> {
         if !self.codes_in_front() {
             self.write_codes(writer);
         }
+        self.directory.signs_offset = self.has_signs().then(|| writer.offset());
+        let word_bytes = sieve::word_bytes(self.directory.code_shape().dimensions());
+        for words in self.directory.signs().iter().flat_map(PagedArray::ranges) {
+            writer
+                .push(&self.signs[words.start as usize * word_bytes..][..words.len() * word_bytes]);
+        }
         self.directory
+    }
+
+    fn has_signs(&self) -> bool {
+        self.directory.width == Width::Two
     }
 
     fn codes_in_front(&self) -> bool {
@@ -167,7 +207,9 @@ impl<'a> IndexBuilder<'a> {
         let ranges: Vec<_> = self.directory.codes().ranges().collect();
         let mut radii = Vec::with_capacity(self.order.len());
         for ranges in ranges.chunks(BLOCKS_AT_ONCE) {
-            for (codes, lengths) in map_tasks(numbers, ranges.to_vec(), |rows| self.encode(rows)) {
+            let encoded = map_tasks(numbers, ranges.to_vec(), |rows| self.encode(rows));
+            for (codes, signs, lengths) in encoded {
+                self.signs.extend(signs.into_iter().flat_map(|signs| signs.bytes));
                 self.directory.code_error += codes.total_error / self.order.len() as f32;
                 let worst = self.directory.worst_code_error.get_or_insert(0.0);
                 *worst = worst.max(codes.worst_error);
@@ -183,12 +225,14 @@ impl<'a> IndexBuilder<'a> {
         }
     }
 
-    /// The codes of `rows`, and how far each row is from its centroid.
-    fn encode(&self, rows: Range<u32>) -> (Codes, Vec<f32>) {
+    /// The codes and signs of `rows`, and how far each row is from its centroid.
+    fn encode(&self, rows: Range<u32>) -> (Codes, Option<Signs>, Vec<f32>) {
         let mut radii = Vec::with_capacity(rows.len());
         let Directory { frame, starts, .. } = &self.directory;
         let mut point = vec![0.0; self.directory.code_shape().dimensions()];
         let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
+        let mut signs = self.has_signs().then(|| Signs::with_capacity(point.len(), rows.len()));
+        assert!(signs.is_none() || rows.start.is_multiple_of(64), "signs start at a whole word");
         let mut cluster = starts.partition_point(|&start| start <= rows.start) - 1;
         for row in rows.clone() {
             if row + 2 < rows.end {
@@ -203,8 +247,11 @@ impl<'a> IndexBuilder<'a> {
                 radii.push(squared_length.sqrt());
                 squared_length + extra_distance + 2.0 * scale * floats::dot(centroid, odd)
             });
+            if let Some(signs) = &mut signs {
+                signs.push(&point, centroid, extra_distance);
+            }
         }
-        (codes, radii)
+        (codes, signs, radii)
     }
 }
 
@@ -241,5 +288,5 @@ fn beyond_codes(frame: &Frame, vectors: &[&[f32]]) -> bool {
         let largest = floats::largest(&point);
         largest >= MAX_COORDINATE || (largest > 0.0 && largest < 1e3 * NEGLIGIBLE_LENGTH)
     });
-    beyond.count() * 50 > size
+    beyond.count() * SLIVER_DIVISOR > size
 }

@@ -5,10 +5,12 @@
 
 use std::ops::Range;
 
-use freshet_format::ReadError;
+use freshet_format::{ReadError, Round};
+
+use crate::recycled::Recycled;
 
 /// How many words are evaluated in one call.
-const WINDOW_WORDS: usize = 32;
+const WINDOW_WORDS: usize = 256;
 
 /// The rows of one segment or tail chunk that are live and match the filter, evaluated on demand.
 ///
@@ -20,6 +22,16 @@ pub trait Candidates {
     /// Overwrites `words` with the set's words from `first_word` on. The range lies within
     /// `rows.div_ceil(64)` words, and bits beyond the last row are ignored.
     fn fill(&self, first_word: usize, words: &mut [u64]) -> Result<(), ReadError>;
+
+    /// As [`Self::fill`], for the words that have these `numbers`, which never descend.
+    fn fill_each(&self, numbers: &[u32], mut words: &mut [u64]) -> Result<(), ReadError> {
+        let mut round = Round::default();
+        for run in numbers.chunk_by(|left, right| left + 1 == *right) {
+            let words = words.split_off_mut(..run.len()).expect("there is a word for each number");
+            round.attempt(self.fill(run[0] as usize, words))?;
+        }
+        round.finish()
+    }
 
     /// Appends the whole set in ascending order and returns true, if that is cheaper than `fill`.
     fn list(&self, _rows: &mut Vec<u32>) -> Result<bool, ReadError> {
@@ -34,7 +46,8 @@ pub fn list_range(
     rows: &mut Vec<u32>,
 ) -> Result<(), ReadError> {
     let words = range.start as usize / 64..(range.end as usize).div_ceil(64);
-    let mut window = [0; WINDOW_WORDS];
+    let mut window = Recycled::<u64>::default();
+    window.resize(WINDOW_WORDS.min(words.len()), 0);
     for first in words.clone().step_by(WINDOW_WORDS) {
         let window = &mut window[..WINDOW_WORDS.min(words.end - first)];
         candidates.fill(first, window)?;

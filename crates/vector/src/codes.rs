@@ -63,6 +63,7 @@ impl RoundedQuery {
 
     /// Sets `distances` to its squared distances from those of `centroids` that `numbers` lists.
     pub fn measure(&self, centroids: CodeRows<'_>, numbers: &[u32], distances: &mut [f32]) {
+        crate::RowCounts::add(|counts| &mut counts.centroids, numbers.len());
         let mut batch = Batch::new(centroids.shape);
         batch.push(centroids, numbers);
         distances.fill(self.squared_length);

@@ -23,7 +23,8 @@ use zerocopy::FromBytes;
 use crate::frame::Frame;
 use crate::groups::Groups;
 use crate::kernels::MAX_DIMENSIONS;
-use crate::kernels::{CodeLayout, Width};
+use crate::kernels::sieve::PAIR_DIMENSIONS;
+use crate::kernels::{CodeLayout, Width, sieve};
 use crate::mapping::{Mapping, MappingPages};
 use crate::paged_array::PagedArray;
 
@@ -62,6 +63,12 @@ pub struct Directory {
     pub(crate) groups: Groups,
     pub(crate) centroids_offset: u64,
     pub(crate) codes_offset: u64,
+    /// Where the [signs](crate::signs) start, if it has any.
+    #[serde(default)]
+    pub(crate) signs_offset: Option<u64>,
+    /// The width of the centroids' codes, which is a byte if it does not say.
+    #[serde(default)]
+    pub(crate) centroid_width: Option<Width>,
     /// Where this attribute's full vector starts, in the record that has all of a row's vectors.
     #[serde(default)]
     pub(crate) record_offset: u32,
@@ -103,7 +110,7 @@ impl Directory {
     }
 
     pub(crate) fn centroid_shape(&self) -> CodeLayout {
-        CodeLayout::new(Width::Eight, self.code_shape().dimensions())
+        CodeLayout::new(self.centroid_width.unwrap_or(Width::Eight), self.code_shape().dimensions())
     }
 
     pub(crate) fn rows(&self) -> u32 {
@@ -125,6 +132,13 @@ impl Directory {
         PagedArray::new(self.codes_offset, self.rows(), row_bytes, CODE_BLOCK_BYTES)
             .in_pieces(CODE_PIECE_BYTES)
     }
+
+    /// The array whose every row has the signs of 64 of the segment's: one word of a bitmap.
+    pub(crate) fn signs(&self) -> Option<PagedArray> {
+        let word_bytes = sieve::word_bytes(self.code_shape().dimensions());
+        let words = self.rows().div_ceil(64);
+        Some(PagedArray::new(self.signs_offset?, words, word_bytes, CODE_BLOCK_BYTES))
+    }
 }
 
 /// Each vector in a record starts at a multiple of this, so that it can be viewed where it lies.
@@ -136,6 +150,7 @@ pub struct Index {
     pub(crate) directory: Directory,
     pub(crate) centroids: PagedArray,
     pub(crate) codes: PagedArray,
+    pub(crate) signs: Option<PagedArray>,
     pub(crate) rows: Arc<RowTable>,
 }
 
@@ -147,10 +162,13 @@ impl Index {
         directory: Directory,
     ) -> Result<Self, Damaged> {
         let Directory { frame, starts, code_error, inner_radii, outer_radii, .. } = &directory;
+        let dimensions = directory.code_shape().dimensions();
         let is_valid = (1..=MAX_DIMENSIONS).contains(&frame.center.len())
             && frame.center.iter().all(|value| value.is_finite())
             && (0.0..f32::INFINITY).contains(code_error)
             && directory.worst_code_error.is_none_or(|worst| (0.0..f32::INFINITY).contains(&worst))
+            && directory.centroid_shape().dimensions() == dimensions
+            && (directory.signs_offset.is_none() || dimensions.is_multiple_of(PAIR_DIMENSIONS))
             && starts.first() == Some(&0)
             && starts.last() == Some(&rows.rows())
             && directory.record_offset.is_multiple_of(VECTOR_ALIGNMENT)
@@ -165,13 +183,14 @@ impl Index {
             return Err(Damaged::new("inconsistent vector directory"));
         }
         let (centroids, codes) = (directory.centroids(), directory.codes());
-        Ok(Self { object, centroids, codes, rows, directory })
+        Ok(Self { object, centroids, codes, signs: directory.signs(), rows, directory })
     }
 
     /// Its blocks, those that queries need most first.
     pub fn blocks(&self) -> Vec<BlockRef> {
         let mapping = self.directory.mapping.iter().flat_map(MappingPages::blocks);
-        self.centroids.blocks().chain(mapping).chain(self.codes.blocks()).collect()
+        let signs = self.signs.iter().flat_map(PagedArray::blocks);
+        self.centroids.blocks().chain(mapping).chain(self.codes.blocks()).chain(signs).collect()
     }
 
     /// How its order differs from that of the segment's rows, if it does.

@@ -39,6 +39,8 @@ mod rotation;
 mod row_counts;
 mod scorer;
 mod shortlist;
+mod signs;
+mod spans;
 mod stopping;
 mod tail;
 mod target;

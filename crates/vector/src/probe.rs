@@ -6,8 +6,8 @@
 //! for the least [effort](crate::effort). That shows the query's class, and the walk goes on for as
 //! long as that class's effort asks.
 //!
-//! Where it stops does not depend on what is in memory, so a cold search goes as far as a warm one.
-//! A band whose codes are missing waits for them, and the search then goes on from there.
+//! Where it stops does not depend on which codes are in memory, so a cold search makes the same effort
+//! as a warm one. A band whose codes are missing waits for them, and the search then goes on from there.
 
 use std::cell::Cell;
 
@@ -226,6 +226,7 @@ impl Walk {
         self.band.clear();
         self.deferred.clear();
         sparse.clear();
+        scorer.tally.may_sift = false;
         let (all_matches, mut centroids) = (estimated_matches(targets), Round::default());
         for (target, number) in targets.iter().zip(0..) {
             if target.matches <= most_scored_outright(target, all_matches) {
@@ -253,6 +254,7 @@ impl Walk {
         scorer: &mut Scorer<'a, '_>,
     ) -> Result<(), ReadError> {
         self.frontier.add(targets, target, &mut self.band)?;
+        scorer.tally.may_sift = false;
         self.advance(targets, 0, scorer)
     }
 
@@ -274,6 +276,8 @@ impl Walk {
         effort: Effort,
     ) -> Result<(), ReadError> {
         while scorer.round.is_complete() && self.frontier.remaining() > 0 {
+            // Nothing is deferred, so every home has been visited.
+            scorer.tally.may_sift = true;
             self.evidence.end_band();
             // A likelier radius would rule out tight clusters for the sake of a lucky estimate.
             let radius = scorer.tally.shortlist.cutoff().radius;

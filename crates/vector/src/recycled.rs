@@ -26,7 +26,7 @@ macro_rules! elements {
     )*};
 }
 
-elements!(i8, u32, f32, *const u8);
+elements!(i8, u32, u64, f32, *const u8);
 
 /// A `Vec` that starts empty, and leaves its memory to the thread that drops it.
 #[derive(Clone)]

@@ -33,7 +33,7 @@ impl Index {
             let codes = CodeRows { shape, first_row: numbers.start, bytes: &block };
             for cluster in numbers.filter(|&number| number < self.directory.clusters()) {
                 let mut centroid = origin.clone();
-                codes.add_bytes_to(cluster, &mut centroid);
+                codes.add_to(cluster, &mut centroid);
                 clusters.push((self.rows_of(cluster), centroid));
             }
         }

@@ -3,19 +3,26 @@
 use std::cell::Cell;
 
 thread_local! {
-    static COUNTS: Cell<RowCounts> = const { Cell::new(RowCounts { scored: 0, reranked: 0 }) };
+    static COUNTS: Cell<RowCounts> = const { Cell::new(RowCounts::NONE) };
 }
 
 /// Running totals of the rows that searches have looked at.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct RowCounts {
-    /// Rows whose distance was estimated from their codes.
+    /// Rows whose distance was estimated roughly, from their signs.
+    pub sifted: u64,
+    /// Rows and centroids whose distance was estimated from their codes.
     pub scored: u64,
+    /// Of those, the centroids.
+    pub centroids: u64,
     /// Rows whose distance was measured from their full vectors.
     pub reranked: u64,
 }
 
 impl RowCounts {
+    /// No work at all.
+    pub const NONE: Self = Self { sifted: 0, scored: 0, centroids: 0, reranked: 0 };
+
     /// The totals since the calling thread started.
     pub fn of_this_thread() -> Self {
         COUNTS.get()
@@ -23,18 +30,19 @@ impl RowCounts {
 
     /// What has been added since the totals were `earlier`.
     pub fn since(self, earlier: Self) -> Self {
-        Self { scored: self.scored - earlier.scored, reranked: self.reranked - earlier.reranked }
+        Self {
+            sifted: self.sifted - earlier.sifted,
+            scored: self.scored - earlier.scored,
+            centroids: self.centroids - earlier.centroids,
+            reranked: self.reranked - earlier.reranked,
+        }
     }
 
-    pub(crate) fn add_scored(rows: usize) {
-        COUNTS.with(|counts| {
-            counts.update(|before| Self { scored: before.scored + rows as u64, ..before });
-        });
-    }
-
-    pub(crate) fn add_reranked(rows: usize) {
-        COUNTS.with(|counts| {
-            counts.update(|before| Self { reranked: before.reranked + rows as u64, ..before });
-        });
+    /// Adds `rows` to the `total` of this thread.
+    #[inline]
+    pub(crate) fn add(total: fn(&mut Self) -> &mut u64, rows: usize) {
+        let mut counts = COUNTS.get();
+        *total(&mut counts) += rows as u64;
+        COUNTS.set(counts);
     }
 }

@@ -1,22 +1,27 @@
 //! Estimates the distances of rows from their codes, and offers the near ones to the shortlist.
 
-use std::mem::replace;
 use std::ops::Range;
 
 use freshet_format::{ReadError, Round};
 
 use crate::codes::NEGLIGIBLE_LENGTH;
 use crate::frontier::Frontier;
-use crate::kernels::{Batch, floats, list_scattered_bits, runs, select};
+use crate::kernels::sieve::{Sieve, Threshold};
+use crate::kernels::{Batch, floats, runs, select};
 use crate::shortlist::{Entry, ROUNDING, Shortlist};
+use crate::spans::Spans;
 use crate::stopping::Evidence;
 use crate::target::Target;
+use crate::{RowCounts, signs};
 
 /// Rows are scored when about this many are gathered: enough for their loads to overlap, and few
 /// enough for the work arrays to stay in the fastest cache.
 const BATCH_ROWS: usize = 1024;
-/// Under a thin filter, a batch covers no more words of rows than this.
-const MAX_BATCH_WORDS: usize = 512;
+/// Where few rows match or pass their signs, a batch covers no more words of rows than this.
+const MAX_BATCH_WORDS: usize = 256;
+/// A cluster is sifted if one of its rows in this many matches. Otherwise their codes are fewer
+/// lines of memory than its signs.
+const SIFTED_SHARE_DIVISOR: u32 = 5;
 /// Every row is a contender until there is a cutoff, so at first they are offered this few at a time.
 const FIRST_OFFER_ROWS: usize = 48;
 
@@ -33,13 +38,13 @@ pub struct Tally {
     /// For each of those, its centroid's distance and then its score.
     scores: Vec<f32>,
     places: Vec<u32>,
-    /// The candidates of some clusters as bits, and for each word its first row.
-    words: Vec<u64>,
-    first_rows: Vec<u32>,
-    /// For each of those clusters, where its words end, and then where its rows do.
-    ends: Vec<u32>,
+    /// The clusters that those rows are in.
+    spans: Spans,
     /// For each, its centroid's distance and then its least estimate.
     distances: Vec<f32>,
+    /// Whether [signs](crate::signs) may rule rows out. They could rule out a row that equals the
+    /// query, so they are not used on the clusters in which it would be.
+    pub may_sift: bool,
 }
 
 impl Tally {
@@ -71,12 +76,13 @@ pub struct Scorer<'a, 't> {
     pub tally: &'t mut Tally,
     pub round: Round,
     batch: Batch<'a>,
+    sieve: Option<Sieve<'a>>,
 }
 
 impl<'a, 't> Scorer<'a, 't> {
     pub fn new(first: &Target<'_>, tally: &'t mut Tally) -> Self {
         let batch = Batch::new(first.index.directory.code_shape());
-        Self { tally, round: Round::default(), batch }
+        Self { tally, round: Round::default(), batch, sieve: None }
     }
 
     /// Scores all of a segment's candidates, if there are no more than about `most`.
@@ -123,15 +129,13 @@ impl<'a, 't> Scorer<'a, 't> {
         evidence: &mut Evidence,
         deferred: &mut Vec<u32>,
     ) -> Result<usize, ReadError> {
-        let (rows, matches) = (target.index.directory.rows() as usize, target.matches.max(1));
-        let batch_words = (BATCH_ROWS / 64 * rows / matches).min(MAX_BATCH_WORDS);
         let (mut occupied, mut rest) = (0, band);
         while !rest.is_empty() {
-            let length = self.list(target, frontier, rest, batch_words)?;
+            let length = self.list(target, frontier, rest)?;
             let entries = rest.split_off(..length).expect("they are within the band");
-            let Tally { rows, scores, ends, distances, .. } = &mut *self.tally;
-            let counts = || ends.iter().scan(0, |start, &end| Some(end - replace(start, end)));
-            occupied += counts().filter(|&count| count > 0).count();
+            let Tally { rows, scores, spans, distances, .. } = &mut *self.tally;
+            let (ends, matches) = (spans.ends(), spans.matches());
+            occupied += matches.iter().filter(|&&count| count > 0).count();
             self.round.attempt(target.gather(rows, &mut self.batch))?;
             if !self.round.is_complete() {
                 deferred.extend_from_slice(entries);
@@ -142,7 +146,7 @@ impl<'a, 't> Scorer<'a, 't> {
             runs::fill(scores, ends, distances);
             self.batch.score(target.query.weights(), &mut scores[..rows.len()]);
             runs::least(scores, ends, distances);
-            for ((&entry, &nearest), count) in entries.iter().zip(&*distances).zip(counts()) {
+            for ((&entry, &nearest), &count) in entries.iter().zip(&*distances).zip(matches) {
                 if nearest.is_finite() {
                     evidence.observe(nearest, frontier.cosine_reached(entry, nearest), count);
                 }
@@ -152,48 +156,53 @@ impl<'a, 't> Scorer<'a, 't> {
         Ok(occupied)
     }
 
-    /// Lists the candidates of the first few of `entries`, which cover about `batch_words` words of
-    /// rows. Returns how many entries that is.
+    /// Lists the candidates of the first few of `entries`, but for those that their signs rule out.
+    /// Returns how many entries that is.
     fn list(
         &mut self,
-        target: &Target<'_>,
+        target: &'a Target<'_>,
         frontier: &Frontier,
         entries: &[u32],
-        batch_words: usize,
     ) -> Result<usize, ReadError> {
-        let Tally { rows, words, first_rows, ends, distances, .. } = &mut *self.tally;
-        rows.clear();
-        ends.clear();
+        let may_sift = self.tally.may_sift
+            && target.index.signs.is_some()
+            && self.round.is_complete()
+            && self.tally.shortlist.cutoff().radius.is_finite();
+        let thinning = target.index.directory.rows() as usize / target.matches.max(1);
+        let batch_words = if may_sift { MAX_BATCH_WORDS } else { BATCH_ROWS / 64 * thinning };
+        let Tally { spans, distances, .. } = &mut *self.tally;
+        let clusters = entries.iter().map(|&entry| frontier.rows(entry));
+        let length = spans.cover(clusters, batch_words.min(MAX_BATCH_WORDS));
+        self.round.attempt(spans.fill(target.candidates))?;
         distances.clear();
-        let mut used = 0;
-        for &entry in entries {
-            let Range { start, end } = frontier.rows(entry);
-            let (first_word, last_word) = (start / 64, (end - 1) / 64);
-            let own = used..used + (last_word - first_word) as usize + 1;
-            if words.len() <= own.end {
-                words.resize(2 * own.end, 0);
-                first_rows.resize(2 * own.end, 0);
-            }
-            let filled = target.candidates.fill(first_word as usize, &mut words[own.clone()]);
-            if self.round.attempt(filled)?.is_none() {
-                words[own.clone()].fill(0);
-            }
-            words[own.start] &= u64::MAX << (start % 64);
-            words[own.end - 1] &= u64::MAX >> (end.wrapping_neg() % 64);
-            for (first_row, word) in first_rows[own.clone()].iter_mut().zip(first_word..) {
-                *first_row = word * 64;
-            }
-            used = own.end;
-            ends.push(used as u32);
-            distances.push(frontier.distance(entry));
-            if used >= batch_words {
-                break;
+        distances.extend(entries[..length].iter().map(|&entry| frontier.distance(entry)));
+        if may_sift {
+            self.sift(target);
+        }
+        self.tally.spans.list(&mut self.tally.rows);
+        Ok(length)
+    }
+
+    /// Rules out by their signs the far rows of the clusters that have many candidates. The nearest
+    /// of each stays, as evidence.
+    fn sift(&mut self, target: &'a Target<'_>) {
+        let dimensions = target.index.directory.code_shape().dimensions();
+        let sieve = self.sieve.get_or_insert_default();
+        sieve.reset(dimensions);
+        let mut sifted = 0;
+        for (span, &distance) in self.tally.spans.each().zip(&self.tally.distances) {
+            if span.matches > span.rows / SIFTED_SHARE_DIVISOR {
+                target.gather_signs((span.first_word, span.words), (span.place, distance), sieve);
+                sifted += span.matches as usize;
             }
         }
-        list_scattered_bits(&words[..used], &mut first_rows[..used], rows);
-        first_rows[used] = rows.len() as u32;
-        ends.iter_mut().for_each(|end| *end = first_rows[*end as usize]);
-        Ok(ends.len())
+        if sifted > 0 {
+            let bounds = Bounds::new(target, self.tally, floats::largest(&self.tally.distances));
+            let margin = bounds.margin_for(signs::allowed_error(dimensions));
+            let threshold = Threshold { margin, limit: bounds.limit };
+            sieve.sift(target.tables(), threshold, &mut self.tally.spans.words);
+            RowCounts::add(|counts| &mut counts.sifted, sifted);
+        }
     }
 
     /// Offers the shortlist the rows that have just been scored. `furthest` is the greatest distance
@@ -212,25 +221,16 @@ impl<'a, 't> Scorer<'a, 't> {
 
     fn offer(&mut self, target: &Target<'_>, part: Range<usize>, furthest: f32) {
         let Target { segment, index, query, .. } = target;
+        let bounds @ Bounds { reach, slack, limit, .. } = Bounds::new(target, self.tally, furthest);
         let (rows, scales) = (&self.tally.rows[part.clone()], &self.batch.scales()[part.clone()]);
         let scores = &mut self.tally.scores[part];
-
-        // An error of unit length moves an estimate by this much for each unit of distance.
-        let reach =
-            2.0 * self.tally.deviations / (index.directory.error_dimensions() as f32).sqrt();
         let (code_uncertainty, query_uncertainty) =
             (reach * index.directory.code_error, reach * query.error);
-        let cutoff = self.tally.shortlist.cutoff();
-        let (radius, widening) = (cutoff.radius, cutoff.widening());
-        let reserve = if radius.is_finite() { radius + query.error } else { 0.0 };
         // Rounding moves the query off a row that equals it. That row's estimate is then at most
         // `slack`, plus this for each unit of its scale, and it stays whatever else is found.
         let own_margin = 2.0 * query.error * index.directory.worst_code_error.unwrap_or(0.0);
-        let margin = (widening * reserve * code_uncertainty).max(own_margin);
-        let largest_terms = query.squared_length + furthest + reserve * reserve;
-        let slack = (query.error + NEGLIGIBLE_LENGTH).powi(2) + ROUNDING * largest_terms;
+        let margin = bounds.margin_for(index.directory.code_error).max(own_margin);
         floats::add_scaled(scores, scales, -margin);
-        let limit = radius * (radius + widening * query_uncertainty) + slack;
         select(scores, (f32::NEG_INFINITY, limit), &mut self.tally.places);
         self.tally.shortlist.extend(self.tally.places.iter().map(|&place| {
             let place = place as usize;
@@ -245,5 +245,37 @@ impl<'a, 't> Scorer<'a, 't> {
                 slack: if may_be_own { slack.max(estimate) } else { slack },
             }
         }));
+    }
+}
+
+/// How low a row's estimate must be for the shortlist to want it.
+#[derive(Clone, Copy)]
+struct Bounds {
+    /// An error of unit length moves an estimate by this much for each unit of distance.
+    reach: f32,
+    /// The distance for which errors are allowed.
+    reserve: f32,
+    /// How far rounding may have moved an estimate.
+    slack: f32,
+    /// The greatest estimate that is wanted, for a code without error.
+    limit: f32,
+}
+
+impl Bounds {
+    /// For rows of `target` whose centroids are no further than `furthest`.
+    fn new(Target { index, query, .. }: &Target<'_>, tally: &Tally, furthest: f32) -> Self {
+        let reach = 2.0 * tally.deviations / (index.directory.error_dimensions() as f32).sqrt();
+        let cutoff = tally.shortlist.cutoff();
+        let (radius, widening) = (cutoff.radius, cutoff.widening());
+        let reserve = if radius.is_finite() { radius + query.error } else { 0.0 };
+        let largest_terms = query.squared_length + furthest + reserve * reserve;
+        let slack = (query.error + NEGLIGIBLE_LENGTH).powi(2) + ROUNDING * largest_terms;
+        let limit = radius * (radius + widening * (reach * query.error)) + slack;
+        Self { reach, reserve: widening * reserve, slack, limit }
+    }
+
+    /// What a row is allowed beyond the limit for each unit of its scale, if its code has this `error`.
+    fn margin_for(self, error: f32) -> f32 {
+        self.reserve * (self.reach * error)
     }
 }

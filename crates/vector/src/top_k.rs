@@ -43,7 +43,7 @@ impl TopK {
 
     /// Measures a row's true distance, and keeps the row if that is near enough.
     pub fn offer(&mut self, part: Part, row: u32, vector: &[f32]) -> Result<(), Damaged> {
-        crate::RowCounts::add_reranked(1);
+        crate::RowCounts::add(|counts| &mut counts.reranked, 1);
         let distance = self.distance(vector);
         if !distance.is_finite() {
             return Err(Damaged::new("stored vector is not finite"));

@@ -3,8 +3,6 @@
 //! Getting ready may take several rounds, and asking afterwards takes none. A hidden row never
 //! matches, whatever the filter, so no later stage needs to know about deletes or overwrites.
 
-use std::cell::{Cell, OnceCell};
-
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Field, Schema};
 
@@ -18,10 +16,6 @@ use crate::segment::LiveSegment;
 use crate::segment::{Access, Segment};
 use freshet_vector::Candidates;
 
-/// A cluster on its own costs a cache miss in every bitmap, where a pass over all rows streams.
-/// So a search that has asked for one cluster for every this many words gets that pass instead.
-const WORDS_PER_LONE_FILL: usize = 256;
-
 /// One segment's part of a filter, which may take several rounds to get ready.
 pub(crate) enum SegmentFilter {
     /// Blocks are missing. The share of rows that match is a guess.
@@ -33,15 +27,7 @@ pub(crate) enum SegmentFilter {
         scan: RowScan,
         matched: Vec<u64>,
     },
-    Ready(Plan, Fills),
-}
-
-/// What a vector search has had of a selection so far, in any round.
-#[derive(Default)]
-pub(crate) struct Fills {
-    /// How many clusters have been evaluated one at a time.
-    lone: Cell<usize>,
-    whole: OnceCell<Vec<u64>>,
+    Ready(Plan),
 }
 
 impl SegmentFilter {
@@ -88,7 +74,7 @@ impl SegmentFilter {
                 Plan::marked(std::mem::take(matched), segment.rows())
             }
         };
-        *self = Self::Ready(plan, Fills::default());
+        *self = Self::Ready(plan);
         Ok(())
     }
 
@@ -101,14 +87,13 @@ impl SegmentFilter {
         if compiler.guessed {
             return Err(ReadError::Missing);
         }
-        let (fills, hidden) = (&Fills::default(), &Hidden::default());
-        Ok(Matches { plan: &plan, fills, hidden, rows: segment.rows() }.to_bitmap())
+        Ok(Matches { plan: &plan, hidden: &Hidden::default(), rows: segment.rows() }.to_bitmap())
     }
 
     /// The rows, if it is ready.
     pub fn matches<'a>(&'a self, live: &'a LiveSegment) -> Result<Matches<'a>, ReadError> {
-        let Self::Ready(plan, fills) = self else { return Err(ReadError::Missing) };
-        Ok(Matches { plan, fills, hidden: &live.hidden, rows: live.segment.rows() })
+        let Self::Ready(plan) = self else { return Err(ReadError::Missing) };
+        Ok(Matches { plan, hidden: &live.hidden, rows: live.segment.rows() })
     }
 
     /// Roughly how many rows match, unless that takes a scan to tell.
@@ -157,7 +142,6 @@ pub(crate) struct Matches<'a> {
     plan: &'a Plan,
     hidden: &'a Hidden,
     rows: u32,
-    fills: &'a Fills,
 }
 
 impl Matches<'_> {
@@ -213,14 +197,13 @@ impl Candidates for Matches<'_> {
     }
 
     fn fill(&self, first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
-        let lone = self.fills.lone.replace(self.fills.lone.get() + 1)
-            < bitmap::words_for(self.rows) / WORDS_PER_LONE_FILL;
-        if lone || self.plan.is_constant(true) {
-            self.evaluate(first_word, words);
-        } else {
-            let whole = self.fills.whole.get_or_init(|| self.to_bitmap());
-            words.copy_from_slice(&whole[first_word..][..words.len()]);
-        }
+        self.evaluate(first_word, words);
+        Ok(())
+    }
+
+    fn fill_each(&self, numbers: &[u32], words: &mut [u64]) -> Result<(), ReadError> {
+        self.hidden.fill_each_live(numbers, words);
+        self.plan.refine_each(numbers, words);
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use super::simd::{Simd, vectorised};
 pub const LANES: usize = 16;
 /// Adding this leaves a small number's nearest integer in the low bits. A cast would saturate,
 /// which does not vectorise.
-const ROUNDER: f32 = 12_582_912.0;
+pub(super) const ROUNDER: f32 = 12_582_912.0;
 
 /// The sum of `term` over the pairs.
 #[inline(always)]

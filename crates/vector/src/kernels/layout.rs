@@ -84,12 +84,14 @@ pub struct CodeRows<'a> {
 }
 
 impl<'a> CodeRows<'a> {
-    /// Adds to `point` the vector that `row` stands for, in codes of whole bytes.
-    pub fn add_bytes_to(&self, row: u32, point: &mut [f32]) {
-        assert_eq!(self.shape.width, Width::Eight);
-        let (code, Factors { scale, .. }) = split_row(self.row(row));
-        for (value, &byte) in point.iter_mut().zip(code) {
-            *value += scale * (2 * i32::from(byte) - Width::Eight.top()) as f32;
+    /// Adds to `point` the vector that `row` stands for.
+    pub fn add_to(&self, row: u32, point: &mut [f32]) {
+        let ((code, Factors { scale, .. }), width) = (split_row(self.row(row)), self.shape.width);
+        for (values, shift) in point.chunks_mut(code.len()).zip((0..).step_by(width as usize)) {
+            for (value, &byte) in values.iter_mut().zip(code) {
+                let field = i32::from(byte) >> shift & width.top();
+                *value += scale * (2 * field - width.top()) as f32;
+            }
         }
     }
 
@@ -117,14 +119,21 @@ pub struct Weights<'a> {
 /// Starts to load `bytes` into the processor's cache.
 #[inline(always)]
 pub fn prefetch(bytes: &[u8]) {
-    #[cfg(target_arch = "x86_64")]
     for line in 0..bytes.len().div_ceil(LINE_BYTES) + 1 {
-        let byte =
-            bytes.as_ptr().wrapping_add((line * LINE_BYTES).min(bytes.len().saturating_sub(1)));
+        let at = (line * LINE_BYTES).min(bytes.len().saturating_sub(1));
+        prefetch_line(bytes.as_ptr().wrapping_add(at));
+    }
+}
+
+/// The same for the one line that holds `byte`.
+#[inline(always)]
+pub(super) fn prefetch_line(byte: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
         // SAFETY: a prefetch is only a hint, and SSE is part of the baseline.
         unsafe { _mm_prefetch::<_MM_HINT_T0>(byte.cast()) };
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = (bytes, LINE_BYTES);
+    let _ = byte;
 }

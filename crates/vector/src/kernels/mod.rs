@@ -18,6 +18,7 @@ mod panel;
 pub mod runs;
 mod score;
 mod select;
+pub mod sieve;
 mod simd;
 #[cfg(test)]
 mod tests;

@@ -3,10 +3,46 @@
 //! A loop for each run would mispredict where it ends. These go a whole register at a time, so a
 //! short run takes one step, and they may touch up to a register's worth beyond the last run.
 
+use std::ops::Range;
+
 use super::floats::LANES;
 use super::simd::{Simd, vectorised};
 
+/// How many elements beyond the last run may be written.
+pub const OVERRUN: usize = LANES;
+
 vectorised! {
+    /// Sets each run of `numbers` to those of the words of a bitmap that its element of `rows` spans.
+    pub fn number_words(numbers: &mut [u32], ends: &[u32], rows: &[Range<u32>]) {
+        let mut start = 0;
+        for (&end, rows) in ends.iter().zip(rows) {
+            let mut first = rows.start / 64;
+            loop {
+                let next: [u32; LANES] = std::array::from_fn(|lane| first + lane as u32);
+                numbers[start..][..LANES].copy_from_slice(&next);
+                (start, first) = (start + LANES, first + LANES as u32);
+                if start >= end as usize {
+                    break;
+                }
+            }
+            start = end as usize;
+        }
+    }
+
+    /// Sets `counts` to the bits in each run of `words`. `before` is room for one more than the words.
+    pub fn count_bits(words: &[u64], ends: &[u32], before: &mut [u32], counts: &mut [u32]) {
+        let mut total = 0;
+        for (word, after) in words.iter().zip(&mut before[1..]) {
+            total += word.count_ones();
+            *after = total;
+        }
+        let mut counted = 0;
+        for (&end, count) in ends.iter().zip(counts) {
+            *count = before[end as usize] - counted;
+            counted = before[end as usize];
+        }
+    }
+
     /// Sets each run of `values` to its element of `fills`. The runs end at the ascending `ends`.
     pub fn fill(values: &mut [f32], ends: &[u32], fills: &[f32]) {
         let mut start = 0;

@@ -7,7 +7,7 @@ use super::simd::Simd;
 impl Batch<'_> {
     /// Adds each row's score to its element of `scores`.
     pub fn score(&mut self, weights: Weights<'_>, scores: &mut [f32]) {
-        crate::RowCounts::add_scored(scores.len());
+        crate::RowCounts::add(|counts| &mut counts.scored, scores.len());
         self.score_on(Simd::fastest(), weights, scores);
     }
 

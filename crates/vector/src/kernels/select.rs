@@ -1,7 +1,5 @@
 //! Kernels that turn a set of bits, or a test of scores, into a list of positions.
 
-use std::cell::Cell;
-
 #[cfg(target_arch = "x86_64")]
 use super::avx512;
 use super::simd::Simd;
@@ -11,12 +9,17 @@ pub fn list_bits(words: &[u64], first: u32, rows: &mut Vec<u32>) {
     list_bits_on(Simd::fastest(), words, (first..).step_by(64), rows, |_, _| {});
 }
 
-/// The same for words that each have their own element of `firsts`. It replaces that with the length
-/// that `rows` had before the word.
-pub fn list_scattered_bits(words: &[u64], firsts: &mut [u32], rows: &mut Vec<u32>) {
-    let firsts = Cell::from_mut(firsts).as_slice_of_cells();
-    let note_start = |place: usize, start| firsts[place].set(start);
-    list_bits_on(Simd::fastest(), words, firsts.iter().map(Cell::get), rows, note_start);
+/// The same for the words of a bitmap that have these `numbers`. It sets `before` to the length that
+/// `rows` had before each word, and after the last.
+pub fn list_scattered_bits(
+    words: &[u64],
+    numbers: &[u32],
+    before: &mut [u32],
+    rows: &mut Vec<u32>,
+) {
+    let firsts = numbers.iter().map(|number| number * 64);
+    list_bits_on(Simd::fastest(), words, firsts, rows, |place, start| before[place] = start);
+    before[words.len()] = rows.len() as u32;
 }
 
 pub(super) fn list_bits_on(
@@ -27,7 +30,7 @@ pub(super) fn list_bits_on(
     mut note_start: impl FnMut(usize, u32),
 ) {
     match simd {
-        // SAFETY: the processor has AVX-512, and with it POPCNT.
+        // SAFETY: the processor has AVX-512, and with it POPCNT and BMI1.
         #[cfg(target_arch = "x86_64")]
         Simd::Avx512 => unsafe { avx512::list_bits(words, firsts, rows, note_start) },
         _ => {

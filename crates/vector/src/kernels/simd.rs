@@ -20,10 +20,12 @@ impl Simd {
         #[cfg(target_arch = "x86_64")]
         {
             use std::is_x86_feature_detected as has;
-            if has!("avx512f") && has!("avx512bw") && has!("avx512vl") && has!("avx512vnni") {
+            let has_avx2 = has!("avx2") && has!("popcnt") && has!("bmi1");
+            let has_avx512 = has!("avx512f") && has!("avx512bw") && has!("avx512vl");
+            if has_avx2 && has_avx512 && has!("avx512vnni") {
                 found.push(Self::Avx512);
             }
-            if has!("avx2") {
+            if has_avx2 {
                 found.push(Self::Avx2);
             }
         }
@@ -74,10 +76,10 @@ macro_rules! vectorised {
             #[inline(always)]
             fn portable($($arg: $type),*) $(-> $out)? $body
             #[cfg(target_arch = "x86_64")]
-            #[target_feature(enable = "avx2")]
+            #[target_feature(enable = "avx2,popcnt")]
             fn avx2($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
             #[cfg(target_arch = "x86_64")]
-            #[target_feature(enable = "avx512f,avx512bw,avx512vl")]
+            #[target_feature(enable = "avx512f,avx512bw,avx512vl,popcnt")]
             fn avx512($($arg: $type),*) $(-> $out)? { portable($($arg),*) }
             match Simd::fastest() {
                 Simd::Portable => portable($($arg),*),

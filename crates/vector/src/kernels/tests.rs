@@ -120,13 +120,17 @@ fn every_instruction_set_selects_the_same_scores() {
 
 #[test]
 fn every_instruction_set_lists_the_same_bits() {
-    let words = [0, u64::MAX, 1 << 63, 0x8000_0001_F00F_0005];
-    let set = (0..256).filter(|bit| words[*bit as usize / 64] >> (bit % 64) & 1 == 1);
-    let expected: Vec<u32> = [7].into_iter().chain(set.map(|bit| bit + 640)).collect();
-    for simd in Simd::available() {
-        let mut rows = vec![7];
-        list_bits_on(simd, &words, (640..).step_by(64), &mut rows, |_, _| {});
-        assert_eq!(rows, expected, "{simd:?}");
+    // Many empty words make the kernel take bits one by one.
+    for length in [4, 100] {
+        let mut words = vec![0, u64::MAX, 1 << 63, 0x8000_0001_F00F_0005];
+        words.resize(length, 0);
+        let set = (0..256).filter(|bit| words[*bit as usize / 64] >> (bit % 64) & 1 == 1);
+        let expected: Vec<u32> = [7].into_iter().chain(set.map(|bit| bit + 640)).collect();
+        for simd in Simd::available() {
+            let mut rows = vec![7];
+            list_bits_on(simd, &words, (640..).step_by(64), &mut rows, |_, _| {});
+            assert_eq!(rows, expected, "{simd:?}");
+        }
     }
 }
 
@@ -140,4 +144,49 @@ fn runs_of_any_length_are_filled_and_searched_apart() {
         runs::least(&values, &ends, &mut least);
         assert_eq!(least, [5.0, f32::INFINITY, -1.0, -2.0, -3.0]);
     });
+}
+
+#[test]
+fn every_instruction_set_sifts_as_scalar_code_does() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    for dimensions in [64, 128, 256, 384, 16_384] {
+        // Four weights come to 63 at most and at least once, so the tables need no rounding.
+        let mut values = Vec::from_iter((0..dimensions).map(|_| random.random_range(-15..=15)));
+        values[..64].copy_from_slice(&[15, -16, 16, 16].repeat(16));
+        let mut signs = crate::signs::Signs::with_capacity(dimensions, 256);
+        let mut scores = Vec::new();
+        for row in 0..256 {
+            // Nor do the factors, since every value is as far from zero.
+            let scale = f32::from(random.random_range(1..=2u8));
+            let mut agrees = || row % 50 == 0 || random.random();
+            let sign = |&value: &i8| if agrees() == (value > 0) { 1 } else { -1 };
+            let row = Vec::from_iter(values.iter().map(sign));
+            let residual = Vec::from_iter(row.iter().map(|&sign| scale * sign as f32));
+            signs.push(&residual, &vec![0.0; dimensions], 0.0);
+            let dot: i32 = row.iter().zip(&values).map(|(sign, &it)| sign * i32::from(it)).sum();
+            scores.push(scale * scale * dimensions as f32 - scale * (dot as f32 / 2.0 + 2.0));
+        }
+        let mut sorted = scores.clone();
+        sorted.sort_by(f32::total_cmp);
+        let (limit, given) = (sorted[60], [u64::MAX, 0xff00_0000_1234, random.random(), 0]);
+        let is_given = |row: &usize| given[row / 64] >> (row % 64) & 1 == 1;
+        let near = (0..128).filter(is_given).filter(|&row| scores[row] <= limit);
+        // The second run is so far away that only its best row stays.
+        let order =
+            |&a: &usize, &b: &usize| scores[a].total_cmp(&scores[b]).then((a % 16).cmp(&(b % 16)));
+        let mut expected = [0u64; 4];
+        for row in near.chain((128..256).filter(is_given).min_by(order)) {
+            expected[row / 64] |= 1 << (row % 64);
+        }
+        for_each_instruction_set(|| {
+            let (mut sieve, mut words) = (sieve::Sieve::default(), given);
+            sieve.reset(dimensions);
+            sieve.push(&signs.bytes, &given[..2], 0, 0.0);
+            sieve.push(&signs.bytes, &[0], 0, 0.0);
+            sieve.push(&signs.bytes[2 * sieve::word_bytes(dimensions)..], &given[2..], 2, 1e12);
+            let tables = sieve::Tables::new(Weights { gain: 0.5, ..weights(&values) });
+            sieve.sift(&tables, sieve::Threshold { margin: 2.0, limit }, &mut words);
+            assert_eq!(words, expected, "{dimensions} dimensions");
+        });
+    }
 }

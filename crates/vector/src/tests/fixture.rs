@@ -173,6 +173,17 @@ impl Fixture {
         }
     }
 
+    /// Every block but those of signs, which only a warm search uses.
+    pub fn without_signs(&self) -> Blocks {
+        let mut blocks = (*self.blocks).clone();
+        for (index, _) in &self.segments {
+            for block in index.signs.iter().flat_map(|signs| signs.blocks()) {
+                blocks.remove(&block.key(index.object));
+            }
+        }
+        blocks
+    }
+
     /// The vectors at `positions` that an unfiltered search for one row does not find.
     pub fn missed_by_own_vector(&self, positions: impl Iterator<Item = usize>) -> Vec<usize> {
         let all = |rows: &Vec<usize>| Everything(rows.len() as u32);

@@ -6,7 +6,8 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::fixture::*;
-use crate::Index;
+use crate::kernels::Width;
+use crate::{Index, RowCounts};
 
 fn topics_in_one_segment(rows: usize, dimensions: usize) -> Fixture {
     Fixture::new(attribute(dimensions, Metric::Cosine), topics(rows, dimensions, 1), &[rows])
@@ -61,7 +62,7 @@ fn a_cold_search_takes_one_round_after_the_front_or_two_if_the_codes_are_large()
             fixture.cached = Arc::new(fixture.fronts.clone());
             let cold = fixture.search(query, 10, false, &filter).unwrap();
             assert_eq!(cold.rounds.len(), rounds);
-            fixture.cached = fixture.blocks.clone();
+            fixture.cached = Arc::new(fixture.without_signs());
             assert_eq!(cold.rows, fixture.search(query, 10, false, &filter).unwrap().rows);
         }
     }
@@ -91,7 +92,7 @@ fn codes_on_disk_are_read_band_by_band_and_the_search_never_starts_again() {
     let rows = [200_000, 3000, 500];
     let mut fixture =
         Fixture::new(attribute(128, Metric::Cosine), topics(rows.iter().sum(), 128, 1), &rows);
-    let mut without_codes = (*fixture.blocks).clone();
+    let mut without_codes = fixture.without_signs();
     for (index, _) in &fixture.segments {
         index.codes.blocks().for_each(|block| drop(without_codes.remove(&block.key(index.object))));
     }
@@ -101,7 +102,7 @@ fn codes_on_disk_are_read_band_by_band_and_the_search_never_starts_again() {
     let mut fetched_bytes = 0;
     for (query, modulus) in topics(12, 128, 5).iter().zip([1, 10, 100, 1000].repeat(3)) {
         let filter = |position: usize| position.is_multiple_of(modulus);
-        fixture.cached = fixture.blocks.clone();
+        fixture.cached = Arc::new(fixture.without_signs());
         let warm = fixture.search(query, 10, false, &filter).unwrap();
         fixture.cached = without_codes.clone();
         let cold = fixture.search(query, 10, false, &filter).unwrap();
@@ -111,6 +112,36 @@ fn codes_on_disk_are_read_band_by_band_and_the_search_never_starts_again() {
         fetched_bytes += cold.fetched_bytes as u64;
     }
     assert!(fetched_bytes / 12 < all_code_bytes / 4, "{fetched_bytes} of {all_code_bytes}");
+}
+
+#[test]
+fn signs_spare_most_codes_and_cost_no_recall_and_are_never_fetched() {
+    let mut fixture = topics_in_one_segment(100_000, 128);
+    let queries = topics(100, 128, 5);
+    let distances = Vec::from_iter(queries.iter().map(|query| fixture.distances(query)));
+    let [sifted, plain] = [(*fixture.blocks).clone(), fixture.without_signs()].map(|cached| {
+        fixture.cached = Arc::new(cached);
+        assert!(fixture.search(&queries[0], 10, false, &|_| true).unwrap().rounds.is_empty());
+        let before = RowCounts::of_this_thread();
+        let recall = |(query, distances): (&Vec<f32>, &Vec<f64>)| {
+            fixture.recall((query, distances), 10, false, &|at| at % 3 != 0)
+        };
+        let recall = queries.iter().zip(&distances).map(recall).sum::<f64>() / 100.0;
+        (recall, RowCounts::of_this_thread().since(before).scored)
+    });
+    assert!(sifted.0 >= plain.0 - 0.01 && 2 * sifted.1 < plain.1, "{sifted:?} against {plain:?}");
+}
+
+#[test]
+fn centroids_have_four_bits_unless_clusters_are_tight() {
+    let width = |vectors: Vec<Vec<f32>>| {
+        let fixture = Fixture::new(attribute(128, Metric::EuclideanSquared), vectors, &[10_000]);
+        fixture.segments[0].0.directory.centroid_shape().width
+    };
+    let mut vectors = topics(10_000, 128, 1);
+    assert_eq!(width(vectors.clone()), Width::Four);
+    vectors[..1000].iter_mut().flatten().for_each(|value| *value = 5.0 + *value / 100.0);
+    assert_eq!(width(vectors), Width::Eight);
 }
 
 #[test]
@@ -154,6 +185,24 @@ fn blocks_of_garbage_never_cause_a_panic() {
         let found = fixture.search(&fixture.vectors[0], 3000, false, &|_| true);
         assert!(trial > 0 || found.is_err(), "a block of the wrong size is refused");
         let _ = fixture.search(&fixture.vectors[0], 10, false, &|_| true);
+    }
+}
+
+#[test]
+fn signs_of_garbage_leave_a_full_answer_and_a_row_is_still_found_by_its_own_vector() {
+    let mut fixture = topics_in_one_segment(20_000, 128);
+    let (index, mut random) = (&fixture.segments[0].0, Xoshiro256PlusPlus::seed_from_u64(1));
+    let places = Vec::from_iter(index.signs.unwrap().blocks().map(|at| (at.key(index.object), at)));
+    for trial in 0..4 {
+        let mut blocks = (*fixture.blocks).clone();
+        for (key, place) in &places {
+            let length = place.payload_bytes - u32::from(trial == 0);
+            let garbage = (0..length).map(|_| if trial == 1 { 255 } else { random.random() });
+            blocks.insert(*key, Block::copy_of(&Vec::from_iter(garbage)));
+        }
+        fixture.cached = Arc::new(blocks);
+        let found = fixture.search(&fixture.vectors[trial], 10, false, &|_| true).unwrap().rows;
+        assert_eq!((found.len(), found[0].0), (10, trial));
     }
 }
 

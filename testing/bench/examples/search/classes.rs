@@ -37,15 +37,15 @@ struct Fetched {
 }
 
 pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
-    let wanted = |class: &&Class| {
-        options.classes.is_empty() || options.classes.iter().any(|name| name == class.name)
-    };
+    let wanted = |class: &&Class| options.has_class(class);
     let trials =
         CLASSES.iter().filter(wanted).map(|class| Trial::new(table, class, options, top_k));
     let mut trials: Vec<Trial> = trials.collect::<Result<_>>()?;
     if !options.efforts.is_empty() {
         println!("top {top_k} at the usual efforts, then at steps {:?}", options.efforts);
-        println!("each: recall, poor %, us, codes scored, rows measured");
+        println!(
+            "each: recall, poor %, us, signs and codes scored, centroids among them, rows measured"
+        );
         return trials.iter().try_for_each(|trial| trial.report_efforts(table, options));
     }
     for _ in 0..options.turns {
@@ -110,30 +110,31 @@ impl Trial {
         let mut classes = BTreeMap::new();
         print!("{:13}", self.name);
         for efforts in [Efforts::default()].into_iter().chain(steps) {
-            classes.clear();
-            let mut search = |query: &Query| {
-                let mut search = Search::new(table.snapshot.clone(), query.clone());
-                search.set_efforts(efforts);
-                let answer = search.run(&Reader::new(table.block_maps.clone()))?;
-                let class = search.class().map_or("exact".into(), |class| class.to_string());
-                *classes.entry(class).or_insert(0) += 1;
-                Ok(answer)
-            };
-            let before = RowCounts::of_this_thread();
-            let (outcome, mut seconds) = timed(ClockId::ThreadCPUTime, || self.recall(&mut search));
-            let (after, queries) = (RowCounts::of_this_thread(), self.queries.len() as u64);
-            for _ in 1..options.turns {
-                seconds = seconds.min(timed(ClockId::ThreadCPUTime, || self.recall(&mut search)).1);
+            // Each query counts with its fastest turn.
+            let mut seconds = vec![f64::INFINITY; self.queries.len()];
+            let (mut recalls, mut counts) = ((0.0, 0.0), RowCounts::NONE);
+            for _ in 0..options.turns {
+                let (before, mut seconds) = (RowCounts::of_this_thread(), seconds.iter_mut());
+                classes.clear();
+                recalls = self.recall(|query| {
+                    let mut search = Search::new(table.snapshot.clone(), query.clone());
+                    search.set_efforts(efforts);
+                    let run = || search.run(&Reader::new(table.block_maps.clone()));
+                    let (answer, spent) = timed(ClockId::ThreadCPUTime, run);
+                    seconds.next().into_iter().for_each(|least| *least = least.min(spent));
+                    let class = search.class().map_or("exact".into(), |class| class.to_string());
+                    *classes.entry(class).or_insert(0) += 1;
+                    Ok(answer?)
+                })?;
+                counts = RowCounts::of_this_thread().since(before);
             }
-            let ((recall, poor), micros) = (outcome?, 1e6 * seconds / self.queries.len() as f64);
+            let ((recall, poor), queries) = (recalls, self.queries.len() as u64);
+            let micros = 1e6 * seconds.iter().sum::<f64>() / queries as f64;
             print!(" | {recall:.3} {:4.1} {micros:5.0}", 100.0 * poor);
-            let scored = (after.scored - before.scored) / queries;
-            print!(" {scored:6} {:4}", (after.reranked - before.reranked) / queries);
+            print!(" {:6} {:6}", counts.sifted / queries, counts.scored / queries);
+            print!(" {:5} {:4}", counts.centroids / queries, counts.reranked / queries);
         }
-        classes.retain(|_, count| {
-            *count /= options.turns;
-            *count * 10 >= self.queries.len()
-        });
+        classes.retain(|_, count| *count * 10 >= self.queries.len());
         println!(" {classes:?}");
         Ok(())
     }

@@ -14,7 +14,7 @@ pub fn segment(options: &Options, name: &str, build: impl Fn() -> Result<Built>)
     let Some(folder) = &options.keep else { return build() };
     let [bytes, info] = ["segment", "info"].map(|kind| folder.join(format!("{name}.{kind}")));
     if let (Ok(bytes), Ok(info)) = (fs::read(&bytes), fs::read(&info)) {
-        return Ok(Built { info: serde_json::from_slice(&info)?, bytes: bytes.into() });
+        return Ok(Built { info: serde_json::from_slice(&info)?, bytes });
     }
     let built = build()?;
     fs::create_dir_all(folder)?;

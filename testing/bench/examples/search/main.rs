@@ -17,6 +17,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Parser;
+use freshet_bench::data::filter::Class;
 use freshet_bench::data::metric::Metric;
 use freshet_bench::data::{Dataset, Source};
 use rustix::time::{ClockId, clock_gettime};
@@ -103,6 +104,10 @@ struct Options {
 }
 
 impl Options {
+    fn has_class(&self, class: &Class) -> bool {
+        self.classes.is_empty() || self.classes.iter().any(|name| name == class.name)
+    }
+
     /// A name for where the queries come from.
     fn query_source(&self) -> Cow<'_, str> {
         let file = self.queries.as_ref().and_then(|path| path.file_stem());

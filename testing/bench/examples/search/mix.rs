@@ -3,6 +3,7 @@
 //! One namespace searched over and over stays in the processor's caches. Here, as on a node, most
 //! queries find their data in main memory.
 
+use std::iter::once;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -32,6 +33,7 @@ struct Sample {
     namespace: usize,
     class: usize,
     query: Query,
+    exact: Query,
     seconds: f64,
     recall: f64,
     counts: RowCounts,
@@ -44,14 +46,16 @@ pub fn measure(source: &Source, options: &Options, queries: usize) -> Result<()>
     let load = |(namespace, &rows)| Table::load(data.clone(), &shape(namespace, rows), options);
     let tables: Vec<Table> = sizes.iter().enumerate().map(load).collect::<Result<_>>()?;
 
-    let (mut samples, exact) = draw(&tables, options, queries)?;
+    let mut samples = draw(&tables, options, queries)?;
     let truths = kept::truths(options, &format!("mix-{queries}"), || {
-        let truth =
-            |(namespace, query): &(usize, _)| distances(answer(&tables[*namespace], query)?);
-        exact.par_iter().map(truth).collect()
+        let truth = |it: &Sample| distances(answer(&tables[it.namespace], &it.exact)?);
+        samples.par_iter().map(truth).collect()
     })?;
     for _ in 0..options.turns {
         for (sample, truth) in samples.iter_mut().zip(&truths) {
+            if !options.has_class(&CLASSES[sample.class]) {
+                continue;
+            }
             let before = RowCounts::of_this_thread();
             let search = || answer(&tables[sample.namespace], &sample.query);
             let (found, seconds) = timed(ClockId::ThreadCPUTime, search);
@@ -60,6 +64,7 @@ pub fn measure(source: &Source, options: &Options, queries: usize) -> Result<()>
             sample.recall = recall(&distances(found?)?, truth);
         }
     }
+    samples.retain(|sample| sample.seconds.is_finite());
     report(&samples);
     Ok(())
 }
@@ -74,12 +79,8 @@ fn shape(namespace: usize, rows: u32) -> Shape {
     Shape { namespace, segments: vec![rows, 4 * recent], tail: recent, tail_entry_rows: 10 }
 }
 
-/// Queries by Zipf's law in every class of filter, and the namespace and exact form of each.
-fn draw(
-    tables: &[Table],
-    options: &Options,
-    queries: usize,
-) -> Result<(Vec<Sample>, Vec<(usize, Query)>)> {
+/// Queries by Zipf's law in every class of filter.
+fn draw(tables: &[Table], options: &Options, queries: usize) -> Result<Vec<Sample>> {
     let popularity = WeightedIndex::new((1..=NAMESPACES).map(|rank| 1.0 / rank as f64))?;
     let mut random = SmallRng::seed_from_u64(options.seed);
     let sample = |number: usize| {
@@ -88,21 +89,25 @@ fn draw(
         let (vector, topic) = table.data.query(namespace, &mut random);
         let filter = CLASSES[class].draw(&table.data, namespace, topic, &mut random);
         let query = |kind| table.query(kind, &vector, &filter, options.top_k[0]);
-        let (seconds, counts) = (f64::INFINITY, RowCounts::default());
-        let sample =
-            Sample { namespace, class, query: query("ANN")?, seconds, recall: 0.0, counts };
-        Ok((sample, (namespace, query("kNN")?)))
+        let (seconds, counts) = (f64::INFINITY, RowCounts::NONE);
+        let (query, exact) = (query("ANN")?, query("kNN")?);
+        Ok(Sample { namespace, class, query, exact, seconds, recall: 0.0, counts })
     };
     (0..queries).map(sample).collect()
 }
 
 fn report(samples: &[Sample]) {
-    println!("namespaces up to ranks {RANKS:?}, then all; each: recall, us, codes, rows measured");
+    println!(
+        "namespaces up to ranks {RANKS:?}, then all; each: recall, us, signs, codes, rows measured"
+    );
     let names = CLASSES.iter().map(|class| class.name).chain(["all"]);
     for (class, name) in names.enumerate() {
+        if name != "all" && samples.iter().all(|sample| sample.class != class) {
+            continue;
+        }
         print!("{name:13}");
         let starts = [0].into_iter().chain(RANKS);
-        for ranks in starts.zip(RANKS).map(|(start, end)| start..end).chain([0..NAMESPACES]) {
+        for ranks in starts.zip(RANKS).map(|(start, end)| start..end).chain(once(0..NAMESPACES)) {
             let is_shown = |sample: &&Sample| {
                 ranks.contains(&sample.namespace) && (sample.class == class || name == "all")
             };
@@ -111,9 +116,10 @@ fn report(samples: &[Sample]) {
                 shown.iter().map(|sample| value(sample)).sum::<f64>() / shown.len() as f64
             };
             print!(
-                " | {:.3} {:6.1} {:6.0} {:3.0}",
+                " | {:.3} {:6.1} {:6.0} {:5.0} {:3.0}",
                 mean(|sample| sample.recall),
                 mean(|sample| 1e6 * sample.seconds),
+                mean(|sample| sample.counts.sifted as f64),
                 mean(|sample| sample.counts.scored as f64),
                 mean(|sample| sample.counts.reranked as f64),
             );

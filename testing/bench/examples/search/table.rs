@@ -4,6 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
 use freshet_bench::data::Dataset;
 use freshet_bench::data::filter::Filter;
 use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Reader};
@@ -184,12 +186,13 @@ fn write(
     declared.extend(options.further.then_some(r#""further":{"ann":true}"#));
     let rows = ids.map(|id| {
         let (vector, attributes) = options.distortions.row(data, namespace, id);
+        let vector = in_base64(&vector);
         if !options.further {
-            return format!(r#"{{"id":{id},"vector":{vector:?},{attributes}{text}}}"#);
+            return format!(r#"{{"id":{id},"vector":"{vector}",{attributes}{text}}}"#);
         }
         let unrelated = id.wrapping_mul(0x9e37_79b9) % options.segments[0].max(1);
-        let (first, _) = options.distortions.row(data, namespace, unrelated);
-        format!(r#"{{"id":{id},"vector":{first:?},"further":{vector:?},{attributes}{text}}}"#)
+        let first = in_base64(&options.distortions.row(data, namespace, unrelated).0);
+        format!(r#"{{"id":{id},"vector":"{first}","further":"{vector}",{attributes}{text}}}"#)
     });
     let (rows, metric) = (rows.collect::<Vec<_>>().join(","), options.metric.wire_name());
     let declared = declared.join(",");
@@ -201,4 +204,8 @@ fn write(
     };
     let batch = request.bind(&Name::new("search")?, schema)?.context("nothing to write")?;
     Ok((batch.schema, batch.upserts))
+}
+
+fn in_base64(vector: &[f32]) -> String {
+    BASE64_STANDARD.encode(Vec::from_iter(vector.iter().flat_map(|value| value.to_le_bytes())))
 }

@@ -50,4 +50,17 @@ impl LoadedBitmap {
             done += PAGE_WORDS - skip;
         }
     }
+
+    /// The same for the words that have these `numbers`, which never descend.
+    pub fn flip_each_in(&self, mut numbers: &[u32], mut words: &mut [u64]) {
+        while let Some(&first) = numbers.first() {
+            let index = first as usize / PAGE_WORDS;
+            let length = numbers.partition_point(|&number| number as usize / PAGE_WORDS == index);
+            let page: &[u64] = self.0[index].array().expect("its size was checked");
+            for (word, &number) in words.iter_mut().zip(&numbers[..length]) {
+                *word ^= page[number as usize % PAGE_WORDS];
+            }
+            (numbers, words) = (&numbers[length..], &mut words[length..]);
+        }
+    }
 }
