@@ -221,7 +221,12 @@ where
             Cause::Hedge { is_overdue: self.hedges_denied > 0 }
         };
         let bytes = self.progress.size_bytes();
-        let may_go = self.link.resends.lock().take(cause, self.kind.is_vital(), bytes, now);
+        // On a busy link, bytes that arrive slowly are taking turns with others. So would a copy.
+        let is_futile = matches!(cause, Cause::Hedge { .. })
+            && self.received_bytes > 0
+            && self.link.queue.is_busy();
+        let may_go =
+            !is_futile && self.link.resends.lock().take(cause, self.kind.is_vital(), bytes, now);
         match (may_go, cause) {
             (true, Cause::Hedge { .. }) => {
                 let since = self.outstanding.last().map_or(now, |slow| slow.since);

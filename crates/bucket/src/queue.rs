@@ -206,6 +206,12 @@ impl Queue {
         self.let_through(state);
     }
 
+    /// Whether over half of the window is in use.
+    pub(crate) fn is_busy(&self) -> bool {
+        let state = self.0.state.lock();
+        2 * state.travelling_bytes > state.window_bytes
+    }
+
     /// Replaces the window by what `resize` makes of the bytes that are on their way.
     pub(crate) fn resize(&self, resize: impl FnOnce(u64) -> u64) {
         let mut state = self.0.state.lock();
