@@ -13,6 +13,7 @@ use futures::future::BoxFuture;
 use metrics::{counter, histogram};
 use parking_lot::Mutex;
 
+use crate::bucket::LARGE_PUT_BYTES;
 use crate::health::Access;
 use crate::link::Link;
 use crate::pace::{Pace, Timeouts, longest_transfer};
@@ -179,7 +180,12 @@ where
 
     fn timeouts(&self) -> Timeouts {
         let bytes = self.progress.size_bytes();
-        let unseen_bytes = if self.kind.access == Some(Access::Read) { 0 } else { bytes };
+        let unseen_bytes = match (self.kind.access, self.kind.priority) {
+            (Some(Access::Read), _) => 0,
+            // An upload in parts shows progress, but only as each part ends.
+            (_, Priority::Write) => bytes.min(LARGE_PUT_BYTES as u64),
+            _ => bytes,
+        };
         self.kind.pace.lock().timeouts(bytes, unseen_bytes)
     }
 

@@ -254,7 +254,7 @@ impl Bucket {
         if body.len() >= LARGE_PUT_BYTES {
             return self
                 .call(&self.kinds.large_put, &size, || {
-                    self.doubt.watch(self.store.put_large(key, body.clone()))
+                    self.doubt.watch(self.store.put_large(key, body.clone(), &size))
                 })
                 .await;
         }

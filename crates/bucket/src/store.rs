@@ -80,7 +80,7 @@ impl Progress {
         self.size_bytes.store(bytes, Ordering::Relaxed);
     }
 
-    /// Notes that more of it has arrived.
+    /// Notes that more of the body has arrived.
     pub fn advance(&self, bytes: u64) {
         self.received_bytes.fetch_add(bytes, Ordering::Relaxed);
     }
@@ -125,15 +125,21 @@ pub trait Store: Send + Sync + 'static {
     async fn denies_writing(&self, _key: &str) -> Option<String> {
         None
     }
-    /// Stores a large object unconditionally, in parallel parts where the store has them.
-    async fn put_large(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
+    /// Stores a large object unconditionally, in parallel parts where the store has them, and
+    /// reports each part that is saved.
+    async fn put_large(
+        &self,
+        key: &str,
+        body: Bytes,
+        _progress: &Progress,
+    ) -> Result<(), StoreError> {
         self.put(key, body, Precondition::None).await.map(drop)
     }
     /// Copies an object of up to 5 GiB to the key `to`, atomically. False if `from` is absent.
     /// A store that can do so without sending the bytes to us should.
     async fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
         let Some(object) = self.get(from, None).await? else { return Ok(false) };
-        self.put_large(to, object.body).await.map(|()| true)
+        self.put_large(to, object.body, &Progress::default()).await.map(|()| true)
     }
     /// Deletes up to 1,000 keys; absent ones are no error. Deleting an upload note aborts its upload.
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError>;

@@ -149,7 +149,7 @@ impl CloudStore {
         });
         let parts = parts.boxed();
         let upload = Upload::begin(&self.client, self.path(to)?).await?;
-        upload.finish(parts, 1).await.map(|()| true)
+        upload.finish(parts, 1, &Progress::default()).await.map(|()| true)
     }
 
     /// The key that is `prefix` itself, which the library leaves out of Azure's listings.
@@ -227,17 +227,22 @@ impl Store for CloudStore {
         }
     }
 
-    async fn put_large(&self, key: &str, body: Bytes) -> Result<(), StoreError> {
+    async fn put_large(
+        &self,
+        key: &str,
+        body: Bytes,
+        progress: &Progress,
+    ) -> Result<(), StoreError> {
         let part = |start: usize| Ok(body.slice(start..body.len().min(start + upload::PART_BYTES)));
         let parts = stream::iter((0..body.len()).step_by(upload::PART_BYTES)).map(part).boxed();
         let upload = Upload::begin(&self.client, self.path(key)?).await?;
         // A note lets others abort the upload, which Azure has no way to do.
         if self.provider == Provider::Azure {
-            return upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT).await;
+            return upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT, progress).await;
         }
         let note = upload_note::key(key, &upload.id);
         self.put(&note, Bytes::new(), Precondition::None).await?;
-        upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT).await?;
+        upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT, progress).await?;
         self.delete_objects(&[note]).await
     }
 

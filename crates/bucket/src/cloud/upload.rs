@@ -5,21 +5,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
+use futures::stream::{BoxStream, FuturesUnordered};
 use object_store::MultipartId;
 use object_store::multipart::PartId;
 use object_store::path::Path;
+use tokio::time::Instant;
 
 use super::provider::{Client, failed};
-use crate::StoreError;
 use crate::attempts::NO_REPLY;
+use crate::{Progress, StoreError};
 
 /// S3 allows 10,000 parts, so objects may reach 78 GiB.
 pub(super) const PART_BYTES: usize = 8 << 20;
 /// One for each try at a part. Parts are safe to resend, and one bad one should not cost the rest.
 const PART_LIMITS: [Duration; 3] =
     [Duration::from_secs(4), Duration::from_secs(10), Duration::from_secs(30)];
+/// Parts share the link, so more of them make each slower. As many are kept in flight as would take
+/// about this long, which is well within the first limit.
+const TARGET_PART_TIME: Duration = Duration::from_millis(1500);
+/// A link of 10 MB/s carries this many within that limit.
+const FIRST_IN_FLIGHT: usize = 4;
 const ABORT_LIMIT: Duration = Duration::from_secs(15);
 
 pub(super) struct Upload {
@@ -35,25 +41,51 @@ impl Upload {
         Ok(Self { client: Arc::clone(client), path, id, complete: false })
     }
 
-    /// Sends the parts, `in_flight` at a time, and joins them into the object.
+    /// Sends the parts, at most `max_in_flight` at a time, and joins them into the object.
     pub(super) async fn finish(
         mut self,
         parts: BoxStream<'_, Result<Bytes, StoreError>>,
-        in_flight: usize,
+        max_in_flight: usize,
+        progress: &Progress,
     ) -> Result<(), StoreError> {
-        let sending = parts.enumerate().map(|(index, part)| self.put_part(index, part));
-        let sent = sending.buffered(in_flight).boxed().try_collect().await?;
+        let sent = self.put_parts(parts, max_in_flight, progress).await?;
         self.client.complete_multipart(&self.path, &self.id, sent).await.map_err(failed)?;
         self.complete = true;
         Ok(())
     }
 
-    async fn put_part(
+    async fn put_parts(
         &self,
-        index: usize,
-        part: Result<Bytes, StoreError>,
-    ) -> Result<PartId, StoreError> {
-        let part = part?;
+        parts: BoxStream<'_, Result<Bytes, StoreError>>,
+        max_in_flight: usize,
+        progress: &Progress,
+    ) -> Result<Vec<PartId>, StoreError> {
+        let send = |index, part: Bytes, among: usize| async move {
+            let (began, bytes) = (Instant::now(), part.len() as u64);
+            let id = self.put_part(index, part).await?;
+            progress.advance(bytes);
+            let affordable = among as f64 * TARGET_PART_TIME.div_duration_f64(began.elapsed());
+            Ok::<_, StoreError>((index, id, affordable as usize))
+        };
+        let mut parts = parts.enumerate().fuse();
+        let (mut sending, mut sent) = (FuturesUnordered::new(), Vec::new());
+        let mut in_flight = FIRST_IN_FLIGHT.min(max_in_flight);
+        loop {
+            while sending.len() < in_flight
+                && let Some((index, part)) = parts.next().await
+            {
+                sending.push(send(index, part?, in_flight));
+            }
+            let Some(ended) = sending.next().await else { break };
+            let (index, id, affordable) = ended?;
+            sent.push((index, id));
+            in_flight = affordable.clamp(1, max_in_flight);
+        }
+        sent.sort_by_key(|(index, _)| *index);
+        Ok(sent.into_iter().map(|(_, id)| id).collect())
+    }
+
+    async fn put_part(&self, index: usize, part: Bytes) -> Result<PartId, StoreError> {
         let mut failure = failed(NO_REPLY);
         for limit in PART_LIMITS {
             let put = self.client.put_part(&self.path, &self.id, index, part.clone().into());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{
-    Bucket, CloudStore, Created, MemoryStore, Precondition, Store, StoreError, Swapped,
+    Bucket, CloudStore, Created, MemoryStore, Precondition, Progress, Store, StoreError, Swapped,
     parse_upload_note,
 };
 use freshet_emulator::{Config, Emulator, Faults, Latency, Profile};
@@ -141,7 +141,8 @@ async fn the_emulators_caps_on_bandwidth_are_shared_by_all_connections() {
 async fn an_unfinished_upload_is_listed_and_can_be_aborted(store: &dyn Store) {
     let body = Bytes::from(vec![7; 20 << 20]);
     // The upload moves only when it is polled, so it stands still like a paused or dead indexer's.
-    let mut upload = store.put_large("large", body.clone());
+    let progress = Progress::default();
+    let mut upload = store.put_large("large", body.clone(), &progress);
     let note = loop {
         assert!(futures::poll!(&mut upload).is_pending(), "the upload left no note");
         if let Some(listed) = store.list("", None, 10).await.unwrap().pop() {
@@ -156,7 +157,7 @@ async fn an_unfinished_upload_is_listed_and_can_be_aborted(store: &dyn Store) {
     assert!(upload.await.is_err(), "an aborted upload was completed");
     assert_eq!(store.list("", None, 10).await.unwrap(), []);
 
-    store.put_large("large", body).await.unwrap();
+    store.put_large("large", body, &progress).await.unwrap();
     assert_eq!(store.list("", None, 10).await.unwrap().len(), 1, "the note goes with the upload");
 }
 

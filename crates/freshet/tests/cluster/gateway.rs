@@ -80,7 +80,7 @@ async fn meet_every_forgery(proxy: &Proxy, store: &dyn Store) {
             ("put", put(Precondition::None).await),
             ("create", put(Precondition::Absent).await),
             ("swap", put(Precondition::Matches(Tag("\"1\"".into()))).await),
-            ("upload", store.put_large("key", "body".into()).await),
+            ("upload", store.put_large("key", "body".into(), &Default::default()).await),
             ("delete", store.delete(&["key".into()]).await),
             ("list", store.list("", None, 10).await.map(drop)),
         ];
