@@ -21,8 +21,8 @@ use crate::space::{Reservation, Space};
 /// The bucket would have answered several times over.
 const MAX_READ_TIME: Duration = Duration::from_secs(1);
 const MAX_WRITE_TIME: Duration = Duration::from_secs(20);
-/// How long a disk that failed a read is not read.
-const READ_BACK_OFF: Duration = Duration::from_secs(1);
+/// How long a disk that failed a read is not read. Each new try holds up a second's queries.
+const READ_BACK_OFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 /// After a failed write the back-off doubles, since each attempt costs a download.
 const WRITE_BACK_OFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(300));
 
@@ -74,13 +74,32 @@ pub(crate) struct DiskTier {
 struct Health {
     reads_resume: Instant,
     writes_resume: Instant,
+    read_back_off: Backoff,
     write_back_off: Backoff,
+}
+
+impl Health {
+    fn note_failed_read(&mut self, now: Instant) {
+        // Reads that were under way side by side fail together, and count as one failure.
+        if now < self.reads_resume {
+            return;
+        }
+        // The disk has worked for a while since the last one.
+        if now - self.reads_resume > 3 * MAX_READ_TIME {
+            self.read_back_off = READ_BACK_OFF;
+        }
+        self.reads_resume = now + self.read_back_off.next_pause();
+    }
 }
 
 impl DiskTier {
     pub(crate) fn new(host: Host, disk: Option<Arc<dyn Disk>>) -> Self {
-        let (reads_resume, writes_resume) = Default::default();
-        let health = Health { reads_resume, writes_resume, write_back_off: WRITE_BACK_OFF };
+        let health = Health {
+            reads_resume: Instant::default(),
+            writes_resume: Instant::default(),
+            read_back_off: READ_BACK_OFF,
+            write_back_off: WRITE_BACK_OFF,
+        };
         Self {
             host,
             disk,
@@ -131,7 +150,7 @@ impl DiskTier {
             Ok(Ok(found)) if found.len() == count => Some(found),
             _ => {
                 counter!("freshet_cache_disk_failures_total", "operation" => "read").increment(1);
-                self.health.lock().reads_resume = self.host.now() + READ_BACK_OFF;
+                self.health.lock().note_failed_read(self.host.now());
                 None
             }
         }

@@ -12,11 +12,13 @@
 use std::collections::BTreeMap;
 use std::ops::{Add, Range};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::queue::{Cost, Permit, Priority, Ticket};
 use freshet_bucket::read_cost;
 use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId, RecordRef, Tier};
+use freshet_host::Instant;
 use futures::future::{BoxFuture, try_join, try_join_all};
 use tokio::sync::oneshot;
 
@@ -29,6 +31,8 @@ use crate::runs::{BUCKET_GAP_BYTES, DISK_GAP_BYTES, runs, span};
 use crate::single_flight::{Load, Offer, Wanted};
 use crate::tiers::count_loaded;
 
+/// A drive that cannot keep up leaves its excess to the bucket, which answers sooner than this.
+const MAX_DISK_QUEUEING: Duration = Duration::from_millis(500);
 /// An audit wants thousands of rows. Sent at once, they would be ahead of every query in the drive.
 const UNHURRIED_BATCH: usize = 16;
 
@@ -50,6 +54,7 @@ struct Group {
 /// A request's leave to read its groups. Blocks in the bucket are left out, since their
 /// [loads](load) are shared and queue by themselves.
 struct Permits {
+    /// Without this, what is on disk is read from the bucket.
     disk: Option<Permit>,
     bucket: Option<Permit>,
 }
@@ -135,6 +140,7 @@ async fn read_in_turn(
     let mut filled = entry.filled.subscribe();
     let disk_ticket = entry.tiers.disk_queue.ticket(0);
     let bucket_ticket = entry.tiers.bucket_queue.ticket(0);
+    let disk_deadline = entry.tiers.host.now() + MAX_DISK_QUEUEING;
     loop {
         let mut fetched = Fetched::default();
         let groups = locate(&mut fetched.blocks);
@@ -142,7 +148,7 @@ async fn read_in_turn(
         let turn = async {
             // In this order, so that no turn at the disk is held while waiting for the bucket.
             let bucket = enter_bucket(entry, bucket_ticket, &groups).await;
-            Permits { disk: enter_disk(entry, disk_ticket, &groups).await, bucket }
+            Permits { disk: enter_disk(entry, disk_ticket, disk_deadline, &groups).await, bucket }
         };
         let permits = tokio::select! {
             biased;
@@ -157,14 +163,25 @@ fn note_misses(groups: &[Group]) {
     groups.iter().flat_map(|group| &group.arrival).for_each(|arrival| arrival.note_miss());
 }
 
-/// Waits until those of the groups that are on disk may be read, if there are any.
-async fn enter_disk(entry: &Entry, ticket: Ticket, groups: &[Group]) -> Option<Permit> {
+/// Waits until those of the groups that are on disk may be read, if there are any, or until `deadline`.
+async fn enter_disk(
+    entry: &Entry,
+    ticket: Ticket,
+    deadline: Instant,
+    groups: &[Group],
+) -> Option<Permit> {
     let groups = groups.iter().filter(|group| group.file.is_some());
     let cost = disk_cost(groups.clone())?;
-    Some(entry.tiers.disk_queue.enter(priority(groups), ticket, cost).await)
+    let priority = priority(groups);
+    let entering = entry.tiers.disk_queue.enter(priority, ticket, cost);
+    // Such reads wait on purpose, for a fill.
+    if priority == Priority::Deferrable {
+        return Some(entering.await);
+    }
+    entry.tiers.host.until(deadline, entering).await.ok()
 }
 
-/// The same for the records that are only in the bucket.
+/// Waits until the records that are only in the bucket may be read, if there are any.
 async fn enter_bucket(entry: &Entry, ticket: Ticket, groups: &[Group]) -> Option<Permit> {
     let groups = groups.iter().filter(|group| group.file.is_none() && group.are_records);
     let runs = groups.clone().flat_map(|group| runs(&group.pieces, BUCKET_GAP_BYTES));
@@ -204,8 +221,10 @@ async fn read(
 ) -> Result<Fetched, FetchError> {
     let (on_disk, in_bucket): (Vec<_>, _) = groups.into_iter().partition(|it| it.file.is_some());
     let from_disk = async {
-        let (found, mut lost) = read_disk(entry, on_disk).await;
-        drop(permits.disk);
+        let (found, mut lost) = match permits.disk {
+            Some(_permit) => read_disk(entry, on_disk).await,
+            None => (Vec::new(), on_disk),
+        };
         lost.iter_mut().for_each(|group| group.file = None);
         let permit = enter_bucket(entry, entry.tiers.bucket_queue.ticket(0), &lost).await;
         Ok((found, read_bucket(entry, lost, permit).await?))

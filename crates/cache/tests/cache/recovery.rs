@@ -153,3 +153,31 @@ async fn preloading_holds_a_start_up_only_briefly() {
     assert!(machine.store.timed(cache.preload()).await.1 < ms(5000));
     assert_eq!(segment.state(&cache), State::Disk);
 }
+
+/// How long each query took, in a minute during which every call to the disk is this much slower.
+async fn with_a_slow_disk(delay: Duration) -> Vec<Duration> {
+    let machine = Machine::new(1024 * MIB);
+    let cache = machine.start(32 * MIB).await;
+    let segment = Segment::typical(&machine.store, "a", 1, 50).await;
+    segment.warm(&cache).await;
+    machine.disk.0.lock().delay = delay;
+    let times = offer(&machine, &cache, &segment, 100, 60).await;
+
+    machine.disk.0.lock().delay = Duration::ZERO;
+    machine.wait(20_000).await;
+    assert_eq!(segment.query(&cache).await, 0, "the disk is used again");
+    times
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_disk_leaves_what_it_cannot_serve_to_the_bucket() {
+    let times = with_a_slow_disk(ms(500)).await;
+    assert!(times.iter().all(|time| *time < ms(1500)), "{:?}", times.iter().max());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_disk_is_tried_less_and_less_often() {
+    let times = with_a_slow_disk(ms(60_000)).await;
+    let held_up = times.iter().filter(|time| **time > ms(400)).count();
+    assert!(held_up < times.len() / 8, "{held_up}");
+}
