@@ -21,6 +21,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Late duplicates](late-duplicates.md)
 - [One cluster, one location](locations.md)
 - [Hedging, retries and time limits](hedging.md)
+- [A full link to the bucket](full-links.md)
 
 ## Segments and their life
 - [Formats that can change](formats.md)

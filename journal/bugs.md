@@ -97,3 +97,10 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | Only the start of a request counted as use of a namespace. | A search that outlasted `--idle-release` had its namespace released under it, and the next attempt began cold again. | The same seeds | `a_namespace_is_not_released_as_idle_while_a_search_of_it_runs`, in `regressions.rs` |
 | Audits that had seen no miss were taken to have no variance. | At top 1, a lucky run of 18 lowered the effort too far: after a change to rare words, recall stayed under 0.9 in one run of eleven. | `benchmarks/recall_audits.py --only change` | `at_top_one_a_run_of_lucky_audits_seldom_brings_the_recall_under_its_target` |
 | An audit counted a row as missed that was nearer than the one found only by rounding. | Queries halfway between two rows were reported at 0.977 for a true 1.000, and got needless effort. | `benchmarks/recall_classes.py growing` | `a_row_that_is_further_only_by_rounding_is_no_miss` |
+| A replay read up to 1,024 entries at once, each with a time limit by its size. | Over 1 Gbit/s they all timed out together, and four full backlogs never opened. | A review, through a throttling proxy | `four_full_backlogs_are_read_over_one_gigabit_in_little_more_than_the_ideal_time`, in `links.rs` |
+| One unanswered read discarded a whole replay. | A long replay began again after any short outage. | The same review | `a_replay_keeps_what_it_has_read_through_an_outage` |
+| Only downloads obeyed the window, and a read that hung was sent again outside any budget. | On a store with too little bandwidth, reads of the roster took longer than a lease. | A run on 32 machines | `a_store_with_half_the_bandwidth_needed_costs_no_member_and_recovers_when_the_load_ends` |
+| Credentials were renewed in the path of each request. | A fault of the credential service stopped every node, while their keys had five minutes left. | A review | `a_failed_renewal_stops_no_call_and_new_keys_are_used_once_they_come` |
+| A 403 counted as no answer. | A wrong secret was logged as "unreachable" for a minute. | The same review | `a_wrong_secret_is_told_from_an_unreachable_bucket` |
+| Nothing limited the wait for a turn at the cache disk. | With a drive that took 0.5 s, queries waited a minute, though the bucket was idle. | Reading the code | `a_slow_disk_leaves_what_it_cannot_serve_to_the_bucket` |
+| A stalled cache disk was tried again every other second. | A third of all queries waited for it. | Reading the code | `a_stalled_disk_is_tried_less_and_less_often` |

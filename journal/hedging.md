@@ -35,6 +35,8 @@ write has more entries ahead of it that may straggle.
 | Never resent | 904 ms | 986 ms | 998 ms | 0 |
 | **Hedged** | 380 ms | 398 ms | 572 ms | 2.2% |
 
+The budgets, the bounds on calls and the time limits for reads have [changed since](full-links.md). The figures on this page have not.
+
 ## The rules (`crates/bucket/src/pace.rs`, `attempts.rs`)
 - **Slow** is past the 97th percentile of the last 256 calls of that kind and size class, but no more than twice their median,
   plus the body's time at 95 MiB/s. A fixed threshold would be wrong for every bucket but one.

@@ -28,7 +28,7 @@ Single changes, at half the headline's rates, counting the queries missed in 25 
 An experiment that combined these worked, but it brought the cache from four budgets to eight, and had ownership ask the cache whether it was catching up.
 
 ## The design
-**One queue for each device** ([`queue.rs`](../crates/cache/src/queue.rs)) replaces the four budgets. It has six priorities, and counts both requests and bytes.
+**One queue for each device** ([`queue.rs`](../crates/bucket/src/queue.rs)) replaces the four budgets. It has six priorities, and counts both requests and bytes.
 
 | Question | Chosen | Rather than |
 |---|---|---|
@@ -41,7 +41,9 @@ An experiment that combined these worked, but it brought the cache from four bud
 
 Saved heat needed no code in the keeper: a namespace that has had queries gets a place by the usual ranking. The one new rule is that reading the node's own disk pays no rent.
 
-**Downloads have a congestion window** ([`window.rs`](../crates/cache/src/window.rs)), which starts at 16 MiB, and doubles or halves by how long pieces take. A piece that fails is
+The queue and the window have since moved into the bucket, and [cover all of its calls](full-links.md). This is how they began.
+
+**Downloads have a congestion window** ([`window.rs`](../crates/bucket/src/window.rs)), which starts at 16 MiB, and doubles or halves by how long pieces take. A piece that fails is
 asked for again, and the part keeps what it has. A piece still counts as hung by its age, now 3 s, and not by whether bytes are arriving. That would need the store to report progress, and with the
 window no piece comes near the limit on a link of 10 MB/s.
 
