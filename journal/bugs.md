@@ -104,3 +104,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A 403 counted as no answer. | A wrong secret was logged as "unreachable" for a minute. | The same review | `a_wrong_secret_is_told_from_an_unreachable_bucket` |
 | Nothing limited the wait for a turn at the cache disk. | With a drive that took 0.5 s, queries waited a minute, though the bucket was idle. | Reading the code | `a_slow_disk_leaves_what_it_cannot_serve_to_the_bucket` |
 | A stalled cache disk was tried again every other second. | A third of all queries waited for it. | Reading the code | `a_stalled_disk_is_tried_less_and_less_often` |
+| A listing walked deleted namespaces' heads with no deadline. | One request could make the bucket list for as long as there were heads. | A review | `a_listing_of_very_many_deleted_namespaces_ends_with_an_error` |

@@ -34,7 +34,7 @@ It is not less code. The cache lost its queue, its window and their glue, but th
 
 | | Before | Now | Target |
 |---|---|---|---|
-| Four backlogs of 250 MB over 1 Gbit/s, ideally 8.0 s | not open when the run was ended | 8.9 s | 16 s |
+| Four backlogs of 250 MB over 1 Gbit/s, ideally 8.0 s | not open after a minute | 8.9 s | 16 s |
 | 252 MB at 20 MB/s, ideally 12.6 s | not run | warm after 16 s, in all three | 18.9 s |
 | The bytes carried for that | not run | **1.18-1.26 times** | 1.2 |
 | A store with half of the 800 MB/s needed, for 30 s | recovers at once | recovers at once, and the roster does not change | within 30 s |
@@ -64,7 +64,7 @@ that they back up. The threshold for hanging then doubled, and some calls failed
 **My first simulated store could not fail.** With three nodes the old code passed it too. It has twelve now.
 
 ## Not solved
-Under a steady overload of cold queries, the link stays full of reads whose clients are about to give up. After 20 s of twice the link's load, most queries got a 503. That needs prompt refusals, and not a better queue.
+Under a steady overload of cold queries, the link stays full of reads whose clients are about to give up. In 30 s of twice the link's load, 31% of queries got a 503, and nearly all of the last ones. That needs prompt refusals, and not a better queue.
 
 ## Health and credentials
 A path's [health](../crates/bucket/src/health.rs) is two facts: the median time of the last 16 small calls, and whether all reads or all writes have failed for 3 s. A node that has been relieved of its

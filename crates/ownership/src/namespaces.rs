@@ -297,7 +297,8 @@ impl Namespaces {
         after: Option<&str>,
         limit: usize,
     ) -> Result<NamePage, Error> {
-        list::list(&self.registry.context.bucket, prefix, after, limit).await
+        let context = &self.registry.context;
+        list::list(&context.host, &context.bucket, prefix, after, limit).await
     }
 
     /// The open namespaces. This is for operators, and is not proved fresh.
