@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 /// A brief search takes about as long as this many tasks.
 const TASKS_IN_A_SEARCH: usize = 4;
 /// More waiting work than this, in tasks, is worth waking another thread for.
-const MAX_WORK_WITHOUT_HELP: usize = 16;
+const MAX_WORK_WITHOUT_HELP: usize = 6;
 /// Threads that never run out of work look at the sockets after this much of it.
 const WORK_BETWEEN_POLLS: usize = 16;
 /// Searches go on at this pace even when there is no end to the tasks.
@@ -172,9 +172,8 @@ impl<T, S> Agenda<T, S> {
     }
 
     fn needs_helper(&self) -> bool {
-        // One search may wait for each that is running, which will end about as soon as another
-        // thread could be woken.
-        let has_spare_searches = self.searches.len() > self.searching.len();
+        // The times of searches have a long tail, so none waits for another to end.
+        let has_spare_searches = !self.searches.is_empty();
         self.work() > MAX_WORK_WITHOUT_HELP || self.is_delegating() && has_spare_searches
     }
 

@@ -71,6 +71,15 @@ fn a_leader_that_searches_too_much_leaves_that_to_a_helper_which_also_replies() 
 }
 
 #[test]
+fn a_search_does_not_wait_for_another_while_a_helper_is_parked() {
+    let agenda = &mut busy_with_searches();
+    assert_eq!(step(agenda, 2), (Step::Search("search"), None));
+    agenda.add_search("next");
+    assert_eq!(step(agenda, 0), (Step::Listen, Some(Wake::Parked(1))));
+    assert_eq!(step(agenda, 1), (Step::Search("next"), None));
+}
+
+#[test]
 fn tasks_that_pile_up_wake_one_helper_at_a_time() {
     let agenda = &mut idle();
     (0..100).for_each(|_| agenda.add_task("task"));
