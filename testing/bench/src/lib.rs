@@ -51,6 +51,9 @@ pub fn run(arguments: Arguments, cache_memory_bytes: u64) -> Result<()> {
     if scenario == Scenario::Scorecard {
         return runtime.block_on(scenarios::scorecard::run(arguments, cache_memory_bytes));
     }
+    if scenario == Scenario::Hostile {
+        return runtime.block_on(scenarios::hostile::run(arguments));
+    }
     let plan = scenario.plan().adjusted(&arguments);
     let story = async |session: &mut Session| scenario.play(session).await;
     runtime.block_on(Session::play(plan, arguments, cache_memory_bytes, story))

@@ -5,6 +5,7 @@ mod capacity;
 mod churn;
 mod cold;
 mod faults;
+pub mod hostile;
 mod ingestion;
 mod keywords;
 mod large;
@@ -86,6 +87,8 @@ pub enum Scenario {
     LargeNamespace,
     /// 64 nodes, of which a quarter are killed at once.
     ManyNodes,
+    /// One key abuses a small node in a dozen ways, while a bystander searches and writes.
+    Hostile,
     /// No benchmark: adds up the reports of several shards.
     Merge,
 }
@@ -94,7 +97,7 @@ impl Scenario {
     pub fn plan(self) -> Plan {
         let headline = Plan::HEADLINE;
         match self {
-            Self::Headline | Self::Scorecard | Self::Merge => headline,
+            Self::Headline | Self::Scorecard | Self::Hostile | Self::Merge => headline,
             Self::Headline768 => Plan { dimensions: 768, ..headline.scaled(0.25) },
             Self::Hot768 => Plan { dimensions: 768, ..Plan::one_namespace(250_000) },
             Self::Writes => Plan { query_rate: 0.0, seconds: 30.0, ..Plan::one_namespace(10_000) },
@@ -158,7 +161,9 @@ impl Scenario {
             Self::SlowLink => links::play(session).await,
             Self::ManyNamespaces => cold::many_namespaces(session).await,
             Self::ManyNodes => faults::many_nodes(session).await,
-            Self::Scorecard | Self::Merge => bail!("{self:?} is not played on one cluster"),
+            Self::Scorecard | Self::Hostile | Self::Merge => {
+                bail!("{self:?} is not played on one cluster")
+            }
         }
     }
 }
