@@ -105,3 +105,8 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | Nothing limited the wait for a turn at the cache disk. | With a drive that took 0.5 s, queries waited a minute, though the bucket was idle. | Reading the code | `a_slow_disk_leaves_what_it_cannot_serve_to_the_bucket` |
 | A stalled cache disk was tried again every other second. | A third of all queries waited for it. | Reading the code | `a_stalled_disk_is_tried_less_and_less_often` |
 | A listing walked deleted namespaces' heads with no deadline. | One request could make the bucket list for as long as there were heads. | A review | `a_listing_of_very_many_deleted_namespaces_ends_with_an_error` |
+| A write built all its rows, and a query its whole reply, before any limit was checked. | A `patch_by_filter` of 109 KB, or a query of under 1 KB, killed a node. | `freshet bench hostile`: `huge_patch`, `huge_reply` | `a_small_request_for_more_than_a_key_may_hold_is_refused_and_changes_nothing` |
+| The backlog counted a boolean as one byte, where it takes about a hundred. | A few accepted patches took gigabytes on whoever opened or indexed the namespace. | The same: `tiny_values` | `tiny_values_fill_a_backlog_by_their_memory_and_not_by_their_logical_bytes` |
+| No work could be interrupted, and writes were served in order of arrival. | A query on 20 large rows held the network threads for 6 s after its client had left. Slow conditions made every other key's writes time out. | The same: `slow_filter`, `slow_conditions` | `work_stops_when_its_caller_leaves`, `work_that_never_ends_keeps_no_other_key_or_namespace_from_a_thread` |
+| The sequencer fetched each patch's rows again, one batch at a time, even for clients that had gone. | At 100 patches a second to uncached rows, 731 of 800 timed out. | The same: `write_jam` | `patches_to_rows_in_the_bucket_wait_for_it_side_by_side` |
+| Only the root control group's limit on memory was read. | Under systemd, a node sized its cache by the whole machine. | Reading | `the_limits_of_a_process_are_its_own_groups_and_all_above_it` |

@@ -25,6 +25,9 @@ const FIXED_BYTES: usize = 448;
 /// Enough for a row's punctuation, id and distance.
 const ROW_BYTES: usize = 48;
 
+/// Roughly what a row of a few kilobytes takes to write.
+const ROW_NANOS: u64 = 5_000;
+
 /// How long a query took.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Timing {
@@ -317,6 +320,7 @@ impl Buffer {
     }
 
     fn row(&mut self, row: &Row, schema: &Schema, options: ReplyOptions) {
+        freshet_governor::spend(ROW_NANOS);
         self.open_row(row);
         let document = &row.document;
         for (name, computed) in &row.computed {

@@ -9,6 +9,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use freshet_governor::spend;
 
 use crate::{
     Block, BlockKey, BlockRef, Damaged, DecodeError, ObjectId, Record, RecordRef, Unsupported,
@@ -23,6 +24,10 @@ const FIRST_BLOCK_MAPS: usize = 8;
 /// What a record costs beyond its bytes: to keep track of, and to read if no neighbour is read too.
 const RECORD_COST_BYTES: u64 = 256;
 const READ_COST_BYTES: u64 = 16 << 10;
+
+/// Roughly what is done with a block once it is found. Counting here lets every loop over blocks
+/// be interrupted.
+const BLOCK_NANOS: u64 = 1_000;
 
 /// Blocks of one object, by offset. Unlike a cache it never changes, so reading from it takes no
 /// lock and touches no reference count, and the processor can overlap one look-up with the next.
@@ -141,6 +146,7 @@ impl Reader {
         object: ObjectId,
         block: BlockRef,
     ) -> Result<Option<Cow<'_, Block>>, Damaged> {
+        spend(BLOCK_NANOS);
         let mapped = self.block_map(object).and_then(|block_map| block_map.get(&block.offset));
         let key = block.key(object);
         let elsewhere = || self.find_pinned(key).or_else(|| self.source.get(key)).map(Cow::Owned);
@@ -254,6 +260,11 @@ impl Reader {
     /// Keeps fetched blocks and records at hand.
     pub fn pin(&self, blocks: impl IntoIterator<Item = (BlockKey, Block)>) {
         self.pinned.borrow_mut().extend(blocks);
+    }
+
+    /// The pinned blocks, for another reader.
+    pub fn pinned(&self) -> Vec<(BlockKey, Block)> {
+        self.pinned.borrow().iter().map(|(key, block)| (*key, block.clone())).collect()
     }
 
     /// The size of the pinned blocks.

@@ -1,12 +1,15 @@
 //! `freshet key`: makes an API key. The key is shown once; only its hash is stored.
 
 use std::io::Write;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use freshet_server::{Access, Grant, Scope};
+use freshet_server::{Access, Grant, Quotas, Scope};
+
+use crate::units;
 
 /// The flags of `freshet key`.
 #[derive(clap::Args)]
@@ -26,6 +29,18 @@ pub struct Arguments {
     /// Lets it reach every namespace. A key that reads or writes needs either this or --prefix.
     #[arg(long, conflicts_with = "prefix")]
     all_namespaces: bool,
+    /// The most connections to each node [default: half of the node's; for an admin key, all].
+    #[arg(long, value_name = "N")]
+    max_connections: Option<NonZeroU32>,
+    /// The most requests to each node in a second.
+    #[arg(long, value_name = "N")]
+    max_requests_per_second: Option<NonZeroU32>,
+    /// With this many namespaces under its prefixes, it can create no more.
+    #[arg(long, value_name = "N")]
+    max_namespaces: Option<NonZeroU32>,
+    /// It can add nothing to a namespace that has reached this logical size.
+    #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
+    max_namespace_bytes: Option<u64>,
 }
 
 fn access(level: String) -> Access {
@@ -38,13 +53,21 @@ fn access(level: String) -> Access {
 }
 
 /// Adds the key's entry to the file, and prints the key.
-pub fn run(Arguments { name, keys_file, access, prefix, all_namespaces }: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments) -> Result<()> {
+    let above_zero = |bytes| NonZeroU64::new(bytes).context("--max-namespace-bytes cannot be 0");
+    let quotas = Quotas {
+        max_connections: arguments.max_connections,
+        max_requests_per_second: arguments.max_requests_per_second,
+        max_namespaces: arguments.max_namespaces,
+        max_namespace_bytes: arguments.max_namespace_bytes.map(above_zero).transpose()?,
+    };
+    let Arguments { name, keys_file, access, prefix, all_namespaces, .. } = arguments;
     let scope = match (all_namespaces, prefix.is_empty()) {
         (true, _) => Scope::AllNamespaces,
         (false, false) => Scope::Prefixes(prefix),
         (false, true) => Scope::Unstated,
     };
-    let grant = Grant::new(&name, access, scope)?;
+    let grant = Grant::new(&name, access, scope)?.limited_to(quotas);
     let key = format!("freshet_{}", hex::encode(rand::random::<[u8; 24]>()));
     let mut options = std::fs::OpenOptions::new();
     // One write, so that a node never finds half an entry.

@@ -1,7 +1,7 @@
 //! What every subcommand asks of the operating system.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -37,18 +37,42 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// The machine's memory, or its container's limit if that is less.
+/// The machine's memory, or the limit of this process's control group if that is less.
 pub fn memory_bytes() -> u64 {
-    let number = |path, label: &str| {
-        let text = std::fs::read_to_string(path).ok()?;
-        text.strip_prefix(label)?.split_whitespace().next()?.parse::<u64>().ok()
-    };
-    let limits = [
-        number("/proc/meminfo", "MemTotal:").map(|kibibytes| kibibytes * 1024),
-        number("/sys/fs/cgroup/memory.max", ""),
-        number("/sys/fs/cgroup/memory/memory.limit_in_bytes", ""),
-    ];
-    limits.into_iter().flatten().min().unwrap_or(ASSUMED_MEMORY_BYTES)
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limits = limit_files(&groups).into_iter().filter_map(|file| number_in(&file, ""));
+    let machine = number_in(Path::new("/proc/meminfo"), "MemTotal:").map(|kib| kib * 1024);
+    limits.chain(machine).min().unwrap_or(ASSUMED_MEMORY_BYTES)
+}
+
+/// The files that may limit the memory of a process in `groups`. Every ancestor's limit holds too.
+/// In a container the group's own folder is often mounted as the root, which is among those.
+fn limit_files(groups: &str) -> Vec<PathBuf> {
+    let mut files = Vec::new();
+    for line in groups.lines() {
+        let (root, file, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
+            [_, controllers, group] if controllers.split(',').any(|it| it == "memory") => {
+                ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group)
+            }
+            _ => continue,
+        };
+        let folders = Path::new(group.trim_start_matches('/')).ancestors();
+        files.extend(folders.map(|folder| Path::new(root).join(folder).join(file)));
+    }
+    files
+}
+
+/// What this process has in memory, apart from files that the kernel can drop. Only Linux says.
+pub fn resident_bytes() -> Option<u64> {
+    number_in(Path::new("/proc/self/status"), "RssAnon:").map(|kib| kib * 1024)
+}
+
+/// The number that follows `label` at the start of a line.
+fn number_in(file: &Path, label: &str) -> Option<u64> {
+    let text = std::fs::read_to_string(file).ok()?;
+    let rest = text.lines().find_map(|line| line.strip_prefix(label))?;
+    rest.split_whitespace().next()?.parse().ok()
 }
 
 /// How large `folder`, which need not exist, could grow. What it holds already counts, so the
@@ -92,4 +116,22 @@ pub fn run_only_on_idle_cores() {
 /// create. Caches and the emulated bucket hold documents in the clear.
 pub fn keep_new_files_private() {
     rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limits_of_a_process_are_its_own_groups_and_all_above_it() {
+        let expected = [
+            "/sys/fs/cgroup/memory/job/memory.limit_in_bytes",
+            "/sys/fs/cgroup/memory/memory.limit_in_bytes",
+            "/sys/fs/cgroup/system.slice/freshet.service/memory.max",
+            "/sys/fs/cgroup/system.slice/memory.max",
+            "/sys/fs/cgroup/memory.max",
+        ];
+        let groups = "5:cpu:/\n4:memory:/job\n0::/system.slice/freshet.service\n";
+        assert_eq!(limit_files(groups), expected.map(PathBuf::from));
+    }
 }

@@ -8,14 +8,16 @@ mod instant;
 mod machine;
 pub mod planting;
 mod pool;
+mod share;
 mod system;
 mod virtual_time;
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::resume_unwind;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_governor::{catch_panic, supervise};
 use futures::FutureExt;
 use futures::future::{BoxFuture, RemoteHandle};
 
@@ -23,6 +25,7 @@ pub use backoff::Backoff;
 pub use instant::Instant;
 pub use machine::{Lane, Machine};
 pub use planting::{planted, planted_cost};
+pub use share::{Account, Share, Stop};
 
 /// A running task. Dropping it cancels the task; awaiting it gives the task's output.
 pub type Task<T> = RemoteHandle<T>;
@@ -136,8 +139,8 @@ impl Host {
         self.0.spawn(future.boxed());
     }
 
-    /// Runs `work` on a lane's threads, unless the caller has gone before its turn.
-    /// A panic resurfaces in the caller and spares the thread.
+    /// Runs `work` on a lane's threads, for as long as the caller waits: once that has gone, the work
+    /// stops where it next [counts its time](freshet_governor::spend). A panic resurfaces in the caller and spares the thread.
     pub async fn compute<T: Send + 'static>(
         &self,
         lane: Lane,
@@ -145,15 +148,17 @@ impl Host {
     ) -> T {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let work = move || {
-            if !sender.is_closed() {
-                let _ = sender.send(catch_unwind(AssertUnwindSafe(work)));
+            if !sender.is_closed()
+                && let Some(ended) = supervise(|| sender.is_closed(), || catch_panic(work))
+            {
+                let _ = sender.send(ended);
             }
         };
         self.0.compute(lane, Box::new(work));
         match receiver.await {
             Ok(Ok(output)) => output,
             Ok(Err(panic)) => resume_unwind(panic),
-            // Work is dropped only when the process is ending.
+            // Work is dropped only when the process is ending, or the caller's query is being stopped.
             Err(_) => std::future::pending().await,
         }
     }

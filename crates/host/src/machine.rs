@@ -25,6 +25,10 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>);
     /// Runs CPU-bound work away from the async threads.
     fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>);
+    /// As [`Self::compute`], but without waiting for a thread to be free. The caller bounds how many run.
+    fn compute_at_once(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
+        self.compute(lane, work);
+    }
     /// How long searches have lately waited for a thread, if the machine keeps track.
     fn search_delay(&self) -> Duration {
         Duration::ZERO
@@ -34,7 +38,7 @@ pub trait Machine: Send + Sync + 'static {
 /// Which threads run a piece of CPU-bound work. Lanes never queue behind one another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
-    /// A long search for a waiting client, at a lower scheduling priority.
+    /// A long search for a waiting client, or its large request or reply, at a lower scheduling priority.
     Query,
     /// A search so short that a change of thread would cost a good part of it. A node runs it on the
     /// threads that serve connections, and a plain machine at once on the calling thread.

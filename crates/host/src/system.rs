@@ -1,7 +1,6 @@
 //! The real machine. Its clock counts suspended time, which the lease depends on.
 #![allow(clippy::disallowed_methods, reason = "this is what Host wraps")]
 
-use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
@@ -24,13 +23,17 @@ const BACKGROUND_NICENESS: i32 = 10;
 
 pub(crate) struct System {
     runtime: tokio::runtime::Handle,
-    threads: usize,
-    pools: [OnceLock<Pool>; 3],
+    bounded: Lanes,
+    unbounded: Lanes,
 }
 
 impl System {
     pub(crate) fn new(threads: usize) -> Self {
-        Self { runtime: tokio::runtime::Handle::current(), threads, pools: Default::default() }
+        Self {
+            runtime: tokio::runtime::Handle::current(),
+            bounded: Lanes::new(threads),
+            unbounded: Lanes::new(usize::MAX),
+        }
     }
 }
 
@@ -62,12 +65,35 @@ impl Machine for System {
     }
 
     fn compute(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
-        let (pool, name, niceness) = match lane {
-            Lane::Brief => return work(),
-            Lane::Query => (&self.pools[0], "query", QUERY_NICENESS),
-            Lane::Write => (&self.pools[1], "write", WRITE_NICENESS),
-            Lane::Background => (&self.pools[2], "background", BACKGROUND_NICENESS),
-        };
-        pool.get_or_init(|| Pool::start(name, self.threads, niceness)).run(work);
+        self.bounded.run(lane, work);
+    }
+
+    fn compute_at_once(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
+        self.unbounded.run(lane, work);
+    }
+}
+
+struct Lanes {
+    query: Pool,
+    write: Pool,
+    background: Pool,
+}
+
+impl Lanes {
+    fn new(max_threads: usize) -> Self {
+        Self {
+            query: Pool::new("query", max_threads, QUERY_NICENESS),
+            write: Pool::new("write", max_threads, WRITE_NICENESS),
+            background: Pool::new("background", max_threads, BACKGROUND_NICENESS),
+        }
+    }
+
+    fn run(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
+        match lane {
+            Lane::Brief => work(),
+            Lane::Query => self.query.run(work),
+            Lane::Write => self.write.run(work),
+            Lane::Background => self.background.run(work),
+        }
     }
 }

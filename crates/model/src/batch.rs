@@ -5,7 +5,12 @@
 
 use std::sync::Arc;
 
+use freshet_governor::spend;
+
 use crate::{AttributeId, Document, Field, Filter, Id, Operator, Schema, Value, Vectors};
+
+/// Roughly what it takes to make one value an operand.
+const SORTED_VALUE_NANOS: u64 = 50;
 
 /// One atomic write. Its parts take effect in the order of the fields, and no id appears twice
 /// among `upserts`, `patches` and `deletes`.
@@ -100,6 +105,7 @@ impl Condition {
             Self::Stored(filter) => filter.matches(stored),
             Self::Incoming { field, operator, source } => {
                 let operand = incoming.and_then(|row| row.field(*source)).unwrap_or_default();
+                spend(operand.len() as u64 * SORTED_VALUE_NANOS);
                 operator.filter(*field, operand.to_vec()).matches(stored)
             }
         }

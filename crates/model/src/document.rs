@@ -176,6 +176,21 @@ impl Document {
         let elements = self.attributes.iter().flat_map(|(_, value)| value.elements());
         self.id.0.logical_bytes() + vectors + elements.map(Scalar::logical_bytes).sum::<u64>()
     }
+
+    /// Its attributes and their arrays' elements. However small, each takes dozens of bytes in memory.
+    pub fn value_count(&self) -> u64 {
+        let count = |value: &Value| match value {
+            Value::Scalar(_) => 1,
+            Value::Array(elements) => 1 + elements.len() as u64,
+        };
+        self.attributes.iter().map(|(_, value)| count(value)).sum()
+    }
+
+    /// Roughly the memory that it takes, if it shares none.
+    pub fn resident_bytes(&self) -> u64 {
+        let value_bytes = self.value_count() * size_of::<(AttributeId, Value)>() as u64;
+        size_of::<Self>() as u64 + value_bytes + self.logical_bytes()
+    }
 }
 
 /// The net effect of one or more batches, with conditions, patches and filters already resolved.

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use freshet_governor::Refusal;
+
 /// Why a request failed. Only after [`Error::Unsettled`] may a write have been applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -45,4 +47,21 @@ pub enum Error {
     /// Nothing may be deleted or rewritten on its account.
     #[error("{0}")]
     Unsupported(String),
+}
+
+/// For the memory of a request.
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Never { limit_bytes } => Self::TooLarge(format!(
+                "the request needs more than {} MiB of memory, which is all that the node's \
+                 --memory allows one key: read or write fewer rows at a time",
+                limit_bytes >> 20
+            )),
+            Refusal::NotNow => Self::Overloaded {
+                reason: "this key's requests are using its whole share of the node's memory".into(),
+                retry_after: Duration::from_secs(1),
+            },
+        }
+    }
 }

@@ -5,8 +5,13 @@
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
+use freshet_governor::spend;
+
 use crate::text::{Fragmenting, Fuzzy, Pattern, TokenTest};
 use crate::{AttributeId, Document, Field, Scalar};
+
+/// Roughly what it takes to test one value.
+const TEST_NANOS: u64 = 10;
 
 /// A filter whose operands have their field's type.
 #[derive(Clone, Debug, PartialEq)]
@@ -46,6 +51,7 @@ pub enum ValueTest {
 impl ValueTest {
     /// Whether a value with these `elements` passes.
     pub fn matches(&self, elements: &[Scalar]) -> bool {
+        spend(elements.len() as u64 * TEST_NANOS);
         let mut texts = elements.iter().filter_map(Scalar::as_text);
         match self {
             Self::Equals(expected) => elements == expected,
@@ -98,7 +104,12 @@ impl Filter {
 
     /// Whether `document` passes.
     pub fn matches(&self, document: &Document) -> bool {
-        let elements = |field: &Field| document.field(*field).unwrap_or_default().iter();
+        spend(TEST_NANOS);
+        let elements = |field: &Field| {
+            let elements = document.field(*field).unwrap_or_default();
+            spend(elements.len() as u64 * TEST_NANOS);
+            elements.iter()
+        };
         match self {
             Self::And(filters) => filters.iter().all(|filter| filter.matches(document)),
             Self::Or(filters) => filters.iter().any(|filter| filter.matches(document)),

@@ -1,18 +1,22 @@
 //! Backpressure: the unindexed log of a namespace, and of a node, stays within its limits.
 //!
 //! Room is reserved before a batch is sequenced and returned when its entry is indexed, so writes
-//! in flight count. A new owner starts from the tail that it replayed.
+//! in flight count. A new owner starts from the tail that it replayed. In the node's memory, a backlog
+//! counts against the key that wrote to it last.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use freshet_governor::{Governor, Pool, Reservation, Tenant};
 use freshet_host::Instant;
 use freshet_model::Error;
 
+use crate::failure::no_longer_owner;
 use crate::settings::Settings;
 use crate::state::TailEntry;
+
+/// A tail's rows and indexes take up to about this many times what the backlog counts.
+pub(crate) const RESIDENT_PER_BACKLOG_BYTE: u64 = 3;
 
 /// Each entry costs a takeover one read and each query a little time, however small it is.
 const MAX_ENTRIES: usize = 4096;
@@ -29,9 +33,8 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
 /// The room that one namespace has taken, of its own and of the node's.
 pub(crate) struct Backlog {
     limit_bytes: u64,
-    node_limit_bytes: u64,
-    node_bytes: Arc<AtomicU64>,
-    bytes: u64,
+    memory: Reservation,
+    is_closed: bool,
     entries: usize,
     upserts: usize,
     /// When the backlog last shrank or began, and how fast it was then draining.
@@ -40,20 +43,20 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// `node_bytes` is the sum over all the node's namespaces.
     pub fn new(
         settings: &Settings,
-        node_bytes: Arc<AtomicU64>,
+        governor: &Governor,
         tail: &VecDeque<TailEntry>,
         now: Instant,
     ) -> Self {
-        let bytes = tail.iter().map(|entry| entry.backlog_bytes).sum();
-        node_bytes.fetch_add(bytes, Ordering::Relaxed);
+        let bytes: u64 = tail.iter().map(|entry| entry.backlog_bytes).sum();
+        let memory = governor.reserve(Pool::Backlogs, Tenant::NOBODY);
+        memory.force(bytes * RESIDENT_PER_BACKLOG_BYTE);
+        let largest_bytes = governor.largest_bytes(Pool::Backlogs) / RESIDENT_PER_BACKLOG_BYTE;
         Self {
-            limit_bytes: settings.backlog_limit_bytes.min(settings.node_backlog_limit_bytes),
-            node_limit_bytes: settings.node_backlog_limit_bytes,
-            node_bytes,
-            bytes,
+            limit_bytes: settings.backlog_limit_bytes.min(largest_bytes),
+            memory,
+            is_closed: false,
             entries: tail.len(),
             upserts: tail.iter().map(|entry| entry.upserts).sum(),
             drained_at: now,
@@ -70,41 +73,45 @@ impl Backlog {
         self.entries == 0
     }
 
+    /// The key that it counts against.
+    pub fn tenant(&self) -> Tenant {
+        self.memory.tenant()
+    }
+
+    pub fn set_tenant(&mut self, tenant: Tenant) {
+        self.memory.transfer(tenant);
+    }
+
     /// Whether `bytes` more would fit now.
     pub fn check(&self, bytes: u64, now: Instant) -> Result<(), Error> {
-        if bytes > self.limit_bytes {
-            return Err(Error::TooLarge(format!(
-                "the batch writes {bytes} bytes, more than the backlog limit of {}: split it",
-                self.limit_bytes
-            )));
-        }
-        let row_limit = (self.limit_bytes / LIMIT_BYTES_PER_ROW).max(MIN_ROW_LIMIT);
-        let is_crowded = self.entries >= MAX_ENTRIES || self.upserts as u64 >= row_limit;
-        if is_crowded || self.bytes + bytes > self.limit_bytes {
-            return Err(self.refusal("namespace", bytes, now));
-        }
-        if self.node_bytes.load(Ordering::Relaxed) + bytes > self.node_limit_bytes {
-            return Err(self.refusal("node", bytes, now));
-        }
-        Ok(())
+        self.check_namespace(bytes, now)?;
+        let fits = self.memory.check(bytes * RESIDENT_PER_BACKLOG_BYTE);
+        fits.map_err(|_| self.refusal("node", bytes, now))
     }
 
     /// Takes room for a batch.
     pub fn reserve(&mut self, bytes: u64, now: Instant) -> Result<(), Error> {
-        self.check(bytes, now)?;
-        // Another namespace may have taken the node's room since the check.
-        let fit = |used: u64| (used + bytes <= self.node_limit_bytes).then_some(used + bytes);
-        let reserved = self.node_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, fit);
-        reserved.map_err(|_| self.refusal("node", bytes, now))?;
-        self.bytes += bytes;
-        Ok(())
+        self.check_namespace(bytes, now)?;
+        let reserved = self.memory.grow(bytes * RESIDENT_PER_BACKLOG_BYTE);
+        reserved.map_err(|_| self.refusal("node", bytes, now))
+    }
+
+    fn check_namespace(&self, bytes: u64, now: Instant) -> Result<(), Error> {
+        if bytes > self.limit_bytes {
+            return Err(too_large(bytes, self.limit_bytes));
+        }
+        let row_limit = (self.limit_bytes / LIMIT_BYTES_PER_ROW).max(MIN_ROW_LIMIT);
+        let is_crowded = self.entries >= MAX_ENTRIES || self.upserts as u64 >= row_limit;
+        let held_bytes = self.memory.bytes() / RESIDENT_PER_BACKLOG_BYTE;
+        if is_crowded || held_bytes + bytes > self.limit_bytes {
+            return Err(self.refusal("namespace", bytes, now));
+        }
+        if self.is_closed { Err(no_longer_owner()) } else { Ok(()) }
     }
 
     /// Returns room that no entry came to use.
     pub fn unreserve(&mut self, bytes: u64) {
-        let bytes = bytes.min(self.bytes);
-        self.bytes -= bytes;
-        self.node_bytes.fetch_sub(bytes, Ordering::Relaxed);
+        self.memory.shrink(bytes * RESIDENT_PER_BACKLOG_BYTE);
     }
 
     pub fn add_entry(&mut self, upserts: usize, now: Instant) {
@@ -128,8 +135,8 @@ impl Backlog {
 
     /// Returns everything to the node, and takes no more from it.
     pub fn close(&mut self) {
-        self.unreserve(self.bytes);
-        self.node_limit_bytes = 0;
+        self.memory.shrink(u64::MAX);
+        self.is_closed = true;
     }
 
     fn refusal(&self, full: &'static str, bytes: u64, now: Instant) -> Error {
@@ -138,9 +145,16 @@ impl Backlog {
         // The longer nothing has drained, the longer it is likely to go on.
         let stalled = (now - self.drained_at) / 2;
         let wait = to_drain.unwrap_or(MIN_RETRY_AFTER).max(stalled);
+        let whose = if full == "node" { "this key's share of " } else { "" };
         Error::Overloaded {
-            reason: format!("the {full}'s unindexed backlog is full"),
+            reason: format!("{whose}the {full}'s unindexed backlog is full"),
             retry_after: wait.clamp(MIN_RETRY_AFTER, MAX_RETRY_AFTER),
         }
     }
+}
+
+pub(crate) fn too_large(bytes: u64, limit_bytes: u64) -> Error {
+    Error::TooLarge(format!(
+        "the batch writes at least {bytes} bytes, more than the backlog limit of {limit_bytes}: split it"
+    ))
 }

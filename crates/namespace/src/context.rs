@@ -1,16 +1,16 @@
 //! What all of a node's namespaces share.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use freshet_bucket::Bucket;
 use freshet_cache::Cache;
 use freshet_cluster::Cluster;
+use freshet_governor::{Governor, Pool};
 use freshet_host::Host;
 use freshet_model::Error;
 
 use crate::Settings;
+use crate::backlog::RESIDENT_PER_BACKLOG_BYTE;
 use crate::effort::Budget;
 use crate::holds::Holds;
 use crate::inherited_receipts::InheritedReceipts;
@@ -34,8 +34,8 @@ pub struct Context {
     pub cluster: Cluster,
     /// What the operator chose.
     pub settings: Settings,
-    /// The sum of the namespaces' backlogs.
-    pub backlog_bytes: Arc<AtomicU64>,
+    /// The memory of requests and of backlogs.
+    pub memory: Governor,
     /// The objects that copies of namespaces are still reading.
     pub holds: Holds,
     pub(crate) pins: Pins,
@@ -55,7 +55,7 @@ impl Context {
         // Followers on other nodes rely on the roster's grace period.
         let grace = settings.grace.max(cluster.view().roster.grace);
         let settings = Settings { grace, ..settings };
-        let backlog_bytes = Arc::default();
+        let memory = Governor::new(settings.request_memory_bytes, settings.backlog_memory_bytes);
         let pins = Pins::new(cache.memory_bytes());
         let inherited_receipts = InheritedReceipts::default();
         Self {
@@ -64,12 +64,17 @@ impl Context {
             cache,
             cluster,
             settings,
-            backlog_bytes,
+            memory,
             holds: Holds::default(),
             pins,
             audit_budget: Budget::default(),
             inherited_receipts,
         }
+    }
+
+    /// The sum of the namespaces' backlogs.
+    pub fn backlog_bytes(&self) -> u64 {
+        self.memory.held_bytes(Pool::Backlogs) / RESIDENT_PER_BACKLOG_BYTE
     }
 
     /// Repeats `attempt` for as long as the bucket is unreachable, up to the settling limit.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use freshet_cache::{FetchError, Fetched, NamespaceCache, SegmentRef};
 use freshet_format::{ReadError, Reader, Tier};
+use freshet_governor::Reservation;
 use freshet_host::Lane;
 use freshet_model::{Error, Name};
 use freshet_search::{Purpose, Segment, SegmentInfo, ranges_to_open};
@@ -33,6 +34,8 @@ pub(crate) struct Loader<'a> {
     name: &'a Name,
     cache: NamespaceCache,
     task: Task,
+    /// Covers what it pins, if it is for a write.
+    memory: Option<Arc<Reservation>>,
     /// Blocks and records that were not in memory.
     pub fetched: usize,
     /// Those that were not on disk either.
@@ -42,12 +45,17 @@ pub(crate) struct Loader<'a> {
 impl<'a> Loader<'a> {
     pub fn new(context: &'a Context, name: &'a Name) -> Self {
         let cache = context.cache.namespace(name);
-        Self { context, name, cache, task: Task::Other, fetched: 0, from_bucket: 0 }
+        Self { context, name, cache, task: Task::Other, memory: None, fetched: 0, from_bucket: 0 }
+    }
+
+    /// A loader that fails rather than pin more than `memory` can grow to.
+    pub fn for_write(context: &'a Context, name: &'a Name, memory: Arc<Reservation>) -> Self {
+        Self { memory: Some(memory), ..Self::new(context, name) }
     }
 
     /// A loader that waits its turn for much memory, since nothing else bounds what queries take.
     pub fn for_query(context: &'a Context, name: &'a Name, cache: NamespaceCache) -> Self {
-        Self { context, name, cache, task: Task::Query, fetched: 0, from_bucket: 0 }
+        Self { context, name, cache, task: Task::Query, memory: None, fetched: 0, from_bucket: 0 }
     }
 
     /// The same for a query that is about to be run again, for which it keeps the rows that it reads.
@@ -106,7 +114,8 @@ impl<'a> Loader<'a> {
         .await
     }
 
-    async fn run_with<T: Send + 'static, S>(
+    /// As [`Self::run`], with a reader that may have blocks pinned already.
+    pub async fn run_with<T: Send + 'static, S>(
         &mut self,
         reader: Reader,
         lane: Option<Lane>,
@@ -155,10 +164,12 @@ impl<'a> Loader<'a> {
     ) -> Result<Reader, Error> {
         let (records, blocks) = (reader.take_missing_records(), reader.take_missing());
         reader.release_block_maps();
+        let wanted = || blocks.iter().copied().chain(records.iter().map(|it| (it.0, it.1.record)));
+        let wanted_bytes = wanted().map(|(_, block)| u64::from(block.payload_bytes)).sum();
+        if let Some(memory) = &self.memory {
+            memory.resize(reader.pinned_bytes() + wanted_bytes)?;
+        }
         if self.task != Task::Other {
-            let wanted =
-                || blocks.iter().copied().chain(records.iter().map(|it| (it.0, it.1.record)));
-            let wanted_bytes = wanted().map(|(_, block)| u64::from(block.payload_bytes)).sum();
             let needs_bucket =
                 || wanted().any(|(id, it)| reader.tier(id, it.offset) == Tier::Bucket);
             if !charge.try_raise(reader.pinned_bytes(), wanted_bytes, needs_bucket) {

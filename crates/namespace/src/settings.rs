@@ -10,8 +10,10 @@ const MAX_COLLECT_WITHIN: Duration = Duration::from_secs(3600);
 pub struct Settings {
     /// Past this many unindexed bytes, a namespace refuses writes.
     pub backlog_limit_bytes: u64,
-    /// The same, for all of a node's namespaces together.
-    pub node_backlog_limit_bytes: u64,
+    /// The memory for the backlogs of all the node's namespaces together.
+    pub backlog_memory_bytes: u64,
+    /// The memory for all the requests in progress.
+    pub request_memory_bytes: u64,
     /// How long replaced objects stay in the bucket, for queries and jobs that still read them.
     pub grace: Duration,
     /// Deleted rows leave the bucket within this time, or sooner in a namespace that asks for that.
@@ -47,7 +49,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             backlog_limit_bytes: 256 << 20,
-            node_backlog_limit_bytes: 1 << 30,
+            backlog_memory_bytes: 4 << 30,
+            request_memory_bytes: 4 << 30,
             grace: Duration::from_secs(30),
             purge_within: Duration::from_secs(24 * 3600),
             idle_release: Duration::from_secs(900),

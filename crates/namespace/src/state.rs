@@ -27,11 +27,19 @@ use crate::warming::load_built;
 /// Tiny rows still cost time and memory. Counting each as at least this bounds their number.
 const MIN_UPSERT_BYTES: u64 = 128;
 const MIN_DELETE_BYTES: u64 = 32;
+/// The same goes for tiny values. With its postings, each takes three times this on a node or an indexer.
+const MIN_VALUE_BYTES: u64 = 40;
+/// The least that a row counts for covers this many of them.
+const COVERED_VALUES: u64 = 4;
 
 /// What an upsert of `document`, or with `None` a delete, adds to the backlog.
 pub(crate) fn backlog_bytes(id: &Id, document: Option<&Document>) -> u64 {
     match document {
-        Some(document) => document.logical_bytes().max(MIN_UPSERT_BYTES),
+        Some(document) => {
+            let values = document.value_count().saturating_sub(COVERED_VALUES);
+            let least_bytes = MIN_UPSERT_BYTES.max(values * MIN_VALUE_BYTES);
+            document.logical_bytes().max(least_bytes)
+        }
         None => id.0.logical_bytes().max(MIN_DELETE_BYTES),
     }
 }

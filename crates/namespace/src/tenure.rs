@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 
 use freshet_bucket::Swapped;
 use freshet_cluster::Incarnation;
-use freshet_host::{Instant, planted};
+use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Name};
 use freshet_storage::age::{Age, AgeClock};
 use freshet_storage::errors::{unavailable, unreachable};
@@ -99,7 +99,6 @@ impl Tenure {
         let context = replica.context().clone();
         let now = context.host.now();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
-        let node_bytes = context.backlog_bytes.clone();
         Self {
             name: replica.name().clone(),
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
@@ -111,7 +110,7 @@ impl Tenure {
             replica,
             pinned_replicas: saved.head.pinned_replicas.into(),
             head: AsyncMutex::new(saved),
-            backlog: Mutex::new(Backlog::new(&context.settings, node_bytes, &state.tail, now)),
+            backlog: Mutex::new(Backlog::new(&context.settings, &context.memory, &state.tail, now)),
             ending: watch::Sender::new(None),
             context,
         }
@@ -123,7 +122,7 @@ impl Tenure {
         task: impl Future<Output = Error> + Send + 'static,
     ) {
         let guard = EndOnDrop(self.clone());
-        let task = Box::pin(task);
+        let task = Box::pin(self.share().scope(task));
         self.context.host.detach(async move {
             let tenure = &guard.0;
             tokio::select! {
@@ -135,6 +134,11 @@ impl Tenure {
             }
             drop(guard);
         });
+    }
+
+    /// The share of the node's threads for the namespace's own tasks.
+    pub(crate) fn share(&self) -> Share {
+        Share::new(self.backlog.lock().tenant(), self.name.as_str())
     }
 
     /// Shows that whatever was read of the replica *before* the call was fresh.

@@ -7,6 +7,7 @@ use freshet_bucket::Bucket;
 use freshet_cache::{Cache, Load, Residency};
 use freshet_cluster::{Cluster, Incarnation};
 use freshet_format::envelope;
+use freshet_governor::Governor;
 use freshet_host::Host;
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
@@ -88,6 +89,11 @@ impl Namespaces {
     /// How much is asked of this node's caches.
     pub fn cache_load(&self) -> Load {
         self.registry.context.cache.load()
+    }
+
+    /// The node's memory.
+    pub fn memory(&self) -> &Governor {
+        &self.registry.context.memory
     }
 
     /// Whether this node owns `name` or is opening it.

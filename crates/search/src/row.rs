@@ -179,6 +179,8 @@ impl<'a> StoredRow<'a> {
 
     /// The document with only `attributes`, which ascend, and no vectors.
     pub fn decode(self, schema: &Schema, attributes: &[AttributeId]) -> Result<Document, Damaged> {
+        // It takes about a nanosecond for each byte.
+        freshet_governor::spend(self.0.len() as u64);
         let (id, mut cells) = self.split()?;
         let id = Id(id.to_scalar()?);
         validate::check_id(schema, &id)?;

@@ -5,16 +5,20 @@ use std::io::{Read, Write};
 use flate2::Compression;
 use flate2::bufread::MultiGzDecoder;
 use flate2::write::GzEncoder;
+use freshet_governor::spend;
 use freshet_model::Error;
 use http::HeaderMap;
 use http::header::{ACCEPT_ENCODING, CONTENT_ENCODING};
 
-use crate::limits::Reservation;
+use crate::limits::BodyMemory;
 
 /// Smaller replies are not worth compressing.
 pub(crate) const MIN_BYTES: usize = 1024;
 /// How much is inflated between checks of the limits.
 const STEP_BYTES: u64 = 1 << 20;
+const DEFLATE_STEP_BYTES: usize = 64 << 10;
+/// Inflating takes about one.
+const DEFLATED_BYTE_NANOS: u64 = 5;
 
 /// Whether the request's body is gzipped.
 pub(crate) fn is_used(headers: &HeaderMap) -> Result<bool, Error> {
@@ -36,13 +40,14 @@ pub(crate) fn is_accepted(headers: &HeaderMap) -> bool {
     })
 }
 
-pub(crate) fn inflate(body: &[u8], reservation: &mut Reservation) -> Result<Vec<u8>, Error> {
+pub(crate) fn inflate(body: &[u8], memory: &mut BodyMemory) -> Result<Vec<u8>, Error> {
     let mut decoder = MultiGzDecoder::new(body);
     let mut inflated = Vec::new();
     loop {
+        spend(STEP_BYTES);
         let read = (&mut decoder).take(STEP_BYTES).read_to_end(&mut inflated);
         let read = read.map_err(|error| Error::Invalid(format!("invalid gzip body: {error}")))?;
-        reservation.grow_to(inflated.len())?;
+        memory.grow_to(inflated.len())?;
         if (read as u64) < STEP_BYTES {
             return Ok(inflated);
         }
@@ -53,25 +58,32 @@ pub(crate) fn inflate(body: &[u8], reservation: &mut Reservation) -> Result<Vec<
 pub(crate) fn inflate_in_pieces(body: &[u8], mut visit: impl FnMut(&[u8])) {
     let (mut decoder, mut piece) = (MultiGzDecoder::new(body), [0; 32 << 10]);
     while let Ok(length @ 1..) = decoder.read(&mut piece) {
+        spend(length as u64);
         visit(&piece[..length]);
     }
 }
 
 pub(crate) fn deflate(body: &[u8]) -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::with_capacity(body.len() / 2), Compression::fast());
-    encoder.write_all(body).and_then(|()| encoder.finish()).expect("writing to memory succeeds")
+    let written = body.chunks(DEFLATE_STEP_BYTES).try_for_each(|piece| {
+        spend(piece.len() as u64 * DEFLATED_BYTE_NANOS);
+        encoder.write_all(piece)
+    });
+    written.and_then(|()| encoder.finish()).expect("writing to memory succeeds")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::keys::Tenant;
-    use crate::limits::{BodyMemory, Limits};
+    use crate::limits::Limits;
 
     #[test]
     fn inflating_stops_at_the_limit() {
-        let memory = BodyMemory::new(Limits { max_body_bytes: 3 << 20, ..Limits::default() });
-        let inflate = |body: &[u8]| inflate(body, &mut memory.reserve(Tenant(0)));
+        let governor = freshet_governor::Governor::new(1 << 30, 0);
+        let limits = Limits { max_body_bytes: 3 << 20 };
+        let inflate =
+            |body: &[u8]| inflate(body, &mut BodyMemory::new(&governor, limits, Tenant(0)));
         let largest = vec![b' '; 3 << 20];
         assert_eq!(inflate(&deflate(&largest)).unwrap(), largest);
         assert!(matches!(inflate(&deflate(&vec![0; (3 << 20) + 1])), Err(Error::TooLarge(_))));

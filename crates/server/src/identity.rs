@@ -1,6 +1,6 @@
 //! The headers by which the attempts at one change are recognised, and the hashes made of them.
 
-use freshet_host::Host;
+use freshet_host::{Host, Lane};
 use freshet_namespace::{Identity, NumberedAttempt};
 use freshet_storage::receipts::RequestHash;
 use http::{HeaderMap, HeaderName};
@@ -37,7 +37,9 @@ pub(crate) fn of(host: &Host, request: &Request) -> Identity {
             let (host, request) = (host.clone(), request.clone());
             // A small gzipped body can inflate a thousandfold.
             let size = if request.gzipped { SMALL_BODY_BYTES + 1 } else { request.body.len() };
-            let hash = async move { sized(&host, size, move || hash_request(&request)).await };
+            let hash = async move {
+                sized(&host, Lane::Write, size, move || hash_request(&request)).await
+            };
             Identity::Numbered(NumberedAttempt::new(retry_count, hash))
         }
     }

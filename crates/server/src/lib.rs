@@ -32,6 +32,6 @@ mod spread;
 mod status;
 
 pub use indexer::IndexerNode;
-pub use keys::{Access, Grant, KeyError, Keys, Scope};
+pub use keys::{Access, Grant, KeyError, Keys, Quotas, Scope};
 pub use limits::Limits;
 pub use node::{Node, NodeSettings, Parts};

@@ -1,5 +1,6 @@
 //! A node, without its sockets: everything between a request and its response.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_cache::Cache;
 use freshet_cluster::{Callee, Cluster, ClusterConfig, Incarnation, JoinError, Service, Transport};
+use freshet_governor::Pool;
 use freshet_host::{Host, Instant, Machine};
 use freshet_model::{Error, Name};
 use freshet_namespace::Settings;
@@ -19,8 +21,9 @@ use http::{HeaderName, Response};
 use crate::admission::Admission;
 use crate::endpoint::{Endpoint, Operation};
 use crate::forward::{Message, Outcome, Request, Wire};
-use crate::keys::{Grant, Keys};
-use crate::limits::{BodyMemory, Limits, Reservation, SMALL_BODY_BYTES};
+use crate::keys::quotas::{CountedConnection, Usage};
+use crate::keys::{Access, Grant, Keys, Tenant};
+use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
 use crate::meters::{self, Meter};
 use crate::owner::{Owner, compress};
 use crate::reply::Reply;
@@ -69,6 +72,7 @@ pub struct Node(Arc<Shared>);
 struct Shared {
     router: Router,
     keys: Keys,
+    usage: Usage,
     queries: Meter,
     writes: Meter,
     /// Clients' requests and those that peers forwarded.
@@ -83,6 +87,10 @@ pub(crate) struct Authorized {
 }
 
 impl Authorized {
+    pub(crate) fn tenant(&self) -> Tenant {
+        self.grant.tenant
+    }
+
     pub(crate) fn changes_state(&self) -> bool {
         matches!(self.endpoint, Endpoint::Namespace(_, operation) if operation.changes_state())
     }
@@ -94,14 +102,15 @@ impl Node {
         let Parts { host, bucket, cache, transport } = parts;
         let cluster =
             Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
-        let admission = Admission::new(&host);
-        let fair = Host::new(admission.clone());
+        let admission = Admission::new(&host, settings.namespaces.search_threads);
+        let host = Host::new(admission.clone());
         let namespaces =
-            Namespaces::start(fair, bucket, cache, cluster.clone(), settings.namespaces);
-        let body_memory = BodyMemory::new(settings.limits);
+            Namespaces::start(host.clone(), bucket, cache, cluster.clone(), settings.namespaces);
+        let limits = settings.limits;
         Ok(Self(Arc::new(Shared {
-            router: Router::new(Owner { host, cluster, namespaces, admission, body_memory }),
+            router: Router::new(Owner { host, cluster, namespaces, admission, limits }),
             keys: settings.keys,
+            usage: Usage::default(),
             queries: Meter::new(Operation::Query.label()),
             writes: Meter::new(Operation::Write.label()),
             in_flight: AtomicUsize::new(0),
@@ -165,11 +174,26 @@ impl Node {
         if foreign || !grant.access.includes(endpoint.access()) {
             return Err(Reply::forbidden());
         }
+        if let Some(rate) = grant.quotas.max_requests_per_second {
+            self.0.usage.count_request(grant.tenant, rate, self.owner().host.now())?;
+        }
         Ok(Authorized { endpoint, grant })
     }
 
-    pub(crate) fn reserve_body(&self, authorized: &Authorized) -> Reservation {
-        self.owner().body_memory.reserve(authorized.grant.tenant)
+    /// Counts a connection against its key. Unless the key says otherwise, it may have half of the
+    /// port's `places`, and an admin key all of them.
+    pub(crate) fn count_connection(
+        &self,
+        Authorized { grant, .. }: &Authorized,
+        places: u32,
+    ) -> Result<CountedConnection, Error> {
+        let half = NonZeroU32::new(places / 2).filter(|_| grant.access != Access::Admin);
+        let limit = grant.quotas.max_connections.or(half).unwrap_or(NonZeroU32::MAX);
+        self.0.usage.count_connection(grant.tenant, limit)
+    }
+
+    pub(crate) fn reserve_body(&self, authorized: &Authorized) -> BodyMemory {
+        self.owner().body_memory(authorized.grant.tenant)
     }
 
     /// Answers a request that came on a connection opened no earlier than `connected`.
@@ -203,18 +227,24 @@ impl Node {
         response
     }
 
-    /// Counts a large reply against its key's memory. That to a change is too late to refuse.
+    /// Charges a large reply to its key. Replies to writes are exempt, since the write is already applied.
     fn cover(&self, reply: Reply, authorized: &Authorized) -> Result<Reply, Error> {
-        if reply.body.len() <= SMALL_BODY_BYTES || authorized.changes_state() {
+        if reply.body.len() <= SMALL_BODY_BYTES || reply.is_covered || authorized.changes_state() {
             return Ok(reply);
         }
-        Ok(Reply { body: self.reserve_body(authorized).cover_reply(reply.body)?, ..reply })
+        let memory = self.namespaces().memory().reserve(Pool::Requests, authorized.grant.tenant);
+        memory.grow(reply.body.len() as u64)?;
+        Ok(Reply { body: covered(reply.body, memory), ..reply })
     }
 
     /// Sets the gauges that would cost too much to keep current.
     pub(crate) fn sample_gauges(&self) {
         metrics::gauge!("freshet_requests_in_flight").set(self.0.in_flight.load(Relaxed) as f64);
         metrics::gauge!("freshet_queued_searches").set(self.owner().admission.queued() as f64);
+        for (pool, label) in [(Pool::Requests, "requests"), (Pool::Backlogs, "backlogs")] {
+            let bytes = self.namespaces().memory().held_bytes(pool);
+            metrics::gauge!("freshet_reserved_memory_bytes", "pool" => label).set(bytes as f64);
+        }
     }
 
     async fn list(&self, grant: &Grant, head: &Head) -> Result<Reply, Error> {
@@ -267,6 +297,10 @@ impl Node {
             Message::Report => return Some(self.report(now).encode()),
         };
         let _in_flight = InFlight::new(&self.0.in_flight);
+        let mut memory = self.owner().body_memory(request.tenant);
+        if let Err(error) = memory.grow_to(request.body.len()) {
+            return Some(Outcome::from(error).encode());
+        }
         let outcome = match onward {
             Some(to) => Box::pin(self.0.router.relay.send(&request, attempt, to, None)).await,
             None => self.owner().attempt(&request, attempt, now).await,

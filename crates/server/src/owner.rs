@@ -1,29 +1,39 @@
 //! One attempt at a request on the node thought to own or follow its namespace: parse, call, render.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_api as api;
 use freshet_cluster::Cluster;
-use freshet_host::{Host, Instant, Machine, planted_cost};
+use freshet_governor::{Pool, Reservation, Tenant};
+use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
+use freshet_model::request::QueryRequest;
+use freshet_model::request::limits::MAX_QUERY_BYTES;
 use freshet_model::{Answer, CopyRequest, Error, PurgeChange, QueryOutcome};
 use freshet_namespace::{Call, Failure, Identity};
 use freshet_ownership::{Namespaces, ReplicaSet};
 use futures::FutureExt;
 
-use crate::admission::{Admission, Admitted};
+use crate::admission::{Admission, too_many_queries};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
-use crate::keys::Access;
-use crate::limits::{BodyMemory, Reservation, SMALL_BODY_BYTES, sized};
+use crate::keys::quotas::exceeded;
+use crate::keys::{Access, Quotas};
+use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered, sized};
 use crate::reply::{News, Reply};
-use crate::{gzip, identity};
+use crate::{gzip, identity, listing};
+
+/// Parsed, bound and planned, each byte of a long filter comes to about this many. The rows of a write
+/// are counted as they are parsed instead.
+const RESIDENT_PER_QUERY_BYTE: u64 = 32;
 
 pub(crate) struct Owner {
+    /// Its lanes are those of `admission`.
     pub(crate) host: Host,
     pub(crate) cluster: Cluster,
     pub(crate) namespaces: Namespaces,
     pub(crate) admission: Arc<Admission>,
-    pub(crate) body_memory: Arc<BodyMemory>,
+    pub(crate) limits: Limits,
 }
 
 /// A request, and where it stands in this process.
@@ -33,6 +43,7 @@ struct Work<'a> {
     attempt: Attempt,
     began: Instant,
     as_follower: bool,
+    share: Share,
 }
 
 impl Owner {
@@ -63,15 +74,19 @@ impl Owner {
             deadline: began + attempt.time_left,
             may_claim: attempt.may_claim,
         };
-        let work = Work { request, call, attempt, began, as_follower };
+        let share = Share::new(request.tenant, request.name.as_str());
+        let work = Work { request, call, attempt, began, as_follower, share };
         // Boxed, the rarer operations do not swell the future that every query moves about.
         let reply = match request.operation {
             Operation::Query => self.query(&work).await,
-            Operation::Write => self.write(&work).boxed().await,
-            _ => self.manage(&work).boxed().await,
+            Operation::Write => share.scope(self.write(&work).boxed()).await,
+            _ => share.scope(self.manage(&work).boxed()).await,
         };
         let mut outcome = match reply {
-            Ok(reply) => Outcome::Replied(compress(&self.host, reply, request.accepts_gzip).await),
+            Ok(reply) if request.accepts_gzip && reply.body.len() > gzip::MIN_BYTES => {
+                Outcome::Replied(share.scope(compress(&self.host, reply, true)).boxed().await)
+            }
+            Ok(reply) => Outcome::Replied(reply),
             Err(failure) => failure.into(),
         };
         // Refusals carry it too, since an overloaded owner may send little else.
@@ -97,35 +112,67 @@ impl Owner {
         identity::of(&self.host, work.request)
     }
 
-    fn admit(&self, work: &Work<'_>) -> Result<Admitted, Failure> {
-        let Request { tenant, name, .. } = work.request;
-        self.admission.admit(*tenant, name, work.began).map_err(Failure::Error)
+    pub(crate) fn body_memory(&self, tenant: Tenant) -> BodyMemory {
+        BodyMemory::new(self.namespaces.memory(), self.limits, tenant)
+    }
+
+    fn reserve(&self, work: &Work<'_>) -> Reservation {
+        self.namespaces.memory().reserve(Pool::Requests, work.share.tenant)
     }
 
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
-        let admitted = self.admit(work)?;
+        self.admission.admit(work.share, work.began)?;
         let ((query, options), _memory) = self.parse(work, api::parse_query).await?;
+        let mut is_long = false;
+        loop {
+            let account = Account::new(self.reserve(work), is_long);
+            let answer = pin!(self.answer(work, &query, &options, &account));
+            match account.run(work.share, answer).await {
+                Err(Stop::TooLong) if !is_long => is_long = true,
+                ended => return ended.map_err(refusal)?,
+            }
+            metrics::counter!("freshet_restarted_queries_total").increment(1);
+        }
+    }
+
+    async fn answer(
+        &self,
+        work: &Work<'_>,
+        query: &QueryRequest,
+        options: &api::ReplyOptions,
+        account: &Arc<Account>,
+    ) -> Result<Reply, Failure> {
         let outcome = if work.as_follower {
-            admitted.run(self.namespaces.query_follower(&work.call, &query).boxed()).await?
+            self.namespaces.query_follower(&work.call, query).boxed().await?
         } else {
-            admitted.run(self.namespaces.query(&work.call, &query)).await?
+            self.namespaces.query(&work.call, query).await?
         };
         let outcome = if planted_cost("copy-each-row") { outcome.clone() } else { outcome };
         let execution = self.host.now() - work.began;
         let timing = api::Timing { execution, total: work.attempt.waited + execution };
         let size = rendered_bytes(&outcome);
+        if size <= SMALL_BODY_BYTES {
+            return Ok(Reply::ok(api::render_query(&outcome, *options, timing)));
+        }
+        account.memory.grow(size as u64).map_err(Error::from)?;
+        let options = *options;
         let render = move || api::render_query(&outcome, options, timing);
-        Ok(Reply::ok(sized(&self.host, size, render).await))
+        let body = Box::pin(self.host.compute(Lane::Query, render)).await;
+        // The rows are gone by now, and only their text is left.
+        account.memory.resize(body.len() as u64).map_err(Error::from)?;
+        Ok(Reply { is_covered: true, ..Reply::ok(covered(body.into(), account.clone())) })
     }
 
     async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
-        let (write, mut memory) = self.parse(work, api::parse_write).await?;
+        let (write, _memory) = self.parse(work, api::parse_write).await?;
+        if let Some(refusal) = self.check_quotas(work, &write).await? {
+            return Ok(refusal);
+        }
         self.check_writable(work)?;
         let batch = match write {
             api::Write::Batch(batch) => batch,
             api::Write::Copy(request) => return self.copy(work, &request).boxed().await,
         };
-        memory.cover_parsed(batch.memory_bytes()).map_err(Failure::Error)?;
         let outcome = self.namespaces.write(&work.call, batch, self.identity(work)).await?;
         let total = work.attempt.waited + (self.host.now() - work.began);
         let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
@@ -134,8 +181,38 @@ impl Owner {
         let render = move || api::render_write(&outcome, total);
         Ok(Reply {
             changed_nothing,
-            ..Reply::ok(sized(&self.host, ids * VALUE_BYTES, render).await)
+            ..Reply::ok(sized(&self.host, Lane::Write, ids * VALUE_BYTES, render).await)
         })
+    }
+
+    /// The refusal, if `write` would take its key further past a limit on namespaces. Writes that are
+    /// under way are not counted, so several at once can overshoot.
+    async fn check_quotas(
+        &self,
+        work: &Work<'_>,
+        write: &api::Write,
+    ) -> Result<Option<Reply>, Failure> {
+        let Some(grant) = &work.request.grant else { return Ok(None) };
+        let Quotas { max_namespaces, max_namespace_bytes, .. } = grant.quotas;
+        let only_removes = matches!(write, api::Write::Batch(batch) if !batch.may_add());
+        if only_removes || (max_namespaces.is_none() && max_namespace_bytes.is_none()) {
+            return Ok(None);
+        }
+        match self.namespaces.metadata(&work.call).boxed().await {
+            Ok(metadata) => Ok(max_namespace_bytes
+                .filter(|limit| metadata.size.logical_bytes >= limit.get())
+                .map(|limit| exceeded("max_namespace_bytes", limit.get(), "delete some rows"))),
+            Err(Failure::Error(Error::NotFound(_))) => {
+                let Some(limit) = max_namespaces.map(|limit| limit.get() as usize) else {
+                    return Ok(None);
+                };
+                let all = api::ListRequest { prefix: String::new(), after: None, limit };
+                let existing = listing::list(&self.namespaces, grant, &all).boxed().await?.names;
+                let refusal = || exceeded("max_namespaces", limit as u64, "delete a namespace");
+                Ok((existing.len() >= limit).then(refusal))
+            }
+            Err(failure) => Err(failure),
+        }
     }
 
     async fn copy(&self, work: &Work<'_>, request: &CopyRequest) -> Result<Reply, Failure> {
@@ -201,37 +278,44 @@ impl Owner {
                 let ((request, _), _memory) = self.parse(work, api::parse_query).await?;
                 let metadata = namespaces.metadata(call).await?;
                 let explain = move || api::render_explanation(&request, &metadata);
-                sized(&self.host, work.request.body.len(), explain).await.map_err(Failure::Error)?
+                sized(&self.host, Lane::Query, work.request.body.len(), explain).await?
             }
             Operation::Recall => {
-                let admitted = self.admit(work)?;
+                self.admission.admit(work.share, work.began)?;
                 let (request, _memory) = self.parse(work, api::parse_recall).await?;
-                api::render_recall(&admitted.run(namespaces.recall(call, &request)).await?)
+                let account = Account::new(self.reserve(work), true);
+                let measured = account.run(work.share, namespaces.recall(call, &request).boxed());
+                api::render_recall(&measured.await.map_err(refusal)??)
             }
             Operation::Query | Operation::Write => unreachable!("`attempt` does these itself"),
         };
         Ok(Reply::ok(body))
     }
 
-    /// The parsed body, and the memory that stands for it while it is in use.
+    /// The parsed body, and the memory that stands for it while it is in use, unless it is small.
     async fn parse<T: Send + 'static>(
         &self,
         work: &Work<'_>,
         parser: fn(&[u8]) -> Result<T, Error>,
-    ) -> Result<(T, Reservation), Failure> {
-        let (body, gzipped) = (work.request.body.clone(), work.request.gzipped);
-        let mut memory = self.body_memory.reserve(work.request.tenant);
+    ) -> Result<(T, Option<Reservation>), Error> {
+        let Request { body, gzipped, operation, tenant, .. } = work.request;
         // A small gzipped body can inflate a thousandfold.
-        let size = if gzipped { SMALL_BODY_BYTES + 1 } else { body.len() };
+        if body.len() <= SMALL_BODY_BYTES && !gzipped {
+            return Ok((parser(body)?, None));
+        }
+        let (body, gzipped, is_write) = (body.clone(), *gzipped, *operation == Operation::Write);
+        let (memory, mut inflated_memory) = (self.reserve(work), self.body_memory(*tenant));
         let parse = move || {
-            let parsed = if gzipped {
-                parser(&gzip::inflate(&body, &mut memory)?)
-            } else {
-                memory.grow_to(body.len()).and_then(|()| parser(&body))
-            };
-            Ok((parsed?, memory))
+            let body =
+                if gzipped { gzip::inflate(&body, &mut inflated_memory)?.into() } else { body };
+            // The parser refuses a longer query, and says why.
+            if !is_write && body.len() <= MAX_QUERY_BYTES {
+                memory.grow(body.len() as u64 * RESIDENT_PER_QUERY_BYTE)?;
+            }
+            Ok((memory.cover(|| parser(&body))??, Some(memory)))
         };
-        sized(&self.host, size, parse).await.map_err(Failure::Error)
+        let lane = if is_write { Lane::Write } else { Lane::Query };
+        Box::pin(work.share.scope(self.host.compute(lane, parse))).await
     }
 
     /// A write held across a pause may have been resent elsewhere since, and then overwritten.
@@ -250,8 +334,18 @@ pub(crate) async fn compress(host: &Host, reply: Reply, accepts_gzip: bool) -> R
         return reply;
     }
     let size = reply.body.len();
-    let deflate = move || Reply { gzipped: true, body: gzip::deflate(&reply.body).into(), ..reply };
-    sized(host, size, deflate).await
+    let deflate = move || {
+        let body = gzip::deflate(&reply.body).into();
+        Reply { gzipped: true, is_covered: false, body, ..reply }
+    };
+    sized(host, Lane::Query, size, deflate).await
+}
+
+fn refusal(stop: Stop) -> Error {
+    match stop {
+        Stop::Memory(refusal) => refusal.into(),
+        Stop::Shed | Stop::TooLong => too_many_queries(),
+    }
 }
 
 /// About what an id or a number takes in JSON.

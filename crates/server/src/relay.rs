@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{CallError, Cluster, Incarnation, Role, Service};
-use freshet_host::{Host, planted, planted_cost};
+use freshet_host::{Host, Lane, planted, planted_cost};
 use parking_lot::RwLock;
 
 use crate::forward::{Attempt, Message, Outcome, Request, Wire};
@@ -59,7 +59,7 @@ impl Relay {
         let began = self.host.now();
         let message = Message::Request { request: request.clone(), attempt, onward };
         let size = request.body.len() / COPYING_IS_FASTER;
-        let message = sized(&self.host, size, || message.encode()).await;
+        let message = sized(&self.host, Lane::Write, size, || message.encode()).await;
         if request.operation.changes_state()
             && let Err(error) = self.cluster.last_pause().check_change_held_since(began)
         {

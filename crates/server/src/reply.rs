@@ -24,6 +24,9 @@ pub(crate) struct Reply {
     /// For the router: this answers a write that affected no row.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) changed_nothing: bool,
+    /// The body counts against its key's memory on this node, for as long as it lives.
+    #[serde(skip)]
+    pub(crate) is_covered: bool,
     /// JSON. Between nodes it follows the encoded fields, so that reading it takes no copy.
     #[serde(skip)]
     pub(crate) body: Bytes,
@@ -46,6 +49,7 @@ impl Reply {
             gzipped: false,
             news: None,
             changed_nothing: false,
+            is_covered: false,
             body: body.into(),
         }
     }

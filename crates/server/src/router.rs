@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing, View};
-use freshet_host::{Backoff, Host, Instant, planted};
+use freshet_host::{Backoff, Instant, planted};
 use freshet_model::{Error, Name};
 use futures::FutureExt;
 
@@ -68,7 +68,7 @@ pub(crate) struct Arrival {
 impl Router {
     pub(crate) fn new(owner: Owner) -> Self {
         let relay = Relay::new(owner.host.clone(), owner.cluster.clone());
-        let spreader = Spreader::new(Host::new(owner.admission.clone()), owner.cluster.clone());
+        let spreader = Spreader::new(owner.host.clone(), owner.cluster.clone());
         Self {
             spreader,
             owner,

@@ -12,6 +12,7 @@ use freshet_cache::Cache;
 use freshet_cluster::{CallError, Callee, ClusterConfig, Member, Role, Secret, Service, Transport};
 use freshet_host::Host;
 use freshet_model::Name;
+use freshet_namespace::Settings;
 use freshet_server::{Keys, Limits, Node, NodeSettings, Parts};
 use http::{Request, Response};
 use parking_lot::Mutex;
@@ -69,7 +70,7 @@ struct Fixture {
 
 impl Fixture {
     /// With row 0 in the namespace.
-    async fn start(limits: Limits) -> Self {
+    async fn start(namespaces: Settings) -> Self {
         let (host, network) = (Host::virtual_time(1), Arc::<Mutex<Network>>::default());
         let bucket = Bucket::new(host.clone(), Arc::new(MemoryStore::new()));
         for index in 0..3 {
@@ -90,9 +91,9 @@ impl Fixture {
             };
             let settings = NodeSettings {
                 cluster,
-                namespaces: Default::default(),
+                namespaces: namespaces.clone(),
                 keys: Keys::open(),
-                limits,
+                limits: Limits::default(),
             };
             let parts = Parts { host: host.clone(), bucket: bucket.clone(), cache, transport };
             let node = Node::start(parts, settings).await.unwrap();
@@ -136,7 +137,7 @@ fn parsed(reply: &Response<Bytes>) -> Value {
 
 #[tokio::test(start_paused = true)]
 async fn a_write_of_unknown_outcome_is_not_resent_without_a_key() {
-    let fixture = Fixture::start(Limits::default()).await;
+    let fixture = Fixture::start(Settings::default()).await;
     fixture.network.lock().replies_to_lose = 1;
     let reply = fixture.post(WRITE, &insert(1), None).await;
     assert_eq!((reply.status().as_u16(), fixture.network.lock().forwarded), (503, 1));
@@ -145,7 +146,7 @@ async fn a_write_of_unknown_outcome_is_not_resent_without_a_key() {
 
 #[tokio::test(start_paused = true)]
 async fn a_query_or_a_write_with_a_key_is_resent_until_it_is_answered() {
-    let fixture = Fixture::start(Limits::default()).await;
+    let fixture = Fixture::start(Settings::default()).await;
     fixture.network.lock().replies_to_lose = 3;
     assert_eq!(parsed(&fixture.post(WRITE, &insert(1), Some("k")).await)["rows_affected"], 1);
     fixture.network.lock().replies_to_lose = 3;
@@ -154,7 +155,7 @@ async fn a_query_or_a_write_with_a_key_is_resent_until_it_is_answered() {
 
 #[tokio::test(start_paused = true)]
 async fn a_refusal_after_a_lost_reply_does_not_claim_that_nothing_was_applied() {
-    let fixture = Fixture::start(Limits::default()).await;
+    let fixture = Fixture::start(Settings::default()).await;
     let invalid = json!({"upsert_rows": [{"id": "text"}]});
     assert_eq!(fixture.post(WRITE, &invalid, Some("k")).await.status(), 400);
     fixture.network.lock().replies_to_lose = 1;
@@ -163,7 +164,7 @@ async fn a_refusal_after_a_lost_reply_does_not_claim_that_nothing_was_applied() 
 
 #[tokio::test(start_paused = true)]
 async fn a_resend_that_finds_no_namespace_does_not_vouch_for_the_attempt_before_it() {
-    let fixture = Fixture::start(Limits::default()).await;
+    let fixture = Fixture::start(Settings::default()).await;
     let deletion = Request::delete(WRITE).body(Bytes::new()).unwrap();
     let node = fixture.network.lock().nodes[&fixture.router].clone();
     assert_eq!(node.handle(deletion).await.status(), 200);
@@ -175,7 +176,7 @@ async fn a_resend_that_finds_no_namespace_does_not_vouch_for_the_attempt_before_
 
 #[tokio::test(start_paused = true)]
 async fn a_broken_link_is_routed_around_until_it_mends() {
-    let fixture = Fixture::start(Limits::default()).await;
+    let fixture = Fixture::start(Settings::default()).await;
     for (cut, id, hops) in [(vec![(fixture.router, fixture.owner)], 1, 2), (vec![], 2, 1)] {
         fixture.network.lock().cut = cut;
         fixture.host.sleep(Duration::from_secs(5)).await;
@@ -188,7 +189,7 @@ async fn a_broken_link_is_routed_around_until_it_mends() {
 
 #[tokio::test(start_paused = true)]
 async fn requests_are_held_through_a_takeover() {
-    let fixture = Fixture::start(Limits::default()).await;
+    let fixture = Fixture::start(Settings::default()).await;
     let others = (0..3).flat_map(|node| [(node, fixture.owner), (fixture.owner, node)]);
     fixture.network.lock().cut = others.collect();
     assert_eq!(fixture.post(WRITE, &insert(1), None).await.status(), 200);
@@ -197,7 +198,7 @@ async fn requests_are_held_through_a_takeover() {
 
 #[tokio::test(start_paused = true)]
 async fn a_query_that_is_never_answered_ends_at_its_deadline() {
-    let fixture = Fixture::start(Limits::default()).await;
+    let fixture = Fixture::start(Settings::default()).await;
     fixture.network.lock().replies_to_lose = usize::MAX;
     let began = fixture.host.now();
     assert_eq!(fixture.post(QUERY, &json!({"limit": 1}), None).await.status(), 503);
@@ -206,15 +207,43 @@ async fn a_query_that_is_never_answered_ends_at_its_deadline() {
 
 #[tokio::test(start_paused = true)]
 async fn replies_that_a_client_has_not_taken_count_against_its_memory() {
-    let fixture = Fixture::start(Limits { body_memory_bytes: 1 << 20, ..Limits::default() }).await;
+    let fixture =
+        Fixture::start(Settings { request_memory_bytes: 2 << 20, ..Settings::default() }).await;
     let row = json!({"upsert_rows": [{"id": 1, "text": "a".repeat(200_000)}], "schema": {"text": {"type": "string", "filterable": false}}});
     assert_eq!(fixture.post(WRITE, &row, None).await.status(), 200);
     let query = json!({"limit": 2, "include_attributes": true});
     let mut replies = Vec::new();
-    for expected in [200, 200, 429] {
+    while replies.last().is_none_or(|last: &http::Response<Bytes>| last.status() == 200) {
+        assert!(replies.len() * 200_000 < 3 << 20, "more is held than the node has");
         replies.push(fixture.post(QUERY, &query, None).await);
-        assert_eq!(replies.last().unwrap().status(), expected);
     }
+    assert!(replies.len() > 2 && replies.last().unwrap().status() == 429);
     replies.clear();
     assert_eq!(fixture.post(QUERY, &query, None).await.status(), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_request_for_more_than_a_key_may_hold_is_refused_and_changes_nothing() {
+    let fixture =
+        Fixture::start(Settings { request_memory_bytes: 8 << 20, ..Settings::default() }).await;
+    let numbers = Vec::from_iter(0..1000);
+    let ids = json!({"upsert_columns": {"id": numbers}});
+    assert_eq!(fixture.post(WRITE, &ids, None).await.status(), 200);
+    let patch = |rows| json!({"patch_by_filter": {"filters": ["id", "Lt", rows], "patch": {"readers": numbers}}});
+    assert_eq!(fixture.post(WRITE, &patch(1000), None).await.status(), 413);
+    assert_eq!(fixture.post(WRITE, &patch(50), None).await.status(), 200);
+
+    let query = json!({"limit": 1000, "include_attributes": true});
+    assert_eq!(fixture.post(QUERY, &query, None).await.status(), 200);
+    let queries = json!({"queries": vec![query; 16]});
+    assert_eq!(fixture.post(QUERY, &queries, None).await.status(), 413);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tiny_values_fill_a_backlog_by_their_memory_and_not_by_their_logical_bytes() {
+    let fixture =
+        Fixture::start(Settings { backlog_limit_bytes: 1 << 20, ..Settings::default() }).await;
+    let write = json!({"upsert_rows": [{"id": 1, "flags": vec![true; 20_000]}]});
+    assert_eq!(fixture.post(WRITE, &write, None).await.status(), 200);
+    assert_eq!(fixture.post(WRITE, &write, None).await.status(), 429);
 }

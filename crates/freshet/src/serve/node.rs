@@ -12,6 +12,7 @@ use freshet_namespace::Settings;
 use freshet_server::net::{NetworkThreads, Peers, Server};
 use freshet_server::{Limits, Node, NodeSettings, Parts};
 
+use super::budget::{Budget, default_cache_bytes};
 use super::{Member, MemberArguments};
 use crate::{allocator, process, units};
 
@@ -26,7 +27,11 @@ pub struct NodeArguments {
     /// A folder for the disk cache, which may be lost at any time. Without it, only memory is used.
     #[arg(long, env = "FRESHET_CACHE_DIR", value_name = "DIR")]
     cache_dir: Option<PathBuf>,
-    /// The size of the memory cache [default: a quarter of the machine's memory].
+    /// The most memory to use. Requests and unindexed writes get what the cache leaves, and are
+    /// refused beyond that [default: the limit of the process's control group, or the machine's memory].
+    #[arg(long, env = "FRESHET_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
+    memory: Option<u64>,
+    /// The size of the memory cache [default: a quarter of --memory].
     #[arg(long, env = "FRESHET_CACHE_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
     cache_memory: Option<u64>,
     /// The size of the disk cache [default: nine tenths of the room on its disk].
@@ -43,10 +48,6 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_BACKLOG_LIMIT", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Settings::default().backlog_limit_bytes)]
     backlog_limit: u64,
-    /// The same for all of this node's namespaces together [default: four backlog limits, or 1 GiB].
-    #[arg(long, env = "FRESHET_NODE_BACKLOG_LIMIT", value_name = "BYTES")]
-    #[arg(value_parser = units::bytes)]
-    node_backlog_limit: Option<u64>,
     /// How long an object that is no longer needed stays in the bucket. The value that the
     /// cluster was created with is a minimum.
     #[arg(long, env = "FRESHET_GRACE", value_name = "DURATION", value_parser = units::duration)]
@@ -79,10 +80,6 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_MAX_BODY", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Limits::default().max_body_bytes)]
     max_body: u64,
-    /// Memory for the bodies of requests and replies. One key may use half, and one body a quarter.
-    #[arg(long, env = "FRESHET_BODY_MEMORY", value_name = "BYTES", value_parser = units::bytes)]
-    #[arg(default_value_t = Limits::default().body_memory_bytes)]
-    body_memory: u64,
     /// The most threads that serve connections and run brief searches [default: --threads].
     #[arg(long, env = "FRESHET_NETWORK_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
     network_threads: Option<u16>,
@@ -126,17 +123,20 @@ impl NodeArguments {
         let Member { host, bucket, server, threads, keys, config } =
             self.member.prepare(Role::Node, self.weight, threads).await?;
         let nodes = self.nodes_on_machine.map_or(1, u64::from);
-        let memory_bytes = self.cache_memory.unwrap_or_else(|| default_cache_memory() / nodes);
-        allocator::suit(memory_bytes);
-        let cache =
-            Cache::start(host.clone(), bucket.clone(), memory_bytes, self.open_disk()).await;
+        let memory_bytes = self.memory.unwrap_or_else(process::memory_bytes);
+        let cache_bytes = self.cache_memory.unwrap_or(default_cache_bytes(memory_bytes) / nodes);
+        let budget = Budget::new(memory_bytes, cache_bytes, self.backlog_limit);
+        allocator::suit(cache_bytes);
+        let cache = Cache::start(host.clone(), bucket.clone(), cache_bytes, self.open_disk()).await;
         cache.preload().await;
         let transport = Arc::new(Peers::new(host.clone(), threads.clone()));
-        let limits = Limits { max_body_bytes: self.max_body, body_memory_bytes: self.body_memory };
+        let limits = Limits { max_body_bytes: self.max_body };
         let cluster = ClusterConfig { grace: self.grace, zone: self.zone.clone(), ..config };
-        let settings = NodeSettings { cluster, namespaces: self.settings(), keys, limits };
-        let node = Node::start(Parts { host, bucket, cache: cache.clone(), transport }, settings);
-        Ok((server, node.await?, cache))
+        let settings = NodeSettings { cluster, namespaces: self.settings(&budget), keys, limits };
+        let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport };
+        let node = Node::start(parts, settings).await?;
+        host.detach(budget.watch(host.clone(), node.namespaces().memory().clone()));
+        Ok((server, node, cache))
     }
 
     fn network_threads(&self) -> usize {
@@ -165,12 +165,12 @@ impl NodeArguments {
         }
     }
 
-    fn settings(&self) -> Settings {
+    fn settings(&self, budget: &Budget) -> Settings {
         let usual = Settings::default();
-        let node_limit = usual.node_backlog_limit_bytes.max(self.backlog_limit.saturating_mul(4));
         Settings {
             backlog_limit_bytes: self.backlog_limit,
-            node_backlog_limit_bytes: self.node_backlog_limit.unwrap_or(node_limit),
+            backlog_memory_bytes: budget.backlog_bytes,
+            request_memory_bytes: budget.request_bytes,
             grace: self.grace,
             purge_within: self.purge_within,
             idle_release: self.idle_release,
@@ -184,5 +184,5 @@ impl NodeArguments {
 
 /// The size of the memory cache of a node that has the machine to itself.
 pub fn default_cache_memory() -> u64 {
-    process::memory_bytes() / 4
+    default_cache_bytes(process::memory_bytes())
 }

@@ -321,3 +321,46 @@ async fn any_key_that_writes_can_place_a_hold_and_only_an_admin_can_lift_it() {
         assert_eq!(send(&writer, "POST", "/v2/namespaces/a-2", &branch).await.status, 403);
     }
 }
+
+#[tokio::test]
+async fn a_key_that_reaches_a_limit_is_told_which_and_can_still_clean_up() {
+    let tenants = Tenants::start().await;
+    let assert_refused = |reply: Reply, status: u16, limit: &str| {
+        let body = String::from_utf8_lossy(&reply.body);
+        assert!(reply.status == status && body.contains(limit), "{} {body}", reply.status);
+    };
+    let limits = "--max-namespaces 2 --max-namespace-bytes 100";
+    let key = tenants.mint(&format!("acme --access write --prefix acme- {limits}")).await;
+    let client = tenants.client(0, &key);
+    let write =
+        async |name: &str, body: Value| settled(async || client.write(name, &body).await).await;
+    let row = |id: u64| json!({"upsert_rows": [{"id": id, "text": "a".repeat(100)}]});
+    for name in ["acme-1", "acme-2"] {
+        write(name, row(1)).await.ok().unwrap();
+    }
+    assert_refused(write("acme-3", row(1)).await, 403, "`max_namespaces` of 2");
+    assert_refused(
+        write("acme-3", json!({"copy_from_namespace": "acme-1"})).await,
+        403,
+        "`max_namespaces`",
+    );
+    assert_refused(write("acme-1", row(2)).await, 403, "`max_namespace_bytes` of 100");
+    write("acme-1", json!({"deletes": [1]})).await.ok().unwrap();
+    write("acme-1", row(2)).await.ok().unwrap();
+    client.delete("acme-2").await.unwrap().ok().unwrap();
+    write("acme-3", row(1)).await.ok().unwrap();
+
+    let list = async |client: &Client| client.get("/v1/namespaces").await.unwrap();
+    let key = tenants.mint("slow --access read --prefix a --max-requests-per-second 1").await;
+    let client = tenants.client(0, &key);
+    let burst = futures::future::join_all((0..20).map(|_| list(&client))).await;
+    let refusal = burst.into_iter().find(|reply| reply.status != 200).unwrap();
+    assert_refused(refusal, 429, "`max_requests_per_second` of 1");
+
+    let key = tenants.mint("few --access read --prefix a --max-connections 1").await;
+    let [first, second] = [0, 0].map(|node| tenants.client(node, &key));
+    list(&first).await.ok().unwrap();
+    assert_refused(list(&second).await, 429, "`max_connections` of 1");
+    drop(first);
+    until_true("the place is free", async || list(&second).await.status == 200).await;
+}

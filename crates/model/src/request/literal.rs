@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use freshet_governor::spend;
 use jiff::SignedDuration;
 use jiff::civil::DateTime;
 use jiff::fmt::temporal::Pieces;
@@ -15,6 +16,9 @@ use jiff::fmt::temporal::Pieces;
 use super::excerpt;
 use super::limits::MAX_BYTES_VALUE;
 use crate::{Float, Scalar, ScalarType, Value, ValueType, Vector};
+
+/// Roughly what one value takes to convert, and to sort if it is in a list.
+const CONVERSION_NANOS: u64 = 50;
 
 const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 /// The years 0000 to 9999 in UTC, which are those that the reply's format can hold.
@@ -107,6 +111,7 @@ impl Literal {
 
     /// This as a scalar of the type, if it fits.
     pub(super) fn to_scalar(&self, scalar_type: ScalarType) -> Option<Scalar> {
+        spend(CONVERSION_NANOS);
         Some(match (scalar_type, self) {
             (ScalarType::Bool, Self::Bool(value)) => Scalar::Bool(*value),
             (ScalarType::Uint, Self::Unsigned(number)) => Scalar::Uint(*number),

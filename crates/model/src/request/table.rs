@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use freshet_governor::{hold, spend};
+
 use super::limits::{MAX_ATTRIBUTES, MAX_ID_BYTES, MAX_VECTORS, MAX_WRITE_ROWS, MAX_WRITE_VALUES};
 use super::vector::{vector_from_base64, vector_from_numbers};
 use super::{Literal, check_attribute_name};
@@ -13,6 +15,13 @@ use crate::{AttributeId, Document, Error, Id, Scalar, ScalarType, Value, Vector,
 
 /// A column whose first cell is at least this long may be a vector under a name of its own.
 const LIKELY_VECTOR_BYTES: u64 = 128;
+
+/// What a row and a value take beyond their logical bytes, here and again in the batch that they are
+/// bound to. With many small values that is thirty times the body.
+const ROW_BYTES: u64 = (size_of::<Id>() + size_of::<Document>()) as u64;
+const VALUE_BYTES: u64 = (size_of::<(usize, Literal)>() + size_of::<(AttributeId, Value)>()) as u64;
+/// Roughly what a value takes to parse.
+const VALUE_NANOS: u64 = 50;
 
 /// Rows with ids, whose values have no types yet.
 #[derive(Clone, Debug, Default)]
@@ -50,6 +59,7 @@ impl Table {
         if self.ids.len() == MAX_WRITE_ROWS {
             refuse!("a list may have at most {MAX_WRITE_ROWS} rows");
         }
+        count(id.logical_bytes(), ROW_BYTES);
         self.logical_bytes += id.logical_bytes();
         self.ids.push(Id(match id {
             Literal::Unsigned(number) => Scalar::Uint(number),
@@ -96,9 +106,14 @@ impl Table {
         if column.cells.last().is_some_and(|(last, _)| *last >= row) {
             refuse!("attribute `{}` is given twice", column.name);
         }
-        self.values += 1 + if let Literal::List(elements) = &value { elements.len() } else { 0 };
+        let values = 1 + if let Literal::List(elements) = &value { elements.len() } else { 0 };
+        self.values += values;
         check_value_count(self.values)?;
-        self.logical_bytes += value.logical_bytes();
+        let numbers = if let Literal::Numbers(_) = &value { value.array_length() } else { None };
+        let number_bytes = (numbers.unwrap_or(0) * size_of::<Scalar>()) as u64;
+        let logical_bytes = value.logical_bytes();
+        count(logical_bytes, values as u64 * VALUE_BYTES + number_bytes);
+        self.logical_bytes += logical_bytes;
         column.cells.push((row, value));
         Ok(())
     }
@@ -125,18 +140,6 @@ impl Table {
                 let _ = column.vectors();
             }
         }
-    }
-
-    /// Roughly what these rows take, here and again in the batch that they are bound to.
-    pub(super) fn memory_bytes(&self) -> u64 {
-        let row_bytes = size_of::<Id>() + size_of::<Document>();
-        let value_bytes = size_of::<(usize, Literal)>() + size_of::<(AttributeId, Value)>();
-        let numbers = self.columns.iter().flat_map(Column::values);
-        let numbers = numbers.filter(|value| matches!(value, Literal::Numbers(_)));
-        let numbers: usize = numbers.filter_map(Literal::array_length).sum();
-        let overhead =
-            self.rows() * row_bytes + self.values * value_bytes + numbers * size_of::<Scalar>();
-        self.logical_bytes + overhead as u64
     }
 
     pub(super) fn find(&self, name: &str) -> Option<&Column> {
@@ -167,6 +170,12 @@ impl Column {
         let read = || self.values().map(|value| vector_from_literal(&self.name, value)).collect();
         self.vectors.get_or_init(read).as_deref().map_err(Error::clone)
     }
+}
+
+/// Counts the time and the memory of an id or a cell.
+fn count(logical_bytes: u64, overhead_bytes: u64) {
+    spend(VALUE_NANOS + logical_bytes);
+    hold(logical_bytes + overhead_bytes);
 }
 
 fn vector_from_literal(name: &str, literal: &Literal) -> Result<Vector, Error> {

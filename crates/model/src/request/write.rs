@@ -83,6 +83,15 @@ impl WriteRequest {
             || operations.delete_condition.is_some()
     }
 
+    /// Whether it could create its namespace, or make it larger.
+    pub fn may_add(&self) -> bool {
+        let operations = &self.0;
+        operations.upserts.is_some()
+            || operations.patches.is_some()
+            || operations.patch_by_filter.is_some()
+            || operations.create_namespace == Some(true)
+    }
+
     /// Checks the write against `schema` (`None`: the namespace does not exist) and infers what it
     /// adds. `Ok(None)` means that it neither creates the namespace nor fails: the reply is then
     /// [`Self::empty_outcome`]. Borrowed, because a write is bound again if its owner changes.
@@ -121,12 +130,6 @@ impl WriteRequest {
     /// Roughly the size of the rows that the request holds.
     pub fn logical_bytes(&self) -> u64 {
         self.0.tables().map(|table| table.logical_bytes).sum()
-    }
-
-    /// Roughly the memory that the request takes once it is bound. With many small values that is
-    /// thirty times its body.
-    pub fn memory_bytes(&self) -> u64 {
-        self.0.tables().map(Table::memory_bytes).sum()
     }
 }
 

@@ -162,7 +162,9 @@ impl Analysis {
         elements: impl IntoIterator<Item = &'a str>,
         mut found: impl FnMut(&str, Position, Range<usize>, Option<&LegalText>),
     ) {
-        let elements = elements.into_iter().zip(0u64..);
+        // Analysis takes about ten nanoseconds for each byte.
+        let count = |text: &&str| freshet_governor::spend(10 * text.len() as u64);
+        let elements = elements.into_iter().inspect(count).zip(0u64..);
         if self.is_pre_tokenized() {
             return elements.for_each(|(token, at)| found(token, at, 0..token.len(), None));
         }

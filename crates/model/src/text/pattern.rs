@@ -4,11 +4,15 @@
 
 use std::ops::{ControlFlow, Range};
 
+use freshet_governor::spend;
 use globset::GlobBuilder;
 use regex::bytes::{Regex, RegexBuilder};
 
 /// The memory that one compiled pattern may take. Compiling that much takes a few milliseconds.
 const MAX_COMPILED_BYTES: usize = 1 << 20;
+/// Rough costs. Most patterns take far less, but one cannot be stopped once it has begun.
+const COMPILING_NANOS: u64 = 1_000_000;
+const MATCHED_BYTE_NANOS: u64 = 10;
 
 /// A compiled glob or regular expression.
 #[derive(Clone, Debug)]
@@ -32,6 +36,7 @@ impl Pattern {
 
     /// One that may match anywhere in a string, or else what is wrong with it.
     pub fn regex(regex: &str) -> Result<Self, String> {
+        spend(COMPILING_NANOS);
         let compiled = RegexBuilder::new(regex).size_limit(MAX_COMPILED_BYTES).build();
         // The lines before the last only quote the pattern.
         let last_line = |error: regex::Error| error.to_string().lines().last().map(String::from);
@@ -40,6 +45,7 @@ impl Pattern {
 
     /// Whether `text` matches.
     pub fn matches(&self, text: &str) -> bool {
+        spend(text.len() as u64 * MATCHED_BYTE_NANOS);
         self.0.is_match(text.as_bytes())
     }
 }
@@ -108,6 +114,7 @@ impl Fuzzy {
             let character = fold(character, self.case_sensitive);
             let mut diagonal = std::mem::replace(&mut cells[0], end as u64);
             longest = length.min(longest + 1);
+            spend(longest as u64);
             for prefix in 1..=longest {
                 let replaced =
                     diagonal + EDIT * u64::from(self.characters[prefix - 1] != character);

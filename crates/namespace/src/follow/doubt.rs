@@ -50,7 +50,7 @@ pub(super) async fn answer(
     let doubts: Option<Vec<Doubt>> = in_doubt.iter().map(|entry| entry.doubt.clone()).collect();
     let doubts = doubts.ok_or_else(|| refusal("schema"))?;
     let live = live.ok_or_else(|| freshet_storage::errors::not_found(name))?;
-    let queries = request.bind(live.snapshot.schema())?;
+    let queries = crate::replica::bind(context, request, &live.snapshot).await?;
     if doubts.is_empty() {
         return replica.answer(probe, deadline, live, request, queries, false).await;
     }
@@ -114,7 +114,7 @@ async fn check_in(
 ) -> Result<(), Failure> {
     // The last is the likeliest to differ.
     for live in states.iter().rev() {
-        let queries = request.bind(live.snapshot.schema())?;
+        let queries = crate::replica::bind(replica.context(), request, &live.snapshot).await?;
         let other = replica.answer(probe, deadline, live.clone(), request, queries, false).await?;
         if !look_alike(answer, &other.answers[0], request.0[0].is_fused) {
             return Err(refusal("query").into());

@@ -29,6 +29,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex as AsyncMutex, watch};
 
 pub use self::query::Freshness;
+pub(crate) use self::query::bind;
 pub(crate) use self::recall::measure_recall;
 use self::shared_scan::SharedScans;
 pub(crate) use self::update::{Committed, Step, Superseded, Update};

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cache::State as Cached;
+use freshet_governor::within;
 use freshet_host::{Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, RecallTarget};
@@ -15,7 +16,7 @@ use freshet_storage::errors::unavailable;
 
 use super::Replica;
 use super::audit::{self, Served};
-use super::shared_scan::is_worth_sharing;
+use super::shared_scan::{is_worth_sharing, may_share};
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::loader::Loader;
@@ -54,7 +55,7 @@ impl Replica {
         was_cold: bool,
     ) -> Result<QueryOutcome, Failure> {
         let live = self.fresh(freshness, deadline).await?;
-        let queries = request.bind(live.snapshot.schema())?;
+        let queries = bind(&self.context, request, &live.snapshot).await?;
         self.answer(freshness, deadline, live, request, queries, was_cold).await
     }
 
@@ -127,7 +128,9 @@ impl Replica {
     pub async fn dry_run(&self, request: &QueryRequest) -> Result<(), Error> {
         let snapshot = self.documents()?.into_live(&self.name)?.snapshot;
         let mut loader = Loader::for_dry_run(&self.context, &self.name, self.cache.clone());
-        for (query, asked) in request.bind(snapshot.schema())?.into_iter().zip(&request.0) {
+        for (query, asked) in
+            bind(&self.context, request, &snapshot).await?.into_iter().zip(&request.0)
+        {
             check_text_is_indexed(&snapshot, &query)?;
             let (mut search, _) = self.plan(&snapshot, query, asked.recall_target).await;
             loader.run(Some(Lane::Query), move |reader| search.run(reader)).await?;
@@ -157,7 +160,7 @@ impl Replica {
     ) -> Result<(Answer, Option<Served>), Failure> {
         let _running = self.usage.begin_search();
         let (mut search, served) = self.plan(snapshot, query, target).await;
-        let answer = if is_worth_sharing(snapshot) {
+        let answer = if is_worth_sharing(snapshot) && may_share() {
             let round = |search, reader| async {
                 let (answer, search, reader) = self.scans.run(search, reader).await;
                 (answer.map(|answer| (answer, search.class())), search, reader)
@@ -207,6 +210,19 @@ impl Replica {
         }
         (search, served)
     }
+}
+
+/// Binds `request` where it is, unless that turns out to take long.
+pub(crate) async fn bind(
+    context: &Context,
+    request: &QueryRequest,
+    snapshot: &Snapshot,
+) -> Result<Vec<Query>, Error> {
+    if let Some(bound) = within(BRIEF_PLANNING, u64::MAX, || request.bind(snapshot.schema())) {
+        return bound;
+    }
+    let (request, schema) = (request.clone(), snapshot.schema().clone());
+    Box::pin(context.host.compute(Lane::Query, move || request.bind(&schema))).await
 }
 
 /// Planning a very long filter where it is would hold up every task on that async thread.

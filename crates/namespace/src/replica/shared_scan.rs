@@ -2,12 +2,15 @@
 //!
 //! Such a scan is bound by memory bandwidth, so eight queries cost little more than one. A query never
 //! waits for company: it shares only with those already waiting. Each keeps its own snapshot and proof.
+//! A pass belongs to no one query, so it has bounds of its own. If it breaks them, its queries are run again, each alone.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
-use freshet_host::{Host, Lane};
+use freshet_governor::within;
+use freshet_host::{Account, Host, Lane, Stop};
 use freshet_model::Answer;
 use freshet_search::{Search, Snapshot};
 use parking_lot::Mutex;
@@ -24,6 +27,9 @@ const FULL_PASS: usize = 8;
 /// Passes that may run without being full. Full ones are limited only by the query lane.
 const MAX_PARTIAL_PASSES: usize = 2;
 
+const MAX_PASS_TIME: Duration = Duration::from_millis(50);
+const MAX_PASS_BYTES: u64 = 8 << 20;
+
 /// A search and its reader, back from a pass.
 type Passed = (Result<Answer, ReadError>, Box<Search>, Reader);
 
@@ -33,6 +39,11 @@ type Waiting = (Box<Search>, Reader, oneshot::Sender<Passed>);
 pub(super) fn is_worth_sharing(snapshot: &Snapshot) -> bool {
     let dimensions = snapshot.schema().vectors.iter().map(|it| it.dimensions).max().unwrap_or(0);
     snapshot.size().unindexed_rows * u64::from(dimensions) >= SHARED_TAIL_NUMBERS
+}
+
+/// Whether the current query can be run again, and has not been.
+pub(super) fn may_share() -> bool {
+    Account::current().is_some_and(|query| !query.is_long)
 }
 
 /// The searches that wait for a pass over one replica's tail.
@@ -83,10 +94,15 @@ impl SharedScans {
             };
             tokio::select! {
                 biased;
-                passed = &mut passed => return passed.expect("a pass answers all that it takes"),
+                passed = &mut passed => match passed {
+                    Ok(passed) => return passed,
+                    Err(_) => break,
+                },
                 () = lead => {}
             }
         }
+        Account::current().expect("only a query may share").stop(Stop::TooLong);
+        std::future::pending().await
     }
 
     /// Runs the searches that have waited longest. False if there were none.
@@ -103,7 +119,8 @@ impl SharedScans {
         metrics::counter!("freshet_shared_searches_total").increment(taken.len() as u64);
         let mut searches: Vec<_> =
             taken.iter_mut().map(|(search, reader, _)| (&mut **search, &*reader)).collect();
-        let results = self.usage.timed(&self.host, || Search::run_together(&mut searches));
+        let run = || within(MAX_PASS_TIME, MAX_PASS_BYTES, || Search::run_together(&mut searches));
+        let results = self.usage.timed(&self.host, run).unwrap_or_default();
         for (result, (search, reader, sender)) in results.into_iter().zip(taken) {
             let _ = sender.send((result, search, reader));
         }

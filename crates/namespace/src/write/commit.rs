@@ -60,7 +60,7 @@ impl Commit {
     ) -> Self {
         let append = draft.map(|draft| {
             let position = draft.position;
-            let append = append(tenure.clone(), collector.clone(), draft);
+            let append = tenure.share().scope(append(tenure.clone(), collector.clone(), draft));
             if planted("ack-out-of-order") {
                 return acknowledge_unordered(tenure, position, append, &mut replies);
             }
@@ -86,7 +86,7 @@ pub(super) async fn run(
             continue;
         };
         let applied = async { Box::pin(apply(tenure, collector, append.await?)).await };
-        if let Err(error) = applied.await {
+        if let Err(error) = tenure.share().scope(applied).await {
             // The replica must stop before anyone takes this entry for settled.
             tenure.replica.stop();
             tracing::warn!(namespace = %tenure.name, %error, "an entry was not committed");

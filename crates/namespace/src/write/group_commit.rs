@@ -6,6 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, WriteOutcome};
@@ -19,13 +20,18 @@ use super::bind::bind;
 use super::commit::{Commit, Replies};
 use super::duplicates::{Attempt, Verdict};
 use super::identity::Identity;
-use super::queue::{MAX_WAITING_BATCHES, Submission};
+use super::lookups::too_many_lookups;
+use super::queue::{MAX_WAITING_BATCHES, Reply, Submission};
 use super::resends::LastResend;
-use super::resolve::fetch_and_resolve;
+use super::resolve::{Resolution, Resolved};
 use super::sequencer::{Candidate, Sequencer};
 use crate::collect::Collector;
 use crate::failure::no_longer_owner;
 use crate::tenure::Tenure;
+
+/// A batch that reads rows may be costly. Those that have waited this long behind one another are
+/// refused, so that the queue drains however slow they are.
+const MAX_WAIT_TO_READ: Duration = Duration::from_secs(5);
 
 pub(super) struct GroupCommit {
     pub tenure: Arc<Tenure>,
@@ -61,7 +67,7 @@ impl PausedWrites {
 pub(super) async fn run(
     tenure: &Tenure,
     group_commit: &AsyncMutex<GroupCommit>,
-    mut queue: mpsc::Receiver<Submission>,
+    mut queue: mpsc::Receiver<(Submission, Reply)>,
     commits: mpsc::Sender<Commit>,
 ) -> Result<Infallible, Error> {
     let (host, interval) = (&tenure.context.host, tenure.context.settings.commit_interval);
@@ -77,23 +83,30 @@ pub(super) async fn run(
         let (started, mut replies) = (host.now(), Replies::new());
         turn.sequencer.receipts.expire(tenure.age());
         let waiting = std::iter::from_fn(|| queue.try_recv().ok()).take(MAX_WAITING_BATCHES);
-        for submission in std::iter::once(first).chain(waiting) {
+        for (submission, mut reply) in std::iter::once(first).chain(waiting) {
+            if reply.is_closed() {
+                continue;
+            }
             let Submission { identity, arrived, .. } = &submission;
             if planted("repeat-before-commit")
                 && let Identity::Keyed(_) = identity
                 && let Ok(Verdict::Repeat(outcome)) = turn.judge(identity, *arrived).await
             {
-                let _ = submission.reply.send(Ok(outcome));
+                let _ = reply.send(Ok(outcome));
                 continue;
             }
-            match turn.sequence(&submission).await {
+            match submission.share.scope(turn.sequence(&submission, &mut reply)).await.transpose() {
+                None => {}
                 // These say nothing about the documents, so they need not wait for any commit.
-                Err(
+                Some(Err(
                     error @ (Error::Overloaded { .. } | Error::Unavailable(_) | Error::Overtaken),
-                ) => {
-                    let _ = submission.reply.send(Err(error));
+                )) => {
+                    let _ = reply.send(Err(error));
                 }
-                result => replies.push((submission.reply, result)),
+                Some(result) => {
+                    submission.reading.iter().for_each(|reading| reading.place.leave());
+                    replies.push((reply, result));
+                }
             }
             // Slow batches must not hold back the replies of those before them.
             if turn.sequencer.is_full() || host.now() > started + interval {
@@ -147,10 +160,15 @@ impl GroupCommit {
         Ok(())
     }
 
-    async fn sequence(&mut self, submission: &Submission) -> Result<WriteOutcome, Error> {
-        let Submission { request, bound_to, identity, arrived, ticket, reply, .. } = submission;
+    /// `None` if the write is to be handed back, or its client has gone.
+    async fn sequence(
+        &mut self,
+        submission: &Submission,
+        reply: &mut Reply,
+    ) -> Result<Option<WriteOutcome>, Error> {
+        let Submission { request, bound_to, identity, arrived, ticket, .. } = submission;
         let attempt = match self.judge(identity, *arrived).await? {
-            Verdict::Repeat(outcome) => return Ok(outcome),
+            Verdict::Repeat(outcome) => return Ok(Some(outcome)),
             Verdict::Apply(attempt) => attempt,
         };
         let Self { tenure, sequencer, last_resend, .. } = self;
@@ -164,11 +182,17 @@ impl GroupCommit {
         } else {
             bind(&context.host, &tenure.name, request, sequencer.schema()).await?
         };
-        let Some(batch) = batch else { return Ok(request.empty_outcome()) };
+        let Some(batch) = batch else { return Ok(Some(request.empty_outcome())) };
         let (committed, applied) =
             tenure.replica.read(|state| (state.documents.snapshot().cloned(), state.end))?;
         let (schema, before) = (batch.schema.clone(), sequencer.view(committed, applied));
-        let resolved = fetch_and_resolve(tenure, batch, request.empty_outcome(), before).await?;
+        let resolution = Resolution::new(tenure, batch, request.empty_outcome(), before);
+        let resolved = tokio::select! {
+            biased;
+            resolved = resolve(tenure, resolution, submission) => resolved?,
+            () = reply.closed() => None,
+        };
+        let Some(resolved) = resolved else { return Ok(None) };
 
         // Nothing waits from here on, so the client is still there when its batch gets its place.
         let confirm = || {
@@ -180,10 +204,11 @@ impl GroupCommit {
         };
         let (candidate, now) = (Candidate { schema, resolved, attempt }, context.host.now());
         let time = (now, tenure.clock.age_at(now));
-        let (outcome, receipt) =
-            sequencer.admit(candidate, &mut tenure.backlog.lock(), time, confirm)?;
+        let mut backlog = tenure.backlog.lock();
+        backlog.set_tenant(submission.share.tenant);
+        let (outcome, receipt) = sequencer.admit(candidate, &mut backlog, time, confirm)?;
         receipt.inspect(|receipt| last_resend.note(receipt));
-        Ok(outcome)
+        Ok(Some(outcome))
     }
 
     /// Closes the group, and sends its entry if it has one.
@@ -195,4 +220,23 @@ impl GroupCommit {
             sequencer.close(committed, &mut tenure.backlog.lock(), tenure.context.host.now());
         Ok(Commit::send(tenure, collector, draft, replies, unsettled))
     }
+}
+
+/// `None` if the write must first fetch more.
+async fn resolve(
+    tenure: &Tenure,
+    resolution: Resolution,
+    submission: &Submission,
+) -> Result<Option<Resolved>, Error> {
+    let Some(reading) = &submission.reading else {
+        return resolution.without_fetching(tenure, None).await;
+    };
+    if tenure.context.host.now() - reading.queued_at > MAX_WAIT_TO_READ {
+        return Err(too_many_lookups());
+    }
+    if reading.may_hand_back {
+        return resolution.without_fetching(tenure, Some(&reading.fetched)).await;
+    }
+    let mut fetched = reading.fetched.clone();
+    Box::pin(resolution.fetching(tenure, &mut fetched, |resolved| resolved)).await?.map(Some)
 }

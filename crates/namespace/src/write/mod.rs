@@ -3,7 +3,7 @@
 //! A PUT takes 100-200 ms, so batches are grouped into entries, and entries are sent side by side.
 //! A write passes through three tasks:
 //!
-//! 1. its own ([`writer`]), which binds it to the schema and then waits in a queue;
+//! 1. its own ([`writer`]), which binds it to the schema, does its [`lookups`], and then waits in a queue;
 //! 2. [`group_commit`], which puts the waiting batches in order, as the [`sequencer`] decides;
 //! 3. [`commit`], which applies entries in slot order as their PUTs land, and answers the writers.
 //!
@@ -15,6 +15,7 @@ mod commit;
 mod duplicates;
 mod group_commit;
 mod identity;
+mod lookups;
 mod queue;
 mod resends;
 mod resolve;

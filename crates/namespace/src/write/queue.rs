@@ -2,16 +2,18 @@
 //!
 //! Its client may give up at any moment, and must then be told whether the write can still be
 //! applied. So the waiting task and the sequencer race for one ticket. Whoever takes it decides.
+//! The sequencer hands a write back by dropping its reply, and leaving the ticket.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use freshet_host::Instant;
+use freshet_host::{Instant, Share};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, Schema, WriteOutcome};
 use tokio::sync::oneshot;
 
 use super::identity::Identity;
+use super::lookups::{Fetched, Place};
 
 /// Batches that may wait for their turn: two seconds' worth at the reference load.
 pub(super) const MAX_WAITING_BATCHES: usize = 8192;
@@ -26,8 +28,19 @@ pub(super) struct Submission {
     pub bound_to: Option<Arc<Schema>>,
     pub identity: Identity,
     pub arrived: Instant,
+    pub share: Share,
+    /// `None` if the batch reads no rows.
+    pub reading: Option<Reading>,
     pub ticket: Ticket,
-    pub reply: Reply,
+}
+
+/// What comes with a batch that reads rows.
+pub(super) struct Reading {
+    pub fetched: Fetched,
+    /// If not, the sequencer fetches whatever is lacking itself.
+    pub may_hand_back: bool,
+    pub queued_at: Instant,
+    pub place: Arc<Place>,
 }
 
 /// Taken by the sequencer to sequence a batch, or by its writer to withdraw it.

@@ -3,19 +3,29 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
-use freshet_host::Lane;
+use freshet_governor::{Governor, Pool, Tenant, hold, spend, within};
+use freshet_host::{Lane, Share};
 use freshet_model::{Affected, Batch, Condition, Document, Error, Id, Selection, WriteOutcome};
 use freshet_search::Snapshot;
-use freshet_storage::errors::unavailable;
+use freshet_storage::errors::{unavailable, unreadable};
+use freshet_storage::paths;
 
+use super::lookups::Fetched;
+use crate::backlog::too_large;
 use crate::loader::Loader;
 use crate::state::backlog_bytes;
 use crate::tenure::Tenure;
 
-/// Resolving this few rows by id takes less time than handing them to another thread.
-const INLINE_RESOLVE_ROWS: usize = 256;
+/// Resolving this little by id takes less time than handing it to another thread.
+const INLINE_ROWS: usize = 256;
+const INLINE_TIME: Duration = Duration::from_micros(400);
+const INLINE_BYTES: u64 = 1 << 20;
+
+/// What an entry of [`Writes`] takes beside its document's contents.
+const WRITE_BYTES: u64 = size_of::<(Id, Option<Document>)>() as u64;
 
 /// Each id's new document, or `None` for a delete.
 pub(super) type Writes = BTreeMap<Id, Option<Document>>;
@@ -55,52 +65,113 @@ pub(super) fn reads_documents(batch: &Batch) -> bool {
         || batch.delete_condition.is_some()
 }
 
-/// Resolves `batch`, fetching the blocks that it needs. `outcome` is the request's empty outcome.
-pub(super) async fn fetch_and_resolve(
-    tenure: &Tenure,
+/// A batch, and the documents to resolve it against.
+pub(super) struct Resolution {
     batch: Arc<Batch>,
+    /// The request's empty outcome.
     outcome: WriteOutcome,
     before: Sequenced,
-) -> Result<Resolved, Error> {
-    let rows = batch.upserts.len() + batch.deletes.len();
-    let lane = (reads_documents(&batch) || rows > INLINE_RESOLVE_ROWS).then_some(Lane::Write);
-    let room_bytes = tenure.backlog.lock().limit_bytes() / 2;
-    let mut loader = Loader::new(&tenure.context, &tenure.name);
-    let committed = before.committed.clone();
-    let resolved = loader.run(lane, move |reader| {
-        match resolve(&batch, outcome.clone(), &before, room_bytes, reader) {
-            Ok(resolved) => Ok(Ok(resolved)),
-            Err(Unresolved::Refused(error)) => Ok(Err(error)),
-            Err(Unresolved::Read(error)) => Err(error),
-        }
-    });
-    match (resolved.await, committed) {
-        (Err(Error::Damaged(_)), Some(old))
-            if !tenure.replica.documents()?.has_segments_of(&old) =>
-        {
-            Err(unavailable("the write outlasted its snapshot"))
-        }
-        (resolved, _) => resolved?,
-    }
+    /// The backlog's limit, past which a batch is refused.
+    limit_bytes: u64,
+    governor: Governor,
+    tenant: Tenant,
 }
 
-/// `outcome` is the request's empty outcome. A partial patch stops before `room_bytes`.
-fn resolve(
-    batch: &Batch,
-    outcome: WriteOutcome,
-    before: &Sequenced,
-    room_bytes: u64,
-    reader: &Reader,
-) -> Result<Resolved, Unresolved> {
-    let mut resolver = Resolver { batch, before, reader, writes: Writes::new(), outcome };
-    resolver.by_filter(room_bytes)?;
-    resolver.by_id()?;
-    let Resolver { writes, mut outcome, .. } = resolver;
-    let size = |(id, document): (&Id, &Option<Document>)| {
-        document.as_ref().map_or(id.0.logical_bytes(), Document::logical_bytes)
-    };
-    outcome.logical_bytes = writes.iter().map(size).sum();
-    Ok(Resolved { writes, outcome })
+/// An error outside is about reading, and one inside is the batch's own refusal.
+type Attempted = Result<Result<Resolved, Error>, ReadError>;
+
+impl Resolution {
+    /// Its memory counts against the key of the current task.
+    pub fn new(
+        tenure: &Tenure,
+        batch: Arc<Batch>,
+        outcome: WriteOutcome,
+        before: Sequenced,
+    ) -> Self {
+        let limit_bytes = tenure.backlog.lock().limit_bytes();
+        let governor = tenure.context.memory.clone();
+        Self { batch, outcome, before, limit_bytes, governor, tenant: Share::current().tenant }
+    }
+
+    /// Resolves the batch from what is in memory or was `fetched`. `None` if that is not enough.
+    pub async fn without_fetching(
+        self,
+        tenure: &Tenure,
+        fetched: Option<&Fetched>,
+    ) -> Result<Option<Resolved>, Error> {
+        let reader = Loader::new(&tenure.context, &tenure.name).reader();
+        reader.pin(fetched.into_iter().flat_map(|fetched| fetched.blocks.iter().cloned()));
+        let Batch { upserts, patches, deletes, .. } = &*self.batch;
+        let is_small = upserts.len() + patches.len() + deletes.len() <= INLINE_ROWS
+            && self.batch.delete_by_filter.is_none()
+            && self.batch.patch_by_filter.is_none();
+        let inline = || within(INLINE_TIME, INLINE_BYTES, || self.resolve(&reader));
+        let attempted = match is_small.then(inline).flatten() {
+            Some(attempted) => attempted,
+            None => tenure.context.host.compute(Lane::Write, move || self.metered(&reader)).await,
+        };
+        match attempted {
+            Ok(resolved) => resolved.map(Some),
+            Err(ReadError::Missing) => Ok(None),
+            Err(error) => Err(unreadable(&paths::prefix(&tenure.name), error)),
+        }
+    }
+
+    /// Resolves the batch, and adds the blocks that it needs to `fetched`. `keep` makes of the
+    /// result whatever the caller wants, so that the rest is freed off the async threads.
+    pub async fn fetching<T: Send + 'static>(
+        self,
+        tenure: &Tenure,
+        fetched: &mut Fetched,
+        keep: fn(Result<Resolved, Error>) -> T,
+    ) -> Result<T, Error> {
+        let mut loader = Loader::for_write(&tenure.context, &tenure.name, fetched.memory.clone());
+        let (reader, committed) = (loader.reader(), self.before.committed.clone());
+        reader.pin(std::mem::take(&mut fetched.blocks));
+        let step = move |reader: &Reader| Ok((keep(self.metered(reader)?), reader.pinned()));
+        match (loader.run_with(reader, Some(Lane::Write), step).await, committed) {
+            (Err(Error::Damaged(_)), Some(old))
+                if !tenure.replica.documents()?.has_segments_of(&old) =>
+            {
+                Err(unavailable("the write outlasted its snapshot"))
+            }
+            (ended, _) => {
+                let (kept, blocks) = ended?;
+                fetched.blocks = blocks;
+                Ok(kept)
+            }
+        }
+    }
+
+    /// The rows that it reads and makes are charged until it returns. From then on the backlog
+    /// stands for them, or they are dropped.
+    fn metered(&self, reader: &Reader) -> Attempted {
+        let memory = self.governor.reserve(Pool::Requests, self.tenant);
+        memory.cover(|| self.resolve(reader)).unwrap_or_else(|refusal| Ok(Err(refusal.into())))
+    }
+
+    fn resolve(&self, reader: &Reader) -> Attempted {
+        let mut resolver = Resolver {
+            batch: &self.batch,
+            before: &self.before,
+            reader,
+            writes: Writes::new(),
+            written_bytes: 0,
+            limit_bytes: self.limit_bytes,
+            outcome: self.outcome.clone(),
+        };
+        match resolver.by_filter().and_then(|()| resolver.by_id()) {
+            Ok(()) => {}
+            Err(Unresolved::Refused(error)) => return Ok(Err(error)),
+            Err(Unresolved::Read(error)) => return Err(error),
+        }
+        let Resolver { writes, mut outcome, .. } = resolver;
+        let size = |(id, document): (&Id, &Option<Document>)| {
+            document.as_ref().map_or(id.0.logical_bytes(), Document::logical_bytes)
+        };
+        outcome.logical_bytes = writes.iter().map(size).sum();
+        Ok(Ok(Resolved { writes, outcome }))
+    }
 }
 
 struct Resolver<'a> {
@@ -109,6 +180,9 @@ struct Resolver<'a> {
     reader: &'a Reader,
     /// The batch's own effect so far, which its later steps see.
     writes: Writes,
+    /// What that comes to in the backlog, and the most that it may.
+    written_bytes: u64,
+    limit_bytes: u64,
     outcome: WriteOutcome,
 }
 
@@ -120,41 +194,49 @@ enum Kind {
 }
 
 impl Resolver<'_> {
-    fn by_filter(&mut self, mut room_bytes: u64) -> Result<(), Unresolved> {
+    fn by_filter(&mut self) -> Result<(), Unresolved> {
         if let Some(selection) = &self.batch.delete_by_filter {
             for id in self.select(selection, "delete_by_filter")? {
-                if !self.fits(selection, backlog_bytes(&id, None), &mut room_bytes) {
+                if !self.fits(selection, backlog_bytes(&id, None)) {
                     break;
                 }
-                self.write(Kind::Delete, id, None);
+                self.write(Kind::Delete, id, None)?;
             }
         }
         if let Some((selection, patch)) = &self.batch.patch_by_filter {
-            let ids = self.select(selection, "patch_by_filter")?;
+            let mut ids = self.select(selection, "patch_by_filter")?;
+            if selection.allow_partial && ids.len() > self.rows_worth_reading() {
+                ids.truncate(self.rows_worth_reading());
+                self.outcome.rows_remaining = true;
+            }
             for document in self.documents(&ids)?.into_iter().flatten() {
                 let patched = patch.apply(document, &self.batch.schema);
-                if !self.fits(
-                    selection,
-                    backlog_bytes(&patched.id, Some(&patched)),
-                    &mut room_bytes,
-                ) {
+                if !self.fits(selection, backlog_bytes(&patched.id, Some(&patched))) {
                     break;
                 }
-                self.write(Kind::Patch, patched.id.clone(), Some(patched));
+                self.write(Kind::Patch, patched.id.clone(), Some(patched))?;
             }
         }
         Ok(())
     }
 
-    /// A selection that may be partial stops short of being too large for the backlog.
-    fn fits(&mut self, selection: &Selection, bytes: u64, room_bytes: &mut u64) -> bool {
-        let stop = selection.allow_partial && bytes > *room_bytes && !self.writes.is_empty();
-        *room_bytes = room_bytes.saturating_sub(bytes);
+    /// A selection that may be partial stops at half of the backlog's limit.
+    fn fits(&mut self, selection: &Selection, bytes: u64) -> bool {
+        let is_full = self.written_bytes + bytes > self.limit_bytes / 2;
+        let stop = selection.allow_partial && is_full && !self.writes.is_empty();
         self.outcome.rows_remaining |= stop;
         !stop
     }
 
-    fn by_id(&mut self) -> Result<(), ReadError> {
+    /// More rows of the usual size than a partial patch has room for. Reading all that match could
+    /// take so much memory that the patch would never get anywhere.
+    fn rows_worth_reading(&self) -> usize {
+        let size = self.before.committed.as_ref().map(Snapshot::size).unwrap_or_default();
+        let row_bytes = size.logical_bytes / size.rows.max(1);
+        (self.limit_bytes / 2 / row_bytes.max(1)) as usize + 1
+    }
+
+    fn by_id(&mut self) -> Result<(), Unresolved> {
         let Batch { upserts, patches, deletes, .. } = self.batch;
         let Batch { upsert_condition, patch_condition, delete_condition, .. } = self.batch;
         // One look-up for all three lists, so that a cold batch fetches its blocks together.
@@ -168,7 +250,7 @@ impl Resolver<'_> {
             let holds =
                 |condition: &Condition| stored().is_none_or(|old| condition.holds(&old, Some(row)));
             if upsert_condition.as_ref().is_none_or(holds) {
-                self.write(Kind::Upsert, row.id.clone(), Some(row.clone()));
+                self.write(Kind::Upsert, row.id.clone(), Some(row.clone()))?;
             }
         }
         for (id, patch) in patches {
@@ -176,20 +258,29 @@ impl Resolver<'_> {
             let holds =
                 |condition: &Condition| condition.holds(&old, Some(&patch.as_row(id.clone())));
             if patch_condition.as_ref().is_none_or(holds) {
-                self.write(Kind::Patch, id.clone(), Some(patch.apply(old, &self.batch.schema)));
+                self.write(Kind::Patch, id.clone(), Some(patch.apply(old, &self.batch.schema)))?;
             }
         }
         for id in deletes {
             let holds =
                 |condition: &Condition| stored().is_some_and(|old| condition.holds(&old, None));
             if delete_condition.as_ref().is_none_or(holds) {
-                self.write(Kind::Delete, id.clone(), None);
+                self.write(Kind::Delete, id.clone(), None)?;
             }
         }
         Ok(())
     }
 
-    fn write(&mut self, kind: Kind, id: Id, document: Option<Document>) {
+    fn write(&mut self, kind: Kind, id: Id, document: Option<Document>) -> Result<(), Unresolved> {
+        let bytes = backlog_bytes(&id, document.as_ref());
+        spend(bytes);
+        hold(WRITE_BYTES + document.as_ref().map_or(0, Document::resident_bytes));
+        // A later step of the batch may overwrite what an earlier one wrote.
+        let replaced_bytes = self.writes.get(&id).map_or(0, |old| backlog_bytes(&id, old.as_ref()));
+        self.written_bytes = self.written_bytes + bytes - replaced_bytes;
+        if self.written_bytes > self.limit_bytes {
+            return Err(Unresolved::Refused(too_large(self.written_bytes, self.limit_bytes)));
+        }
         let affected = match kind {
             Kind::Upsert => &mut self.outcome.upserted,
             Kind::Patch => &mut self.outcome.patched,
@@ -201,6 +292,7 @@ impl Resolver<'_> {
             ids.push(id.clone());
         }
         self.writes.insert(id, document);
+        Ok(())
     }
 
     /// Uncommitted writes, newest first.
@@ -219,6 +311,7 @@ impl Resolver<'_> {
         };
         for (id, document) in ids.iter().zip(&mut documents) {
             if let Some(newer) = self.uncommitted(id) {
+                hold(newer.as_ref().map_or(0, Document::resident_bytes));
                 document.clone_from(newer);
             }
         }

@@ -193,6 +193,7 @@ impl Draft {
 
 #[cfg(test)]
 mod tests {
+    use freshet_governor::Governor;
     use freshet_model::{Id, Scalar, ScalarType};
     use freshet_storage::errors::unavailable;
     use freshet_storage::position::Epoch;
@@ -228,7 +229,12 @@ mod tests {
             let settings = Settings { backlog_limit_bytes, ..Settings::default() };
             Self {
                 sequencer: Sequencer::new(&state, settings.idempotency_window),
-                backlog: Backlog::new(&settings, Arc::default(), &state.tail, Instant::default()),
+                backlog: Backlog::new(
+                    &settings,
+                    &Governor::new(0, 1 << 20),
+                    &state.tail,
+                    Instant::default(),
+                ),
                 schema: Arc::new(Schema::new(ScalarType::Uint, vec![], vec![])),
             }
         }

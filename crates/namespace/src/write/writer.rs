@@ -6,7 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::{Instant, planted};
+use freshet_governor::Pool;
+use freshet_host::{Elapsed, Instant, Share, planted};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, WriteOutcome};
 use freshet_search::Snapshot;
@@ -20,9 +21,10 @@ use super::commit::{self, MAX_ENTRIES_IN_FLIGHT};
 use super::duplicates::{Attempt, Verdict};
 use super::group_commit::{self, GroupCommit, PausedWrites};
 use super::identity::Identity;
-use super::queue::{MAX_WAITING_BATCHES, Submission, Ticket};
+use super::lookups::{Fetched, Lookups};
+use super::queue::{MAX_WAITING_BATCHES, Reading, Reply, Submission, Ticket};
 use super::resends::LastResend;
-use super::resolve::{Sequenced, fetch_and_resolve, reads_documents};
+use super::resolve::{Resolution, Sequenced, reads_documents};
 use super::sequencer::Sequencer;
 use crate::call::Call;
 use crate::collect::Collector;
@@ -30,10 +32,14 @@ use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::state::{State, backlog_bytes};
 use crate::tenure::Tenure;
 
+/// A write whose rows keep moving to new segments must still get its turn.
+const MAX_HAND_BACKS: usize = 2;
+
 /// The only way to add to a namespace's log.
 pub(crate) struct Writer {
     pub(super) tenure: Arc<Tenure>,
-    queue: mpsc::Sender<Submission>,
+    queue: mpsc::Sender<(Submission, Reply)>,
+    lookups: Lookups,
     group_commit: Arc<AsyncMutex<GroupCommit>>,
     last_resend: Arc<LastResend>,
 }
@@ -52,8 +58,13 @@ impl Writer {
             GroupCommit::new(tenure.clone(), collector.clone(), last_resend.clone(), sequencer);
         let group_commit = Arc::new(AsyncMutex::new(group_commit));
         let (queue, submissions) = mpsc::channel(MAX_WAITING_BATCHES);
-        let writer =
-            Self { tenure: tenure.clone(), queue, group_commit: group_commit.clone(), last_resend };
+        let writer = Self {
+            tenure: tenure.clone(),
+            queue,
+            lookups: Lookups::default(),
+            group_commit: group_commit.clone(),
+            last_resend,
+        };
         writer.tenure.run_until_ended(async move {
             let (sender, receiver) = mpsc::channel(MAX_ENTRIES_IN_FLIGHT);
             tokio::select! {
@@ -79,7 +90,7 @@ impl Writer {
         // A write that reaches the log need not wait for a silence to end, so this counts only below.
         let may_reply = tenure.check_not_silent();
         let committed = self.committed_snapshot(call.deadline).await?;
-        let bound_to = committed.as_ref().map(|snapshot| snapshot.schema().clone());
+        let bound_to = committed.map(|snapshot| snapshot.schema().clone());
         let bound = match first.filter(|_| bound_to.is_none()) {
             Some(first) => first.into_batch().await,
             None => bind(host, &tenure.name, &request, &bound_to).await,
@@ -98,24 +109,44 @@ impl Writer {
             }
             return Ok(bound.map(|_| request.empty_outcome())?);
         };
-        self.prepare(call, &batch, committed, is_keyed).await?;
-
-        let (ticket, (reply, replied)) = (Ticket::default(), oneshot::channel());
-        let (arrived, theirs) = (call.arrived, ticket.clone());
-        self.enqueue(Submission {
-            request,
-            batch,
-            bound_to,
-            identity,
-            arrived,
-            ticket: theirs,
-            reply,
-        })?;
-        match host.until(call.deadline, replied).await {
-            Ok(Ok(result)) => Ok(result?),
-            _ if ticket.take() => Err(unavailable("the write did not get its turn").into()),
-            _ => Err(unsettled().into()),
+        let share = Share::current();
+        let submit = async |reading| {
+            let submission = Submission {
+                request: request.clone(),
+                batch: batch.clone(),
+                bound_to: bound_to.clone(),
+                identity: identity.clone(),
+                arrived: call.arrived,
+                share,
+                reading,
+                ticket: Ticket::default(),
+            };
+            self.submit(submission, call.deadline).await
+        };
+        if !reads_documents(&batch) {
+            // One with a key may be a repeat, which needs no room and is owed its first outcome.
+            if !is_keyed {
+                self.check_room(&batch, share)?;
+            }
+            return Ok(submit(None).await?.ok_or_else(no_longer_owner)?);
         }
+
+        let place = Arc::new(self.lookups.join(host.now())?);
+        let memory = Arc::new(tenure.context.memory.reserve(Pool::Requests, share.tenant));
+        let mut fetched = Fetched { blocks: Vec::new(), memory };
+        for hand_backs in 0..=MAX_HAND_BACKS {
+            let is_fetched = Box::pin(self.look_up(call, &batch, &mut fetched)).await?;
+            let reading = Reading {
+                fetched: fetched.clone(),
+                may_hand_back: is_fetched && hand_backs < MAX_HAND_BACKS,
+                queued_at: host.now(),
+                place: place.clone(),
+            };
+            if let Some(outcome) = submit(Some(reading)).await? {
+                return Ok(outcome);
+            }
+        }
+        Err(no_longer_owner().into())
     }
 
     /// `None` if the namespace does not exist.
@@ -128,32 +159,54 @@ impl Writer {
         Ok(documents.existing()?.map(|live| live.snapshot.clone()))
     }
 
-    /// Spares the sequencer what can be done or decided beforehand.
-    async fn prepare(
+    /// Under a surge, refuses a batch at once rather than hold it until its turn.
+    fn check_room(&self, batch: &Batch, share: Share) -> Result<(), Error> {
+        let bytes = batch.upserts.iter().map(|row| backlog_bytes(&row.id, Some(row))).sum();
+        let mut backlog = self.tenure.backlog.lock();
+        backlog.set_tenant(share.tenant);
+        backlog.check(bytes, self.tenure.context.host.now())
+    }
+
+    /// Fetches what `batch` reads, by a dry run. False if that ran into something that only the
+    /// sequencer can judge, since it has the current state.
+    async fn look_up(
         &self,
         call: &Call,
         batch: &Arc<Batch>,
-        committed: Option<Snapshot>,
-        is_keyed: bool,
-    ) -> Result<(), Error> {
-        let (tenure, host) = (&self.tenure, &self.tenure.context.host);
-        if reads_documents(batch) {
-            // A dry run brings the blocks into memory, so that the sequencer does not wait for them.
-            let before = Sequenced { committed, pending: Vec::new() };
-            let dry_run = fetch_and_resolve(tenure, batch.clone(), WriteOutcome::default(), before);
-            let _ = host.until(call.deadline, Box::pin(dry_run)).await;
-        } else if !is_keyed {
-            // Under a surge, refuse at once rather than hold the batch until its turn. One with a
-            // key may be a repeat, which needs no room and is owed its first outcome.
-            let upserts = batch.upserts.iter().map(|row| backlog_bytes(&row.id, Some(row)));
-            let bytes = upserts.sum();
-            tenure.backlog.lock().check(bytes, host.now())?;
+        fetched: &mut Fetched,
+    ) -> Result<bool, Error> {
+        let tenure = &self.tenure;
+        let committed = tenure.replica.documents()?.snapshot().cloned();
+        let before = Sequenced { committed, pending: Vec::new() };
+        let dry_run = Resolution::new(tenure, batch.clone(), WriteOutcome::default(), before);
+        let dry_run = dry_run.fetching(tenure, fetched, Result::err);
+        match tenure.context.host.until(call.deadline, dry_run).await.map_err(|_| no_turn())? {
+            Ok(Some(error @ Error::Overloaded { .. })) => Err(error),
+            Ok(_) => Ok(true),
+            Err(error @ (Error::Overloaded { .. } | Error::Unavailable(_))) => Err(error),
+            Err(_) => Ok(false),
         }
-        Ok(())
     }
 
-    fn enqueue(&self, submission: Submission) -> Result<(), Error> {
-        self.queue.try_send(submission).map_err(|error| match error {
+    /// Waits for the write's outcome. `None` if it was never sequenced, and may be submitted again.
+    async fn submit(
+        &self,
+        submission: Submission,
+        deadline: Instant,
+    ) -> Result<Option<WriteOutcome>, Error> {
+        let ticket = submission.ticket.clone();
+        let (reply, replied) = oneshot::channel();
+        self.enqueue(submission, reply)?;
+        match self.tenure.context.host.until(deadline, replied).await {
+            Ok(Ok(result)) => result.map(Some),
+            _ if !ticket.take() => Err(unsettled()),
+            Ok(Err(_)) => Ok(None),
+            Err(Elapsed) => Err(no_turn()),
+        }
+    }
+
+    fn enqueue(&self, submission: Submission, reply: Reply) -> Result<(), Error> {
+        self.queue.try_send((submission, reply)).map_err(|error| match error {
             TrySendError::Closed(_) => no_longer_owner(),
             TrySendError::Full(_) => Error::Overloaded {
                 reason: "too many writes are waiting for this namespace".into(),
@@ -184,4 +237,8 @@ impl Writer {
             Verdict::Apply(_) => None,
         })
     }
+}
+
+fn no_turn() -> Error {
+    unavailable("the write did not get its turn")
 }

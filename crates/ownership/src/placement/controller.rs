@@ -6,7 +6,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshet_cache::{Load, Residency};
@@ -221,8 +220,7 @@ fn report(registry: &Registry, namespaces: &[Surveyed], followed_cores: f64) {
     metrics::gauge!("freshet_load_cores").set(cores);
     metrics::gauge!("freshet_search_delay_seconds").set(context.host.search_delay());
     metrics::gauge!("freshet_open_namespaces").set(namespaces.len() as f64);
-    metrics::gauge!("freshet_backlog_bytes")
-        .set(context.backlog_bytes.load(Ordering::Relaxed) as f64);
+    metrics::gauge!("freshet_backlog_bytes").set(context.backlog_bytes() as f64);
 }
 
 fn node_state(registry: &Registry, view: &View) -> Node {

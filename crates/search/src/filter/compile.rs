@@ -51,6 +51,8 @@ impl<'a> Compiler<'a> {
     }
 
     pub fn compile(&mut self, predicate: &Predicate) -> Result<Plan, Damaged> {
+        // Any part may take a pass over a bitmap of the segment's rows.
+        freshet_governor::spend(u64::from(self.rows) / 64);
         match predicate {
             Predicate::And(parts) => self.join(parts, Plan::all),
             Predicate::Or(parts) => self.join(parts, Plan::any),

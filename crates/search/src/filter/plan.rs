@@ -144,6 +144,8 @@ impl Plan {
 
     /// As [`Self::refine`], for at most `WORDS` words.
     fn keep<const WORDS: usize>(&self, words: Words<'_>, mask: &mut [u64]) {
+        // A rule takes a few nanoseconds for each word.
+        freshet_governor::spend(4 * mask.len() as u64);
         let mut room = [0; WORDS];
         let other = &mut room[..mask.len()];
         match &self.rule {

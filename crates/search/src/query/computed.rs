@@ -1,6 +1,9 @@
 //! Works out `compute_attributes` for the rows that a ranking has already chosen.
 
+use std::sync::Arc;
+
 use freshet_format::{ReadError, Reader, Round};
+use freshet_governor::{hold, spend};
 use freshet_model::{
     Computation, Computed, Document, Metric, Projection, Row, Schema, Vector, VectorId,
 };
@@ -49,7 +52,11 @@ impl Computing {
     /// Adds the computed attributes to `row`, and takes out what was read only for them.
     pub fn apply(&self, schema: &Schema, row: &mut Row) {
         let document = &row.document;
+        let document_bytes = document.logical_bytes();
         for ((name, computation), scorer) in self.projection.computed.iter().zip(&self.scorers) {
+            // No computation reads the row more than once, or gives more than the row has.
+            spend(document_bytes);
+            hold(size_of::<(Arc<str>, Computed)>() as u64);
             let scorer = || scorer.as_ref().expect("each score has a scorer");
             let computed = match computation {
                 Computation::Score(_) => Computed::Number(scorer().score(document)),
@@ -58,6 +65,7 @@ impl Computing {
                     Computed::Number(distance(schema, document, *attribute, query))
                 }
                 Computation::Highlight(it) => {
+                    hold(document_bytes);
                     Computed::Fragments(highlight(it, scorer(), document))
                 }
             };

@@ -14,6 +14,9 @@ use super::values::{Presence, ValueScan};
 use crate::key::{Key, OwnedKey};
 use crate::{Snapshot, bitmap};
 
+/// Roughly what it takes to find a row's group.
+const GROUP_NANOS: u64 = 100;
+
 pub(super) struct Groups {
     grouping: Grouping,
     /// For each segment, the cells of each key and then of each aggregate.
@@ -177,6 +180,7 @@ impl<'a> Table<'a> {
     fn add_row(&mut self, add: impl Fn(usize, &mut Total)) {
         // At most one key has other than one choice.
         for choice in 0..self.choices.iter().map(Vec::len).product() {
+            freshet_governor::spend(GROUP_NANOS);
             self.key.clear();
             self.key.extend(self.choices.iter().map(|choices| choices[choice % choices.len()]));
             let add_to_all = |totals: &mut Vec<Total>| {

@@ -4,7 +4,7 @@ use freshet_format::{ReadError, Reader, Round};
 use freshet_model::{Document, Field, Filter, Id, Projection};
 
 use super::ordered::ByField;
-use super::rows::Place;
+use super::rows::{Place, count_kept};
 use super::scope::Scope;
 use crate::Snapshot;
 use crate::key::Key;
@@ -21,7 +21,7 @@ impl Snapshot {
         let mut sought = Vec::new();
         for (index, id) in ids.iter().enumerate() {
             match self.tail().get(id) {
-                Some(document) => documents[index] = document.cloned(),
+                Some(document) => documents[index] = document.inspect(|it| count_kept(it)).cloned(),
                 None => sought.push((Key::of(&id.0), index)),
             }
         }

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use freshet_format::{ReadError, Reader, RowRecord};
+use freshet_governor::{hold, spend};
 use freshet_model::{Document, Projection, Row, VectorId, Vectors};
 
 use super::scope::Scope;
@@ -14,6 +15,8 @@ use crate::scan::Window;
 use crate::segment::Segment;
 use crate::{Round, Snapshot};
 use freshet_vector::Part;
+
+const COPIED_BYTES_PER_NANO: u64 = 4;
 
 /// Where a row is in a snapshot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,30 +37,36 @@ impl Place {
         projection: &Projection,
         reader: &Reader,
     ) -> Result<Document, ReadError> {
-        match self.part {
+        let document = match self.part {
             Part::Segment(index) => {
                 let segment = &snapshot.live_segments()[index as usize].segment;
                 let vectors = read_vectors(segment, self.row, &projection.vectors, reader);
                 let record = segment.table().get(self.row, RowRecord::Attributes, reader)?;
                 let (vectors, stored) = (vectors?, StoredRow(&record));
-                Ok(Document {
-                    vectors,
-                    ..stored.decode(snapshot.schema(), &projection.attributes)?
-                })
+                Document { vectors, ..stored.decode(snapshot.schema(), &projection.attributes)? }
             }
             Part::Chunk(index) => {
                 let chunk = &snapshot.tail().chunks()[index as usize].chunk;
                 let whole = &chunk.documents()[self.row as usize];
                 let attributes = projection.attributes.iter();
                 let attributes = attributes.filter_map(|id| Some((*id, whole.get(*id)?.clone())));
-                Ok(Document {
+                Document {
                     id: whole.id.clone(),
                     vectors: whole.vectors.only(&projection.vectors),
                     attributes: attributes.collect(),
-                })
+                }
             }
-        }
+        };
+        count_kept(&document);
+        Ok(document)
     }
+}
+
+/// Counts a copy of a document, which stays in memory until its request ends.
+pub(super) fn count_kept(document: &Document) {
+    let bytes = document.resident_bytes();
+    spend(bytes / COPIED_BYTES_PER_NANO);
+    hold(bytes);
 }
 
 /// The vectors that `row` has for `attributes`. All that are missing are noted at once.

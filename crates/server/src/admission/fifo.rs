@@ -59,6 +59,10 @@ impl<T> Fifo<T> {
         *self = Self { waiting: std::mem::take(&mut self.waiting), ..Self::default() };
     }
 
+    pub(super) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.waiting.iter().map(|waiting| &waiting.item)
+    }
+
     pub(super) fn len(&self) -> usize {
         self.waiting.len()
     }

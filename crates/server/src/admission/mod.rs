@@ -1,13 +1,13 @@
-//! Shares the query threads fairly among keys and namespaces, and refuses what they cannot serve.
+//! Shares a node's threads fairly among keys and namespaces, and refuses the queries that they cannot serve.
 //!
-//! Every search waits here, in one queue, so admission sees only work that wants a thread.
-//! A query that waits for the bucket or for a takeover is in no queue: it delays nobody and causes
-//! no refusal. Queries are refused on arrival, or from the queue when it turns out to be overloaded.
+//! All that a namespace computes waits here, in a fair `queue` for its lane, so admission sees
+//! only work that wants a thread. A query that waits for the bucket or for a takeover is in no queue: it
+//! delays nobody and causes no refusal. Queries are refused on arrival, or from a queue that turns out to be overloaded.
 //!
-//! For each search, a *turn* is sent to the machine: a call that runs whichever search is then first.
-//! A brief search's turn goes to the network threads. But while long searches are waiting it could get
-//! one of those, so then it goes to [`Lane::Query`] like theirs, which has a lower priority. A turn on a network
-//! thread that gets a long search all the same passes it on, so that sockets never wait for one.
+//! Nobody waits for the end of another's long work. In the query and write lanes a key keeps at most
+//! as many threads busy as there are cores, and a namespace that has none gets one more at once. The
+//! kernel then shares the cores among those threads. The network threads are few, so they take only brief
+//! searches. One that turns out to be long is interrupted, and its query is run again in the query lane.
 
 mod delay;
 mod fifo;
@@ -16,121 +16,113 @@ mod refusals;
 #[cfg(test)]
 mod tests;
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_host::{Host, Instant, Lane, Machine, planted_cost};
-use freshet_model::{Error, Name};
-use freshet_namespace::Failure;
-use futures::FutureExt;
-use futures::future::{AbortHandle, BoxFuture, abortable};
+use freshet_governor::{Refusal, Tenant, supervise};
+use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
+use freshet_model::Error;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use crate::keys::Tenant;
 use delay::SearchDelay;
 use fifo::Fifo;
-use queue::{Queue, Round};
+use queue::{Places, Queue, Round};
 pub(crate) use refusals::Refusals;
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// A search may use this much of a network thread's time, which is twice what is forecast at most.
+const MAX_BRIEF_SEARCH: Duration = Duration::from_millis(4);
 
 type Work = Box<dyn FnOnce() + Send>;
-type Searches<T> = Round<Tenant, Round<Option<Name>, Fifo<T>>>;
-/// Whose share a search uses.
-type Share = (Tenant, (Option<Name>, ()));
+type Lines<T> = Round<Tenant, Round<u64, Fifo<T>>>;
+type Path = (Tenant, (u64, ()));
 
-/// For work on the lane that no request is waiting for.
-const NOBODY: Share = (Tenant(0), (None, ()));
-
-tokio::task_local! {
-    /// The share of the query being polled, and the means to refuse it after all.
-    static QUERY: (Share, AbortHandle);
+fn path(share: Share) -> Path {
+    (share.tenant, (share.namespace, ()))
 }
 
-/// A [`Machine`] like the one that it wraps, but with a fair query lane.
+/// The threads that one lane may use: for all keys together, and for each.
+fn places(cores: usize) -> [Places; 2] {
+    [Places { usual: 3 * cores, most: 8 * cores }, Places { usual: cores, most: 2 * cores }]
+}
+
+/// A [`Machine`] like the one that it wraps, but with fair lanes.
 pub(crate) struct Admission {
     machine: Arc<dyn Machine>,
-    lane: Arc<FairLane>,
+    brief: Arc<FairLane>,
+    query: Arc<FairLane>,
+    write: Arc<FairLane>,
+    searching: Arc<Searching>,
 }
 
 struct Queued {
     work: Work,
-    query: Option<AbortHandle>,
+    query: Option<Arc<Account>>,
     since: Instant,
-    is_brief: bool,
 }
 
 struct FairLane {
     host: Host,
-    searches: Mutex<Searches<Queued>>,
-    delay: SearchDelay,
+    machine: Arc<dyn Machine>,
+    lane: Lane,
+    places: [Places; 2],
+    lines: Mutex<Lines<Queued>>,
     queued: AtomicUsize,
-    /// The turns that are waiting on [`Lane::Query`].
-    slow_turns: AtomicUsize,
+    /// `None` for the write lane.
+    searching: Option<Arc<Searching>>,
+}
+
+/// How busy the node is with searches.
+struct Searching {
+    delay: SearchDelay,
     busy_microseconds: AtomicU64,
     busy: metrics::Counter,
 }
 
 impl Admission {
-    pub(crate) fn new(host: &Host) -> Arc<Self> {
-        let lane = FairLane {
-            host: host.clone(),
-            searches: Mutex::default(),
+    pub(crate) fn new(host: &Host, cores: usize) -> Arc<Self> {
+        let searching = Arc::new(Searching {
             delay: SearchDelay::default(),
-            queued: AtomicUsize::new(0),
-            slow_turns: AtomicUsize::new(0),
             busy_microseconds: AtomicU64::new(0),
             busy: metrics::counter!("freshet_search_microseconds_total"),
+        });
+        let lane = |lane, places| {
+            Arc::new(FairLane {
+                host: host.clone(),
+                machine: host.machine(),
+                lane,
+                places,
+                lines: Mutex::default(),
+                queued: AtomicUsize::new(0),
+                searching: (lane != Lane::Write).then(|| searching.clone()),
+            })
         };
-        Arc::new(Self { machine: host.machine(), lane: Arc::new(lane) })
+        Arc::new(Self {
+            machine: host.machine(),
+            brief: lane(Lane::Brief, [Places::UNLIMITED; 2]),
+            query: lane(Lane::Query, places(cores)),
+            write: lane(Lane::Write, places(cores)),
+            searching,
+        })
     }
 
-    /// Lets a query in, unless the share of `tenant` and `name` is full.
-    pub(crate) fn admit(
-        &self,
-        tenant: Tenant,
-        name: &Name,
-        now: Instant,
-    ) -> Result<Admitted, Error> {
-        let share = (tenant, (Some(name.clone()), ()));
-        if self.queued() == 0 {
-            return Ok(Admitted(share));
-        }
-        let mut searches = self.lane.searches.lock();
-        if !searches.refuses(&share, false, now) {
-            return Ok(Admitted(share));
-        }
-        let shed = searches.shed(&share, now);
-        drop(searches);
-        self.lane.queued.fetch_sub(shed.len(), Relaxed);
-        shed.into_iter().filter_map(|queued| queued.query).for_each(|query| query.abort());
-        Err(too_many_queries())
+    /// Lets a query in, unless its share of a lane is full.
+    pub(crate) fn admit(&self, share: Share, now: Instant) -> Result<(), Error> {
+        self.brief.admit(share, now)?;
+        self.query.admit(share, now)
     }
 
     /// The searches that are waiting for a thread.
     pub(crate) fn queued(&self) -> usize {
-        self.lane.queued.load(Relaxed)
+        self.brief.queued.load(Relaxed) + self.query.queued.load(Relaxed)
     }
 
     /// The time that threads have spent searching since the node started.
     pub(crate) fn busy(&self) -> Duration {
-        Duration::from_micros(self.lane.busy_microseconds.load(Relaxed))
-    }
-}
-
-/// A query that has been let in.
-pub(crate) struct Admitted(Share);
-
-impl Admitted {
-    /// Runs `query`, whose searches then count against its share.
-    pub(crate) fn run<T>(
-        self,
-        query: impl Future<Output = Result<T, Failure>>,
-    ) -> impl Future<Output = Result<T, Failure>> {
-        let (query, handle) = abortable(query);
-        let refused = |_| Err(Failure::Error(too_many_queries()));
-        QUERY.scope((self.0, handle), query).map(move |ended| ended.unwrap_or_else(refused))
+        Duration::from_micros(self.searching.busy_microseconds.load(Relaxed))
     }
 }
 
@@ -139,52 +131,126 @@ pub(crate) fn too_many_queries() -> Error {
 }
 
 impl FairLane {
-    fn run_next(self: Arc<Self>, lane: Lane) {
-        let now = self.host.now();
-        // There is a turn for each search queued, even if it has been shed since.
-        let Some((share, queued)) = self.searches.lock().pop(now) else { return };
-        if queued.is_brief || lane == Lane::Query {
-            return self.run(&share, queued, now);
+    fn admit(&self, share: Share, now: Instant) -> Result<(), Error> {
+        if self.queued.load(Relaxed) == 0 {
+            return Ok(());
         }
-        let machine = self.host.machine();
-        machine.compute(Lane::Query, Box::new(move || self.run(&share, queued, self.host.now())));
+        let mut lines = self.lines.lock();
+        if !lines.refuses(&path(share), &self.places, false, now) {
+            return Ok(());
+        }
+        let shed = lines.shed(&path(share), now);
+        drop(lines);
+        // What is no query's search cannot be refused, so it goes to the back instead.
+        for queued in shed {
+            self.queued.fetch_sub(1, Relaxed);
+            match &queued.query {
+                Some(query) => query.stop(Stop::Shed),
+                None => self.push(share, queued, now),
+            }
+        }
+        Err(too_many_queries())
     }
 
-    fn run(&self, share: &Share, queued: Queued, began: Instant) {
+    fn push(&self, share: Share, queued: Queued, now: Instant) {
+        self.queued.fetch_add(1, Relaxed);
+        self.lines.lock().push(&path(share), queued, now);
+    }
+
+    fn pop(&self, now: Instant) -> Option<(Path, Queued)> {
+        self.lines.lock().pop(&self.places, now)
+    }
+
+    /// The network threads decide when to search, and then take whichever search is first.
+    fn offer_turn(self: &Arc<Self>) {
+        let this = self.clone();
+        let turn = move || {
+            let now = this.host.now();
+            // There is a turn for each search queued, even if it has been shed since.
+            if let Some((path, queued)) = this.pop(now) {
+                this.run(&path, queued, now);
+            }
+        };
+        self.machine.compute(Lane::Brief, Box::new(turn));
+    }
+
+    /// Gives a thread to all the work that has a place.
+    fn start_threads(self: &Arc<Self>, now: Instant) {
+        while let Some(first) = self.pop(now) {
+            let this = self.clone();
+            self.machine.compute_at_once(self.lane, Box::new(move || this.work(first)));
+        }
+    }
+
+    fn work(self: Arc<Self>, first: (Path, Queued)) {
+        let mut next = Some(first);
+        while let Some((path, queued)) = next {
+            let ended = self.run(&path, queued, self.host.now());
+            // This thread takes the place that it has freed, which spares waking another.
+            next = self.pop(ended);
+            if next.is_some() {
+                self.start_threads(ended);
+            }
+        }
+    }
+
+    /// Returns when the work ended.
+    fn run(&self, path: &Path, Queued { work, query, since }: Queued, began: Instant) -> Instant {
         self.queued.fetch_sub(1, Relaxed);
-        self.delay.note(began - queued.since, began);
-        (queued.work)();
-        let cost = self.host.now() - began;
-        self.busy_microseconds.fetch_add(cost.as_micros() as u64, Relaxed);
-        self.busy.increment(cost.as_micros() as u64);
-        self.searches.lock().charge(share, cost, began + cost);
+        if let Some(searching) = &self.searching {
+            searching.delay.note(began - since, began);
+        }
+        match query {
+            Some(query) => self.run_for(&query, work).unwrap_or_else(|stop| query.stop(stop)),
+            None => work(),
+        }
+        let ended = self.host.now();
+        let cost = ended - began;
+        if let Some(searching) = &self.searching {
+            searching.busy_microseconds.fetch_add(cost.as_micros() as u64, Relaxed);
+            searching.busy.increment(cost.as_micros() as u64);
+        }
+        self.lines.lock().charge(path, cost, ended);
+        ended
+    }
+
+    /// Runs a part of `query`, within the memory of its key and the time that suits this lane.
+    fn run_for(&self, query: &Account, work: Work) -> Result<(), Stop> {
+        // A small search is never checked, so timing starts at the first check. It leaves out waits
+        // for a core, which are not the search's fault.
+        let first_check = OnceCell::new();
+        let is_long = || {
+            let now = self.host.thread_time();
+            now.saturating_sub(*first_check.get_or_init(|| now)) > MAX_BRIEF_SEARCH
+        };
+        let is_brief = self.lane == Lane::Brief;
+        // Memory that nobody was charged for has most likely been taken by the long queries.
+        let must_stop = || (is_brief || query.memory.governor().is_short()) && is_long();
+        let stop = if is_brief { Stop::TooLong } else { Stop::Memory(Refusal::NotNow) };
+        query.memory.cover(|| supervise(must_stop, work)).map_err(Stop::Memory)?.ok_or(stop)
     }
 }
 
 impl Machine for Admission {
     fn compute(&self, lane: Lane, work: Work) {
-        if !matches!(lane, Lane::Query | Lane::Brief) {
-            return self.machine.compute(lane, work);
-        }
-        let (share, query) = QUERY.try_with(Clone::clone).ok().unzip();
-        let (share, now) = (share.unwrap_or(NOBODY), self.now());
-        self.lane.queued.fetch_add(1, Relaxed);
-        let is_brief = lane == Lane::Brief && !planted_cost("search-on-another-thread");
-        self.lane.searches.lock().push(&share, Queued { work, query, since: now, is_brief }, now);
-        let fair = self.lane.clone();
-        if is_brief && fair.slow_turns.load(Relaxed) == 0 {
-            return self.machine.compute(Lane::Brief, Box::new(move || fair.run_next(Lane::Brief)));
-        }
-        fair.slow_turns.fetch_add(1, Relaxed);
-        let turn = move || {
-            fair.slow_turns.fetch_sub(1, Relaxed);
-            fair.run_next(Lane::Query);
+        let query = Account::current();
+        let is_long = query.as_ref().is_some_and(|query| query.is_long)
+            || planted_cost("search-on-another-thread");
+        let fair = match lane {
+            Lane::Background => return self.machine.compute(lane, work),
+            Lane::Brief if !is_long => &self.brief,
+            Lane::Brief | Lane::Query => &self.query,
+            Lane::Write => &self.write,
         };
-        self.machine.compute(Lane::Query, Box::new(turn));
+        let now = self.now();
+        // A query may load state that others then share, and so must not be stopped for its own sake.
+        let query = query.filter(|_| lane != Lane::Write);
+        fair.push(Share::current(), Queued { work, query, since: now }, now);
+        if fair.lane == Lane::Brief { fair.offer_turn() } else { fair.start_threads(now) }
     }
 
     fn search_delay(&self) -> Duration {
-        self.lane.delay.get(self.queued() == 0, self.now())
+        self.searching.delay.get(self.queued() == 0, self.now())
     }
 
     fn now(&self) -> Instant {

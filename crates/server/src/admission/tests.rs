@@ -1,5 +1,7 @@
 //! One simulated thread serves open-loop streams of searches for ten seconds.
 
+use freshet_governor::{Governor, Pool, hold, spend};
+
 use super::fifo::{LONG_WAIT, OVERLOADED_AFTER, OVERLOADED_WAIT};
 use super::*;
 
@@ -30,17 +32,17 @@ fn stream(tenant: u64, names: std::ops::Range<u32>, cost_microseconds: u64, load
 }
 
 fn run<const N: usize>(streams: [Stream; N]) -> [Tally; N] {
-    let mut queue = Searches::<(usize, Instant)>::default();
+    let mut queue = Lines::<(usize, Instant)>::default();
     let (mut tallies, mut sent) = ([Tally::default(); N], [0; N]);
-    let mut running: Option<(Share, Duration, Instant)> = None;
+    let mut running: Option<(Path, Duration, Instant)> = None;
     for step in 0..STEPS {
         let now = Instant::after_boot(STEP * step);
         for (index, Stream { tenant, names, cost, load }) in streams.iter().enumerate() {
             if (STEP * step).mul_f64(*load) >= *cost * sent[index] {
-                let name = Name::new(&(names.start + sent[index] % names.len() as u32).to_string());
-                let share = (Tenant(*tenant), (name.ok(), ()));
+                let name = names.start + sent[index] % names.len() as u32;
+                let share = (Tenant(*tenant), (name.into(), ()));
                 sent[index] += 1;
-                if queue.refuses(&share, false, now) {
+                if queue.refuses(&share, &[Places::UNLIMITED; 2], false, now) {
                     tallies[index].refused += 1 + queue.shed(&share, now).len() as u32;
                 } else {
                     queue.push(&share, (index, now), now);
@@ -51,7 +53,7 @@ fn run<const N: usize>(streams: [Stream; N]) -> [Tally; N] {
             queue.charge(&share, cost, now);
         }
         if running.is_none()
-            && let Some((share, (index, arrived))) = queue.pop(now)
+            && let Some((share, (index, arrived))) = queue.pop(&[Places::UNLIMITED; 2], now)
         {
             let (tally, cost) = (&mut tallies[index], streams[index].cost);
             tally.served += cost.div_duration_f64(STEP * STEPS);
@@ -150,12 +152,12 @@ impl Machine for Stalled {
 #[tokio::test(start_paused = true)]
 async fn a_query_that_is_shed_is_refused_and_the_first_is_still_served() {
     let machine = Arc::new(Stalled(Host::virtual_time(1), Mutex::default()));
-    let admission = Admission::new(&Host::new(machine.clone()));
-    let (host, name) = (Host::new(admission.clone()), Name::new("a").unwrap());
+    let admission = Admission::new(&Host::new(machine.clone()), 1);
+    let (host, share) = (Host::new(admission.clone()), Share::new(Tenant(1), "a"));
     let query = async |after| {
         host.sleep(after).await;
-        let admitted = admission.admit(Tenant(1), &name, host.now()).map_err(Failure::Error)?;
-        admitted.run(host.compute(Lane::Query, || Ok(()))).await
+        admission.admit(share, host.now()).map_err(|_| Stop::Shed)?;
+        account(false).run(share, Box::pin(host.compute(Lane::Brief, || ()))).await
     };
     let resume = async {
         host.sleep(3 * OVERLOADED_AFTER).await;
@@ -171,24 +173,86 @@ async fn a_query_that_is_shed_is_refused_and_the_first_is_still_served() {
     assert_eq!(admission.queued(), 0);
 }
 
+fn account(is_long: bool) -> Arc<Account> {
+    Account::new(Governor::new(4 << 20, 0).reserve(Pool::Requests, Tenant(1)), is_long)
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_long_search_never_runs_in_the_turn_of_a_brief_one() {
-    let machine = Arc::new(Stalled(Host::virtual_time(1), Mutex::default()));
-    let admission = Admission::new(&Host::new(machine.clone()));
-    let long_searches = Arc::new(AtomicUsize::new(0));
-    let share = |tenant| ((Tenant(tenant), (None, ())), AbortHandle::new_pair().0);
-    for _ in 0..4 {
-        QUERY.sync_scope(share(1), || admission.compute(Lane::Brief, Box::new(|| ())));
+async fn work_that_never_ends_keeps_no_other_key_or_namespace_from_a_thread() {
+    const CORES: usize = 4;
+    for lane in [Lane::Query, Lane::Write] {
+        let machine = Arc::new(Stalled(Host::virtual_time(1), Mutex::default()));
+        let admission = Admission::new(&Host::new(machine.clone()), CORES);
+        let threads_given = async |tenant, namespaces: std::ops::Range<u64>| {
+            let before = machine.1.lock().len();
+            for namespace in namespaces.cycle().take(100) {
+                let share = Share { tenant: Tenant(tenant), namespace };
+                share.scope(async { admission.compute(lane, Box::new(|| ())) }).await;
+            }
+            machine.1.lock().len() - before
+        };
+        assert_eq!(threads_given(1, 0..1).await, CORES);
+        let mut refused = [false; 3];
+        for _ in 0..3 {
+            tokio::time::advance(OVERLOADED_AFTER).await;
+            let shares = [(1, 1), (2, 0), (1, 0)]
+                .map(|(key, namespace)| Share { tenant: Tenant(key), namespace });
+            refused = shares.map(|share| admission.admit(share, admission.now()).is_err());
+            assert_eq!(refused[..2], [false; 2], "only the long line is refused");
+        }
+        assert!(lane == Lane::Query || !refused[2], "writes that wait refuse no query");
+        assert_eq!(threads_given(1, 1..2).await, 1);
+        assert_eq!(threads_given(1, 2..100).await, CORES - 1);
+        assert_eq!(threads_given(2, 0..1).await, CORES);
+        assert_eq!(threads_given(3, 0..1).await, 1);
+
+        let threads = std::mem::take(&mut *machine.1.lock());
+        threads.into_iter().for_each(|(_, thread)| thread());
+        std::mem::take(&mut *machine.1.lock()).into_iter().for_each(|(_, thread)| thread());
+        assert_eq!(admission.query.queued.load(Relaxed) + admission.write.queued.load(Relaxed), 0);
     }
-    for count in [long_searches.clone(), long_searches.clone()] {
-        let search = Box::new(move || _ = count.fetch_add(1, Relaxed));
-        QUERY.sync_scope(share(2), || admission.compute(Lane::Query, search));
+}
+
+fn real_host() -> Host {
+    Host::new(Admission::new(&Host::system(1), 1))
+}
+
+fn work_for_ever() {
+    loop {
+        spend(1000);
     }
-    let run_turns = |of: Lane| {
-        let turns: Vec<_> = machine.1.lock().extract_if(.., |(lane, _)| *lane == of).collect();
-        turns.into_iter().for_each(|(_, turn)| turn());
-        long_searches.load(Relaxed)
+}
+
+#[tokio::test]
+async fn a_brief_search_that_goes_on_is_stopped_and_then_kept_off_the_network_threads() {
+    let (host, share) = (real_host(), Share::new(Tenant(1), "a"));
+    let endless = Box::pin(host.compute(Lane::Brief, work_for_ever));
+    assert_eq!(account(false).run(share, endless).await, Err(Stop::TooLong));
+    let thread = || std::thread::current().name().map(String::from);
+    let again = account(true).run(share, Box::pin(host.compute(Lane::Brief, thread))).await;
+    assert_eq!(again, Ok(Some("query".into())));
+}
+
+#[tokio::test]
+async fn a_search_that_holds_too_much_is_stopped() {
+    let host = real_host();
+    let greedy = Box::pin(host.compute(Lane::Query, || hold(4 << 20)));
+    let ended = account(false).run(Share::NOBODY, greedy).await;
+    assert!(matches!(ended, Err(Stop::Memory(Refusal::Never { .. }))));
+}
+
+#[tokio::test]
+async fn work_stops_when_its_caller_leaves() {
+    let host = real_host();
+    let (began, has_begun) = tokio::sync::oneshot::channel();
+    let endless = move || {
+        let _ = began.send(());
+        work_for_ever();
     };
-    assert_eq!([run_turns(Lane::Brief), run_turns(Lane::Query)], [0, 2]);
-    assert_eq!(admission.queued(), 0);
+    tokio::select! {
+        () = host.compute(Lane::Write, endless) => unreachable!(),
+        _ = has_begun => {}
+    }
+    // The one place of this share is free again.
+    host.compute(Lane::Write, || ()).await;
 }

@@ -9,15 +9,18 @@
 //! Each entry stands or falls alone. Otherwise one mistake would keep every later edit from taking
 //! effect, and a key that was then revoked would go on working.
 
+use std::num::{NonZeroU32, NonZeroU64};
+
 use serde::{Deserialize, Serialize};
 
 use super::grant::{Access, Grant, KeyDigest, KeyError, Scope, digest};
+use super::quotas::Quotas;
 
 /// The checksum guards against accidents only: whoever can write the file can add any key.
 const CHECKSUM_BYTES: usize = 8;
 
 const EXPECTED: &str = "expected [[key]] tables of `name`, `sha256`, `access` (read, write, admin \
-                        or metrics), and `prefixes` or `all_namespaces`";
+                        or metrics), `prefixes` or `all_namespaces`, and perhaps limits above zero";
 
 #[derive(Serialize)]
 struct File {
@@ -34,14 +37,32 @@ struct Entry {
     prefixes: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     all_namespaces: bool,
+    max_connections: Option<NonZeroU32>,
+    max_requests_per_second: Option<NonZeroU32>,
+    max_namespaces: Option<NonZeroU32>,
+    max_namespace_bytes: Option<NonZeroU64>,
 }
 
 impl Entry {
     /// Covers the values and not their layout, so a tool may reformat the file.
     fn expected_checksum(&self) -> String {
-        let Self { checksum: _, name, sha256, access, prefixes, all_namespaces } = self;
-        let values = serde_json::to_vec(&(name, sha256, access, prefixes, all_namespaces));
+        let Self { name, sha256, access, prefixes, all_namespaces, .. } = self;
+        let rights = (name, sha256, access, prefixes, all_namespaces);
+        // An entry without limits keeps the checksum that it had before there were any.
+        let values = match self.quotas() {
+            quotas if quotas.is_unlimited() => serde_json::to_vec(&rights),
+            quotas => serde_json::to_vec(&(rights, quotas)),
+        };
         hex::encode(&digest(&values.expect("they are valid JSON"))[..CHECKSUM_BYTES])
+    }
+
+    fn quotas(&self) -> Quotas {
+        Quotas {
+            max_connections: self.max_connections,
+            max_requests_per_second: self.max_requests_per_second,
+            max_namespaces: self.max_namespaces,
+            max_namespace_bytes: self.max_namespace_bytes,
+        }
     }
 
     fn into_grant(self) -> Result<(KeyDigest, Grant), KeyError> {
@@ -56,13 +77,14 @@ impl Entry {
         if hex::decode_to_slice(&self.sha256, &mut digest).is_err() {
             return refuse("sha256 must be 64 hex digits");
         }
+        let quotas = self.quotas();
         let scope = match (self.prefixes, self.all_namespaces) {
             (Some(_), true) => return refuse("it has both `prefixes` and `all_namespaces`"),
             (Some(prefixes), false) => Scope::Prefixes(prefixes),
             (None, true) => Scope::AllNamespaces,
             (None, false) => Scope::Unstated,
         };
-        Ok((digest, Grant::new(&self.name, self.access, scope)?))
+        Ok((digest, Grant::new(&self.name, self.access, scope)?.limited_to(quotas)))
     }
 }
 
@@ -104,6 +126,10 @@ impl Grant {
             access: self.access,
             prefixes: has_prefixes.then(|| self.prefixes.clone()),
             all_namespaces,
+            max_connections: self.quotas.max_connections,
+            max_requests_per_second: self.quotas.max_requests_per_second,
+            max_namespaces: self.quotas.max_namespaces,
+            max_namespace_bytes: self.quotas.max_namespace_bytes,
         };
         entry.checksum = Some(entry.expected_checksum());
         toml::to_string(&File { key: vec![entry] }).expect("an entry is valid TOML")

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use freshet_governor::Tenant;
 use freshet_model::Name;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+
+use super::quotas::Quotas;
 
 /// What a key may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,10 +41,6 @@ pub enum Scope {
     AllNamespaces,
 }
 
-/// Whose share of a node a request uses: a hash of its key's name, the same on every node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Tenant(pub(crate) u64);
-
 /// What one key allows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
@@ -50,6 +49,8 @@ pub struct Grant {
     pub(crate) access: Access,
     /// Sorted, and none starts with another, so the names under them are in order too.
     pub(crate) prefixes: Vec<String>,
+    #[serde(default, skip_serializing_if = "Quotas::is_unlimited")]
+    pub(crate) quotas: Quotas,
 }
 
 /// A key or a key file breaks a rule. The message never quotes the file.
@@ -84,7 +85,12 @@ impl Grant {
         prefixes.sort();
         prefixes.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
         let tenant = Tenant(first_word(&digest(name.as_bytes())));
-        Ok(Self { name: name.into(), tenant, access, prefixes })
+        Ok(Self { name: name.into(), tenant, access, prefixes, quotas: Quotas::default() })
+    }
+
+    /// The same, within limits.
+    pub fn limited_to(self, quotas: Quotas) -> Self {
+        Self { quotas, ..self }
     }
 
     pub(super) fn built_in(name: &str, access: Access) -> Arc<Self> {

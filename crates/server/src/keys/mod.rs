@@ -4,6 +4,7 @@
 
 mod file;
 mod grant;
+pub(crate) mod quotas;
 #[cfg(test)]
 mod tests;
 mod web_page;
@@ -16,10 +17,11 @@ use http::header::AUTHORIZATION;
 use http::{HeaderMap, StatusCode};
 use subtle::ConstantTimeEq;
 
-pub(crate) use self::grant::Tenant;
 pub use self::grant::{Access, Grant, KeyError, Scope};
 use self::grant::{KeyDigest, digest, first_word};
+pub use self::quotas::Quotas;
 use crate::reply::Reply;
+pub(crate) use freshet_governor::Tenant;
 
 /// By the digest's first word. The time a lookup takes can tell at most that word, which is no
 /// help in finding a key; the whole digest is compared in constant time.

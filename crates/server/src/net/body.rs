@@ -9,7 +9,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::limits::Reservation;
+use crate::limits::BodyMemory;
 use crate::reply::Reply;
 
 /// A body may take this long, plus the time that it has earned at the slowest pace.
@@ -17,10 +17,12 @@ const GRACE: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_SECOND: u64 = 64 << 10;
 /// However much time it has earned, a body may not stall for longer.
 const MAX_STALL: Duration = Duration::from_secs(30);
+const GROWTH: usize = 32;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(super) async fn read(body: &mut Incoming, memory: &mut Reservation) -> Result<Bytes, Reply> {
-    memory.check_size(body.size_hint().lower())?;
+pub(super) async fn read(body: &mut Incoming, memory: &mut BodyMemory) -> Result<Bytes, Reply> {
+    let announced_bytes = body.size_hint().lower();
+    memory.check_size(announced_bytes)?;
     let began = Instant::now();
     let mut whole = Vec::new();
     while !body.is_end_stream() {
@@ -35,6 +37,12 @@ pub(super) async fn read(body: &mut Incoming, memory: &mut Reservation) -> Resul
         memory.grow_to(whole.len() + part.len())?;
         if whole.is_empty() && body.is_end_stream() {
             return Ok(part);
+        }
+        if whole.capacity() < whole.len() + part.len() {
+            // Growing copies all that has come, and holds up a network thread. So grow seldom, but
+            // never far beyond what has arrived.
+            let capacity = (announced_bytes as usize).min((whole.len() + part.len()) * GROWTH);
+            whole.reserve(capacity.saturating_sub(whole.len()));
         }
         whole.extend_from_slice(&part);
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use freshet_host::Instant;
+use freshet_model::Error;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use hyper::upgrade::OnUpgrade;
@@ -10,6 +11,8 @@ use parking_lot::Mutex;
 
 use super::threads::Recheck;
 use super::{Binding, peer};
+use crate::keys::Tenant;
+use crate::keys::quotas::CountedConnection;
 
 /// The time from one reply to the end of the next request's headers. It is longer than load
 /// balancers keep a connection, so that they never reuse one that is being closed.
@@ -38,13 +41,22 @@ struct State {
     idle_since: Option<Instant>,
     /// `None` once a request has shown a good key.
     stranger_since: Option<Instant>,
+    /// Against the key of its last request.
+    counted: Option<CountedConnection>,
+    is_over_limit: bool,
     /// Runs once HTTP has ended; gives the rest of the connection's life if the peer is genuine.
     peer: Option<BoxFuture<'static, Option<BoxFuture<'static, ()>>>>,
 }
 
 impl Connection {
     pub(super) fn new(opened: Instant, binding: Binding, recheck: Recheck, now: Instant) -> Self {
-        let state = State { idle_since: Some(now), stranger_since: Some(now), peer: None };
+        let state = State {
+            idle_since: Some(now),
+            stranger_since: Some(now),
+            counted: None,
+            is_over_limit: false,
+            peer: None,
+        };
         Self { opened, binding, recheck, state: Mutex::new(state) }
     }
 
@@ -65,8 +77,25 @@ impl Connection {
         handshake.await
     }
 
-    pub(super) fn trust(&self) {
-        self.state.lock().stranger_since = None;
+    /// Notes that a request has shown a key of `tenant`. If it is the first to, `count` may refuse.
+    pub(super) fn trust(
+        &self,
+        tenant: Tenant,
+        count: impl FnOnce() -> Result<CountedConnection, Error>,
+    ) -> Result<(), Error> {
+        let mut state = self.state.lock();
+        if state.counted.as_ref().is_none_or(|counted| counted.tenant != tenant) {
+            let counted = count();
+            state.is_over_limit = counted.is_err();
+            state.counted = Some(counted?);
+            state.stranger_since = None;
+        }
+        Ok(())
+    }
+
+    /// Whether its key has no place for it, so that it should be closed.
+    pub(super) fn is_over_limit(&self) -> bool {
+        self.state.lock().is_over_limit
     }
 
     pub(super) fn become_peer(&self, upgrade: OnUpgrade, called: peer::Called) {

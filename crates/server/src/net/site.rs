@@ -82,7 +82,8 @@ impl Site {
         if is_closing {
             self.has_late_request.store(true, Relaxed);
         }
-        if spent || is_closing {
+        let is_unwanted = response.status() == 429 && connection.is_over_limit();
+        if spent || is_unwanted || is_closing {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
@@ -151,7 +152,8 @@ impl Site {
         let process = self.joined().await.ok_or_else(not_ready)?;
         let node = process.node.as_ref().ok_or_else(no_such_path)?;
         let authorized = node.authorize(head)?;
-        connection.trust();
+        let count = || node.count_connection(&authorized, self.settings.max_connections);
+        connection.trust(authorized.tenant(), count)?;
         let mut memory = node.reserve_body(&authorized);
         let body = body::read(body, &mut memory).await?;
         if authorized.changes_state() {

@@ -5,6 +5,8 @@ mod caches;
 mod copies;
 mod followers;
 mod links;
+
+mod lookups;
 mod moves;
 mod purging;
 mod read_only;

@@ -23,6 +23,8 @@ type RefineOtherwise<'a> = &'a dyn Fn(&Predicate, &mut [u64]) -> Result<(), Dama
 /// A column has up to this many steps, so a test reads about one posting in 32 at most.
 const STEPS: usize = 16;
 const MIN_STRIDE: usize = 32;
+/// Roughly what it takes to find a key.
+const LOOKUP_NANOS: u64 = 50;
 
 /// A chunk's columns.
 pub(crate) struct TailColumns {
@@ -154,6 +156,8 @@ impl Column {
     }
 
     fn refine(&self, test: &Test, mask: &mut [u64]) -> Result<(), Damaged> {
+        let lookups = test.intervals.len().min(self.postings.rows.len()) + 1;
+        freshet_governor::spend(lookups as u64 * LOOKUP_NANOS + mask.len() as u64);
         let mut matched: Mask = smallvec![0; mask.len()];
         let matched = matched.as_mut_slice();
         if test.null {

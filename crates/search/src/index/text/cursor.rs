@@ -91,6 +91,8 @@ impl<'a> Cursor<'a> {
     }
 
     fn read_rows(&mut self, index: usize) -> Result<(), Damaged> {
+        // Each posting takes a few nanoseconds to decode and score.
+        freshet_governor::spend(4 * GROUP_POSTINGS as u64);
         let (bounds, stored) = (self.list.rows_of(index), self.list.bytes_of(index)?);
         let mut bytes = &stored[..];
         self.decoded = None;

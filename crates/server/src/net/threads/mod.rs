@@ -71,6 +71,10 @@ impl Machine for Searching {
         }
     }
 
+    fn compute_at_once(&self, lane: Lane, work: Box<dyn FnOnce() + Send>) {
+        self.machine.compute_at_once(lane, work);
+    }
+
     fn now(&self) -> Instant {
         self.machine.now()
     }

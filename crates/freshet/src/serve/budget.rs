@@ -1,0 +1,80 @@
+//! Divides a node's one limit on memory, and watches that the process stays within it.
+//!
+//! What the cache leaves is split in three: for requests, for unindexed writes, and slack. The slack is
+//! for all that nobody is charged for: connections, open namespaces, followers' tails, bytes on their
+//! way to and from the bucket, and what the allocator has not yet given back.
+
+use std::time::Duration;
+
+use freshet_governor::Governor;
+use freshet_host::Host;
+use freshet_namespace::Settings;
+
+use crate::process;
+
+/// Memory is touched at a few gigabytes a second at most, so little comes between two looks.
+const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// The backlogs' memory for four full ones, as a multiple of one's limit. A successor has to replay
+/// them all, so more memory than this would only make takeovers longer.
+const BACKLOG_MEMORY_PER_LIMIT_BYTE: u64 = 16;
+
+pub fn default_cache_bytes(memory_bytes: u64) -> u64 {
+    memory_bytes / 4
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    pub request_bytes: u64,
+    pub backlog_bytes: u64,
+    /// With this much resident, the process is short of memory.
+    short_from_bytes: u64,
+}
+
+impl Budget {
+    pub fn new(memory_bytes: u64, cache_bytes: u64, backlog_limit_bytes: u64) -> Self {
+        let rest_bytes = memory_bytes.saturating_sub(cache_bytes).max(memory_bytes / 8);
+        if cache_bytes + rest_bytes > memory_bytes {
+            tracing::warn!(
+                memory_bytes,
+                "the cache leaves too little memory for the node to keep its limit"
+            );
+        }
+        let usual_bytes = Settings::default().backlog_memory_bytes;
+        let useful_bytes = backlog_limit_bytes.saturating_mul(BACKLOG_MEMORY_PER_LIMIT_BYTE);
+        Self {
+            request_bytes: rest_bytes / 3,
+            backlog_bytes: (rest_bytes / 3).min(useful_bytes.max(usual_bytes)),
+            short_from_bytes: cache_bytes + rest_bytes / 8 * 7,
+        }
+    }
+
+    /// Tells `governor` whenever the slack is nearly used up. Runs for as long as that can be measured.
+    pub async fn watch(self, host: Host, governor: Governor) {
+        let is_short_gauge = metrics::gauge!("freshet_short_of_memory");
+        while let Some(resident_bytes) = process::resident_bytes() {
+            let is_short = resident_bytes >= self.short_from_bytes;
+            if is_short && !governor.is_short() {
+                tracing::warn!(resident_bytes, "short of memory: refusing large requests");
+            }
+            governor.set_short(is_short);
+            is_short_gauge.set(u8::from(is_short));
+            host.sleep(WATCH_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    #[test]
+    fn a_small_node_gets_small_pools_and_a_large_one_no_longer_takeovers() {
+        let pools = |memory_bytes| {
+            let budget = Budget::new(memory_bytes, default_cache_bytes(memory_bytes), GIB / 4);
+            [budget.request_bytes / GIB, budget.backlog_bytes / GIB]
+        };
+        assert_eq!([pools(4 * GIB), pools(128 * GIB)], [[1, 1], [32, 4]]);
+    }
+}

@@ -1,0 +1,268 @@
+//! The memory that clients can make a node take, shared among their keys.
+//!
+//! Memory is reserved before it is used, and returned when the [`Reservation`] is dropped. One rule
+//! shares out each [`Pool`]: **a key may hold three times what is still free.** Alone, it gets three
+//! quarters; two greedy keys get three sevenths each; and whoever comes next always finds room.
+//! Network switches share their buffers in the same way, and call it a dynamic threshold.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::meter::with_room;
+
+/// A key may hold this many times what is free.
+const SHARE_OF_FREE: u64 = 3;
+/// A small reservation may take its key further. So one greedy namespace or request does not shut
+/// out the modest ones that have the same key.
+const SMALL_BYTES: u64 = 1 << 20;
+const SHARE_OF_FREE_IF_SMALL: u64 = 15;
+/// So much of each request is not charged, so that a small one takes no lock. The limit on
+/// connections bounds the sum.
+const UNCHARGED_REQUEST_BYTES: u64 = 64 << 10;
+/// Metered work is granted this much ahead of what it holds.
+const GRANT_BYTES: u64 = 64 << 10;
+
+/// Whose share of a node a request uses: a hash of its key's name, the same on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tenant(pub u64);
+
+impl Tenant {
+    /// For the node's own work.
+    pub const NOBODY: Self = Self(0);
+}
+
+/// What memory is for. Neither pool can take from the other, so stalled indexing refuses no query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pool {
+    /// Bodies, what they are parsed into, the rows that requests read or make, and replies.
+    Requests,
+    /// The rows that are written and not yet indexed.
+    Backlogs,
+}
+
+/// Why memory was not reserved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// No key can ever have more than this.
+    Never {
+        /// The most that one reservation can come to.
+        limit_bytes: u64,
+    },
+    /// The key has its share already.
+    NotNow,
+}
+
+/// One node's memory. Cheap to clone.
+#[derive(Clone)]
+pub struct Governor(Arc<Shared>);
+
+struct Shared {
+    /// By [`Pool`].
+    ledgers: [Mutex<Ledger>; 2],
+    is_short: AtomicBool,
+}
+
+struct Ledger {
+    limit_bytes: u64,
+    held_bytes: u64,
+    by_tenant: BTreeMap<Tenant, u64>,
+}
+
+impl Ledger {
+    fn largest_bytes(&self) -> u64 {
+        self.limit_bytes / (SHARE_OF_FREE + 1) * SHARE_OF_FREE
+    }
+
+    /// Whether `tenant` may have `more`, for a reservation that then comes to `total_bytes`.
+    fn check(&self, tenant: Tenant, more: u64, total_bytes: u64) -> Result<(), Refusal> {
+        if total_bytes > self.largest_bytes() {
+            return Err(Refusal::Never { limit_bytes: self.largest_bytes() });
+        }
+        let own_bytes = self.by_tenant.get(&tenant).unwrap_or(&0) + more;
+        let free_bytes = self.limit_bytes.saturating_sub(self.held_bytes + more);
+        let share = if total_bytes <= SMALL_BYTES { SHARE_OF_FREE_IF_SMALL } else { SHARE_OF_FREE };
+        if own_bytes > free_bytes.saturating_mul(share) { Err(Refusal::NotNow) } else { Ok(()) }
+    }
+
+    fn add(&mut self, tenant: Tenant, bytes: u64) {
+        if bytes > 0 {
+            self.held_bytes += bytes;
+            *self.by_tenant.entry(tenant).or_default() += bytes;
+        }
+    }
+
+    fn subtract(&mut self, tenant: Tenant, bytes: u64) {
+        let own_bytes = self.by_tenant.remove(&tenant).unwrap_or(0);
+        assert!(bytes <= own_bytes, "a key returns only what it was charged");
+        self.held_bytes -= own_bytes;
+        self.add(tenant, own_bytes - bytes);
+    }
+}
+
+impl Governor {
+    /// Pools of these sizes.
+    pub fn new(request_bytes: u64, backlog_bytes: u64) -> Self {
+        let ledger =
+            |limit_bytes| Ledger { limit_bytes, held_bytes: 0, by_tenant: BTreeMap::new() };
+        let ledgers = [request_bytes, backlog_bytes].map(ledger).map(Mutex::new);
+        Self(Arc::new(Shared { ledgers, is_short: AtomicBool::new(false) }))
+    }
+
+    /// A reservation of nothing yet.
+    pub fn reserve(&self, pool: Pool, tenant: Tenant) -> Reservation {
+        Reservation { governor: self.clone(), pool, tenant, bytes: AtomicU64::new(0) }
+    }
+
+    /// What all keys hold of `pool`.
+    pub fn held_bytes(&self, pool: Pool) -> u64 {
+        self.ledger(pool).lock().held_bytes
+    }
+
+    /// The most that one key can hold of `pool`.
+    pub fn largest_bytes(&self, pool: Pool) -> u64 {
+        self.ledger(pool).lock().largest_bytes()
+    }
+
+    /// Says whether the process, as the kernel measures it, is near its limit. Charges are estimates,
+    /// and some memory is not charged at all. So while it is, only small reservations may grow.
+    pub fn set_short(&self, is_short: bool) {
+        self.0.is_short.store(is_short, Relaxed);
+    }
+
+    /// See [`Self::set_short`].
+    pub fn is_short(&self) -> bool {
+        self.0.is_short.load(Relaxed)
+    }
+
+    fn ledger(&self, pool: Pool) -> &Mutex<Ledger> {
+        &self.0.ledgers[pool as usize]
+    }
+}
+
+/// Some of a pool, which is returned when this is dropped.
+pub struct Reservation {
+    governor: Governor,
+    pool: Pool,
+    tenant: Tenant,
+    /// Beyond what is uncharged, it changes only under the ledger's lock.
+    bytes: AtomicU64,
+}
+
+impl Reservation {
+    /// Its size.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    /// The key that it counts against.
+    pub fn tenant(&self) -> Tenant {
+        self.tenant
+    }
+
+    /// What it was taken from.
+    pub fn governor(&self) -> &Governor {
+        &self.governor
+    }
+
+    /// Whether it could grow by `more` now.
+    pub fn check(&self, more: u64) -> Result<(), Refusal> {
+        self.check_in(&self.governor.ledger(self.pool).lock(), self.bytes(), more)
+    }
+
+    /// Adds `more`, if the key may have that.
+    pub fn grow(&self, more: u64) -> Result<(), Refusal> {
+        let stays_free = |bytes: u64| bytes.checked_add(more).filter(|it| self.charged(*it) == 0);
+        if self.bytes.fetch_update(Relaxed, Relaxed, stays_free).is_ok() {
+            return Ok(());
+        }
+        let mut ledger = self.governor.ledger(self.pool).lock();
+        self.check_in(&ledger, self.bytes(), more)?;
+        self.add_in(&mut ledger, more);
+        Ok(())
+    }
+
+    /// Adds `more` that is in memory already, and cannot be refused. Others then get less.
+    pub fn force(&self, more: u64) {
+        self.add_in(&mut self.governor.ledger(self.pool).lock(), more);
+    }
+
+    /// Returns up to `bytes`.
+    pub fn shrink(&self, bytes: u64) {
+        let if_free = |held: u64| (self.charged(held) == 0).then(|| held.saturating_sub(bytes));
+        if self.bytes.fetch_update(Relaxed, Relaxed, if_free).is_ok() {
+            return;
+        }
+        let mut ledger = self.governor.ledger(self.pool).lock();
+        let subtract = |held: u64| Some(held.saturating_sub(bytes));
+        let (Ok(before) | Err(before)) = self.bytes.fetch_update(Relaxed, Relaxed, subtract);
+        let returned = self.charged(before) - self.charged(before.saturating_sub(bytes));
+        ledger.subtract(self.tenant, returned);
+    }
+
+    /// Grows or shrinks to `bytes`.
+    pub fn resize(&self, bytes: u64) -> Result<(), Refusal> {
+        match bytes.checked_sub(self.bytes()) {
+            Some(more) => self.grow(more),
+            None => {
+                self.shrink(self.bytes().saturating_sub(bytes));
+                Ok(())
+            }
+        }
+    }
+
+    /// From now on, all of it counts against `tenant`.
+    pub fn transfer(&mut self, tenant: Tenant) {
+        if tenant != self.tenant {
+            let bytes = self.charged(self.bytes());
+            let mut ledger = self.governor.ledger(self.pool).lock();
+            ledger.subtract(self.tenant, bytes);
+            ledger.add(tenant, bytes);
+            self.tenant = tenant;
+        }
+    }
+
+    /// Runs `work`, and grows by all that it [holds](crate::hold). If it cannot, the work is interrupted.
+    pub fn cover<T>(&self, work: impl FnOnce() -> T) -> Result<T, Refusal> {
+        let refusal = Cell::new(Refusal::NotNow);
+        let grant = |lacking: u64| {
+            // Taking more than is lacking must not be what makes a small request take the lock.
+            let uncharged = self.uncharged_bytes().saturating_sub(self.bytes() + lacking);
+            let ahead = if uncharged > 0 { uncharged } else { GRANT_BYTES };
+            self.grow(lacking + ahead).inspect_err(|why| refusal.set(*why)).ok().map(|()| ahead)
+        };
+        with_room(0, grant, |unused| self.shrink(unused), work).ok_or_else(|| refusal.get())
+    }
+
+    fn uncharged_bytes(&self) -> u64 {
+        if self.pool == Pool::Requests { UNCHARGED_REQUEST_BYTES } else { 0 }
+    }
+
+    /// What the ledger has for a reservation of `bytes`.
+    fn charged(&self, bytes: u64) -> u64 {
+        bytes.saturating_sub(self.uncharged_bytes())
+    }
+
+    fn check_in(&self, ledger: &Ledger, before: u64, more: u64) -> Result<(), Refusal> {
+        let after = self.charged(before.saturating_add(more));
+        ledger.check(self.tenant, after - self.charged(before), after)?;
+        if after > SMALL_BYTES && self.governor.is_short() { Err(Refusal::NotNow) } else { Ok(()) }
+    }
+
+    fn add_in(&self, ledger: &mut Ledger, more: u64) {
+        let before = self.bytes.fetch_add(more, Relaxed);
+        ledger.add(self.tenant, self.charged(before + more) - self.charged(before));
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        if self.charged(self.bytes()) > 0 {
+            self.shrink(u64::MAX);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+use std::cell::Cell;
+use std::time::Duration;
+
+use super::*;
+
+const MIB: u64 = 1 << 20;
+const MILLISECOND: u64 = 1_000_000;
+
+/// Takes reservations of `bytes` until one is refused.
+fn fill(governor: &Governor, tenant: u64, bytes: u64) -> Vec<Reservation> {
+    let take = || {
+        let reservation = governor.reserve(Pool::Backlogs, Tenant(tenant));
+        reservation.grow(bytes).ok().map(|()| reservation)
+    };
+    std::iter::from_fn(take).collect()
+}
+
+#[test]
+fn however_many_keys_are_greedy_the_next_finds_room() {
+    let governor = Governor::new(0, 1024 * MIB);
+    let greedy = [1, 2, 3].map(|tenant| fill(&governor, tenant, 2 * MIB));
+    assert_eq!(greedy.each_ref().map(|taken| 2 * taken.len()), [768, 192, 48]);
+    assert!(!fill(&governor, 4, 2 * MIB).is_empty());
+    drop(greedy);
+    assert_eq!(governor.held_bytes(Pool::Backlogs), 0);
+}
+
+#[test]
+fn a_key_whose_large_reservations_are_refused_still_gets_small_ones() {
+    let governor = Governor::new(0, 64 * MIB);
+    let _large = fill(&governor, 1, 2 * MIB);
+    assert_eq!(fill(&governor, 1, MIB).len(), 12);
+}
+
+#[test]
+fn what_could_never_fit_is_told_apart_from_what_does_not_fit_now() {
+    let governor = Governor::new(0, 64 * MIB);
+    let _others = fill(&governor, 1, 2 * MIB);
+    let reservation = governor.reserve(Pool::Backlogs, Tenant(2));
+    assert_eq!(reservation.grow(48 * MIB), Err(Refusal::NotNow));
+    assert_eq!(reservation.grow(49 * MIB), Err(Refusal::Never { limit_bytes: 48 * MIB }));
+}
+
+#[test]
+fn a_process_that_is_short_of_memory_serves_only_small_requests() {
+    let governor = Governor::new(1024 * MIB, 0);
+    governor.set_short(true);
+    let reservation = governor.reserve(Pool::Requests, Tenant(1));
+    assert_eq!([MIB, MIB].map(|more| reservation.grow(more)), [Ok(()), Err(Refusal::NotNow)]);
+}
+
+#[test]
+fn work_is_charged_what_it_holds_and_is_stopped_before_it_holds_too_much() {
+    let governor = Governor::new(64 * MIB, 0);
+    let reservation = governor.reserve(Pool::Requests, Tenant(1));
+    assert_eq!(reservation.cover(|| (0..10).for_each(|_| hold(100))), Ok(()));
+    assert_eq!((reservation.bytes(), governor.held_bytes(Pool::Requests)), (1000, 0));
+
+    let mut held_mib = 0;
+    let greedy = reservation.cover(|| {
+        while held_mib < 100 {
+            hold(MIB);
+            held_mib += 1;
+        }
+    });
+    assert_eq!((greedy, held_mib), (Err(Refusal::Never { limit_bytes: 48 * MIB }), 47));
+    drop(reservation);
+    assert_eq!(governor.held_bytes(Pool::Requests), 0);
+}
+
+#[test]
+fn an_interruption_ends_at_the_supervisor_that_asked_for_it() {
+    let steps = Cell::new(0);
+    let work = || {
+        while steps.replace(steps.get() + 1) < 100 {
+            spend(MILLISECOND);
+        }
+    };
+    let inner = || catch_panic(|| supervise(|| false, work)).is_ok();
+    assert_eq!((supervise(|| steps.get() == 5, inner), steps.get()), (None, 5));
+    assert_eq!(supervise(|| false, || supervise(|| true, work)), Some(None));
+    assert!(catch_panic(|| supervise(|| false, || panic!("a bug"))).is_err());
+}
+
+#[test]
+fn a_bounded_attempt_obeys_its_own_terms_and_no_others() {
+    let attempt = |nanos, bytes| {
+        let work = || {
+            spend(nanos);
+            hold(bytes);
+        };
+        supervise(|| true, || within(Duration::from_millis(2), MIB, work).is_some())
+    };
+    assert_eq!(attempt(MILLISECOND, MIB), Some(true));
+    assert_eq!([attempt(3 * MILLISECOND, 0), attempt(0, MIB + 1)], [Some(false); 2]);
+}

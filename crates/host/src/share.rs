@@ -1,0 +1,104 @@
+//! On whose behalf a task computes, so that a node can share its threads and its memory fairly.
+//!
+//! A task says so once, by running in a [scope](Share::scope). Whatever it then passes to
+//! [`Host::compute`](crate::Host::compute) counts against that share, however deep the call.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+
+use freshet_governor::{Refusal, Reservation, Tenant};
+use futures::task::AtomicWaker;
+
+tokio::task_local! {
+    static CURRENT: (Share, Option<Arc<Account>>);
+}
+
+/// A key, and one of the namespaces that it uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Share {
+    /// The key.
+    pub tenant: Tenant,
+    /// A hash of the name. Two namespaces of one key that collide only have a share in common.
+    pub namespace: u64,
+}
+
+impl Share {
+    /// For the node's own work.
+    pub const NOBODY: Self = Self { tenant: Tenant::NOBODY, namespace: 0 };
+
+    /// The share of `tenant` in the namespace `name`.
+    pub fn new(tenant: Tenant, name: &str) -> Self {
+        let mut hasher = DefaultHasher::new();
+        name.hash(&mut hasher);
+        Self { tenant, namespace: hasher.finish() }
+    }
+
+    /// That of the task which is being polled.
+    pub fn current() -> Self {
+        CURRENT.try_with(|(share, _)| *share).unwrap_or(Self::NOBODY)
+    }
+
+    /// Makes this the share of `future`. A task that it spawns does not inherit it.
+    pub fn scope<F: Future>(self, future: F) -> impl Future<Output = F::Output> {
+        CURRENT.scope((self, None), future)
+    }
+}
+
+/// One run of a query. A query changes nothing, so it can be stopped at any point, and run again.
+pub struct Account {
+    /// Covers all that its computations [hold](freshet_governor::hold).
+    pub memory: Reservation,
+    /// An earlier run was stopped as [too long](Stop::TooLong), so this one takes no short cut.
+    pub is_long: bool,
+    stop: OnceLock<Stop>,
+    waker: AtomicWaker,
+}
+
+/// Why a run was stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// It had waited too long in an overloaded queue.
+    Shed,
+    /// It was taken for a brief one, and was holding others up.
+    TooLong,
+    /// It needs more memory than its key may have.
+    Memory(Refusal),
+}
+
+impl Account {
+    /// For a run that has not begun.
+    pub fn new(memory: Reservation, is_long: bool) -> Arc<Self> {
+        Arc::new(Self { memory, is_long, stop: OnceLock::new(), waker: AtomicWaker::new() })
+    }
+
+    /// That of the query which is being polled, if one is.
+    pub fn current() -> Option<Arc<Self>> {
+        CURRENT.try_with(|(_, account)| account.clone()).ok()?
+    }
+
+    /// Runs `query` in `share` and on this account, until it ends or is [stopped](Self::stop).
+    pub async fn run<F: Future + Unpin>(
+        self: &Arc<Self>,
+        share: Share,
+        query: F,
+    ) -> Result<F::Output, Stop> {
+        let mut query = std::pin::pin!(CURRENT.scope((share, Some(self.clone())), query));
+        let poll = |context: &mut std::task::Context<'_>| {
+            if self.stop.get().is_none()
+                && let Poll::Ready(output) = query.as_mut().poll(context)
+            {
+                return Poll::Ready(Ok(output));
+            }
+            self.waker.register(context.waker());
+            self.stop.get().map_or(Poll::Pending, |stop| Poll::Ready(Err(*stop)))
+        };
+        std::future::poll_fn(poll).await
+    }
+
+    /// Ends the run. Only the first reason counts.
+    pub fn stop(&self, reason: Stop) {
+        let _ = self.stop.set(reason);
+        self.waker.wake();
+    }
+}

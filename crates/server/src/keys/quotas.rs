@@ -1,0 +1,120 @@
+//! The optional limits of one key, and what the key is using of those that each node counts by itself.
+//!
+//! Keys that share a name share the counts, like all else that a node divides among them.
+
+use std::collections::BTreeMap;
+use std::num::{NonZeroU32, NonZeroU64};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_governor::Tenant;
+use freshet_host::Instant;
+use freshet_model::Error;
+use http::StatusCode;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::reply::Reply;
+
+/// A key may use this much of its rate ahead of time.
+const BURST: Duration = Duration::from_secs(1);
+
+/// What one key may use. `None` is no limit of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Quotas {
+    /// Connections to one node.
+    pub max_connections: Option<NonZeroU32>,
+    /// Requests to one node.
+    pub max_requests_per_second: Option<NonZeroU32>,
+    /// With this many namespaces under its prefixes, it can create no more.
+    pub max_namespaces: Option<NonZeroU32>,
+    /// It can add nothing to a namespace of this logical size.
+    pub max_namespace_bytes: Option<NonZeroU64>,
+}
+
+impl Quotas {
+    pub(crate) fn is_unlimited(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// A 403 for a key that has reached the limit `name`, since sending the request again will not help.
+pub(crate) fn exceeded(name: &'static str, limit: u64, advice: &str) -> Reply {
+    Reply::refusal(StatusCode::FORBIDDEN, &format!("{}: {advice}", reached(name, limit)))
+}
+
+fn too_many(name: &'static str, limit: NonZeroU32, retry_after: Duration) -> Error {
+    Error::Overloaded { reason: reached(name, limit.get().into()), retry_after }
+}
+
+fn reached(name: &'static str, limit: u64) -> String {
+    metrics::counter!("freshet_key_limit_refusals_total", "limit" => name).increment(1);
+    format!("this API key has reached its `{name}` of {limit}")
+}
+
+/// One node's counts. Each map has at most one entry for each key.
+#[derive(Default)]
+pub(crate) struct Usage {
+    connections: Arc<Mutex<BTreeMap<Tenant, u32>>>,
+    /// The time up to which each key has used its rate.
+    paid_until: Mutex<BTreeMap<Tenant, Instant>>,
+}
+
+/// Counts one connection for as long as it lives.
+pub(crate) struct CountedConnection {
+    pub(crate) tenant: Tenant,
+    counts: Arc<Mutex<BTreeMap<Tenant, u32>>>,
+}
+
+impl Usage {
+    pub(crate) fn count_request(
+        &self,
+        tenant: Tenant,
+        per_second: NonZeroU32,
+        now: Instant,
+    ) -> Result<(), Error> {
+        let mut paid_until = self.paid_until.lock();
+        let paid_until = paid_until.entry(tenant).or_insert(now);
+        let next = now.max(*paid_until) + Duration::from_secs(1) / per_second.get();
+        if next > now + BURST {
+            return Err(too_many("max_requests_per_second", per_second, next - (now + BURST)));
+        }
+        *paid_until = next;
+        Ok(())
+    }
+
+    pub(crate) fn count_connection(
+        &self,
+        tenant: Tenant,
+        limit: NonZeroU32,
+    ) -> Result<CountedConnection, Error> {
+        let mut counts = self.connections.lock();
+        let count = counts.entry(tenant).or_default();
+        if *count >= limit.get() {
+            return Err(too_many("max_connections", limit, Duration::from_secs(1)));
+        }
+        *count += 1;
+        Ok(CountedConnection { tenant, counts: self.connections.clone() })
+    }
+}
+
+impl Drop for CountedConnection {
+    fn drop(&mut self) {
+        *self.counts.lock().get_mut(&self.tenant).expect("it was counted") -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_gets_its_rate_and_one_burst_however_much_it_asks_for() {
+        let (usage, rate) = (Usage::default(), NonZeroU32::new(100).unwrap());
+        let at = |millisecond| Instant::after_boot(Duration::from_millis(millisecond));
+        let allowed = (0..=3000).filter(|it| usage.count_request(Tenant(1), rate, at(*it)).is_ok());
+        assert_eq!(allowed.count(), 400);
+        assert!(usage.count_request(Tenant(2), rate, at(3000)).is_ok());
+    }
+}
