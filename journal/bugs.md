@@ -110,3 +110,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | No work could be interrupted, and writes were served in order of arrival. | A query on 20 large rows held the network threads for 6 s after its client had left. Slow conditions made every other key's writes time out. | The same: `slow_filter`, `slow_conditions` | `work_stops_when_its_caller_leaves`, `work_that_never_ends_keeps_no_other_key_or_namespace_from_a_thread` |
 | The sequencer fetched each patch's rows again, one batch at a time, even for clients that had gone. | At 100 patches a second to uncached rows, 731 of 800 timed out. | The same: `write_jam` | `patches_to_rows_in_the_bucket_wait_for_it_side_by_side` |
 | Only the root control group's limit on memory was read. | Under systemd, a node sized its cache by the whole machine. | Reading | `the_limits_of_a_process_are_its_own_groups_and_all_above_it` |
+| All of a node's audits had one price, and counted against no key. | One key's many new namespaces left the others almost none. | Review | `a_key_whose_namespaces_are_all_new_leaves_another_its_half_of_the_audits` |

@@ -1,17 +1,19 @@
 //! Which queries are audited, within a small share of a node's CPU time.
 //!
 //! Every query enters a lottery. Its chance is its class's *eagerness*, which is high where evidence
-//! is lacking or in doubt, divided by the node's *price*. The price doubles with each quarter of a
-//! second that audits have run beyond their allowance. So it settles where they just use the
-//! allowance, and a class that becomes eager can always outbid the others for a while.
+//! is lacking or in doubt, divided by its key's *price*. The price doubles with each quarter of a
+//! second that the key's audits have run beyond their allowance. So it settles where they just use
+//! the allowance, and a class that becomes eager can always outbid the others for a while.
 //!
-//! A namespace thus gets audits for its own queries, in proportion to their number, and fewer if its
-//! audits are costly. Within a class every query has the same chance, so the sample is unbiased.
+//! The keys that are overdrawn divide the node's allowance equally, so one key's many namespaces
+//! leave the others their part. Within a key, a namespace gets audits in proportion to its queries,
+//! and fewer if its audits are costly. Within a class every query has the same chance, so the sample is unbiased.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use freshet_governor::Tenant;
 use freshet_host::Instant;
 
 /// Audits may take one part in so many of one core,
@@ -22,13 +24,23 @@ const SEARCH_PARTS: u32 = 100;
 const DOUBLING: Duration = Duration::from_millis(250);
 /// An audit that costs more than this has a smaller chance, in proportion.
 const ORDINARY_COST: Duration = Duration::from_millis(5);
+/// Keys are hashed to this many accounts, which bounds the memory. Two that collide share a price.
+const ACCOUNTS: usize = 251;
 
 /// One node's allowance for audits, which run one at a time.
-#[derive(Default)]
 pub(crate) struct Budget {
     is_auditing: AtomicBool,
-    /// When the allowance will have covered the audits so far, in microseconds since boot.
-    paid_at_micros: AtomicU64,
+    /// How far searching has put the [clock](Self::clock_micros) ahead.
+    earned_micros: AtomicU64,
+    /// For each account, when on that clock its allowance will have covered its audits so far.
+    paid_at_micros: [AtomicU64; ACCOUNTS],
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        let (is_auditing, earned_micros) = Default::default();
+        Self { is_auditing, earned_micros, paid_at_micros: [const { AtomicU64::new(0) }; _] }
+    }
 }
 
 /// The chance that a class asks for, given what its last audit cost. It may be over 1.
@@ -50,10 +62,10 @@ fn micros(duration: Duration) -> u64 {
 }
 
 impl Budget {
-    /// Whether a query that offers to pay `offer` would be audited now.
-    pub fn accepts(&self, offer: f32, now: Instant) -> bool {
-        let paid_at = Instant::after_boot(Duration::from_micros(self.paid_at_micros.load(Relaxed)));
-        let overdraft = (paid_at - now) / CORE_PARTS;
+    /// Whether a query of `payer` that offers to pay `offer` would be audited now.
+    pub fn accepts(&self, payer: Tenant, offer: f32, now: Instant) -> bool {
+        let owed_micros = self.account(payer).load(Relaxed).saturating_sub(self.clock_micros(now));
+        let overdraft = Duration::from_micros(owed_micros) / CORE_PARTS;
         !self.is_auditing.load(Relaxed) && offer.log2() >= overdraft.div_duration_f32(DOUBLING)
     }
 
@@ -62,17 +74,28 @@ impl Budget {
         !self.is_auditing.swap(true, Relaxed)
     }
 
-    /// Ends an audit that began at `began`.
-    pub fn finish(&self, began: Instant, cost: Duration) {
-        self.paid_at_micros.fetch_max(micros(began - Instant::default()), Relaxed);
-        self.paid_at_micros.fetch_add(micros(cost * CORE_PARTS), Relaxed);
+    /// Ends an audit that began at `began`, and charges `payer` for it.
+    pub fn finish(&self, payer: Tenant, began: Instant, cost: Duration) {
+        let (account, began_micros) = (self.account(payer), self.clock_micros(began));
+        account.fetch_max(began_micros, Relaxed);
+        // Each of the overdrawn has only its part of the allowance, and takes that much longer to pay.
+        let is_overdrawn = |paid_at: &&AtomicU64| paid_at.load(Relaxed) >= began_micros;
+        let overdrawn = self.paid_at_micros.iter().filter(is_overdrawn).count();
+        account.fetch_add(micros(cost * CORE_PARTS) * overdrawn as u64, Relaxed);
         self.is_auditing.store(false, Relaxed);
     }
 
-    /// Adds the allowance for so much searching. It only pays off an overdraft, and is not saved up.
+    /// Adds the allowance for so much searching. It only pays off overdrafts, and is not saved up.
     pub fn earn(&self, searching: Duration) {
-        let earned = micros(searching * CORE_PARTS / SEARCH_PARTS);
-        let pay_off = |paid_at: u64| (earned > 0).then(|| paid_at.saturating_sub(earned));
-        let _ = self.paid_at_micros.fetch_update(Relaxed, Relaxed, pay_off);
+        self.earned_micros.fetch_add(micros(searching * CORE_PARTS / SEARCH_PARTS), Relaxed);
+    }
+
+    /// The clock by which the allowance accrues. It is never zero, so no unused account is overdrawn.
+    fn clock_micros(&self, now: Instant) -> u64 {
+        1 + micros(now - Instant::default()) + self.earned_micros.load(Relaxed)
+    }
+
+    fn account(&self, payer: Tenant) -> &AtomicU64 {
+        &self.paid_at_micros[(payer.0 % ACCOUNTS as u64) as usize]
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshet_governor::Tenant;
 use freshet_host::{Host, Instant};
 use freshet_model::{
     Metric, Precision, RecallTarget, ScalarType, Schema, VectorAttribute, VectorId,
@@ -279,31 +280,51 @@ async fn no_damage_to_a_hint_causes_a_panic() {
     }
 }
 
-/// The seconds of audits that a node makes in a minute of queries, which offer what `offer` gives.
-fn audit_for_a_minute(budget: &Budget, start: Instant, offer: impl Fn(u32) -> f32) -> f32 {
-    let mut spent = Duration::ZERO;
-    for count in 0..60_000 {
+/// The seconds of audits that each of `keys` gets in a minute. Each key comes with the eagerness of its
+/// queries, and they take turns to send a thousand a second.
+fn audit_for_a_minute(budget: &Budget, start: Instant, keys: &[(Tenant, f32)]) -> Vec<f32> {
+    let mut spent = vec![0.0; keys.len()];
+    for (count, number) in (0..60_000).zip((0..keys.len()).cycle()) {
+        let (key, eagerness) = keys[number];
         let now = start + Duration::from_millis(count.into());
-        if budget.accepts(offer(count), now) && budget.begin() {
-            assert!(!budget.accepts(f32::MAX, now) && !budget.begin(), "one audit at a time");
-            budget.finish(now, COST);
-            spent += COST;
+        if budget.accepts(key, eagerness / super::budget::ticket(count), now) && budget.begin() {
+            assert!(!budget.accepts(key, f32::MAX, now) && !budget.begin(), "one audit at a time");
+            budget.finish(key, now, COST);
+            spent[number] += COST.as_secs_f32();
         }
     }
-    spent.as_secs_f32()
+    spent
+}
+
+fn minute(number: u64) -> Instant {
+    Instant::default() + Duration::from_secs(60 * number)
 }
 
 #[test]
 fn audits_settle_at_their_allowance_and_leave_a_reserve_for_an_eager_class() {
-    let (budget, minute) =
-        (Budget::default(), |n: u64| Instant::default() + Duration::from_secs(60 * n));
-    let routine = |count| 0.25 / super::budget::ticket(count);
-    assert!(audit_for_a_minute(&budget, minute(0), routine) < 3.0);
-    assert!((1.6..2.0).contains(&audit_for_a_minute(&budget, minute(1), routine)));
-    assert!(!budget.accepts(2.0, minute(2)) && budget.accepts(64.0, minute(2)));
+    let (budget, key) = (Budget::default(), Tenant(1));
+    assert!(audit_for_a_minute(&budget, minute(0), &[(key, 0.25)])[0] < 3.0);
+    assert!((1.6..2.0).contains(&audit_for_a_minute(&budget, minute(1), &[(key, 0.25)])[0]));
+    assert!(!budget.accepts(key, 2.0, minute(2)) && budget.accepts(key, 64.0, minute(2)));
 
     budget.earn(Duration::from_secs(200));
-    assert!(budget.accepts(1.0, minute(2)));
+    assert!(budget.accepts(key, 1.0, minute(2)));
+}
+
+#[test]
+fn a_key_whose_namespaces_are_all_new_leaves_another_its_half_of_the_audits() {
+    let (budget, keys) = (Budget::default(), [(Tenant(1), 256.0), (Tenant(2), 0.25)]);
+    audit_for_a_minute(&budget, minute(0), &keys);
+    let spent = audit_for_a_minute(&budget, minute(1), &keys);
+    assert!(spent.iter().all(|seconds| (0.8..1.0).contains(seconds)), "{spent:?}");
+}
+
+#[test]
+fn many_keys_together_get_no_more_audits_than_one() {
+    let (budget, keys) = (Budget::default(), Vec::from_iter((1..=500).map(|it| (Tenant(it), 1.0))));
+    let spent_in = |number| audit_for_a_minute(&budget, minute(number), &keys).iter().sum::<f32>();
+    let spent = [0, 1].map(spent_in);
+    assert!(spent[0] < 4.0 && (1.6..2.0).contains(&spent[1]), "{spent:?}");
 }
 
 #[test]

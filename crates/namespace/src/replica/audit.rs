@@ -5,12 +5,16 @@
 //!
 //! It never reads the bucket, does not count as use of the caches, and keeps the query only in memory
 //! and only while it runs. A node runs one at a time, and under overload only urgent ones.
+//!
+//! The key that sent the query pays: the audit is searched within that key's share of the threads,
+//! and comes out of its part of the [allowance](crate::effort::Budget).
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cache::State as Cached;
-use freshet_host::{Instant, Lane};
+use freshet_governor::Tenant;
+use freshet_host::{Instant, Lane, Share};
 use freshet_model::request::Subquery;
 use freshet_model::{Answer, Error, Output, Projection, Query, VectorId};
 use freshet_search::{Effort, Efforts, QueryClass, Search, Snapshot};
@@ -44,6 +48,7 @@ pub(super) struct Served {
 struct Running {
     replica: Arc<Replica>,
     snapshot: Snapshot,
+    payer: Tenant,
     began: Instant,
     cost: Duration,
 }
@@ -64,16 +69,19 @@ pub(super) fn consider(
     let Some(offer) = replica.tuning.count_query(attribute, class, distance) else { return };
     let is_overloaded = host.search_delay() >= OVERLOADED_DELAY;
     let offer = if is_overloaded { offer / OVERLOADED_DISCOUNT } else { offer };
-    let began = host.now();
-    if !budget.accepts(offer, began) || !can_audit(replica) || !budget.begin() {
+    let (payer, began) = (Share::current().tenant, host.now());
+    if !budget.accepts(payer, offer, began) || !can_audit(replica) || !budget.begin() {
         return;
     }
     let (replica, snapshot) = (replica.clone(), snapshot.clone());
     let subject = Subject { generation: replica.tuning.generation(), attribute, class };
-    let running = Running { replica, snapshot, began, cost: Duration::ZERO };
+    let running = Running { replica, snapshot, payer, began, cost: Duration::ZERO };
     // The search has consumed the bound query. Binding again spares all other queries a copy.
     if let Ok(query) = query.bind(running.snapshot.schema()) {
-        host.detach(running.run(subject, only_distances(query), efforts[class]));
+        // Audits have a line of their own within the key's share, under a name that no namespace has.
+        // Behind a namespace's queries they would be slowest when an effort most needs changing.
+        let share = Share::new(payer, "");
+        host.detach(share.scope(running.run(subject, only_distances(query), efforts[class])));
     }
 }
 
@@ -144,7 +152,7 @@ impl Running {
             answer
         };
         let mut loader = Loader::for_audit(context, name, cache.clone());
-        let answer = loader.run(Some(Lane::Background), step).await;
+        let answer = loader.run(Some(Lane::Query), step).await;
         self.cost += *spent.lock() + READ_OVERHEAD * loader.fetched as u32;
         Ok(distances(&answer?.into_rows()))
     }
@@ -152,7 +160,7 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.replica.context.audit_budget.finish(self.began, self.cost);
+        self.replica.context.audit_budget.finish(self.payer, self.began, self.cost);
         metrics::counter!("freshet_recall_audit_microseconds_total")
             .increment(self.cost.as_micros() as u64);
     }
