@@ -57,7 +57,7 @@ write began, but not that its last bytes were held up. So the links stay.
 
 ## Remembering owners
 The router's table of who answered last was two generations of hash maps, and is now a `quick_cache` of one shard, whose evictions do not
-depend on its random hashes. `cargo run --release -p freshet-bench --example owner_hints`, on the same machines, in nanoseconds for each request:
+depend on its random hashes. `cargo run --release -p freshet-bench --example owner_hints` at fab14e2, on the same machines, in nanoseconds for each request:
 
 | Namespaces | Two maps, 1 thread | `quick_cache` | Two maps, 4 threads | `quick_cache` |
 |--:|--:|--:|--:|--:|

@@ -28,3 +28,25 @@ arrive before their first pull does.
 
 The simulation's routers keep to the old owner for as long as it answers, so nothing would ever test the overlap. The fault `StallHandover` holds the swap's reply, or the reply to `Accept`, and writes through the successor.
 Its first version could wait for ever for a write that it was itself holding up, which looked like a stuck cluster.
+
+## One routing loop
+The router had a path for replicas and one for the owner, two tables of hints and two of health. Now a lone owner is a replica set of one, so a forwarded request makes one look-up where it made three.
+A 429 from one replica is tried on another, unless that has refused within 100 ms. Without that exception, an overload of all replicas would double its own refusals.
+
+A detour used to begin only when a call *failed*, which a slow link never does and a cut one does after 4 s. A link in use is now pinged twice a second.
+
+| A link is bad when | Verdict |
+|---|---|
+| No reply has come quickly for half a second, and then two pings in a row are slow | Built first. On a link that stutters, half the replies are quick, so it was never even doubted. |
+| **Three of the last eight pings were slow,** until none was | Chosen. |
+
+## A node's own health
+| Who judges | Verdict |
+|---|---|
+| Peers evict a slow node | Each sees one link, and a node capped at 10 Mbit/s had evicted two healthy peers by just such reasoning. An evicted node also comes straight back. |
+| **The node compares itself with the two that it pings, and gives up its weight** | Chosen. Pongs carry the figures, so it takes no message, and moving away is the controller's usual work. |
+
+A handover needs the bucket, so a node that cannot write evicts itself through a peer instead. A withdrawal counts only once the roster shows it, so an outage that stops all writes makes nobody unready.
+
+My first version withdrew nodes in the test of a starved machine, since stalls lengthen every delay. It would have done the same to an overloaded node, and passed the overload on. Now neither a node
+that lacks CPU nor its word counts. The first limit for round trips, 120 ms, was about the mean of a link that stutters, so the symptom never lasted for 3 s.

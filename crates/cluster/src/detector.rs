@@ -28,6 +28,8 @@ const INDIRECT_PING_INTERVAL: Duration = Duration::from_millis(400);
 const ALONE_AFTER: Duration = Duration::from_secs(2);
 /// The later to join waits longer, so that a member returning to a split cannot unseat the rest.
 const JUNIOR_DELAY: Duration = Duration::from_secs(1);
+/// A process that may itself be the trouble waits this much longer, unless a witness agrees.
+const AILING_DELAY: Duration = Duration::from_secs(10);
 /// A process answers only once it has read the roster that admits it.
 const NEWCOMER_GRACE: Duration = Duration::from_secs(2);
 /// After an outage of the bucket, peers get this long to reach it again.
@@ -49,6 +51,8 @@ pub(crate) struct Health {
     pub(crate) reach: Reach,
     /// Added to timeouts, for our own recent stalls.
     pub(crate) extra_timeout: Duration,
+    /// Our own network or our path to the bucket looks worse than our peers'.
+    pub(crate) is_ailing: bool,
 }
 
 #[derive(Default)]
@@ -202,7 +206,9 @@ impl Detector {
             // With nobody who could be a witness, there is no side to give way to.
             let alone_after = if self.ring.len() == 1 { ALONE_AFTER / 2 } else { ALONE_AFTER };
             let seniority = if me > incarnation { JUNIOR_DELAY } else { Duration::ZERO };
-            peer.is_unreachable(alone_after + seniority, health) || peer.is_cut_off_alone(health)
+            let modesty = if health.is_ailing { AILING_DELAY } else { Duration::ZERO };
+            peer.is_unreachable(alone_after + seniority + modesty, health)
+                || peer.is_cut_off_alone(health)
         };
         self.peers.iter().filter(has_failed).map(|(&incarnation, _)| incarnation).collect()
     }

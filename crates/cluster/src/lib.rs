@@ -16,6 +16,7 @@ mod pause;
 mod placement;
 mod process;
 mod roster;
+mod self_check;
 mod stall;
 mod transport;
 mod view;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use freshet_host::Instant;
 
 use crate::roster::Change;
+use crate::self_check::Verdict;
 use crate::{ClusterConfig, Incarnation, Member, Roster, RosterVersion};
 
 /// The wait before rejoining doubles with each short membership, up to `MAX_DOUBLINGS` times.
@@ -24,7 +25,7 @@ const SETTLED_MEMBERSHIP: Duration = Duration::from_secs(15);
 #[derive(Clone, Copy)]
 enum Phase {
     Applying,
-    In { me: Incarnation, since: Instant },
+    In { me: Incarnation, since: Instant, joined_with_weight: bool },
     Out { since: Instant },
 }
 
@@ -41,6 +42,7 @@ pub(crate) struct Membership {
     lost_at: RosterVersion,
     newest_answer: RosterVersion,
     is_leaving: bool,
+    pub(crate) verdict: Verdict,
 }
 
 impl Membership {
@@ -55,6 +57,7 @@ impl Membership {
             lost_at: RosterVersion(0),
             newest_answer: RosterVersion(0),
             is_leaving: false,
+            verdict: Verdict::Work,
         }
     }
 
@@ -74,8 +77,9 @@ impl Membership {
     pub(crate) fn on_roster(&mut self, roster: &Roster, now: Instant) -> Option<Incarnation> {
         match self.phase {
             Phase::Applying => {
-                let me = roster.member_with_token(self.token)?.incarnation;
-                self.phase = Phase::In { me, since: now };
+                let &Member { incarnation: me, weight, .. } =
+                    roster.member_with_token(self.token)?;
+                self.phase = Phase::In { me, since: now, joined_with_weight: weight > 0 };
                 Some(me)
             }
             Phase::In { me, .. } if roster.member(me).is_some() => Some(me),
@@ -104,6 +108,11 @@ impl Membership {
     pub(crate) fn wanted_change(&self, roster: &Roster) -> Option<Change> {
         let may_apply = || !self.is_leaving && self.lacking_feature(roster).is_none();
         let ClusterConfig { ref name, ref address, role, weight, memory_bytes, .. } = self.config;
+        // A sick process is better than none.
+        let can_stand_in = |it: &Member| it.role == role && it.weight > 0 && it.name != *name;
+        let verdict =
+            if roster.members.iter().any(can_stand_in) { self.verdict } else { Verdict::Work };
+        let weight = if verdict == Verdict::Work { weight } else { 0 };
         match self.phase {
             Phase::Applying if may_apply() => Some(Change::Admit(Member {
                 incarnation: Incarnation { admitted: roster.version, token: self.token },
@@ -117,6 +126,9 @@ impl Membership {
                 unknown: Default::default(),
             })),
             Phase::In { me, .. } if self.is_leaving => Some(Change::Evict { member: me, by: me }),
+            Phase::In { me, joined_with_weight: true, .. } if verdict == Verdict::Resign => {
+                Some(Change::Evict { member: me, by: me })
+            }
             Phase::In { me, .. } if roster.member(me)?.weight != weight => {
                 Some(Change::Weigh { member: me, weight })
             }

@@ -24,11 +24,8 @@ mod meters;
 pub mod net;
 mod node;
 mod owner;
-mod relay;
-mod remembered;
 mod reply;
-mod router;
-mod spread;
+mod routing;
 mod status;
 
 pub use indexer::IndexerNode;

@@ -27,7 +27,7 @@ use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
 use crate::meters::{self, Meter};
 use crate::owner::{Owner, compress};
 use crate::reply::Reply;
-use crate::router::{Arrival, Router};
+use crate::routing::{Arrival, Router};
 use crate::status::{self, Report, Traffic};
 use crate::{gzip, identity, listing};
 
@@ -130,7 +130,9 @@ impl Node {
 
     /// Whether clients should be sent here.
     pub fn is_ready(&self) -> bool {
-        !self.0.router.is_stopping.load(Relaxed) && self.cluster().is_ready()
+        !self.0.router.is_stopping.load(Relaxed)
+            && self.cluster().is_ready()
+            && !self.cluster().is_withdrawn()
     }
 
     /// Answers a client. Dropping the future is the client hanging up.

@@ -48,8 +48,8 @@ impl Transport for Wire {
             let node =
                 network.nodes.get(&index).filter(|_| !network.cut.contains(&(self.0, index)));
             let node = node.ok_or_else(refused)?.clone();
-            // A probe is one byte long.
-            let is_request = service == Service::Forward && body.len() > 1;
+            // A ping of the link is only a few bytes long.
+            let is_request = service == Service::Forward && body.len() > 32;
             let loses_reply = is_request && network.replies_to_lose > 0;
             network.forwarded += usize::from(is_request);
             network.replies_to_lose -= usize::from(loses_reply);

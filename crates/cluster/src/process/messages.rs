@@ -6,6 +6,7 @@ use freshet_format::envelope::Stored;
 use serde::{Deserialize, Serialize};
 
 use crate::roster::Change;
+use crate::self_check::Signs;
 use crate::{Incarnation, RosterVersion};
 
 #[derive(Serialize, Deserialize)]
@@ -22,11 +23,20 @@ pub(super) enum Request {
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) enum Reply {
-    Pong { version: RosterVersion, cut_off_for: Option<Duration> },
-    IndirectPong { was_reached: bool },
+    Pong {
+        version: RosterVersion,
+        cut_off_for: Option<Duration>,
+        #[serde(default)]
+        signs: Option<Signs>,
+    },
+    IndirectPong {
+        was_reached: bool,
+    },
     Accepted,
     Declined,
-    ChallengeFound { confirmed: Vec<Incarnation> },
+    ChallengeFound {
+        confirmed: Vec<Incarnation>,
+    },
     ChallengeAbsent,
 }
 

@@ -137,6 +137,17 @@ impl Cluster {
         self.shared.proof.load().as_deref().is_some_and(|&proof| state.lease.is_current(proof, now))
     }
 
+    /// Whether this process has given up its weight, because its network or its path to the bucket
+    /// is much worse than its peers'.
+    pub fn is_withdrawn(&self) -> bool {
+        self.shared.lock().0.self_check.is_withdrawn()
+    }
+
+    /// Says whether work is waiting for cores here, so that slow pings are not blamed on the network.
+    pub fn set_busy(&self, is_busy: bool) {
+        self.shared.lock().0.is_busy = is_busy;
+    }
+
     /// Whether the bucket has been silent for so long that requests should be refused, not held.
     pub fn is_in_outage(&self) -> bool {
         let (state, now) = self.shared.lock();

@@ -1,7 +1,7 @@
 //! Changes the roster, combining many processes' changes in few swaps.
 //!
-//! Whoever wrote the latest version is the *last writer*. A process that is joining, or that has just
-//! lost a swap, hands its changes to the last writer, and swaps for itself only if that fails.
+//! Whoever wrote the latest version is the *last writer*. A process that is joining, is unwell or has
+//! just lost a swap hands its changes to the last writer, and swaps for itself only if that fails.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use super::reader;
 use super::state::Shared;
 use super::watcher;
 use crate::roster::Change;
+use crate::self_check::Verdict;
 use crate::{ROSTER_KEY, Roster, View};
 
 /// The last writer accepts changes at once, or is passed over.
@@ -35,8 +36,9 @@ pub(super) async fn run(shared: Arc<Shared>) {
             shared.write_wanted.notified().await;
             continue;
         }
-        let gives_way = !is_delegated && (has_lost || view.me.is_none());
-        if gives_way && delegate(&shared, &view, wanted).await {
+        let is_unwell = shared.lock().0.membership.verdict != Verdict::Work;
+        let gives_way = !is_delegated && (has_lost || view.me.is_none() || is_unwell);
+        if gives_way && delegate(&shared, &view, wanted, is_unwell).await {
             continue;
         }
         has_lost = !swap(&shared).await;
@@ -60,18 +62,18 @@ fn wanted_changes(shared: &Shared) -> (Arc<View>, Vec<Change>) {
 }
 
 /// Returns whether the last writer made the changes, or was succeeded by another.
-async fn delegate(shared: &Shared, view: &View, changes: Vec<Change>) -> bool {
-    let last_writer =
-        view.roster.member_with_token(view.roster.last_writer).map(|it| it.incarnation);
-    let Some(last_writer) = last_writer.filter(|&last_writer| Some(last_writer) != view.me) else {
-        return false;
-    };
+async fn delegate(shared: &Shared, view: &View, changes: Vec<Change>, is_unwell: bool) -> bool {
+    let mut others =
+        view.roster.members.iter().map(|it| it.incarnation).filter(|it| Some(*it) != view.me);
+    let last_writer = others.clone().find(|it| it.token == view.roster.last_writer);
+    // A process that cannot write must not depend on itself, just because it wrote last.
+    let Some(writer) = last_writer.or_else(|| others.find(|_| is_unwell)) else { return false };
     let request = Request::Delegate(changes.clone());
-    if watcher::ask(shared, last_writer, &request, ACCEPT_LIMIT).await != Some(Reply::Accepted) {
+    if watcher::ask(shared, writer, &request, ACCEPT_LIMIT).await != Some(Reply::Accepted) {
         return false;
     }
     let is_over = |newer: &View| {
-        newer.roster.last_writer != last_writer.token
+        newer.roster.last_writer != view.roster.last_writer
             || newer.roster.after(&changes, 0, 0).is_none()
     };
     shared.host.timeout(DELEGATION_LIMIT, shared.view_where(is_over)).await.is_ok()

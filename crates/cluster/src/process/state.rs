@@ -15,6 +15,7 @@ use crate::detector::{Detector, Health};
 use crate::lease::{Lease, Proof};
 use crate::membership::Membership;
 use crate::roster::Change;
+use crate::self_check::SelfCheck;
 use crate::stall::StallDetector;
 use crate::{
     CallError, Incarnation, Member, Role, Roster, RosterVersion, Service, Transport, View,
@@ -56,12 +57,19 @@ pub(super) struct State {
     pub(super) membership: Membership,
     pub(super) stalls: StallDetector,
     pub(super) detector: Detector,
+    pub(super) self_check: SelfCheck,
+    pub(super) is_busy: bool,
 }
 
 impl State {
     pub(super) fn health(&self, now: Instant) -> Health {
         let extra_timeout = self.stalls.extra_timeout.left(now);
-        Health { now, reach: self.lease.reach(extra_timeout, now), extra_timeout }
+        Health {
+            now,
+            reach: self.lease.reach(extra_timeout, now),
+            extra_timeout,
+            is_ailing: self.self_check.is_ailing(),
+        }
     }
 }
 
@@ -96,6 +104,8 @@ impl Shared {
             membership,
             stalls: StallDetector::new(now),
             detector: Detector::default(),
+            self_check: SelfCheck::default(),
+            is_busy: false,
         };
         state.detector.on_view(&view, now);
         Arc::new(Self {

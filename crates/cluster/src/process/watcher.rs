@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_format::envelope;
+use freshet_host::Instant;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use super::locality;
 use super::messages::{Reply, Request};
-use super::state::Shared;
+use super::state::{Shared, State};
 use crate::detector::{Ping, WITNESS_WAIT};
 use crate::roster::Change;
 use crate::stall::TICK;
@@ -23,6 +24,8 @@ const MAX_DELEGATED: usize = 4096;
 const PING_LIMIT: Duration = Duration::from_secs(2);
 /// However many calls fail, the detector runs no more often than this.
 const MIN_TICK: Duration = Duration::from_millis(5);
+/// Timeouts have grown by this much after a stall of a third of it.
+const STALLED: Duration = Duration::from_millis(150);
 /// While evicted, we ping this many members, this often, to learn whether we can be heard.
 const REJOIN_PINGS: usize = 3;
 const REJOIN_INTERVAL: Duration = Duration::from_millis(250);
@@ -32,6 +35,7 @@ pub(super) async fn run(shared: Arc<Shared>) {
     loop {
         let pings = {
             let (mut state, now) = shared.lock();
+            check_self(&shared, &mut state, now);
             let health = state.health(now);
             if !state.detector.failed_peers(health).is_empty() {
                 shared.write_wanted.notify_one();
@@ -42,6 +46,20 @@ pub(super) async fn run(shared: Arc<Shared>) {
         if host.timeout(TICK, shared.watcher_wanted.notified()).await.is_ok() {
             host.sleep(MIN_TICK).await;
         }
+    }
+}
+
+fn check_self(shared: &Shared, state: &mut State, now: Instant) {
+    let view = shared.view.load();
+    let has_weight = view.me.and_then(|me| view.member(me)).is_none_or(|me| me.weight > 0);
+    let bucket = shared.bucket.health();
+    state.self_check.lacks_cpu = state.is_busy || state.stalls.extra_timeout.left(now) >= STALLED;
+    let verdict = state.self_check.update(bucket, has_weight, now);
+    if std::mem::replace(&mut state.membership.verdict, verdict) != verdict {
+        let signs = state.self_check.signs(bucket);
+        tracing::warn!(?verdict, ?signs, "this process's health has changed");
+        metrics::counter!("freshet_health_changes_total", "to" => verdict.label()).increment(1);
+        shared.write_wanted.notify_one();
     }
 }
 
@@ -97,7 +115,8 @@ pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
             shared.hear_of(version);
             let (state, now) = shared.lock();
             let cut_off_for = state.health(now).reach.cut_off_for;
-            Reply::Pong { version: shared.view.load().roster.version, cut_off_for }
+            let signs = Some(state.self_check.signs(shared.bucket.health()));
+            Reply::Pong { version: shared.view.load().roster.version, cut_off_for, signs }
         }
         Ok(Request::IndirectPing(suspect)) => ping_for_peer(shared, suspect).await,
         Ok(Request::Delegate(changes)) => match accept_changes(shared, changes) {
@@ -114,7 +133,8 @@ pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
 fn accept_changes(shared: &Shared, changes: Vec<Change>) -> bool {
     let (mut state, now) = shared.lock();
     let has_room = state.delegated.len() + changes.len() <= MAX_DELEGATED;
-    let is_fit = has_room && state.health(now).reach.cut_off_for.is_none();
+    let is_fit =
+        has_room && state.health(now).reach.cut_off_for.is_none() && !state.self_check.is_ailing();
     if is_fit {
         state.delegated.extend(changes);
         shared.write_wanted.notify_one();
@@ -165,13 +185,20 @@ async fn ping_indirectly(shared: &Shared, suspect: Incarnation, witnesses: &[Inc
 /// Returns whether `peer` answered within `limit`.
 async fn ping(shared: &Shared, peer: Incarnation, limit: Duration) -> bool {
     let (sent, request) = (shared.host.now(), Request::Ping(shared.view.load().roster.version));
-    let Some(Reply::Pong { version, cut_off_for }) = ask(shared, peer, &request, limit).await
+    let Some(Reply::Pong { version, cut_off_for, signs }) =
+        ask(shared, peer, &request, limit).await
     else {
+        let (mut state, now) = shared.lock();
+        // A refusal is quick, and says nothing of our network.
+        if now - sent >= limit {
+            state.self_check.on_ping(peer, limit, None, now);
+        }
         return false;
     };
     shared.hear_of(version);
     let (mut state, now) = shared.lock();
     state.detector.on_pong(peer, cut_off_for, sent, now);
+    state.self_check.on_ping(peer, now - sent, signs, now);
     true
 }
 

@@ -215,6 +215,7 @@ fn report(registry: &Registry, namespaces: &[Surveyed], followed_cores: f64) {
     let context = &registry.context;
     let cores = followed_cores + namespaces.iter().map(|it| it.record.usage.cores).sum::<f64>();
     *registry.busy_cores.lock() = cores;
+    context.cluster.set_busy(node_load(registry).is_busy());
     let recalls = namespaces.iter().filter_map(|it| it.owned.owner.replica().lowest_recall());
     metrics::gauge!("freshet_lowest_recall").set(recalls.fold(1.0, f64::min));
     metrics::gauge!("freshet_load_cores").set(cores);

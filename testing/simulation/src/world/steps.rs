@@ -165,6 +165,21 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
     }
 
+    /// Fails every request to the bucket by the process at `sender` but its reads of the roster, likewise.
+    pub fn refuse_all_but_the_roster(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let passes = [
+            Step::RosterRead,
+            Step::Prepare,
+            Step::Question,
+            Step::Feed,
+            Step::PeerCall,
+            Step::Forward,
+            Step::Job,
+        ];
+        let steps = Step::ALL.into_iter().filter(|step| !passes.contains(step)).collect();
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
+    }
+
     /// Fails every PUT of a marker by the process at `sender`, until the result is dropped.
     pub fn refuse_markers(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Marker];

@@ -4,6 +4,7 @@
 mod caches;
 mod copies;
 mod followers;
+mod health;
 mod links;
 
 mod lookups;

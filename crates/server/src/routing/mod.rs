@@ -1,11 +1,18 @@
-//! Gets a request to its namespace's owner, and holds it while there is none.
+//! Gets a request to a node that can answer it, and holds it while there is none.
 //!
-//! A query to a namespace that has followers is first [spread](crate::spread) over its replicas.
+//! One loop makes the attempts. It goes by two tables, both learned from replies: the [`routes`] of
+//! namespaces, and the health of [`peers`]. A query to a namespace that has followers first goes to
+//! the best one or two of its replicas. Every other attempt goes to the owner.
 //!
 //! The router only guesses where the owner is: the head decides, so a wrong guess costs time and
 //! nothing else. Its one guarantee is that it never sends a change again unless the last attempt
 //! certainly did nothing or the client gave an idempotency key.
 
+mod peers;
+mod relay;
+mod routes;
+
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -14,15 +21,17 @@ use freshet_cluster::{Incarnation, Standing, View};
 use freshet_host::{Backoff, Instant, planted};
 use freshet_model::{Error, Name};
 use futures::FutureExt;
+use futures::future::{Either, select};
+use parking_lot::Mutex;
 
+use self::peers::{Choice, Here, Peers};
+use self::relay::Relay;
+use self::routes::{Route, Routes};
 use crate::admission::{Refusals, too_many_queries};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::owner::Owner;
-use crate::relay::Relay;
-use crate::remembered::RememberedOwners;
 use crate::reply::Reply;
-use crate::spread::{Spread, Spreader};
 
 /// How long a read is held: several takeovers' worth.
 const READ_DEADLINE: Duration = Duration::from_secs(10);
@@ -42,9 +51,9 @@ pub(crate) struct Router {
     pub(crate) relay: Relay,
     /// The process has been told to stop.
     pub(crate) is_stopping: AtomicBool,
-    remembered: RememberedOwners,
+    routes: Routes,
+    peers: Arc<Mutex<Peers>>,
     refusals: Refusals,
-    spreader: Spreader,
 }
 
 /// Where to send an attempt.
@@ -67,56 +76,27 @@ pub(crate) struct Arrival {
 
 impl Router {
     pub(crate) fn new(owner: Owner) -> Self {
-        let relay = Relay::new(owner.host.clone(), owner.cluster.clone());
-        let spreader = Spreader::new(owner.host.clone(), owner.cluster.clone());
+        let peers = Arc::<Mutex<Peers>>::default();
         Self {
-            spreader,
+            relay: Relay::new(owner.host.clone(), owner.cluster.clone(), peers.clone()),
             owner,
-            relay,
             is_stopping: AtomicBool::new(false),
-            remembered: RememberedOwners::default(),
+            routes: Routes::default(),
+            peers,
             refusals: Refusals::default(),
         }
     }
 
-    /// Dropping the future hangs up on the owner too.
+    /// Dropping the future hangs up on whoever was asked too.
     pub(crate) async fn route(&self, request: &Request, arrival: Arrival) -> Reply {
-        let progress = Progress::new(request, arrival.received);
-        if request.operation == Operation::Query {
-            if self.refusals.refuses(request.tenant, &request.name, arrival.received) {
-                return too_many_queries().into();
-            }
-            if let Some(spread) = self.spreader.begin(&request.name)
-                && let Some(reply) = self.ask_replicas(request, &progress, spread).boxed().await
-            {
-                return reply;
-            }
+        let Owner { host, cluster, .. } = &self.owner;
+        let is_query = request.operation == Operation::Query;
+        if is_query && self.refusals.refuses(request.tenant, &request.name, arrival.received) {
+            return too_many_queries().into();
         }
-        self.ask_owner(request, progress, arrival).await
-    }
-
-    async fn ask_replicas(
-        &self,
-        request: &Request,
-        progress: &Progress,
-        spread: Spread<'_>,
-    ) -> Option<Reply> {
-        let (view, known_replicas) = (self.owner.cluster.view(), Some(spread.digest()));
-        let target = |node| Target { node, may_claim: false, known_replicas };
-        let reply =
-            spread.query(|node| self.attempt(request, progress, target(node), &view)).await?;
-        self.note_query_reply(request, &reply);
-        Some(reply)
-    }
-
-    async fn ask_owner(
-        &self,
-        request: &Request,
-        mut progress: Progress,
-        arrival: Arrival,
-    ) -> Reply {
-        let Owner { host, cluster, namespaces, .. } = &self.owner;
-        loop {
+        let mut progress = Progress::new(request, arrival.received);
+        let mut may_spread = is_query;
+        let reply = loop {
             let mut is_change = request.operation.changes_state();
             if planted("route-after-pause") {
                 is_change = false;
@@ -127,25 +107,129 @@ impl Router {
                 return progress.give_up(error.to_string());
             }
             let view = cluster.view();
-            let guess = progress.told.unwrap_or_else(|| match view.me {
-                Some(me) if namespaces.holds(&request.name) => Some(me),
-                _ => self.remembered.get(&request.name),
-            });
-            let outcome = match choose(&view, &request.name, guess) {
+            let route = self.routes.get(&request.name);
+            // Only once, since a follower that could not answer has already waited for its proof.
+            if let Some(route) =
+                route.as_ref().filter(|it| may_spread && !it.set.followers.is_empty())
+            {
+                may_spread = false;
+                match self.ask_replicas(request, &progress, route, &view).boxed().await {
+                    Some(reply) => break reply,
+                    None => continue,
+                }
+            }
+            let owner = route.map(|route| route.set.owner);
+            let outcome = match self.find_owner(&request.name, progress.told, owner, &view) {
                 Some(target) => {
                     let outcome = self.attempt(request, &progress, target, &view).await;
-                    self.learn(request, target, &outcome);
+                    self.learn(&request.name, owner, target, &outcome);
                     outcome
                 }
                 None => Outcome::Unavailable("no node can take the namespace".into()),
             };
             match progress.after(outcome, host.now(), || self.is_hopeless(&request.name)) {
-                Next::Reply(reply) => return reply,
+                Next::Reply(reply) => break reply,
                 Next::Retry => {}
                 Next::BackOff(pause) => Box::pin(self.back_off(pause, &view)).await,
             }
             metrics::counter!("freshet_router_retries_total").increment(1);
+        };
+        if is_query {
+            let note =
+                if reply.status == 429 { Refusals::note_refusal } else { Refusals::note_answer };
+            note(&self.refusals, request.tenant, &request.name, host.now());
         }
+        reply
+    }
+
+    /// The node that we were `told` of, or else the `remembered` one, while that is a member. Otherwise
+    /// the node that placement prefers. So a change of placement moves no traffic by itself.
+    fn find_owner(
+        &self,
+        name: &Name,
+        told: Option<Option<Incarnation>>,
+        remembered: Option<Incarnation>,
+        view: &View,
+    ) -> Option<Target> {
+        let here = || view.me.filter(|_| self.owner.namespaces.holds(name));
+        let guess = told.unwrap_or_else(|| here().or(remembered));
+        let preferred = view.preferred(name).map(|member| member.incarnation);
+        let node = guess.filter(|node| view.member(*node).is_some()).or(preferred)?;
+        Some(Target { node, may_claim: Some(node) == preferred, known_replicas: None })
+    }
+
+    /// Asks the best replica, and a second if that fails, refuses or is slow.
+    async fn ask_replicas(
+        &self,
+        request: &Request,
+        progress: &Progress,
+        route: &Route,
+        view: &View,
+    ) -> Option<Reply> {
+        let Self { owner: Owner { host, .. }, peers, .. } = self;
+        let members = Vec::from_iter(route.set.nodes().filter(|node| view.member(*node).is_some()));
+        let here =
+            || Here { node: view.me, search_delay: host.search_delay(), now: host.now() };
+        let ask = |node| self.ask_replica(request, progress, route, node, view);
+        let (began, random) = (here(), host.random());
+        let choice: Choice = peers.lock().first(&route.set, &members, began, random)?;
+        let runner_up = || peers.lock().second(choice.node, &members, here(), host.random());
+
+        let mut first = pin!(ask(choice.node));
+        let second = loop {
+            match host.timeout(route.hedge_delay(), &mut first).await {
+                Ok(Some(reply)) if reply.status != 429 => return Some(reply),
+                Ok(refusal) => {
+                    let is_hopeless =
+                        |node| refusal.is_some() && peers.lock().is_refusing(node, host.now());
+                    let Some(second) = runner_up().filter(|node| !is_hopeless(*node)) else {
+                        return refusal;
+                    };
+                    return Box::pin(ask(second)).await.or(refusal);
+                }
+                Err(_) => peers.lock().note_no_reply(choice.node, began.now, host.now()),
+            }
+            if let Some(second) = runner_up().filter(|it| peers.lock().take_hedge(choice, *it)) {
+                break second;
+            }
+        };
+        let is_answer = |reply: &Option<Reply>| reply.as_ref().is_some_and(|it| it.status != 429);
+        let (reply, winner) = match select(first, Box::pin(ask(second))).await {
+            Either::Left((reply, _)) if is_answer(&reply) => (reply, "first"),
+            Either::Right((reply, _)) if is_answer(&reply) => (reply, "second"),
+            Either::Left((refusal, second)) => (second.await.or(refusal), "second"),
+            Either::Right((refusal, first)) => (first.await.or(refusal), "first"),
+        };
+        let winner = if reply.is_some() { winner } else { "neither" };
+        metrics::counter!("freshet_hedged_queries_total", "winner" => winner).increment(1);
+        reply
+    }
+
+    async fn ask_replica(
+        &self,
+        request: &Request,
+        progress: &Progress,
+        route: &Route,
+        node: Incarnation,
+        view: &View,
+    ) -> Option<Reply> {
+        let host = &self.owner.host;
+        let sent = host.now();
+        let target = Target { node, may_claim: false, known_replicas: Some(route.set.digest()) };
+        match self.attempt(request, progress, target, view).await {
+            Outcome::Replied(reply) => {
+                route.note_latency(host.now() - sent);
+                self.hear(&request.name, node, &reply);
+                return Some(reply);
+            }
+            // The owner is away, and its last writes could change this query's answer.
+            Outcome::Elsewhere(_) => {}
+            Outcome::NotAReplica => self.routes.forget(&request.name, node),
+            Outcome::Unavailable(_) | Outcome::Unsettled(_) => {
+                self.peers.lock().note_no_reply(node, sent, host.now());
+            }
+        }
+        None
     }
 
     async fn attempt(
@@ -201,38 +285,44 @@ impl Router {
         let _ = host.timeout(host.jitter(pause), changed).await;
     }
 
-    fn note_query_reply(&self, request: &Request, reply: &Reply) {
-        let note = if reply.status == 429 { Refusals::note_refusal } else { Refusals::note_answer };
-        note(&self.refusals, request.tenant, &request.name, self.owner.host.now());
+    /// Takes in what came with a reply from `node`.
+    fn hear(&self, name: &Name, node: Incarnation, reply: &Reply) {
+        let Some(news) = &reply.news else { return };
+        let now = self.owner.host.now();
+        self.peers.lock().note_reply(node, news.search_delay, reply.status == 429, now);
+        if let Some(set) = &news.replicas {
+            self.routes.learn(name, (**set).clone());
+        }
     }
 
-    /// Going back to whoever answered last means that a change of placement moves no traffic until
-    /// the owner has warmed its successor and points there.
-    fn learn(&self, request: &Request, asked: Target, outcome: &Outcome) {
-        let name = &request.name;
-        if let (Operation::Query, Outcome::Replied(reply)) = (request.operation, outcome) {
-            self.note_query_reply(request, reply);
-            self.spreader.learn(name, asked.node, reply);
-        }
+    /// Takes in the outcome of an attempt at the owner, which was `remembered` to be some node.
+    fn learn(
+        &self,
+        name: &Name,
+        remembered: Option<Incarnation>,
+        asked: Target,
+        outcome: &Outcome,
+    ) {
         match outcome {
-            Outcome::Replied(reply) if reply.status == 200 => self.remembered.set(name, asked.node),
+            Outcome::Replied(reply) => {
+                // Nearly every answer confirms what is known, which takes no look at the table.
+                if reply.status == 200 && remembered != Some(asked.node) {
+                    self.routes.learn_owner(name, asked.node);
+                }
+                self.hear(name, asked.node, reply);
+            }
             Outcome::Elsewhere(Some(owner)) => {
-                self.remembered.set(name, *owner);
+                self.routes.learn_owner(name, *owner);
                 if self.owner.cluster.view().standing(*owner) == Standing::Unseen {
                     self.owner.cluster.refresh();
                 }
             }
-            Outcome::Elsewhere(None) => self.remembered.forget(name),
+            Outcome::Elsewhere(None) if remembered == Some(asked.node) => {
+                self.routes.forget(name, asked.node)
+            }
             _ => {}
         }
     }
-}
-
-/// The guessed owner while it is a member, otherwise the node that placement prefers.
-fn choose(view: &View, name: &Name, guess: Option<Incarnation>) -> Option<Target> {
-    let preferred = view.preferred(name).map(|member| member.incarnation);
-    let node = guess.filter(|node| view.standing(*node) == Standing::Member).or(preferred)?;
-    Some(Target { node, may_claim: Some(node) == preferred, known_replicas: None })
 }
 
 #[derive(Debug, PartialEq, Eq)]

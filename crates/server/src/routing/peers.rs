@@ -1,8 +1,8 @@
-//! Chooses the replica for a query, and a second in case the first is slow. It is told the time.
+//! What a router knows of each node's health, and the choice of a replica by that. It is told the time.
 //!
-//! A node is judged by how long its searches wait for a thread, which comes with each reply, and by
-//! how long it has been silent. Silence is what keeps queries away from a dead or paused node in the
-//! seconds before it is evicted.
+//! A node is judged by how long its searches wait for a thread, which comes with each reply, by its
+//! refusals, by the link to it, and by how long it has been silent. Silence is what keeps queries away
+//! from a dead or paused node in the seconds before it is evicted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,13 +21,12 @@ const TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_HEDGED_SHARE: f64 = 0.05;
 /// Hedges saved up for the moment when a node fails with many queries in hand.
 const MAX_SAVED_HEDGES: f64 = 512.0;
-/// A follower that is there for failures answers one in this many of the queries that reach its
-/// node. With none, its caches would take the namespace for idle.
-const EXERCISE_ONE_IN: u64 = 16;
+/// A node that has just refused a query, or whose link is bad, counts as this slow.
+const TROUBLED_COST: Duration = Duration::from_millis(500);
 /// Beyond this many nodes all are forgotten, departed ones included.
 const MAX_NODES: usize = 4096;
 
-pub(super) struct Chooser {
+pub(super) struct Peers {
     nodes: BTreeMap<Incarnation, Health>,
     hedges: f64,
 }
@@ -39,6 +38,19 @@ struct Health {
     /// When the first query that it failed to answer was sent, unless it has answered any since.
     silent_since: Option<Instant>,
     next_trial: Instant,
+    has_refused: bool,
+    link: Link,
+}
+
+/// The direct way from this node to a peer.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Link {
+    /// Requests go through a third node.
+    pub is_bad: bool,
+    /// A task is pinging the peer.
+    pub is_watched: bool,
+    /// A request has been sent since that task last looked.
+    pub is_used: bool,
 }
 
 /// The router's own node.
@@ -56,13 +68,13 @@ pub(super) struct Choice {
     pub is_trial: bool,
 }
 
-impl Default for Chooser {
+impl Default for Peers {
     fn default() -> Self {
         Self { nodes: BTreeMap::new(), hedges: MAX_SAVED_HEDGES }
     }
 }
 
-impl Chooser {
+impl Peers {
     /// The first node to ask. `members` are those of `set` that are still in the cluster.
     pub fn first(
         &mut self,
@@ -78,7 +90,6 @@ impl Chooser {
         // A follower has to ask the owner anyway, so one that is there for failures saves no hop.
         let favourites = match set.shares_load {
             true => [here.node, None],
-            false if (random >> 32).is_multiple_of(EXERCISE_ONE_IN) => [here.node, Some(set.owner)],
             false => [Some(set.owner), here.node],
         };
         let mut favourites = favourites.into_iter().flatten().filter(|node| members.contains(node));
@@ -108,12 +119,38 @@ impl Chooser {
         }
         let is_hopeless = self.is_silent(second) && !self.is_silent(first.node);
         let may_hedge = self.hedges >= 1.0 && !is_hopeless;
-        self.hedges -= f64::from(u8::from(may_hedge));
+        if may_hedge {
+            self.hedges -= 1.0;
+        }
         may_hedge
     }
 
-    pub fn note_reply(&mut self, node: Incarnation, search_delay: Duration, now: Instant) {
-        *self.health(node) = Health { search_delay, last_heard: now, ..Health::default() };
+    pub fn note_reply(
+        &mut self,
+        node: Incarnation,
+        search_delay: Duration,
+        has_refused: bool,
+        now: Instant,
+    ) {
+        let health = self.health(node);
+        *health = Health {
+            search_delay,
+            has_refused,
+            last_heard: now,
+            link: health.link,
+            ..Health::default()
+        };
+    }
+
+    /// Whether `node` has just refused a query, so that another would only be refused too.
+    pub fn is_refusing(&self, node: Incarnation, now: Instant) -> bool {
+        self.nodes
+            .get(&node)
+            .is_some_and(|it| it.has_refused && now - it.last_heard < DELAY_BELIEVED_FOR)
+    }
+
+    pub fn link(&mut self, node: Incarnation) -> &mut Link {
+        &mut self.health(node).link
     }
 
     /// A query that was sent at `sent` has failed, or is overdue.
@@ -137,6 +174,7 @@ impl Chooser {
         let health = self.nodes.get(&node).copied().unwrap_or_default();
         match health.silent_since {
             Some(since) => MIN_SILENT_COST + (here.now - since),
+            None if health.link.is_bad || self.is_refusing(node, here.now) => TROUBLED_COST,
             None if Some(node) == here.node => here.search_delay,
             None if here.now - health.last_heard < DELAY_BELIEVED_FOR => health.search_delay,
             None => Duration::ZERO,
@@ -187,67 +225,76 @@ mod tests {
     }
 
     /// The nodes that get any of many queries, among the first `replicas`. Node 0 is the owner.
-    fn chosen(chooser: &mut Chooser, replicas: u64, here: Here) -> Vec<u64> {
+    fn chosen(peers: &mut Peers, replicas: u64, here: Here) -> Vec<u64> {
         let followers = (1..replicas).map(node).collect();
         let set = ReplicaSet { owner: node(0), followers, shares_load: replicas > 2 };
         let members: Vec<_> = set.nodes().collect();
         let draws = (0..100_u64).map(|draw| draw.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        let nodes = draws.map(|random| chooser.first(&set, &members, here, random).unwrap().node);
+        let nodes = draws.map(|random| peers.first(&set, &members, here, random).unwrap().node);
         nodes.map(|node| node.token).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     #[test]
     fn a_replica_answers_by_itself_unless_it_is_busy() {
-        let chooser = &mut Chooser::default();
-        assert_eq!(chosen(chooser, 4, here(2, 0)), [2]);
-        assert_eq!(chosen(chooser, 4, Here { search_delay: BUSY, ..here(2, 0) }), [0, 1, 3]);
+        let peers = &mut Peers::default();
+        assert_eq!(chosen(peers, 4, here(2, 0)), [2]);
+        assert_eq!(chosen(peers, 4, Here { search_delay: BUSY, ..here(2, 0) }), [0, 1, 3]);
     }
 
     #[test]
     fn a_follower_that_is_kept_for_failures_gets_queries_only_while_the_owner_is_busy() {
-        let chooser = &mut Chooser::default();
-        assert_eq!(chosen(chooser, 2, here(9, 0)), [0]);
-        chooser.note_reply(node(0), BUSY, at(0));
-        assert_eq!(chosen(chooser, 2, here(9, 1)), [1]);
-        assert_eq!(chosen(chooser, 2, here(9, 200)), [0]);
+        let peers = &mut Peers::default();
+        assert_eq!(chosen(peers, 2, here(9, 0)), [0]);
+        peers.note_reply(node(0), BUSY, false, at(0));
+        assert_eq!(chosen(peers, 2, here(9, 1)), [1]);
+        assert_eq!(chosen(peers, 2, here(9, 200)), [0]);
     }
 
     #[test]
-    fn such_a_follower_answers_few_of_its_own_queries_until_the_owner_is_silent() {
+    fn such_a_follower_answers_none_of_its_own_queries_until_the_owner_is_silent() {
         let set = ReplicaSet { owner: node(0), followers: vec![node(1)], shares_load: false };
-        let kept_here = |chooser: &mut Chooser| {
-            let first =
-                |draw: u64| chooser.first(&set, &[node(0), node(1)], here(1, 2), draw << 32);
+        let kept_here = |peers: &mut Peers| {
+            let first = |draw: u64| peers.first(&set, &[node(0), node(1)], here(1, 2), draw << 32);
             (0..160).filter_map(first).filter(|choice| choice.node == node(1)).count()
         };
-        let chooser = &mut Chooser::default();
-        assert_eq!(kept_here(chooser), 10);
-        chooser.note_no_reply(node(0), at(1), at(2));
-        assert_eq!(kept_here(chooser), 160);
+        let peers = &mut Peers::default();
+        assert_eq!(kept_here(peers), 0);
+        peers.note_no_reply(node(0), at(1), at(2));
+        assert_eq!(kept_here(peers), 160);
     }
 
     #[test]
     fn a_silent_node_gets_only_trials_until_it_answers() {
-        let chooser = &mut Chooser::default();
-        chooser.note_reply(node(1), BUSY, at(9));
-        chooser.note_no_reply(node(0), at(1), at(11));
-        chooser.note_no_reply(node(1), at(1), at(11));
-        assert_eq!(chosen(chooser, 2, here(9, 12)), [1]);
-        assert_eq!(chosen(chooser, 2, here(9, 300)), [0, 1]);
-        assert_eq!(chosen(chooser, 2, here(9, 301)), [1]);
-        chooser.note_reply(node(0), Duration::ZERO, at(302));
-        assert_eq!(chosen(chooser, 2, here(9, 303)), [0]);
+        let peers = &mut Peers::default();
+        peers.note_reply(node(1), BUSY, false, at(9));
+        peers.note_no_reply(node(0), at(1), at(11));
+        peers.note_no_reply(node(1), at(1), at(11));
+        assert_eq!(chosen(peers, 2, here(9, 12)), [1]);
+        assert_eq!(chosen(peers, 2, here(9, 300)), [0, 1]);
+        assert_eq!(chosen(peers, 2, here(9, 301)), [1]);
+        peers.note_reply(node(0), Duration::ZERO, false, at(302));
+        assert_eq!(chosen(peers, 2, here(9, 303)), [0]);
+    }
+
+    #[test]
+    fn a_replica_is_avoided_just_after_a_refusal_and_while_its_link_is_bad() {
+        let peers = &mut Peers::default();
+        peers.note_reply(node(0), Duration::ZERO, true, at(0));
+        assert_eq!(chosen(peers, 2, here(9, 1)), [1]);
+        assert_eq!(chosen(peers, 2, here(9, 200)), [0]);
+        peers.link(node(0)).is_bad = true;
+        assert_eq!(chosen(peers, 2, here(9, 200)), [1]);
     }
 
     #[test]
     fn only_a_small_share_of_queries_is_hedged() {
-        let (chooser, first) = (&mut Chooser::default(), Choice { node: node(0), is_trial: false });
-        let spend = |chooser: &mut Chooser| {
-            std::iter::from_fn(|| chooser.take_hedge(first, node(1)).then_some(())).count()
+        let (peers, first) = (&mut Peers::default(), Choice { node: node(0), is_trial: false });
+        let spend = |peers: &mut Peers| {
+            std::iter::from_fn(|| peers.take_hedge(first, node(1)).then_some(())).count()
         };
-        assert_eq!(spend(chooser), 512);
-        chosen(chooser, 2, here(9, 0));
-        assert!((4..=5).contains(&spend(chooser)));
-        assert!(chooser.take_hedge(Choice { is_trial: true, ..first }, node(1)));
+        assert_eq!(spend(peers), 512);
+        chosen(peers, 2, here(9, 0));
+        assert!((4..=5).contains(&spend(peers)));
+        assert!(peers.take_hedge(Choice { is_trial: true, ..first }, node(1)));
     }
 }

@@ -1,0 +1,116 @@
+//! Nodes and links that are sick, but not sick enough for anybody to be evicted.
+
+use super::*;
+
+/// Keeps `NAME` in use through `node` for a while, whatever becomes of the requests.
+async fn use_for(client: &Client, node: usize, seconds: u64) {
+    let (world, began) = (&client.fleet.world, client.fleet.world.now());
+    while world.now() - began < ms(seconds * 1_000) {
+        client.try_once(node, NAME, READ, ms(300)).await;
+        sleep(ms(200)).await;
+    }
+}
+
+async fn is_quick(client: &Client, node: usize) -> bool {
+    matches!(client.try_once(node, NAME, READ, ms(100)).await, Attempt::Answered(_))
+}
+
+fn is_ready(client: &Client, node: usize) -> bool {
+    client.fleet.node(node).unwrap().is_ready()
+}
+
+/// Cuts the links for 300 ms of every 310, which is how much loss or delay looks through TCP.
+async fn stutter(client: &Client, one: Place, other: Place) -> ! {
+    loop {
+        let cut = client.fleet.world.sever(one, other);
+        sleep(ms(300)).await;
+        drop(cut);
+        sleep(ms(10)).await;
+    }
+}
+
+#[test]
+fn a_node_that_can_read_only_the_roster_gives_way_until_it_has_been_well_for_a_while() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            let refusal = fleet.world.refuse_all_but_the_roster(owner);
+            client.try_once(other, NAME, remove(1), ms(1_000)).await;
+            use_for(client, other, 12).await;
+            for _ in 0..10 {
+                succeed(client, other, upsert(client, [2], 0)).await;
+                assert!(!is_ready(client, owner) && !fleet.holders(NAME).contains(&owner));
+                use_for(client, other, 10).await;
+            }
+            drop(refusal);
+            use_for(client, other, 60).await;
+            assert_eq!((is_ready(client, owner), fleet.holders(NAME)), (true, vec![owner]));
+        },
+    );
+}
+
+#[test]
+fn a_node_with_a_slow_network_hands_its_namespaces_over_and_nobody_is_evicted() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            let story = async {
+                use_for(client, other, 15).await;
+                for _ in 0..10 {
+                    assert_eq!(
+                        (is_ready(client, owner), is_quick(client, other).await),
+                        (false, true)
+                    );
+                    use_for(client, other, 10).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = story => {}
+                never = stutter(client, Place::Process(owner), Place::Processes) => never,
+            }
+            assert!(!fleet.cluster(other).unwrap().view().roster.has_lost_nodes);
+        },
+    );
+}
+
+#[test]
+fn requests_go_round_one_slow_link_and_nothing_moves() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            let story = async {
+                use_for(client, other, 10).await;
+                for _ in 0..20 {
+                    assert!(is_quick(client, other).await);
+                    sleep(ms(370)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = story => {}
+                never = stutter(client, Place::Process(owner), Place::Process(other)) => never,
+            }
+            assert!((0..3).all(|node| is_ready(client, node)) && fleet.holders(NAME) == [owner]);
+        },
+    );
+}
+
+#[test]
+fn nobody_gives_way_when_the_bucket_refuses_them_all() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            let refuse = |process| fleet.world.refuse_all_but_the_roster(process);
+            let refusals = Vec::from_iter(fleet.addresses().map(refuse));
+            client.try_once(other, NAME, remove(1), ms(1_000)).await;
+            use_for(client, other, 20).await;
+            assert!((0..3).all(|node| is_ready(client, node)) && fleet.holders(NAME) == [owner]);
+            drop(refusals);
+        },
+    );
+}
