@@ -111,3 +111,5 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | The sequencer fetched each patch's rows again, one batch at a time, even for clients that had gone. | At 100 patches a second to uncached rows, 731 of 800 timed out. | The same: `write_jam` | `patches_to_rows_in_the_bucket_wait_for_it_side_by_side` |
 | Only the root control group's limit on memory was read. | Under systemd, a node sized its cache by the whole machine. | Reading | `the_limits_of_a_process_are_its_own_groups_and_all_above_it` |
 | All of a node's audits had one price, and counted against no key. | One key's many new namespaces left the others almost none. | Review | `a_key_whose_namespaces_are_all_new_leaves_another_its_half_of_the_audits` |
+| A damaged namespace was opened afresh every 10 s, and each opening left an epoch for all later ones to replay. | After 12 hours it cost 823,000 requests to the bucket an hour. | A staged failure | `a_damaged_namespace_is_opened_afresh_less_and_less_often` |
+| A key could pin any number of replicas. | One tenant could take all of a node's places for followers. | Review | `a_key_can_pin_only_so_much_on_each_node` |

@@ -72,6 +72,8 @@ pub struct Tenure {
     pub incarnation: Incarnation,
     /// The epoch that the claim started.
     pub epoch: Epoch,
+    /// The earlier epochs that the claim had to replay and seal.
+    pub replayed_epochs: u32,
     pub(crate) clock: AgeClock,
     pub(crate) replica: Arc<Replica>,
     /// Held across a swap and the update of the replica that follows it.
@@ -103,6 +105,7 @@ impl Tenure {
             name: replica.name().clone(),
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
             epoch: saved.head.epoch,
+            replayed_epochs: saved.head.epoch.0.saturating_sub(saved.head.position.epoch.0),
             clock: AgeClock::resume(issued.fold(saved.head.age, Ord::max), now),
             feed: Feed::new(replica.clone(), &saved.head, handed_over_at),
             overlap: OnceLock::new(),

@@ -307,6 +307,12 @@ impl Namespaces {
         list::list(&context.host, &context.bucket, prefix, after, limit).await
     }
 
+    /// The replicas that are pinned among the open namespaces for which `counts` holds.
+    pub fn pinned_replicas(&self, counts: impl Fn(&Name) -> bool) -> usize {
+        let counted = self.registry.all_serving().into_iter().filter(|owned| counts(owned.name()));
+        counted.map(|owned| owned.owner.tenure().pinned_replicas()).sum()
+    }
+
     /// The open namespaces. This is for operators, and is not proved fresh.
     pub fn status(&self) -> Vec<Status> {
         let status = |owned: Arc<Owned>| {

@@ -9,7 +9,7 @@ use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::request::limits::MAX_QUERY_BYTES;
-use freshet_model::{Answer, CopyRequest, Error, PurgeChange, QueryOutcome};
+use freshet_model::{Answer, CopyRequest, Error, Name, PurgeChange, QueryOutcome};
 use freshet_namespace::{Call, Failure, Identity};
 use freshet_ownership::{Namespaces, ReplicaSet};
 use futures::FutureExt;
@@ -26,6 +26,10 @@ use crate::{gzip, identity, listing};
 /// Parsed, bound and planned, each byte of a long filter comes to about this many. The rows of a write
 /// are counted as they are parsed instead.
 const RESIDENT_PER_QUERY_BYTE: u64 = 32;
+
+/// The replicas that one key may pin, over the namespaces of one owner. That leaves most of each node's
+/// places for followers, and for open namespaces, to other keys.
+const MAX_PINS: usize = 256;
 
 pub(crate) struct Owner {
     /// Its lanes are those of `admission`.
@@ -250,6 +254,10 @@ impl Owner {
                 if update.read_only == Some(false) && !is_admin {
                     return Ok(Reply::forbidden());
                 }
+                if !is_admin && !self.may_pin(work, update.pinned_replicas.unwrap_or(0)) {
+                    let advice = "unpin some namespaces, or pin fewer replicas";
+                    return Ok(exceeded("pinned replicas for each node", MAX_PINS as u64, advice));
+                }
                 self.check_writable(work)?;
                 let metadata =
                     namespaces.update_metadata(call, update, self.identity(work)).await?;
@@ -316,6 +324,14 @@ impl Owner {
         };
         let lane = if is_write { Lane::Write } else { Lane::Query };
         Box::pin(work.share.scope(self.host.compute(lane, parse))).await
+    }
+
+    /// Counts the pins of all the namespaces here that the key reaches, whoever made them.
+    fn may_pin(&self, work: &Work<'_>, replicas: u16) -> bool {
+        let Request { name, grant, .. } = work.request;
+        let is_reached = |other: &Name| grant.as_ref().is_some_and(|grant| grant.covers(other));
+        let others = self.namespaces.pinned_replicas(|other| other != name && is_reached(other));
+        replicas == 0 || others + usize::from(replicas) <= MAX_PINS
     }
 
     /// A write held across a pause may have been resent elsewhere since, and then overwritten.

@@ -90,6 +90,28 @@ async fn send(client: &Client, method: &str, path: &str, body: &str) -> Reply {
 }
 
 #[tokio::test]
+async fn a_key_can_pin_only_so_much_on_each_node() {
+    let tenants = Tenants::start().await;
+    let acme = tenants.client(0, &tenants.mint("acme --access write --prefix acme-").await);
+    let rival = tenants.client(0, &tenants.mint("rival --access write --prefix rival-").await);
+    tenants.create(&["acme-a", "acme-b", "acme-c", "rival-a"]).await;
+    let pin = async |client, name: &str, pinning: Value| {
+        let (path, body) = (format!("/v1/namespaces/{name}/metadata"), json!({"pinning": pinning}));
+        send(client, "PATCH", &path, &body.to_string()).await.status
+    };
+    // Of three namespaces, at least two share an owner.
+    let mut refused = Vec::new();
+    for name in ["acme-a", "acme-b", "acme-c"] {
+        if pin(&acme, name, json!({"replicas": 200})).await == 403 {
+            refused.push(name);
+        }
+    }
+    assert!((1..=2).contains(&refused.len()), "{refused:?}");
+    assert_eq!(pin(&acme, refused[0], json!({"replicas": 2})).await, 200);
+    assert_eq!(pin(&rival, "rival-a", json!({"replicas": 200})).await, 200);
+}
+
+#[tokio::test]
 async fn each_endpoint_answers_each_kind_of_key_as_it_should() {
     let tenants = Tenants::start().await;
     let writer = tenants.mint("acme --access write --prefix acme-").await;

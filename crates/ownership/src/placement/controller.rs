@@ -42,7 +42,8 @@ const MAX_DRAIN_STALL: Duration = Duration::from_secs(30);
 const UNUSED_AFTER: Duration = Duration::from_secs(120);
 /// An idle namespace that no indexer has compacted in this time is released as it is.
 const COMPACTION_LIMIT: Duration = Duration::from_secs(600);
-/// A damaged namespace is opened afresh this often, in case its objects have been restored.
+/// A damaged namespace is opened afresh in case its objects have been restored. Each opening leaves an
+/// epoch for all later ones to replay, so the wait is this long for each such epoch.
 const DAMAGED_RELEASE: Duration = Duration::from_secs(10);
 /// A namespace that only a sweep wants stays for this long, in case the next sweep wants it too,
 /// unless other namespaces may be waiting for its place.
@@ -290,7 +291,9 @@ impl Tick {
         let condition = match owned.owner.replica().read(|state| state.documents.existing().is_ok())
         {
             Ok(false) => Condition::Damaged {
-                is_due: record.owned_for(*now) >= DAMAGED_RELEASE || *recency == Recency::Finished,
+                is_due: record.owned_for(*now)
+                    >= DAMAGED_RELEASE * owned.owner.tenure().replayed_epochs.max(1)
+                    || *recency == Recency::Finished,
             },
             _ => Condition::Sound,
         };

@@ -23,6 +23,30 @@ fn built_segments(client: &Client) -> Vec<String> {
     keys.filter(|key| key.contains("tenant/segments/")).collect()
 }
 
+/// Each opening leaves an epoch that every later one replays.
+#[test]
+fn a_damaged_namespace_is_opened_afresh_less_and_less_often() {
+    let told = world::run(0, async |world| {
+        let client = Client::new(Fleet::launch(&world, Plan::default()));
+        client.fleet.settle().await;
+        create(&client).await;
+        client.await_index(NAME).await;
+        world.storage.overwrite(&built_segments(&client)[0], None);
+        client.fleet.replace_all().await;
+        let (host, node) =
+            (client.fleet.computer(0).unwrap().host(), client.fleet.node(0).unwrap());
+        for _ in 0..600 {
+            let request = http::Request::get("/v1/namespaces/tenant/metadata");
+            let (node, request) = (node.clone(), request.body(Default::default()).unwrap());
+            assert_eq!(host.spawn(async move { node.handle(request).await }).await.status(), 500);
+            sleep(ms(2_000)).await;
+        }
+        let head = HeadSummary::decode(&world.storage.read("heads/tenant").unwrap()).unwrap();
+        assert!((5..25).contains(&head.epoch), "{head:?}");
+    });
+    told.unwrap();
+}
+
 #[test]
 fn receipts_expire_though_no_owner_stays_for_their_window() {
     tell(
