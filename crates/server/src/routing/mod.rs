@@ -168,8 +168,7 @@ impl Router {
     ) -> Option<Reply> {
         let Self { owner: Owner { host, .. }, peers, .. } = self;
         let members = Vec::from_iter(route.set.nodes().filter(|node| view.member(*node).is_some()));
-        let here =
-            || Here { node: view.me, search_delay: host.search_delay(), now: host.now() };
+        let here = || Here { node: view.me, search_delay: host.search_delay(), now: host.now() };
         let ask = |node| self.ask_replica(request, progress, route, node, view);
         let (began, random) = (here(), host.random());
         let choice: Choice = peers.lock().first(&route.set, &members, began, random)?;
