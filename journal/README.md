@@ -63,7 +63,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 ## Serving requests
 - [What a query costs apart from its search](request-overhead.md)
 - [Which thread runs a query](network-threads.md)
-- [Where the headline's extra CPU goes](headline-gap.md)
+- [Where the headline's CPU and its slowest queries go](headline-gap.md)
 - [How nodes talk to each other](peer-transport.md)
 - [Refusing queries under overload](admission.md)
 - [One controller, and a handover in which no query waits](placement.md)

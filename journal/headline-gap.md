@@ -1,10 +1,10 @@
-# Where the headline's extra CPU goes
+# Where the headline's CPU and its slowest queries go
 
 ## The problem
-After the network threads and the new stopping rule, the headline still takes more cores than `db8f05e` did. Nothing here fixes that. This page is the
-profile from which to start.
+After the network threads and the new stopping rule, the headline still takes more cores than `db8f05e` did. It also has a worse p99.
+This page has the first profile, and then [what was tried](#what-was-tried).
 
-## How it was measured
+## The first profile
 `freshet bench headline --seed 1 --seconds 15` ran on an idle 32-core virtual machine, with `--binary` for `db8f05e`. Twelve seconds into the load,
 `perf record -e cpu-clock -F 1999 -g -p <the four nodes> -- sleep 4` took the profile, and `perf stat` the counts. Samples are grouped by their own symbol.
 
@@ -35,4 +35,63 @@ profile-guided. So the rows for code that crosses crates overstate the gap. Use 
   They take 1.6% of the samples.
 - The rest is spread thinly. Outside the kernels, no function has over 4%.
 
-The first things to try are a floor that audits may lower, and [huge pages for cached blocks alone](memory.md#huge-pages).
+That run of huge pages was flawed: see below.
+
+## What was tried
+The harness is `probe.sh` in `c229eb4`, which also has each design behind a variable. It prints how long tasks and searches wait, and the time that each kind of thread
+spends waiting for a core. "Side by side" means two clusters at once on one busy machine, which compares CPU to about 2% and says little about p99.
+
+### Huge pages: kept
+`MIMALLOC_ALLOW_THP=1` is not the allocator's default, which is 2. At 1 it splits a huge page whenever it frees part of one. That is why the page faults stayed, and why we saw half of the gain.
+
+| Side by side, at 0.3 of the headline | Cores | Peak MiB |
+|---|--:|--:|
+| Small pages | 4.16 | 1,445 |
+| Small pages, and memory never returned | 4.11 | 1,674 |
+| **Huge pages, as in `db8f05e`** | **3.75** | 1,643 |
+| In another run: small pages; jemalloc; tcmalloc | 4.39; 4.57; 4.77 | 1,663; 1,776; 1,224 |
+
+So the cost is in translating addresses, and not in the faults. Nodes had given up huge pages because [a first touch can stall a thread](memory.md#huge-pages). I tried to have both, by
+giving the network threads an arena of small pages. Allocations of 128 bytes then failed in an arena that was nearly empty, and the node aborted. The cause was not found, and an allocator that can do that
+is not worth a few milliseconds. The stalls are therefore still possible. Network threads took 0.8% of a node's page faults, and the fills nearly all the rest.
+
+### The machine is full whenever a large merge runs
+On a quiet 32-core machine, a client saw a p99 of 22-41 ms while the nodes' own routers saw 5-21. The load generator itself was 9-18 ms late at p99, against 1-3 ms with `db8f05e`.
+I blamed the network threads' short time slices, and was wrong. In those runs the indexers took 3-7 cores on average and all 32 in bursts, for the merges that follow a load. Linux then finds no idle
+core for a thread that wakes, and queues it behind a search, whatever the indexer's niceness. Each row below is one run of 10 s. The host was busy in some, so they are in the order of their waits for it.
+
+| Indexer | Helpers | Time slice | Waits for the host, s | Client's p99, ms | Generator's lateness, ms | Median wait of a search, µs |
+|---|---|---|--:|--:|--:|--:|
+| Idle cores only | Eager | Usual | 0.4 | 9.6 | 2.6 | 83 |
+| Nice | One search may wait | Short | 1.4 | 17.4 | 7.0 | 166 |
+| Idle cores only | Eager | Short | 12, with the next | **8.2** | 2.5 | 83 |
+| Nice | Eager | Usual | | 26.4 | 9.3 | 166 |
+| Idle cores only | One search may wait | Usual | 51, with the next | 21.0 | 7.9 | 332 |
+| `db8f05e` | | | | 8.1 | 1.9 | |
+
+Both changes were kept, though only together did they give a good run. On eight machines of 8 cores, where merges are small, neither made a difference that the noise did not swamp (p99 of 1.6-22 ms for every design).
+Only the pool for large merges runs on idle cores, where the experiment put the whole indexer. Folds must go on when the machine is full, or writes would be refused.
+
+### Eager helpers: kept, one at a time
+A search used to wait for each that was running. One search in ten takes over a millisecond, so now it wakes a helper. That costs about 4,500 more wake-ups a second.
+Waking several helpers at once, without waiting for the first to arrive, cost 1-5% more CPU in three pairs side by side. The median fell by 3-5% and p99 went both ways, so it was dropped.
+
+### Fewer allocations: kept
+A filtered query on a small namespace makes 56, where it made 81. The allocator is still 7% of the profile, since its cost is a cache miss for each block that it hands out.
+
+## What is left
+Side by side at half the headline, at `1055f5a`, in samples of a millisecond over ten seconds:
+
+| | `db8f05e` | `1055f5a` |
+|---|--:|--:|
+| Search, with audits in the new build | 15,800 | 19,200 |
+| Linux | 11,900 | 16,400 |
+| The server | 2,200 | 3,700 |
+| The allocator | 4,400 | 4,500 |
+| All | 46,500 | 59,000 |
+| Context switches | 227,000 | 325,000 |
+
+- **Wake-ups.** Three in ten are of Tokio's threads, which the first version shared with queries and so seldom had to wake. One in ten is the watchdog's. Handing a search to a helper is one more for most queries.
+- **Search** gives a recall of 0.98 in most namespaces, where the first version gave 0.96. That margin is [what holds recall](recall-audits.md) on queries that have not been audited yet.
+- **Followers** download every segment a second time: 12-18 KB for each query, against 7-12.
+- **The slowest searches** have an `In` list of 128 values, whose postings and bitmaps are a third of their time. A byte for each row, in columns of few values, would replace those by a look-up. It was not built.

@@ -60,7 +60,7 @@ The resulting figures are in [benchmarks-index.md](benchmarks-index.md).
 The headline's slow seconds were those in which memory grew. In 17 s of `perf`, network threads spent 8.3 s in 1,279 page faults of 3-38 ms, mostly inside the
 allocator. The next cause of such stalls came to 0.13 s. On that virtual machine the first touch of a huge page took 4.2 ms, against 0.19 ms once the host had backed it.
 
-A node now turns transparent huge pages off for its whole process, unless `MIMALLOC_ALLOW_THP` is set. Alone, that took the p99 at half the headline's rates
+*This was [later undone](headline-gap.md#huge-pages-kept), since it cost a tenth of the CPU.* A node then turned transparent huge pages off for its whole process, unless `MIMALLOC_ALLOW_THP` was set. Alone, that took the p99 at half the headline's rates
 from 17.2 and 13.3 ms to 5.9 and 9.6. Indexers keep them, since nobody waits on their threads.
 
 **That gain did not repeat.** Later, on two 8-core virtual machines at three tenths of the headline, the two settings ran alternately. Small pages gave a p99 of 36.9, 15.5 and 13.4 ms, and huge ones

@@ -48,7 +48,8 @@ which were still costly, and only crate-wide link-time optimisation, so they com
 | **One search may wait for each running one; short slices** | | | 16.5 | 1.50 | 17.7 |
 
 The first two runs waited for their host's processors (53 and 16 s in all), which flatters the gain in capacity. So tiny queries cost a quarter less, and capacity is probably
-higher, while **the headline is only level, and its targets are missed**. The last row is a single run.
+higher, while **the headline is only level, and its targets are missed**. The last row is a single run,
+and its rule was [later dropped](headline-gap.md#eager-helpers-kept-one-at-a-time).
 
 The short time slice was not shown to help on the quiet machine. On one with four times more runnable threads than cores, two clusters side by side had a p99 of 369 ms with it, and 1,098 without.
 
