@@ -72,6 +72,14 @@ fn stored_bytes(folder: &Path) -> u64 {
 pub fn lower_thread_priority() {
     if cfg!(target_os = "linux") {
         let _ = rustix::process::nice(5);
+        let tid = rustix::thread::gettid().as_raw_nonzero().to_string();
+        let is_main = tid == std::process::id().to_string();
+        if is_main && freshet_host::knob!("K_LONG", 0.0) > 0.0 {
+            let _ = std::process::Command::new("python3").args(["-c", &format!("import ctypes,struct;a=struct.pack('IIQiIQQQ',48,0,0,5,0,20000000,0,0);assert ctypes.CDLL(None).syscall(314,{tid},a,0)==0")]).status();
+        }
+        if freshet_host::knob!("K_IDLE", 0.0) == 1.0 || !is_main && freshet_host::knob!("K_IDLE", 0.0) == 2.0 {
+            let _ = std::process::Command::new("chrt").args(["-i", "-p", "0", &tid]).status();
+        }
     }
 }
 

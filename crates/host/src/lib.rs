@@ -8,6 +8,7 @@ mod instant;
 mod machine;
 pub mod planting;
 mod pool;
+pub mod probe;
 mod system;
 mod virtual_time;
 

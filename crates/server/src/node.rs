@@ -229,7 +229,7 @@ impl Node {
         let (status, took) = (reply.status, now - received);
         let operation = authorized.endpoint.label();
         match authorized.endpoint {
-            Endpoint::Namespace(_, Operation::Query) => self.0.queries.record(status, took, now),
+            Endpoint::Namespace(_, Operation::Query) => { freshet_host::probe!("router", took); self.0.queries.record(status, took, now) }
             Endpoint::Namespace(_, Operation::Write) => self.0.writes.record(status, took, now),
             _ => meters::record(operation, status, took),
         }

@@ -105,6 +105,7 @@ impl Owner {
         };
         let outcome = if planted_cost("copy-each-row") { outcome.clone() } else { outcome };
         let execution = self.host.now() - work.began;
+        if work.as_follower { freshet_host::probe!("follower", execution) } else { freshet_host::probe!("owner", execution) }
         let timing = api::Timing { execution, total: work.attempt.waited + execution };
         let size = rendered_bytes(&outcome);
         let render = move || api::render_query(&outcome, options, timing);

@@ -118,7 +118,8 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
 
 impl NodeArguments {
     async fn start(&self) -> Result<(Server, Node, Cache)> {
-        let threads = NetworkThreads::start(self.network_threads())?;
+        let threads =
+            NetworkThreads::start_with(self.network_threads(), allocator::use_small_pages)?;
         let Member { host, bucket, server, threads, keys, config } =
             self.member.prepare(Role::Node, self.weight, threads).await?;
         let nodes = self.nodes_on_machine.map_or(1, u64::from);

@@ -155,6 +155,7 @@ impl FairLane {
         self.delay.note(began - queued.since, began);
         (queued.work)();
         let cost = self.host.now() - began;
+        if queued.is_brief { freshet_host::probe!("brief-wait", began - queued.since); freshet_host::probe!("brief-run", cost); } else { freshet_host::probe!("slow-wait", began - queued.since); freshet_host::probe!("slow-run", cost); }
         self.busy_microseconds.fetch_add(cost.as_micros() as u64, Relaxed);
         self.busy.increment(cost.as_micros() as u64);
         self.searches.lock().charge(share, cost, began + cost);

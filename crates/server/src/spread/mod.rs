@@ -96,6 +96,7 @@ impl Spread<'_> {
                 break second;
             }
         };
+        freshet_host::probe!("hedge", std::time::Duration::ZERO);
         let (reply, winner) = match select(first, Box::pin(self.ask(second, &send))).await {
             Either::Left((Some(reply), _)) => (Some(reply), "first"),
             Either::Right((Some(reply), _)) => (Some(reply), "second"),

@@ -163,7 +163,7 @@ impl<T, S> Agenda<T, S> {
     }
 
     fn is_delegating(&self) -> bool {
-        self.search_load > MAX_LEADERS_SEARCH_LOAD
+        self.search_load > freshet_host::knob!("K_LOAD", MAX_LEADERS_SEARCH_LOAD as f64) as f32
     }
 
     /// The work that is waiting, in tasks.
@@ -174,8 +174,8 @@ impl<T, S> Agenda<T, S> {
     fn needs_helper(&self) -> bool {
         // One search may wait for each that is running, which will end about as soon as another
         // thread could be woken.
-        let has_spare_searches = self.searches.len() > self.searching.len();
-        self.work() > MAX_WORK_WITHOUT_HELP || self.is_delegating() && has_spare_searches
+        let has_spare_searches = self.searches.len() as f64 > self.searching.len() as f64 * freshet_host::knob!("K_WAIT", 1.0);
+        self.work() as f64 > freshet_host::knob!("K_WORK", MAX_WORK_WITHOUT_HELP as f64) || self.is_delegating() && has_spare_searches
     }
 
     fn wake_helper(&mut self) -> Option<Wake> {

@@ -37,7 +37,12 @@ impl NetworkThreads {
     /// Starts `count` threads, which last as long as the current Tokio runtime. There are never fewer
     /// than two, so that a leader which stalls can be replaced.
     pub fn start(count: usize) -> io::Result<Self> {
-        Pool::start(count.max(2)).map(Self)
+        Self::start_with(count, || ())
+    }
+
+    /// The same, and each thread calls `prepare` before anything else.
+    pub fn start_with(count: usize, prepare: fn()) -> io::Result<Self> {
+        Pool::start(count.max(2), prepare).map(Self)
     }
 
     /// A host like `host`, except that its [brief searches](Lane::Brief) run on these threads.

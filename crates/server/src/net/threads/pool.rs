@@ -33,7 +33,7 @@ thread_local! {
 }
 
 pub(super) struct Pool {
-    agenda: Mutex<Agenda<Runnable, Search>>,
+    agenda: Mutex<Agenda<(std::time::Instant, Runnable), Search>>,
     pub sockets: Arc<Sockets>,
     poller: Mutex<(Poll, Events)>,
     /// Wakes the thread that is waiting in the poller.
@@ -45,7 +45,7 @@ pub(super) struct Pool {
 }
 
 impl Pool {
-    pub fn start(threads: usize) -> io::Result<Arc<Self>> {
+    pub fn start(threads: usize, prepare: fn()) -> io::Result<Arc<Self>> {
         let poll = Poll::new()?;
         let pool = Arc::new(Self {
             agenda: Mutex::new(Agenda::new()),
@@ -71,6 +71,7 @@ impl Pool {
         for number in 0..threads {
             let (pool, runtime) = (pool.clone(), Handle::current());
             thread::Builder::new().name("network".into()).spawn(move || {
+                prepare();
                 let _in_runtime = runtime.enter();
                 pool.work(number);
             })?;
@@ -80,7 +81,7 @@ impl Pool {
 
     pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) -> Task<()> {
         let pool = self.clone();
-        let schedule = move |task| pool.add(|agenda| agenda.add_task(task));
+        let schedule = move |task| pool.add(|agenda| agenda.add_task((std::time::Instant::now(), task)));
         let (runnable, task) = async_task::spawn(future, schedule);
         runnable.schedule();
         task
@@ -90,7 +91,7 @@ impl Pool {
         self.add(|agenda| agenda.add_search(search));
     }
 
-    fn add(&self, add: impl FnOnce(&mut Agenda<Runnable, Search>)) {
+    fn add(&self, add: impl FnOnce(&mut Agenda<(std::time::Instant, Runnable), Search>)) {
         let mut agenda = self.agenda.lock();
         add(&mut agenda);
         let wake = if std::ptr::eq(OWN_POOL.get(), self) { None } else { agenda.call_leader() };
@@ -116,16 +117,16 @@ impl Pool {
             wakes.into_iter().flatten().for_each(|whom| self.wake(whom));
             // A panic has been logged, and whoever waited for the work sees that it was dropped.
             match step {
-                Step::Task(task) => drop(catch_unwind(AssertUnwindSafe(|| task.run()))),
+                Step::Task((at, task)) => { let t = std::time::Instant::now(); freshet_host::probe!("task-wait", t - at); drop(catch_unwind(AssertUnwindSafe(|| task.run()))); freshet_host::probe!("task-run", t.elapsed()); }
                 Step::Search(search) => drop(catch_unwind(AssertUnwindSafe(search))),
-                Step::Listen => self.poll(number, &mut self.poller.lock(), None),
+                Step::Listen => { let t = std::time::Instant::now(); self.poll(number, &mut self.poller.lock(), None); freshet_host::probe!("listen", t.elapsed()) }
                 Step::Poll => {
                     // If another thread has the poller, that takes the events.
                     if let Some(mut poller) = self.poller.try_lock() {
                         self.poll(number, &mut poller, Some(Duration::ZERO));
                     }
                 }
-                Step::Park => thread::park(),
+                Step::Park => { let t = std::time::Instant::now(); thread::park(); freshet_host::probe!("park", t.elapsed()) }
             }
         }
         // This thread may have taken the wake-up that was to stop the leader.

@@ -11,6 +11,7 @@ pub(super) fn shorten() {
     /// Long enough for most brief searches to end within one slice.
     const SLICE_NANOS: u64 = 300_000;
 
+    if freshet_host::knob!("K_SLICE", 1.0) == 0.0 { return; }
     let Ok(niceness) = rustix::process::getpriority_process(None) else { return };
     // SAFETY: the call takes no pointer, and changes nothing.
     if unsafe { libc::sched_getscheduler(0) } != libc::SCHED_OTHER {
