@@ -8,8 +8,9 @@
 //!
 //! A large segment's centroids are measured a [group](crate::groups) at a time, the nearest group
 //! first, so that there are always several times as many to choose from as have been taken.
-
-use std::ops::Range;
+//!
+//! A filter that follows the vectors, such as one on a subject, leaves most clusters without a match.
+//! Once a search has met many such in a segment, it finds out about all at once, and drops them.
 
 use freshet_format::ReadError;
 
@@ -43,24 +44,26 @@ struct Group {
 pub struct Frontier {
     /// The clusters whose centroids have been measured, as the columns that the kernels read.
     targets: Vec<u32>,
-    /// Where the rows of each start and end.
-    starts: Vec<u32>,
-    ends: Vec<u32>,
+    /// The number of each in its segment.
+    clusters: Vec<u32>,
     /// The squared distance of each centroid from the query.
     distances: Vec<f32>,
     inner_radii: Vec<f32>,
     outer_radii: Vec<f32>,
-    /// For each, zero, or infinity once it has been taken.
+    /// For each, zero, or infinity once it has been taken or dropped.
     penalties: Vec<f32>,
     /// They are taken in the order of these: at first their distances, then the needed cosines.
     keys: Vec<f32>,
     /// The squared distance for which the keys are needed cosines, if they are.
     limit: Option<f32>,
     taken: usize,
-    /// How many clusters there are, measured or not.
-    all_clusters: usize,
+    /// How many clusters may still be taken: of those that have been measured, and of the others.
+    ranked: usize,
+    unranked: usize,
+    /// For each target, whether each of its clusters has a candidate. Empty until that is known.
+    occupied: Vec<Vec<bool>>,
     groups: Vec<Group>,
-    /// The squared distance of each group's centre, or infinity once it has been opened.
+    /// The squared distance of each group's centre, or infinity once it has been opened or dropped.
     centres: Vec<f32>,
     /// Of the clusters in groups, how many have been measured and how many taken.
     grouped: usize,
@@ -76,12 +79,13 @@ impl Frontier {
             column.clear();
         }
         self.targets.clear();
-        self.starts.clear();
-        self.ends.clear();
+        self.clusters.clear();
+        self.occupied.clear();
         self.groups.clear();
         self.limit = None;
         self.taken = 0;
-        self.all_clusters = 0;
+        self.ranked = 0;
+        self.unranked = 0;
         self.grouped = 0;
         self.grouped_taken = 0;
     }
@@ -102,7 +106,7 @@ impl Frontier {
         let directory = &segment.index.directory;
         let measure = |numbers: &[u32], distances: &mut _| segment.measure(numbers, distances);
         self.start.find(&directory.groups, directory.clusters(), measure)?;
-        self.all_clusters += directory.clusters() as usize;
+        self.unranked += directory.clusters() as usize;
 
         let first_group = self.centres.len();
         self.groups.extend((0..directory.groups.count()).map(|number| Group { target, number }));
@@ -123,18 +127,51 @@ impl Frontier {
         self.targets[entry as usize] as usize
     }
 
-    /// A cluster's rows, of which it has at least one.
-    pub fn rows(&self, entry: u32) -> Range<u32> {
-        self.starts[entry as usize]..self.ends[entry as usize]
+    /// A cluster's number in its segment.
+    pub fn cluster(&self, entry: u32) -> u32 {
+        self.clusters[entry as usize]
     }
 
     /// Puts `entries` in the order in which their codes are stored.
     pub fn sort(&self, entries: &mut [u32]) {
-        let key = |entry: u32| (self.targets[entry as usize], self.starts[entry as usize]);
-        if !entries.is_sorted_by_key(|&entry| key(entry)) {
+        let key = |&entry: &u32| (self.target(entry) as u64) << 32 | u64::from(self.cluster(entry));
+        if !entries.is_sorted_by_key(key) {
             // They are a few ascending runs, one for each time that groups were opened.
-            entries.sort_by_key(|&entry| u64::from(key(entry).0) << 32 | u64::from(key(entry).1));
+            entries.sort_by_key(key);
         }
+    }
+
+    /// Whether the clusters of `target` that have no candidate have been dropped.
+    pub fn knows_occupied(&self, target: usize) -> bool {
+        self.occupied.get(target).is_some_and(|occupied| !occupied.is_empty())
+    }
+
+    /// Drops the clusters of `target` that are not `occupied`, whether it has measured them or not.
+    pub fn keep_only(&mut self, targets: &[Target<'_>], target: usize, occupied: Vec<bool>) {
+        let groups = &targets[target].index.directory.groups;
+        let mut dropped = 0;
+        for (at, (&own, &cluster)) in self.targets.iter().zip(&self.clusters).enumerate() {
+            if own as usize == target && !occupied[cluster as usize] && self.penalties[at] == 0.0 {
+                (self.penalties[at], self.keys[at]) = (f32::INFINITY, f32::INFINITY);
+                dropped += 1;
+            }
+        }
+        self.ranked -= dropped;
+        if groups.count() > 0 {
+            self.grouped -= dropped;
+        }
+        for (group, centre) in self.groups.iter().zip(&mut self.centres) {
+            if group.target as usize == target && centre.is_finite() {
+                let clusters = groups.clusters_of(group.number);
+                let empty = clusters.clone().filter(|&at| !occupied[at as usize]).count();
+                self.unranked -= empty;
+                if empty == clusters.len() {
+                    *centre = f32::INFINITY;
+                }
+            }
+        }
+        self.occupied.resize(self.occupied.len().max(target + 1), Vec::new());
+        self.occupied[target] = occupied;
     }
 
     /// The squared distance of a cluster's centroid.
@@ -155,7 +192,7 @@ impl Frontier {
 
     /// How many have not.
     pub fn remaining(&self) -> usize {
-        self.all_clusters - self.taken
+        self.ranked + self.unranked
     }
 
     /// Orders the clusters by what they need to have a row within the squared distance `limit`.
@@ -203,11 +240,11 @@ impl Frontier {
     ) -> Result<(), ReadError> {
         let count = count.min(self.remaining());
         // Groups are opened first if they alone can supply so many.
-        let lacking = count.saturating_sub(self.keys.len() - self.taken);
+        let lacking = count.saturating_sub(self.ranked);
         self.open_until(targets, self.grouped + lacking * CHOICE)?;
         let first = band.len();
         least(&self.keys, count, &mut self.opening);
-        assert_eq!(self.opening.len(), count, "only taken clusters have no key");
+        assert_eq!(self.opening.len(), count, "only taken and dropped clusters have no key");
         band.extend_from_slice(&self.opening);
         self.mark_taken(targets, &band[first..]);
         self.open_until(targets, self.grouped_taken * CHOICE)
@@ -221,17 +258,17 @@ impl Frontier {
             self.grouped_taken += usize::from(groups.count() > 0);
         }
         self.taken += entries.len();
+        self.ranked -= entries.len();
     }
 
     /// Opens the nearest groups until `wanted` of their clusters have been measured, or all.
     fn open_until(&mut self, targets: &[Target<'_>], wanted: usize) -> Result<(), ReadError> {
-        while self.grouped < wanted && self.keys.len() < self.all_clusters {
-            let ungrouped = self.keys.len() - self.grouped;
-            let group_clusters = (self.all_clusters - ungrouped).div_ceil(self.groups.len());
-            let count = ((wanted - self.grouped) / group_clusters).max(MIN_OPENED_GROUPS);
+        while self.grouped < wanted && self.unranked > 0 {
+            let closed = order::count_within(&self.centres, f32::MAX);
+            let count = ((wanted - self.grouped) * closed / self.unranked).max(MIN_OPENED_GROUPS);
             let mut opening = std::mem::take(&mut self.opening);
             least(&self.centres, count, &mut opening);
-            assert!(!opening.is_empty(), "only opened groups have no centre");
+            assert!(!opening.is_empty(), "only opened and dropped groups have no centre");
             let mut rest = &opening[..];
             while let Some(&first) = rest.first() {
                 let target = self.groups[first as usize].target;
@@ -254,6 +291,9 @@ impl Frontier {
             let number = self.groups[group as usize].number;
             self.start.clusters.extend(directory.groups.clusters_of(number));
         }
+        if let Some(occupied) = self.occupied.get(target as usize).filter(|it| !it.is_empty()) {
+            self.start.clusters.retain(|&cluster| occupied[cluster as usize]);
+        }
         segment.measure(&self.start.clusters, &mut self.start.distances)?;
         self.admit(directory, target);
         Ok(())
@@ -263,13 +303,11 @@ impl Frontier {
     fn admit(&mut self, directory: &Directory, target: u32) {
         let (first, Start { clusters, distances, .. }) = (self.keys.len(), &self.start);
         self.targets.resize(first + clusters.len(), target);
-        for run in clusters.chunk_by(|left, right| left + 1 == *right) {
-            let run = run[0] as usize..run[0] as usize + run.len();
-            self.starts.extend_from_slice(&directory.starts[run.clone()]);
-            self.ends.extend_from_slice(&directory.starts[1..][run.clone()]);
-            self.inner_radii.extend_from_slice(&directory.inner_radii[run.clone()]);
-            self.outer_radii.extend_from_slice(&directory.outer_radii[run]);
-        }
+        self.clusters.extend_from_slice(clusters);
+        self.inner_radii.extend(clusters.iter().map(|&at| directory.inner_radii[at as usize]));
+        self.outer_radii.extend(clusters.iter().map(|&at| directory.outer_radii[at as usize]));
+        self.ranked += clusters.len();
+        self.unranked -= clusters.len();
         self.distances.extend_from_slice(distances);
         self.keys.extend_from_slice(distances);
         self.penalties.resize(self.keys.len(), 0.0);

@@ -39,6 +39,9 @@ const MAX_GROWTH_DIVISOR: usize = 2;
 /// It aims at this much more confidence than is needed, or the last bands would be many and tiny.
 const OVERSHOOT: f32 = 0.15;
 
+/// Finding all of a segment's empty clusters costs about as much as visiting one in this many.
+const CENSUS_COST_DIVISOR: usize = 32;
+
 /// The most rows of a [`Depth::Single`] answer, and of an ordinary one.
 const SINGLE_ROWS: usize = 2;
 const ORDINARY_ROWS: usize = 32;
@@ -206,6 +209,8 @@ struct Walk {
     /// How many rows the clusters visited have, and how many of those clusters had a candidate.
     rows: usize,
     occupied: usize,
+    /// For each target, by how many its visited clusters without a candidate outnumber the others.
+    emptiness: Vec<isize>,
     band: Vec<u32>,
     /// What is left of the band that waits for blocks.
     deferred: Vec<u32>,
@@ -223,6 +228,8 @@ impl Walk {
         self.evidence.clear();
         self.rows = 0;
         self.occupied = 0;
+        self.emptiness.clear();
+        self.emptiness.resize(targets.len(), 0);
         self.band.clear();
         self.deferred.clear();
         sparse.clear();
@@ -279,6 +286,9 @@ impl Walk {
             // Nothing is deferred, so every home has been visited.
             scorer.tally.may_sift = true;
             self.evidence.end_band();
+            if scorer.round.attempt(self.drop_empty_clusters(targets))?.is_none() {
+                break;
+            }
             // A likelier radius would rule out tight clusters for the sake of a lucky estimate.
             let radius = scorer.tally.shortlist.cutoff().radius;
             let taken = self.frontier.taken();
@@ -296,6 +306,17 @@ impl Walk {
                 let most = (taken / MAX_GROWTH_DIVISOR).max(MIN_EVIDENCE);
                 self.frontier.take_within(targets, aimed, most, &mut self.band)?;
                 self.visit_new_band(targets, scorer)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Drops all the clusters without a candidate from the segments in which it has met mostly those.
+    fn drop_empty_clusters(&mut self, targets: &[Target<'_>]) -> Result<(), ReadError> {
+        for (number, (target, &emptiness)) in targets.iter().zip(&self.emptiness).enumerate() {
+            let cost = target.index.directory.clusters() as usize / CENSUS_COST_DIVISOR;
+            if emptiness > cost as isize && !self.frontier.knows_occupied(number) {
+                self.frontier.keep_only(targets, number, target.occupied_clusters()?);
             }
         }
         Ok(())
@@ -341,7 +362,10 @@ impl Walk {
         targets: &'a [Target<'a>],
         scorer: &mut Scorer<'a, '_>,
     ) -> Result<(), ReadError> {
-        self.rows += self.band.iter().map(|&entry| self.frontier.rows(entry).len()).sum::<usize>();
+        let rows = |&entry: &u32| {
+            targets[self.frontier.target(entry)].index.rows_of(self.frontier.cluster(entry)).len()
+        };
+        self.rows += self.band.iter().map(rows).sum::<usize>();
         self.occupied += self.visit_band(targets, scorer)?;
         Ok(())
     }
@@ -352,13 +376,17 @@ impl Walk {
         targets: &'a [Target<'a>],
         scorer: &mut Scorer<'a, '_>,
     ) -> Result<usize, ReadError> {
-        let Self { frontier, evidence, band, deferred, .. } = self;
+        let Self { frontier, evidence, band, deferred, emptiness, .. } = self;
         frontier.sort(band);
         let target_of = |entry: &u32| frontier.target(*entry);
         let mut occupied = 0;
         for entries in band.chunk_by(|left, right| target_of(left) == target_of(right)) {
-            let target = &targets[target_of(&entries[0])];
-            occupied += scorer.visit(target, frontier, entries, evidence, deferred)?;
+            let (target, waiting) = (target_of(&entries[0]), deferred.len());
+            let seen = evidence.clusters();
+            occupied += scorer.visit(&targets[target], frontier, entries, evidence, deferred)?;
+            // Those that wait are counted when they are scored, so that a cold search counts alike.
+            let visited = entries.len() - (deferred.len() - waiting);
+            emptiness[target] += visited as isize - 2 * (evidence.clusters() - seen) as isize;
         }
         band.clear();
         Ok(occupied)
@@ -378,8 +406,8 @@ impl Walk {
         let usual = READ_AHEAD_ROOTS * (clusters * thinning.max(1)).isqrt();
         let wanted =
             if needs_all { clusters } else { usual.max(READ_AHEAD_GROWTH * self.occupied) };
-        let mut ahead =
-            Self { frontier: self.frontier.clone(), occupied: self.occupied, ..Self::default() };
+        let (frontier, emptiness) = (self.frontier.clone(), self.emptiness.clone());
+        let mut ahead = Self { frontier, occupied: self.occupied, emptiness, ..Self::default() };
         while ahead.occupied < wanted && ahead.frontier.remaining() > 0 {
             let clusters = (wanted - ahead.occupied).max(ahead.frontier.taken() / 4);
             ahead.advance(targets, clusters, scorer)?;

@@ -16,7 +16,7 @@ use crate::top_k::TopK;
 use crate::{Part, kernels};
 
 /// How many full vectors are loaded from memory together.
-const BATCH_ROWS: usize = 8;
+const BATCH_ROWS: usize = 16;
 /// The first wave has this many rows for every two of the answer, and at least this many.
 const FIRST_WAVE_HALVES: usize = 3;
 const MIN_FIRST_WAVE_ROWS: usize = 3;

@@ -171,7 +171,7 @@ impl<'a, 't> Scorer<'a, 't> {
         let thinning = target.index.directory.rows() as usize / target.matches.max(1);
         let batch_words = if may_sift { MAX_BATCH_WORDS } else { BATCH_ROWS / 64 * thinning };
         let Tally { spans, distances, .. } = &mut *self.tally;
-        let clusters = entries.iter().map(|&entry| frontier.rows(entry));
+        let clusters = entries.iter().map(|&entry| target.index.rows_of(frontier.cluster(entry)));
         let length = spans.cover(clusters, batch_words.min(MAX_BATCH_WORDS));
         self.round.attempt(spans.fill(target.candidates))?;
         distances.clear();

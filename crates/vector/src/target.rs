@@ -9,7 +9,7 @@ use crate::candidates::{Candidates, list_range};
 use crate::codes::RoundedQuery;
 use crate::index::Index;
 use crate::kernels::sieve::{Sieve, Tables};
-use crate::kernels::{Batch, CodeLayout, CodeRows};
+use crate::kernels::{Batch, CodeLayout, CodeRows, runs};
 use crate::paged_array::PagedArray;
 use crate::recycled::Recycled;
 use crate::top_k::TopK;
@@ -108,6 +108,19 @@ impl<'a> Target<'a> {
             return Err(Damaged::new("filter lists rows that its segment lacks").into());
         }
         Ok(())
+    }
+
+    /// Whether each of its clusters has a candidate. It takes one pass over the filter's whole bitmap.
+    pub fn occupied_clusters(&self) -> Result<Vec<bool>, ReadError> {
+        let starts = &self.index.directory.starts;
+        let mut words = Recycled::<u64>::default();
+        words.resize(self.index.directory.rows().div_ceil(64) as usize, 0);
+        self.candidates.fill(0, &mut words)?;
+        let (mut before, mut occupied) =
+            (Recycled::<u32>::default(), vec![false; starts.len() - 1]);
+        before.resize(words.len(), 0);
+        runs::any_bits(&words, &starts[1..], &mut before, &mut occupied);
+        Ok(occupied)
     }
 
     /// Appends the distance of the centroid of each of ascending `rows`, measuring each one once.

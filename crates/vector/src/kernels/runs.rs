@@ -43,6 +43,23 @@ vectorised! {
         }
     }
 
+    /// Sets `any` to whether a bit is set in each run of the bits of `words`, of which none is empty.
+    /// `before` is room for a number for each word.
+    pub fn any_bits(words: &[u64], ends: &[u32], before: &mut [u32], any: &mut [bool]) {
+        let mut total = 0;
+        for (word, before) in words.iter().zip(&mut *before) {
+            *before = total;
+            total += word.count_ones();
+        }
+        let mut counted = 0;
+        for (&end, any) in ends.iter().zip(any) {
+            let last = (end - 1) as usize / 64;
+            let count = before[last] + (words[last] << (end.wrapping_neg() % 64)).count_ones();
+            *any = count > counted;
+            counted = count;
+        }
+    }
+
     /// Sets each run of `values` to its element of `fills`. The runs end at the ascending `ends`.
     pub fn fill(values: &mut [f32], ends: &[u32], fills: &[f32]) {
         let mut start = 0;
