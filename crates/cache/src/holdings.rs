@@ -49,7 +49,7 @@ pub(crate) struct CachedSegment {
     holders: Vec<Holder>,
     /// Until then it is too likely to be merged away to be worth writing to disk.
     pub young_until: Instant,
-    parts: [CachedPart; 2],
+    parts: [CachedPart; Part::ALL.len()],
     /// The blocks of its parts that are in memory.
     pub block_map: Option<Arc<BlockMap>>,
     /// The offsets of the blocks that it has had in the block cache.
@@ -116,7 +116,7 @@ impl Holdings {
             let older = cached.keys.iter().filter(|key| **key != segment.key);
             cached.keys = [&segment.key].into_iter().chain(older).take(MAX_KEYS).cloned().collect();
         }
-        Part::BOTH.into_iter().for_each(|part| cached.part_mut(part).range = segment.range(part));
+        Part::ALL.into_iter().for_each(|part| cached.part_mut(part).range = segment.range(part));
         cached
     }
 
@@ -161,19 +161,20 @@ impl Holdings {
 
     pub(crate) fn residency(&self) -> Residency {
         let slowest = |part| self.listed().map(|segment| segment.part(part).tier()).max();
-        let state = match Part::BOTH.map(|part| slowest(part).unwrap_or(Tier::Memory)) {
-            [Tier::Bucket, _] => State::Cold,
-            [_, Tier::Bucket] => State::Index,
-            [Tier::Memory, Tier::Memory] => State::Memory,
+        let state = match Part::ALL.map(|part| slowest(part).unwrap_or(Tier::Memory)) {
+            [Tier::Bucket, ..] => State::Cold,
+            [.., Tier::Bucket] => State::Index,
+            [Tier::Memory, Tier::Memory, Tier::Memory] => State::Memory,
             _ => State::Disk,
         };
         let sum = |counts: fn(&CachedPart) -> bool| {
-            self.bytes(Part::Index, counts).saturating_add(self.bytes(Part::Rows, counts))
+            Part::ALL.map(|part| self.bytes(part, counts)).into_iter().fold(0, u64::saturating_add)
         };
+        let [index_bytes, detail_bytes, row_bytes] = Part::ALL.map(|it| self.bytes(it, |_| true));
         Residency {
             state,
-            index_bytes: self.bytes(Part::Index, |_| true),
-            row_bytes: self.bytes(Part::Rows, |_| true),
+            index_bytes,
+            row_bytes: row_bytes.saturating_add(detail_bytes),
             memory_bytes: sum(|part| part.memory.is_some()),
             disk_bytes: sum(|part| part.file.is_some()),
             heat: self.heat.0,
@@ -192,7 +193,7 @@ impl CachedSegment {
 
     /// The part that holds `offset`.
     fn part_at(&self, offset: u64) -> Part {
-        if self.part(Part::Rows).range.contains(&offset) { Part::Rows } else { Part::Index }
+        Part::at(offset, |part| &self.part(part).range)
     }
 
     pub(crate) fn hold(&mut self, holder: Holder) {

@@ -37,7 +37,7 @@ pub(crate) struct Keeper {
 }
 
 /// By the tier that a fill reads from and by its part, so that nothing waits for a slower kind.
-pub(crate) type Turns = [[Space; 2]; 3];
+pub(crate) type Turns = [[Space; Part::ALL.len()]; 3];
 
 /// Who a fill is for.
 #[derive(Clone, Copy)]
@@ -52,7 +52,7 @@ pub(crate) enum Occasion<'a> {
 
 impl Keeper {
     pub(crate) fn new(tiers: Arc<Tiers>) -> Self {
-        let turns = [(); 3].map(|()| Part::BOTH.map(|_| Space::new(MAX_FILLS)));
+        let turns = [(); 3].map(|()| Part::ALL.map(|_| Space::new(MAX_FILLS)));
         Self { last_pass: tiers.host.now(), tiers, turns }
     }
 
@@ -105,8 +105,8 @@ fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
     let mut dead = Vec::new();
     let mut holdings = entry.holdings_mut();
     // A busy namespace that has moved to another node must soon make way for those that stayed.
-    let [index_bytes, row_bytes] = Part::BOTH.map(|part| holdings.bytes(part, |_| true));
-    let expected_heat = Rent::price(index_bytes.saturating_add(row_bytes)) as f64;
+    let bytes = Part::ALL.map(|part| holdings.bytes(part, |_| true));
+    let expected_heat = Rent::price(bytes.into_iter().fold(0, u64::saturating_add)) as f64;
     let has_left = holdings.heat.0 > expected_heat && !holdings.is_held();
     holdings.heat.0 *= if has_left { decay.powi(DEPARTED_COOLING) } else { decay };
     holdings.note_uses(entry.new_queries.swap(0, Ordering::Relaxed), 0);
@@ -119,10 +119,10 @@ fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
         holdings.memory.rent = Rent::default();
         holdings.disk.rent = Rent::default();
     }
-    let candidate = |place| Candidate { place, heat: holdings.heat, index_bytes, row_bytes };
+    let candidate = |place| Candidate { place, heat: holdings.heat, bytes };
     let candidates = (candidate(holdings.memory), candidate(holdings.disk));
     for (_, segment) in &dead {
-        let files = Part::BOTH.into_iter().filter_map(|part| segment.part(part).file.as_ref());
+        let files = Part::ALL.into_iter().filter_map(|part| segment.part(part).file.as_ref());
         files.for_each(|file| entry.tiers.disk.remove(&file.name));
     }
     drop(holdings);
@@ -150,7 +150,7 @@ fn assign(place: &mut Place, surveyed: Level, allotted: Level) {
 pub(crate) fn evict(tiers: &Tiers, holdings: &mut Holdings) {
     let (memory, disk) = (holdings.memory.level, holdings.disk.level);
     for segment in holdings.segments.values_mut() {
-        for part in Part::BOTH {
+        for part in Part::ALL {
             let cached = segment.part_mut(part);
             if let Some(file) = cached.file.take_if(|_| !disk.includes(part)) {
                 tiers.disk.remove(&file.name);
@@ -181,7 +181,7 @@ pub(crate) fn start_fills(
     let mut holdings = entry.holdings_mut();
     let mut fillings = Vec::new();
     let is_chosen = |id, it: &CachedSegment| only.map_or(it.is_listed, |only| only == id);
-    for part in Part::BOTH {
+    for part in Part::ALL {
         let wanted = Wanted::of(&holdings, part, occasion);
         // Indexing waits for a new segment, whose fill would otherwise be overtaken for ever.
         let rank = if only.is_some() { 0 } else { rank(&holdings, part) };

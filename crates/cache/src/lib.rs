@@ -1,7 +1,9 @@
 //! Segments in memory and on a local disk, over the bucket.
 //!
-//! A segment has two [parts](Part): a small index that every query searches, and rows of which a
-//! query reads a few dozen. Memory and disk each hold whole parts, for whole namespaces, and go to
+//! A segment has up to three [parts](Part): a small index that every query searches, detail that
+//! makes the search cheaper, and rows of which a query reads a few dozen.
+//!
+//! Memory and disk each hold whole parts, for whole namespaces, and go to
 //! the namespaces with the most recent use for their bytes. What a query lacks in memory is read in
 //! one batch, a record at a time, from the disk or else from the bucket. So as a namespace's share
 //! of the traffic falls it passes through four [states](State), each somewhat slower than the last.

@@ -13,7 +13,7 @@ use crate::fetch;
 use crate::fetched::{FetchError, Fetched};
 use crate::holdings::Holder;
 use crate::keeper::{Occasion, evict, start_fills};
-use crate::part::{SegmentRef, length};
+use crate::part::{Part, SegmentRef, length};
 use crate::plan::{Level, Rent};
 use crate::report::Residency;
 
@@ -79,7 +79,8 @@ impl NamespaceCache {
             holdings.describe(segment).young_until = host.now() + YOUTH;
         }
         let filled = try_join_all(start_fills(&self.0, Occasion::Requested, Some(segment.id)));
-        let bytes = length(&segment.index).saturating_add(length(&segment.rows));
+        let bytes =
+            Part::ALL.iter().map(|&it| length(&segment.range(it))).fold(0, u64::saturating_add);
         let limit =
             MIN_PREPARING_TIME + Duration::from_secs(bytes / MIN_PREPARING_BYTES_PER_SECOND);
         host.timeout(limit, filled).await.map_or(Ok(()), |filled| filled.map(drop))

@@ -10,21 +10,30 @@ use freshet_model::Name;
 /// Files take whole pages, which is also the unit in which they are written.
 pub(crate) const PAGE_BYTES: u64 = 4096;
 
-/// One of the two runs of blocks that make up a segment. A tier holds a part whole or not at all.
+/// One of the three runs of blocks that make up a segment. A tier holds a part whole or not at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Part {
     /// What a query searches: centroids, codes, ids and filter indexes. About a twentieth.
     Index,
+    /// Finer codes, which spare a query half its reads of rows. Only long vectors have them.
+    Detail,
     /// Full vectors and attributes, of which a query reads a few dozen records.
     Rows,
 }
 
 impl Part {
-    pub(crate) const BOTH: [Self; 2] = [Self::Index, Self::Rows];
+    pub(crate) const ALL: [Self; 3] = [Self::Index, Self::Detail, Self::Rows];
+
+    /// The part that holds `offset`, given the `range` of each. One that is not known has none.
+    pub(crate) fn at<'a>(offset: u64, range: impl Fn(Self) -> &'a Range<u64>) -> Self {
+        let holds = |part: &Self| range(*part).contains(&offset);
+        [Self::Rows, Self::Detail].into_iter().find(holds).unwrap_or(Self::Index)
+    }
 
     pub(crate) fn label(self) -> &'static str {
         match self {
             Self::Index => "index",
+            Self::Detail => "detail",
             Self::Rows => "rows",
         }
     }
@@ -39,6 +48,8 @@ pub struct SegmentRef {
     pub key: Arc<str>,
     /// Its index part.
     pub index: Range<u64>,
+    /// Its detail part, which may be empty.
+    pub detail: Range<u64>,
     /// Its row part.
     pub rows: Range<u64>,
 }
@@ -47,6 +58,7 @@ impl SegmentRef {
     pub(crate) fn range(&self, part: Part) -> Range<u64> {
         match part {
             Part::Index => self.index.clone(),
+            Part::Detail => self.detail.clone(),
             Part::Rows => self.rows.clone(),
         }
     }
@@ -87,7 +99,7 @@ impl FileName {
         let mut fields = text.splitn(5, '-');
         let segment = ObjectId(u128::from_str_radix(fields.next()?, 16).ok()?);
         let label = fields.next()?;
-        let part = Part::BOTH.into_iter().find(|part| part.label() == label)?;
+        let part = Part::ALL.into_iter().find(|part| part.label() == label)?;
         let mut size = || fields.next()?.parse().ok().filter(|bytes| *bytes <= MAX_BYTES);
         let (start, bytes) = (size()?, size()?);
         let namespace = Name::new(fields.next()?).ok()?;

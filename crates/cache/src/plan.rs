@@ -39,6 +39,7 @@ pub(crate) enum Level {
     #[default]
     Nothing,
     Index,
+    Detail,
     Everything,
 }
 
@@ -47,6 +48,7 @@ impl Level {
     pub(crate) fn of(part: Part) -> Self {
         match part {
             Part::Index => Self::Index,
+            Part::Detail => Self::Detail,
             Part::Rows => Self::Everything,
         }
     }
@@ -68,7 +70,7 @@ pub(crate) struct Rent {
 }
 
 impl Rent {
-    /// The number of queries that pays for `bytes` of either part.
+    /// The number of queries that pays for `bytes` of any part.
     pub(crate) fn price(bytes: u64) -> u64 {
         bytes / RENT_BYTES + 2
     }
@@ -77,7 +79,7 @@ impl Rent {
     pub(crate) fn pays_for(self, part: Part, bytes: u64) -> bool {
         let uses = match part {
             Part::Index => self.queries.saturating_add(self.writes),
-            Part::Rows => self.queries.saturating_sub(1),
+            Part::Detail | Part::Rows => self.queries.saturating_sub(1),
         };
         uses.saturating_mul(RENT_BYTES) >= bytes.max(1)
     }
@@ -115,30 +117,30 @@ pub(crate) struct Place {
 pub(crate) struct Candidate {
     pub place: Place,
     pub heat: Heat,
-    pub index_bytes: u64,
-    pub row_bytes: u64,
+    /// The size of each part.
+    pub bytes: [u64; Part::ALL.len()],
 }
 
 impl Candidate {
     fn bytes(&self, part: Part) -> u64 {
-        match part {
-            Part::Index => self.index_bytes,
-            Part::Rows => self.row_bytes,
-        }
+        self.bytes[part as usize]
     }
 
-    /// What keeping the part is worth for each byte. Never more for the rows than for the index.
+    /// What keeping the part is worth for each byte. Never more than for a part that comes before it.
     pub(crate) fn value(&self, part: Part) -> f64 {
-        let (weight, bytes) = match part {
-            Part::Index => (INDEX_WEIGHT, self.index_bytes),
-            Part::Rows => (1.0, self.index_bytes.saturating_add(self.row_bytes)),
-        };
+        let weight = if part == Part::Index { INDEX_WEIGHT } else { 1.0 };
+        let bytes = self.bytes[..=part as usize].iter().copied().fold(0, u64::saturating_add);
         let bonus = if self.place.level.includes(part) { INCUMBENT_WEIGHT } else { 1.0 };
         self.heat.0 * weight * bonus / bytes.max(1) as f64
     }
 
     fn may_have(&self, part: Part) -> bool {
-        self.place.level.includes(part) || self.place.rent.pays_for(part, self.bytes(part))
+        let is_paid = self.place.rent.pays_for(part, self.bytes(part));
+        self.has(part) && (self.place.level.includes(part) || is_paid)
+    }
+
+    fn has(&self, part: Part) -> bool {
+        part != Part::Detail || self.bytes(part) > 0
     }
 }
 
@@ -146,7 +148,7 @@ impl Candidate {
 pub(crate) fn allot(capacity_bytes: u64, candidates: &[Candidate]) -> Vec<Level> {
     let mut claims = Vec::new();
     for (index, candidate) in candidates.iter().enumerate() {
-        let parts = Part::BOTH.into_iter().filter(|part| candidate.may_have(*part));
+        let parts = Part::ALL.into_iter().filter(|part| candidate.may_have(*part));
         claims.extend(parts.map(|part| (candidate.value(part), part, index)));
     }
     claims.sort_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)));
@@ -159,8 +161,9 @@ pub(crate) fn allot(capacity_bytes: u64, candidates: &[Candidate]) -> Vec<Level>
         let share =
             if part == Part::Index && !has_rows { share + INDEXES_ONLY_SHARE } else { share };
         let with_it = used_bytes.saturating_add(candidate.bytes(part));
-        let has_index = part == Part::Index || levels[index] == Level::Index;
-        if has_index && with_it as f64 <= capacity_bytes as f64 * share {
+        let mut earlier = Part::ALL[..part as usize].iter().filter(|&&it| candidate.has(it));
+        let has_earlier = earlier.all(|&it| levels[index].includes(it));
+        if has_earlier && with_it as f64 <= capacity_bytes as f64 * share {
             (levels[index], used_bytes) = (Level::of(part), with_it);
             has_rows |= part == Part::Rows;
         }
@@ -183,7 +186,7 @@ mod tests {
     /// A namespace of 1 GiB of rows, which has paid for them.
     fn busy(heat: f64, level: Level) -> Candidate {
         let place = Place { level, rent: Rent { queries: 1000, writes: 0 } };
-        Candidate { place, heat: Heat(heat), index_bytes: GIB / 20, row_bytes: GIB }
+        Candidate { place, heat: Heat(heat), bytes: [GIB / 20, 0, GIB] }
     }
 
     #[test]
@@ -192,6 +195,15 @@ mod tests {
         assert_eq!(allot(GIB / 2, &candidates), [Index; 3]);
         assert_eq!(allot(2 * GIB, &candidates), [Index, Everything, Index]);
         assert_eq!(allot(GIB / 8, &candidates), [Nothing, Index, Index]);
+    }
+
+    #[test]
+    fn detail_comes_after_the_indexes_and_before_the_rows() {
+        let long = |heat| Candidate { bytes: [GIB / 20, GIB / 20, GIB], ..busy(heat, Nothing) };
+        let candidates = [long(10.0), long(30.0)];
+        assert_eq!(allot(GIB / 8, &candidates), [Index, Index]);
+        assert_eq!(allot(GIB / 5, &candidates), [Index, Level::Detail]);
+        assert_eq!(allot(3 * GIB / 2, &candidates), [Level::Detail, Everything]);
     }
 
     #[test]

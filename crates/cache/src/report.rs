@@ -40,7 +40,7 @@ pub struct Residency {
     pub state: State,
     /// The size of its segments' index parts.
     pub index_bytes: u64,
-    /// The size of their row parts.
+    /// The size of their other parts: the rows, and the detail.
     pub row_bytes: u64,
     /// The whole parts that are in memory.
     pub memory_bytes: u64,

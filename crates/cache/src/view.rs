@@ -23,7 +23,7 @@ pub(crate) struct View {
 pub(crate) struct SegmentView {
     pub keys: Keys,
     pub block_map: Option<Arc<BlockMap>>,
-    parts: [PartView; 2],
+    parts: [PartView; Part::ALL.len()],
 }
 
 pub(crate) struct PartView {
@@ -38,7 +38,7 @@ impl View {
     pub(crate) fn of(holdings: &Holdings) -> Self {
         let segments = holdings.segments.iter().map(|(id, it)| (*id, SegmentView::of(it)));
         let mut parts =
-            holdings.segments.values().flat_map(|it| Part::BOTH.map(|part| it.part(part)));
+            holdings.segments.values().flat_map(|it| Part::ALL.map(|part| it.part(part)));
         let has_parts_only_on_disk = parts.any(|part| part.tier() == Tier::Disk);
         Self { segments: segments.collect(), has_parts_only_on_disk }
     }
@@ -56,14 +56,14 @@ impl SegmentView {
         Self {
             keys: segment.keys.clone(),
             block_map: segment.block_map.clone(),
-            parts: Part::BOTH.map(|part| PartView::of(segment.part(part))),
+            parts: Part::ALL.map(|part| PartView::of(segment.part(part))),
         }
     }
 
     fn shows(&self, segment: &CachedSegment) -> bool {
         Arc::ptr_eq(&self.keys, &segment.keys)
             && is_same(self.block_map.as_ref(), segment.block_map.as_ref())
-            && Part::BOTH.into_iter().all(|part| self.part(part).shows(segment.part(part)))
+            && Part::ALL.into_iter().all(|part| self.part(part).shows(segment.part(part)))
     }
 
     pub(crate) fn part(&self, part: Part) -> &PartView {
@@ -72,7 +72,7 @@ impl SegmentView {
 
     /// The part that holds `offset`.
     pub(crate) fn part_at(&self, offset: u64) -> Part {
-        if self.part(Part::Rows).range.contains(&offset) { Part::Rows } else { Part::Index }
+        Part::at(offset, |part| &self.part(part).range)
     }
 
     pub(crate) fn mapped_block(&self, offset: u64) -> Option<Block> {

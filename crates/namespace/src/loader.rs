@@ -246,5 +246,6 @@ fn reading_in_place<T>(
 /// A segment of the namespace `name`, as the cache knows it.
 pub(crate) fn segment_ref(name: &Name, info: &SegmentInfo) -> SegmentRef {
     let key = Part::Segment(info.object).key(name).into();
-    SegmentRef { id: info.contents, key, index: info.index_part(), rows: info.row_part() }
+    let (index, detail, rows) = (info.index_part(), info.detail_part(), info.row_part());
+    SegmentRef { id: info.contents, key, index, detail, rows }
 }

@@ -12,7 +12,7 @@ use crate::codes::{Codes, NEGLIGIBLE_LENGTH};
 use crate::frame::{Frame, MAX_COORDINATE};
 use crate::groups::Groups;
 use crate::index::{Directory, VECTOR_ALIGNMENT};
-use crate::kernels::{Width, floats, sieve};
+use crate::kernels::{Width, floats};
 use crate::kmeans::Cluster;
 use crate::mapping::MappingPages;
 use crate::paged_array::PagedArray;
@@ -25,15 +25,19 @@ use crate::{home, kmeans};
 const MAX_FRONT_CODE_BYTES: u64 = 4 << 20;
 /// How many blocks of codes are encoded before they are written, to bound memory.
 const BLOCKS_AT_ONCE: usize = 128;
+/// A long vector has signs for this many dimensions. Their error depends on that number alone.
+const LONG_VECTOR_SIGNS: u16 = 256;
 /// One part in this many of a segment's rows is too few to decide how the others are coded.
 const SLIVER_DIVISOR: usize = 50;
 
 /// The rows to aim for in each cluster. A query pays for every centroid that it ranks and for the
 /// rows of the clusters that it visits, and these balance near a multiple of the square root. Once
-/// groups spare it most centroids, smaller clusters pay (journal/cluster-size.md).
-fn cluster_rows(rows: usize) -> usize {
+/// groups spare it most centroids, smaller clusters pay. They pay sooner for long vectors, whose rows
+/// cost more beside the fixed cost of a cluster (journal/cluster-size.md).
+fn cluster_rows(rows: usize, width: Width) -> usize {
     let while_all_are_ranked = (rows.isqrt() / 2).clamp(64, 256);
-    while_all_are_ranked.max(rows.isqrt() / 4).min(1024)
+    let for_short_vectors = while_all_are_ranked.max(rows.isqrt() / 4).min(1024);
+    if width == Width::One { (for_short_vectors / 2).max(64) } else { for_short_vectors }
 }
 
 /// Scanning is bound by memory, so codes are as short as will keep the shortlist to a few times the
@@ -48,18 +52,22 @@ fn code_width(rows: usize, dimensions: usize) -> Width {
     }
 }
 
-/// A thin filter leaves a cluster so few rows that its centroid is most of what a search reads. Four
-/// bits move a centroid by a tenth of its length, which matters only to a cluster that is not much
-/// wider than that. So they are used unless more than a sliver of the clusters are so tight.
-fn centroid_width(points: &Points, clusters: &[Cluster]) -> Width {
-    const TIGHT_SQUARED_LENGTH_SHARE: f32 = 1.0 / 16.0;
-    let is_tight = |Cluster { centroid, rows }: &&Cluster| {
-        let row = points.mean(&rows[..1]);
-        let squared_length = floats::dot(centroid, centroid);
-        floats::squared_error(&row, centroid, 1.0) < TIGHT_SQUARED_LENGTH_SHARE * squared_length
+/// A thin filter leaves a cluster so few rows that its centroid is most of what a search reads. So
+/// centroids get as few bits as are enough for all but a sliver of the clusters. Coding moves a
+/// centroid, which widens a cluster that is tight beside its length.
+fn centroid_width(points: &Points, clusters: &[Cluster], rows: Width) -> Width {
+    let suits = |width: Width| {
+        let is_tight = |Cluster { centroid, rows }: &&Cluster| {
+            let squared_radius = floats::squared_error(&points.mean(&rows[..1]), centroid, 1.0);
+            squared_radius * (width.top() + 1) as f32 <= floats::dot(centroid, centroid)
+        };
+        clusters.iter().filter(is_tight).count() * SLIVER_DIVISOR <= clusters.len()
     };
-    let tight = clusters.iter().filter(is_tight).count();
-    if tight * SLIVER_DIVISOR > clusters.len() { Width::Eight } else { Width::Four }
+    match rows {
+        Width::One if suits(Width::Two) => Width::Two,
+        _ if suits(Width::Four) => Width::Four,
+        _ => Width::Eight,
+    }
 }
 
 /// Clusters vectors, then writes their index.
@@ -70,8 +78,6 @@ pub struct IndexBuilder<'a> {
     centroid_codes: Codes,
     /// The centroids exactly as a search will decode them.
     centroids: Vec<Vec<f32>>,
-    /// The signs of the rows whose codes have been written, if it has signs.
-    signs: Vec<u8>,
     directory: Directory,
 }
 
@@ -80,11 +86,12 @@ impl<'a> IndexBuilder<'a> {
     pub fn new(attribute: &VectorAttribute, vectors: &[&'a [f32]], seed: u64) -> Self {
         let frame = Frame::around(attribute.metric, attribute.dimensions as usize, vectors);
         let points = Points::new(&frame, vectors);
-        let mut clusters = kmeans::cluster(&points, cluster_rows(vectors.len()), seed);
+        let width = code_width(vectors.len(), attribute.dimensions as usize);
+        let mut clusters = kmeans::cluster(&points, cluster_rows(vectors.len(), width), seed);
         let (groups, centres) = Groups::arrange(&mut clusters, seed);
         let mut directory = Directory {
             precision: attribute.precision,
-            width: code_width(vectors.len(), attribute.dimensions as usize),
+            width,
             beyond_codes: beyond_codes(&frame, vectors),
             frame,
             code_error: 0.0,
@@ -96,7 +103,10 @@ impl<'a> IndexBuilder<'a> {
             centroids_offset: 0,
             codes_offset: 0,
             signs_offset: None,
-            centroid_width: Some(centroid_width(&points, &clusters)),
+            sign_dimensions: None,
+            corrections_offset: None,
+            correction_error: 0.0,
+            centroid_width: Some(centroid_width(&points, &clusters, width)),
             record_offset: 0,
             mapping: None,
         };
@@ -115,14 +125,7 @@ impl<'a> IndexBuilder<'a> {
             directory.starts.push(order.len() as u32);
             centroids.push(centroid);
         }
-        Self {
-            vectors: vectors.to_vec(),
-            order,
-            centroid_codes,
-            centroids,
-            signs: Vec::new(),
-            directory,
-        }
+        Self { vectors: vectors.to_vec(), order, centroid_codes, centroids, directory }
     }
 
     /// The code at position `p` is that of `vectors[order[p]]`. Unless a mapping is written, row `p` of
@@ -157,6 +160,16 @@ impl<'a> IndexBuilder<'a> {
         self.directory.mapping = Some(MappingPages::write(&rows, writer));
     }
 
+    /// Writes what a search can do without, if that would make the index much larger. It is for
+    /// long vectors, whose codes have one bit a dimension.
+    pub fn write_detail(&mut self, writer: &mut BlockWriter) {
+        if self.directory.width == Width::One {
+            self.write_corrections(writer);
+            self.directory.sign_dimensions = Some(LONG_VECTOR_SIGNS);
+            self.write_signs(writer);
+        }
+    }
+
     /// Writes what every query needs.
     pub fn write_front(&mut self, writer: &mut BlockWriter) {
         self.write_centroids(writer);
@@ -170,17 +183,10 @@ impl<'a> IndexBuilder<'a> {
         if !self.codes_in_front() {
             self.write_codes(writer);
         }
-        self.directory.signs_offset = self.has_signs().then(|| writer.offset());
-        let word_bytes = sieve::word_bytes(self.directory.code_shape().dimensions());
-        for words in self.directory.signs().iter().flat_map(PagedArray::ranges) {
-            writer
-                .push(&self.signs[words.start as usize * word_bytes..][..words.len() * word_bytes]);
+        if self.directory.width == Width::Two {
+            self.write_signs(writer);
         }
         self.directory
-    }
-
-    fn has_signs(&self) -> bool {
-        self.directory.width == Width::Two
     }
 
     fn codes_in_front(&self) -> bool {
@@ -203,20 +209,15 @@ impl<'a> IndexBuilder<'a> {
 
     fn write_codes(&mut self, writer: &mut BlockWriter) {
         self.directory.codes_offset = writer.offset();
-        let numbers = self.order.len() * self.directory.code_shape().dimensions();
-        let ranges: Vec<_> = self.directory.codes().ranges().collect();
-        let mut radii = Vec::with_capacity(self.order.len());
-        for ranges in ranges.chunks(BLOCKS_AT_ONCE) {
-            let encoded = map_tasks(numbers, ranges.to_vec(), |rows| self.encode(rows));
-            for (codes, signs, lengths) in encoded {
-                self.signs.extend(signs.into_iter().flat_map(|signs| signs.bytes));
-                self.directory.code_error += codes.total_error / self.order.len() as f32;
-                let worst = self.directory.worst_code_error.get_or_insert(0.0);
-                *worst = worst.max(codes.worst_error);
-                self.directory.codes().write_block(codes.rows().bytes, writer);
-                radii.extend(lengths);
-            }
+        let (array, mut radii) = (self.directory.codes(), Vec::with_capacity(self.order.len()));
+        let (mut typical, mut worst) = (0.0, 0.0f32);
+        for (codes, lengths) in self.in_blocks(array, Self::encode) {
+            typical += codes.total_error / self.order.len() as f32;
+            worst = worst.max(codes.worst_error);
+            array.write_block(codes.rows().bytes, writer);
+            radii.extend(lengths);
         }
+        (self.directory.code_error, self.directory.worst_code_error) = (typical, Some(worst));
         for ends in self.directory.starts.windows(2) {
             let radii = &mut radii[ends[0] as usize..ends[1] as usize];
             let (_, inner, further) = radii.select_nth_unstable_by(radii.len() / 4, f32::total_cmp);
@@ -225,14 +226,86 @@ impl<'a> IndexBuilder<'a> {
         }
     }
 
-    /// The codes and signs of `rows`, and how far each row is from its centroid.
-    fn encode(&self, rows: Range<u32>) -> (Codes, Option<Signs>, Vec<f32>) {
+    fn write_corrections(&mut self, writer: &mut BlockWriter) {
+        self.directory.corrections_offset = Some(writer.offset());
+        let (array, mut typical) =
+            (self.directory.corrections().expect("it has their offset"), 0.0);
+        for corrections in self.in_blocks(array, Self::correct) {
+            typical += corrections.total_error / self.order.len() as f32;
+            array.write_block(corrections.rows().bytes, writer);
+        }
+        self.directory.correction_error = typical;
+    }
+
+    fn write_signs(&mut self, writer: &mut BlockWriter) {
+        self.directory.signs_offset = Some(writer.offset());
+        let array = self.directory.signs().expect("it has their offset");
+        for signs in self.in_blocks(array, Self::take_signs) {
+            array.write_block(&signs.bytes, writer);
+        }
+    }
+
+    /// What `encode` makes of the rows of each block of `array`.
+    fn in_blocks<T: Send>(
+        &self,
+        array: PagedArray,
+        encode: fn(&Self, Range<u32>) -> T,
+    ) -> impl Iterator<Item = T> {
+        let numbers = self.order.len() * self.directory.code_shape().dimensions();
+        let mut ranges = array.ranges().collect::<Vec<_>>().into_iter();
+        let next = move || {
+            let tasks = Vec::from_iter(ranges.by_ref().take(BLOCKS_AT_ONCE));
+            (!tasks.is_empty()).then(|| map_tasks(numbers, tasks, |rows| encode(self, rows)))
+        };
+        std::iter::from_fn(next).flatten()
+    }
+
+    /// The codes of `rows`, and how far each row is from its centroid.
+    fn encode(&self, rows: Range<u32>) -> (Codes, Vec<f32>) {
         let mut radii = Vec::with_capacity(rows.len());
+        let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
+        self.for_each_residual(rows, |residual, centroid, extra_distance| {
+            codes.push(residual, |squared_length, scale, odd| {
+                radii.push(squared_length.sqrt());
+                squared_length + extra_distance + 2.0 * scale * floats::dot(centroid, odd)
+            });
+        });
+        (codes, radii)
+    }
+
+    /// The corrections of `rows`. Their codes are written later, so it works those out too.
+    fn correct(&self, rows: Range<u32>) -> Codes {
+        let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
+        let mut corrections = Codes::with_capacity(self.directory.correction_shape(), rows.len());
+        let (mut point, mut error) = (Vec::new(), Vec::new());
+        self.for_each_residual(rows, |residual, centroid, _| {
+            centroid.clone_into(&mut point);
+            floats::add_scaled(&mut point, residual, 1.0);
+            residual.clone_into(&mut error);
+            codes.push(residual, |_, scale, odd| {
+                floats::add_scaled(&mut error, odd, -scale);
+                corrections.push_correction(&error, scale, &point);
+                0.0
+            });
+        });
+        corrections
+    }
+
+    /// The signs of the rows that these `words` of a bitmap cover.
+    fn take_signs(&self, words: Range<u32>) -> Signs {
+        let rows = words.start * 64..words.end.saturating_mul(64).min(self.directory.rows());
+        let mut signs = Signs::with_capacity(self.directory.sign_dimensions(), rows.len());
+        self.for_each_residual(rows, |residual, centroid, extra| {
+            signs.push(residual, centroid, extra)
+        });
+        signs
+    }
+
+    /// Visits each of `rows` with its residual, its centroid, and what is [added](Frame::place) to its
+    /// distances.
+    fn for_each_residual(&self, rows: Range<u32>, mut visit: impl FnMut(&[f32], &[f32], f32)) {
         let Directory { frame, starts, .. } = &self.directory;
         let mut point = vec![0.0; self.directory.code_shape().dimensions()];
-        let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
-        let mut signs = self.has_signs().then(|| Signs::with_capacity(point.len(), rows.len()));
-        assert!(signs.is_none() || rows.start.is_multiple_of(64), "signs start at a whole word");
         let mut cluster = starts.partition_point(|&start| start <= rows.start) - 1;
         for row in rows.clone() {
             if row + 2 < rows.end {
@@ -243,15 +316,8 @@ impl<'a> IndexBuilder<'a> {
             let extra_distance = frame.place(self.vector(row), &mut point);
             rotate(&mut point);
             floats::add_scaled(&mut point, centroid, -1.0);
-            codes.push(&point, |squared_length, scale, odd| {
-                radii.push(squared_length.sqrt());
-                squared_length + extra_distance + 2.0 * scale * floats::dot(centroid, odd)
-            });
-            if let Some(signs) = &mut signs {
-                signs.push(&point, centroid, extra_distance);
-            }
+            visit(&point, centroid, extra_distance);
         }
-        (codes, signs, radii)
     }
 }
 

@@ -32,6 +32,8 @@ use crate::paged_array::PagedArray;
 const CODE_BLOCK_BYTES: usize = 320 << 10;
 /// About the least that a disk reads, since a selective filter leaves a row or two in a cluster.
 const CODE_PIECE_BYTES: usize = 4 << 10;
+/// Corrections are read for single rows.
+const CORRECTION_PIECE_BYTES: usize = 1 << 10;
 const _: () = assert!(CODE_PIECE_BYTES <= CODE_BLOCK_BYTES);
 
 /// Vectors this short are no larger than their codes, and their codes' errors are far from normally
@@ -66,6 +68,15 @@ pub struct Directory {
     /// Where the [signs](crate::signs) start, if it has any.
     #[serde(default)]
     pub(crate) signs_offset: Option<u64>,
+    /// The dimensions that have signs, if they are fewer than those of the codes.
+    #[serde(default)]
+    pub(crate) sign_dimensions: Option<u16>,
+    /// Where the [corrections](crate::refine) start, if it has any, and the typical length of the
+    /// error that they leave, in units of their scale.
+    #[serde(default)]
+    pub(crate) corrections_offset: Option<u64>,
+    #[serde(default)]
+    pub(crate) correction_error: f32,
     /// The width of the centroids' codes, which is a byte if it does not say.
     #[serde(default)]
     pub(crate) centroid_width: Option<Width>,
@@ -87,10 +98,20 @@ impl Directory {
         CodeLayout::new(self.width, self.frame.center.len())
     }
 
-    /// The dimensions that a code's error is spread over. Padding adds none: rotating a short
+    pub(crate) fn correction_shape(&self) -> CodeLayout {
+        CodeLayout::new(Width::Two, self.code_shape().dimensions())
+    }
+
+    pub(crate) fn sign_dimensions(&self) -> usize {
+        self.sign_dimensions.map_or(self.code_shape().dimensions(), usize::from)
+    }
+
+    /// How far an error of unit length moves an estimate for each unit of distance, at so many
+    /// `deviations`. It is spread over the dimensions, to which padding adds none: rotating a short
     /// vector repeats its values, and so their rounding errors.
-    pub(crate) fn error_dimensions(&self) -> usize {
-        self.code_shape().dimensions().min(self.frame.center.len().next_power_of_two())
+    pub(crate) fn reach(&self, deviations: f32) -> f32 {
+        let unpadded = self.frame.center.len().next_power_of_two();
+        2.0 * deviations / (self.code_shape().dimensions().min(unpadded) as f32).sqrt()
     }
 
     /// Whether even an approximate search should read the full vectors and leave the codes.
@@ -133,9 +154,16 @@ impl Directory {
             .in_pieces(CODE_PIECE_BYTES)
     }
 
+    pub(crate) fn corrections(&self) -> Option<PagedArray> {
+        let row_bytes = self.correction_shape().row_bytes();
+        let array =
+            PagedArray::new(self.corrections_offset?, self.rows(), row_bytes, CODE_BLOCK_BYTES);
+        Some(array.in_pieces(CORRECTION_PIECE_BYTES))
+    }
+
     /// The array whose every row has the signs of 64 of the segment's: one word of a bitmap.
     pub(crate) fn signs(&self) -> Option<PagedArray> {
-        let word_bytes = sieve::word_bytes(self.code_shape().dimensions());
+        let word_bytes = sieve::word_bytes(self.sign_dimensions());
         let words = self.rows().div_ceil(64);
         Some(PagedArray::new(self.signs_offset?, words, word_bytes, CODE_BLOCK_BYTES))
     }
@@ -151,6 +179,7 @@ pub struct Index {
     pub(crate) centroids: PagedArray,
     pub(crate) codes: PagedArray,
     pub(crate) signs: Option<PagedArray>,
+    pub(crate) corrections: Option<PagedArray>,
     pub(crate) rows: Arc<RowTable>,
 }
 
@@ -163,12 +192,17 @@ impl Index {
     ) -> Result<Self, Damaged> {
         let Directory { frame, starts, code_error, inner_radii, outer_radii, .. } = &directory;
         let dimensions = directory.code_shape().dimensions();
+        let signs_fit = (1..=dimensions).contains(&directory.sign_dimensions())
+            && directory.sign_dimensions().is_multiple_of(PAIR_DIMENSIONS);
+        let corrections_fit = directory.correction_shape().dimensions() == dimensions
+            && (0.0..f32::INFINITY).contains(&directory.correction_error);
         let is_valid = (1..=MAX_DIMENSIONS).contains(&frame.center.len())
             && frame.center.iter().all(|value| value.is_finite())
             && (0.0..f32::INFINITY).contains(code_error)
             && directory.worst_code_error.is_none_or(|worst| (0.0..f32::INFINITY).contains(&worst))
             && directory.centroid_shape().dimensions() == dimensions
-            && (directory.signs_offset.is_none() || dimensions.is_multiple_of(PAIR_DIMENSIONS))
+            && (directory.signs_offset.is_none() || signs_fit)
+            && (directory.corrections_offset.is_none() || corrections_fit)
             && starts.first() == Some(&0)
             && starts.last() == Some(&rows.rows())
             && directory.record_offset.is_multiple_of(VECTOR_ALIGNMENT)
@@ -183,14 +217,15 @@ impl Index {
             return Err(Damaged::new("inconsistent vector directory"));
         }
         let (centroids, codes) = (directory.centroids(), directory.codes());
-        Ok(Self { object, centroids, codes, signs: directory.signs(), rows, directory })
+        let (signs, corrections) = (directory.signs(), directory.corrections());
+        Ok(Self { object, centroids, codes, signs, corrections, rows, directory })
     }
 
     /// Its blocks, those that queries need most first.
     pub fn blocks(&self) -> Vec<BlockRef> {
         let mapping = self.directory.mapping.iter().flat_map(MappingPages::blocks);
-        let signs = self.signs.iter().flat_map(PagedArray::blocks);
-        self.centroids.blocks().chain(mapping).chain(self.codes.blocks()).chain(signs).collect()
+        let optional = self.signs.iter().chain(&self.corrections).flat_map(PagedArray::blocks);
+        self.centroids.blocks().chain(mapping).chain(self.codes.blocks()).chain(optional).collect()
     }
 
     /// How its order differs from that of the segment's rows, if it does.

@@ -33,6 +33,7 @@ mod points;
 mod probe;
 mod ranking;
 mod recycled;
+mod refine;
 mod regions;
 mod rerank;
 mod rotation;

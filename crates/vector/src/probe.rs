@@ -15,6 +15,7 @@ use freshet_format::{ReadError, Round};
 
 use crate::effort::{Density, Depth, Effort, Efforts, FIRST_DEVIATIONS, QueryClass};
 use crate::frontier::Frontier;
+use crate::refine::refine;
 use crate::scorer::{Scorer, Sparse, Tally};
 use crate::shortlist::Entry;
 use crate::stopping::{Evidence, MIN_EVIDENCE};
@@ -39,8 +40,9 @@ const MAX_GROWTH_DIVISOR: usize = 2;
 /// It aims at this much more confidence than is needed, or the last bands would be many and tiny.
 const OVERSHOOT: f32 = 0.15;
 
-/// Finding all of a segment's empty clusters costs about as much as visiting one in this many.
-const CENSUS_COST_DIVISOR: usize = 32;
+/// A walk looks for all of a segment's empty clusters once it has met one in this many. That is before
+/// it has lost as much to them as looking costs, but a filter that starts so goes on so.
+const EMPTY_CLUSTERS_DIVISOR: usize = 128;
 
 /// The most rows of a [`Depth::Single`] answer, and of an ordinary one.
 const SINGLE_ROWS: usize = 2;
@@ -73,6 +75,8 @@ struct Progress {
     /// The targets that wait to have all their candidates scored.
     sparse: Vec<u32>,
     class: Option<QueryClass>,
+    /// The shortlist, while it waits to be refined.
+    listed: Option<Vec<Entry>>,
 }
 
 /// How a round of a search ended.
@@ -114,12 +118,15 @@ impl Probe {
             progress
         });
         // It starts again at most once, when it learns its class.
-        loop {
+        while progress.listed.is_none() {
             if is_new {
                 progress.tally.reset(count, deviations(progress.class));
             }
             match progress.advance(targets, efforts, is_new)? {
-                Outcome::Done => break,
+                Outcome::Done => {
+                    let narrowing = deviations(progress.class) / progress.tally.deviations;
+                    progress.listed = Some(progress.tally.shortlist.finish(narrowing));
+                }
                 Outcome::StartAgain => is_new = true,
                 Outcome::Waiting => {
                     self.0 = Some(progress);
@@ -127,9 +134,22 @@ impl Probe {
                 }
             }
         }
-        let narrowing = deviations(progress.class) / progress.tally.deviations;
-        let found =
-            (progress.tally.shortlist.finish(narrowing), progress.class.filter(|_| !is_exact));
+        let mut entries = progress.listed.take().expect("the loop has ended");
+        match refine(targets, &mut entries, deviations(progress.class)) {
+            Ok(false) => {}
+            Ok(true) => {
+                let shortlist = &mut progress.tally.shortlist;
+                shortlist.reset(count);
+                shortlist.extend(entries.into_iter());
+                entries = shortlist.finish(1.0);
+            }
+            Err(error) => {
+                progress.listed = Some(entries);
+                self.0 = Some(progress);
+                return Err(error);
+            }
+        }
+        let found = (entries, progress.class.filter(|_| !is_exact));
         if progress.tally.capacity().max(progress.walk.frontier.capacity()) <= MAX_KEPT_ITEMS {
             SPARE.set(Some(progress));
         }
@@ -145,7 +165,7 @@ impl Progress {
         efforts: &Efforts,
         is_new: bool,
     ) -> Result<Outcome, ReadError> {
-        let Self { tally, walk, sparse, class } = self;
+        let Self { tally, walk, sparse, class, .. } = self;
         let mut scorer = Scorer::new(&targets[0], tally);
         let all_matches = estimated_matches(targets);
         if is_new {
@@ -314,8 +334,8 @@ impl Walk {
     /// Drops all the clusters without a candidate from the segments in which it has met mostly those.
     fn drop_empty_clusters(&mut self, targets: &[Target<'_>]) -> Result<(), ReadError> {
         for (number, (target, &emptiness)) in targets.iter().zip(&self.emptiness).enumerate() {
-            let cost = target.index.directory.clusters() as usize / CENSUS_COST_DIVISOR;
-            if emptiness > cost as isize && !self.frontier.knows_occupied(number) {
+            let most = target.index.directory.clusters() as usize / EMPTY_CLUSTERS_DIVISOR;
+            if emptiness > most as isize && !self.frontier.knows_occupied(number) {
                 self.frontier.keep_only(targets, number, target.occupied_clusters()?);
             }
         }

@@ -186,9 +186,9 @@ impl<'a, 't> Scorer<'a, 't> {
     /// Rules out by their signs the far rows of the clusters that have many candidates. The nearest
     /// of each stays, as evidence.
     fn sift(&mut self, target: &'a Target<'_>) {
-        let dimensions = target.index.directory.code_shape().dimensions();
+        let directory = &target.index.directory;
         let sieve = self.sieve.get_or_insert_default();
-        sieve.reset(dimensions);
+        sieve.reset(directory.sign_dimensions());
         let mut sifted = 0;
         for (span, &distance) in self.tally.spans.each().zip(&self.tally.distances) {
             if span.matches > span.rows / SIFTED_SHARE_DIVISOR {
@@ -198,7 +198,7 @@ impl<'a, 't> Scorer<'a, 't> {
         }
         if sifted > 0 {
             let bounds = Bounds::new(target, self.tally, floats::largest(&self.tally.distances));
-            let margin = bounds.margin_for(signs::allowed_error(dimensions));
+            let margin = bounds.margin_for(signs::allowed_error(directory));
             let threshold = Threshold { margin, limit: bounds.limit };
             sieve.sift(target.tables(), threshold, &mut self.tally.spans.words);
             RowCounts::add(|counts| &mut counts.sifted, sifted);
@@ -264,7 +264,7 @@ struct Bounds {
 impl Bounds {
     /// For rows of `target` whose centroids are no further than `furthest`.
     fn new(Target { index, query, .. }: &Target<'_>, tally: &Tally, furthest: f32) -> Self {
-        let reach = 2.0 * tally.deviations / (index.directory.error_dimensions() as f32).sqrt();
+        let reach = index.directory.reach(tally.deviations);
         let cutoff = tally.shortlist.cutoff();
         let (radius, widening) = (cutoff.radius, cutoff.widening());
         let reserve = if radius.is_finite() { radius + query.error } else { 0.0 };

@@ -27,7 +27,7 @@ pub struct Target<'a> {
     tables: OnceCell<Tables>,
     /// Each block of codes is looked up at most once. Those of the signs follow them.
     blocks: Vec<OnceCell<CodeBlock<'a>>>,
-    reader: &'a Reader,
+    pub reader: &'a Reader,
 }
 
 /// What a search has of one block of codes.
@@ -59,7 +59,9 @@ impl<'a> Target<'a> {
     }
 
     pub fn tables(&self) -> &Tables {
-        self.tables.get_or_init(|| Tables::new(self.query.weights()))
+        self.tables.get_or_init(|| {
+            Tables::new(self.query.weights(), self.index.directory.sign_dimensions())
+        })
     }
 
     /// Appends the distance of the centroid of each of `clusters`, which never descend.

@@ -52,6 +52,30 @@ async fn a_restart_reads_the_busiest_namespaces_into_memory_before_any_query() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn detail_is_in_memory_where_the_rows_do_not_fit_and_again_after_a_restart() {
+    let machine = Machine::new(1024 * MIB);
+    let segment = Segment::typical(&machine.store, "a", 1, 100).await;
+    let blocks = segment.records.chunk_by(|left, right| left.block == right.block).count();
+    let segment = segment.with_detail_after(blocks * 19 / 20);
+    for is_restart in [false, true] {
+        let cache = machine.start(32 * MIB).await;
+        if is_restart {
+            take(&machine.store.gets);
+            cache.preload().await;
+        } else {
+            segment.warm(&cache).await;
+            machine.wait(60_000).await;
+        }
+        let residency = segment.open(&cache).residency();
+        assert_eq!((residency.state, residency.disk_bytes), (State::Disk, segment.bytes));
+        assert_eq!(residency.memory_bytes, segment.bytes - segment.place.detail.start);
+        assert_eq!(segment.scan(&cache).await, 0);
+        assert!(!is_restart || take(&machine.store.gets) == 0);
+        cache.close().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn more_queries_than_the_drive_can_serve_do_not_starve_the_fill_that_ends_them() {
     let machine = Machine::new(1024 * MIB);
     let segment = Segment::typical(&machine.store, "a", 1, 100).await;

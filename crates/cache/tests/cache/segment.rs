@@ -53,7 +53,13 @@ impl Segment {
         let index_blocks = index_sizes.into_iter().map(push).collect();
         let (bytes, key) = (writer.offset(), format!("{namespace}/{}", id.0));
         store.plant(&key, writer.finish()).await;
-        let place = SegmentRef { id, key: key.into(), index: rows.end..bytes, rows };
+        let place = SegmentRef {
+            id,
+            key: key.into(),
+            index: rows.end..bytes,
+            detail: rows.end..rows.end,
+            rows,
+        };
         let namespace = Name::new(namespace).unwrap();
         Self { namespace, place, records, index_blocks, bytes, holder: Arc::default() }
     }
@@ -62,6 +68,14 @@ impl Segment {
     pub async fn typical(store: &Scripted, namespace: &str, id: u128, megabytes: u64) -> Self {
         let index = std::iter::repeat_n(10_000, 5 * megabytes as usize);
         Self::plant(store, namespace, id, megabytes * 1_000_000, index).await
+    }
+
+    /// The same segment, with the first `blocks` of its rows as its rows, and the others as detail.
+    pub fn with_detail_after(mut self, blocks: usize) -> Self {
+        let start = self.records[blocks * RECORDS_PER_BLOCK].block.offset;
+        self.place.detail = start..self.place.rows.end;
+        self.place.rows.end = start;
+        self
     }
 
     /// Keeps it readable for as long as it exists, as a snapshot would.

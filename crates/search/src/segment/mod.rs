@@ -49,7 +49,10 @@ pub struct SegmentInfo {
     pub rows: u32,
     /// Deleted ids that it hides in older segments.
     pub tombstones: u32,
-    /// Where the row part ends and the index part starts.
+    /// Where the row part ends and the detail part starts, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub detail_offset: Option<u64>,
+    /// Where the index part starts, which comes last.
     pub index_offset: u64,
     /// The object's last block, which says where the others are.
     pub directory: BlockRef,
@@ -66,7 +69,12 @@ pub struct SegmentInfo {
 impl SegmentInfo {
     /// The blocks that hold full vectors and attributes, of which a query reads a few records.
     pub fn row_part(&self) -> Range<u64> {
-        0..self.index_offset
+        0..self.detail_part().start
+    }
+
+    /// The blocks that make a search of long vectors cheaper, and that it can do without.
+    pub fn detail_part(&self) -> Range<u64> {
+        self.detail_offset.unwrap_or(u64::MAX).min(self.index_offset)..self.index_offset
     }
 
     /// The blocks that queries search: centroids, codes, ids, filter indexes and the directory.

@@ -61,11 +61,12 @@ pub struct Tables {
 }
 
 impl Tables {
-    /// Rounding the entries adds a hundredth to the squared error of signs.
-    pub fn new(weights: Weights<'_>) -> Self {
+    /// For signs of the first so many `dimensions`. Rounding the entries adds a hundredth to their
+    /// squared error.
+    pub fn new(weights: Weights<'_>, dimensions: usize) -> Self {
         let mut entries = Recycled::<i8>::default();
-        entries.resize(4 * weights.values.len(), 0);
-        let (unit, total) = fill_tables(weights.values, &mut entries);
+        entries.resize(4 * dimensions, 0);
+        let (unit, total) = fill_tables(&weights.values[..dimensions], &mut entries);
         Self { entries, gain: 2.0 * weights.gain * unit, offset: weights.gain * total }
     }
 

@@ -184,7 +184,7 @@ fn every_instruction_set_sifts_as_scalar_code_does() {
             sieve.push(&signs.bytes, &given[..2], 0, 0.0);
             sieve.push(&signs.bytes, &[0], 0, 0.0);
             sieve.push(&signs.bytes[2 * sieve::word_bytes(dimensions)..], &given[2..], 2, 1e12);
-            let tables = sieve::Tables::new(Weights { gain: 0.5, ..weights(&values) });
+            let tables = sieve::Tables::new(Weights { gain: 0.5, ..weights(&values) }, dimensions);
             sieve.sift(&tables, sieve::Threshold { margin: 2.0, limit }, &mut words);
             assert_eq!(words, expected, "{dimensions} dimensions");
         });

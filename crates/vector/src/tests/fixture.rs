@@ -70,15 +70,20 @@ impl Candidates for Everything {
 }
 
 /// The blocks in memory, and where the others are.
-struct Source(Arc<Blocks>, Tier);
+struct Source {
+    blocks: Arc<Blocks>,
+    rows: Tier,
+    /// The tier of the blocks from this offset on.
+    rest: (u64, Tier),
+}
 
 impl BlockSource for Source {
     fn get(&self, key: BlockKey) -> Option<Block> {
-        BlockSource::get(&*self.0, key)
+        BlockSource::get(&*self.blocks, key)
     }
 
-    fn tier(&self, _object: ObjectId, _offset: u64) -> Tier {
-        self.1
+    fn tier(&self, _object: ObjectId, offset: u64) -> Tier {
+        if offset < self.rest.0 { self.rows } else { self.rest.1 }
     }
 }
 
@@ -110,6 +115,8 @@ pub struct Fixture {
     pub cached: Arc<Blocks>,
     /// Where the others are.
     pub tier: Tier,
+    /// The first offset of what is on disk, whatever `tier` says.
+    pub on_disk_from: u64,
     pub fronts: Blocks,
     pub efforts: Efforts,
 }
@@ -142,6 +149,7 @@ impl Fixture {
                 table.push(&record, &[], &mut writer);
             }
             table.flush(&mut writer);
+            builder.write_detail(&mut writer);
             let index_offset = writer.offset();
             let table = RowTable::open(object, *rows as u32, table.finish(&mut writer)).unwrap();
             builder.write_front(&mut writer);
@@ -167,17 +175,18 @@ impl Fixture {
             tail,
             cached: blocks.clone(),
             tier: Tier::Bucket,
+            on_disk_from: u64::MAX,
             blocks,
             fronts,
             efforts: Efforts::default(),
         }
     }
 
-    /// Every block but those of signs, which only a warm search uses.
-    pub fn without_signs(&self) -> Blocks {
+    /// Every block but those of signs and corrections, which a cold search does without.
+    pub fn without_detail(&self) -> Blocks {
         let mut blocks = (*self.blocks).clone();
         for (index, _) in &self.segments {
-            for block in index.signs.iter().flat_map(|signs| signs.blocks()) {
+            for block in index.signs.iter().chain(&index.corrections).flat_map(|it| it.blocks()) {
                 blocks.remove(&block.key(index.object));
             }
         }
@@ -220,7 +229,8 @@ impl Fixture {
 
         let mut nearest = Nearest::new(&self.attribute, Vector(query.into()), count, exact);
         nearest.set_efforts(self.efforts);
-        let reader = Reader::new(Arc::new(Source(self.cached.clone(), self.tier)));
+        let (blocks, rest) = (self.cached.clone(), (self.on_disk_from, Tier::Disk));
+        let reader = Reader::new(Arc::new(Source { blocks, rows: self.tier, rest }));
         let (mut rounds, mut fetched_bytes) = (Vec::new(), 0);
         let neighbors = loop {
             match nearest.run(&Parts { segments: &segments, tail: &tail }, &reader) {

@@ -1,9 +1,12 @@
 //! Segments that are large enough to have groups, and so share one walk.
 
+use std::sync::Arc;
+
 use freshet_format::Reader;
 use freshet_model::Metric;
 
 use super::fixture::*;
+use crate::RowCounts;
 
 /// A few more than it takes to have groups.
 const ROWS: usize = 170_000;
@@ -75,4 +78,25 @@ fn a_point_in_a_town_of_many_groups_is_found_by_its_own_vector() {
         let found = fixture.search(&fixture.vectors[position], 1, false, &|_| true).unwrap();
         assert_eq!(found.rows[0].1, 0.0, "row {position}");
     }
+}
+
+#[test]
+fn clusters_without_a_match_are_dropped_unmeasured_and_a_cold_search_drops_the_same() {
+    // A twentieth of each segment's rows match, and are on a subject of their own.
+    let filter = |at: usize| at.is_multiple_of(20);
+    let mut vectors = topics(2 * ROWS, DIMENSIONS, 3);
+    vectors.iter_mut().step_by(20).flatten().for_each(|value| *value += 15.0);
+    let mut fixture = two_segments(vectors);
+    let all: u32 = fixture.segments.iter().map(|(index, _)| index.directory.clusters()).sum();
+    let (mut recall, mut centroids) = (0.0, 0);
+    for query in topics(20, DIMENSIONS, 4).iter().take(9) {
+        let (before, distances) = (RowCounts::of_this_thread(), fixture.distances(query));
+        fixture.cached = fixture.blocks.clone();
+        recall += fixture.recall((query, &distances), 10, false, &filter) / 9.0;
+        centroids += RowCounts::of_this_thread().since(before).centroids / 9;
+        let warm = fixture.search(query, 10, false, &filter).unwrap();
+        fixture.cached = Arc::new(fixture.fronts.clone());
+        assert_eq!(fixture.search(query, 10, false, &filter).unwrap().rows, warm.rows);
+    }
+    assert!(recall >= 0.92 && 4 * centroids < 3 * u64::from(all), "{recall}, {centroids} of {all}");
 }

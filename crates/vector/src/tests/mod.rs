@@ -4,6 +4,7 @@ mod effort;
 mod exactness;
 mod fixture;
 mod large;
+mod long;
 mod recall;
 mod storage;
 mod tail;

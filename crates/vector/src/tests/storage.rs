@@ -62,7 +62,7 @@ fn a_cold_search_takes_one_round_after_the_front_or_two_if_the_codes_are_large()
             fixture.cached = Arc::new(fixture.fronts.clone());
             let cold = fixture.search(query, 10, false, &filter).unwrap();
             assert_eq!(cold.rounds.len(), rounds);
-            fixture.cached = Arc::new(fixture.without_signs());
+            fixture.cached = Arc::new(fixture.without_detail());
             assert_eq!(cold.rows, fixture.search(query, 10, false, &filter).unwrap().rows);
         }
     }
@@ -92,7 +92,7 @@ fn codes_on_disk_are_read_band_by_band_and_the_search_never_starts_again() {
     let rows = [200_000, 3000, 500];
     let mut fixture =
         Fixture::new(attribute(128, Metric::Cosine), topics(rows.iter().sum(), 128, 1), &rows);
-    let mut without_codes = fixture.without_signs();
+    let mut without_codes = fixture.without_detail();
     for (index, _) in &fixture.segments {
         index.codes.blocks().for_each(|block| drop(without_codes.remove(&block.key(index.object))));
     }
@@ -102,7 +102,7 @@ fn codes_on_disk_are_read_band_by_band_and_the_search_never_starts_again() {
     let mut fetched_bytes = 0;
     for (query, modulus) in topics(12, 128, 5).iter().zip([1, 10, 100, 1000].repeat(3)) {
         let filter = |position: usize| position.is_multiple_of(modulus);
-        fixture.cached = Arc::new(fixture.without_signs());
+        fixture.cached = Arc::new(fixture.without_detail());
         let warm = fixture.search(query, 10, false, &filter).unwrap();
         fixture.cached = without_codes.clone();
         let cold = fixture.search(query, 10, false, &filter).unwrap();
@@ -119,7 +119,7 @@ fn signs_spare_most_codes_and_cost_no_recall_and_are_never_fetched() {
     let mut fixture = topics_in_one_segment(100_000, 128);
     let queries = topics(100, 128, 5);
     let distances = Vec::from_iter(queries.iter().map(|query| fixture.distances(query)));
-    let [sifted, plain] = [(*fixture.blocks).clone(), fixture.without_signs()].map(|cached| {
+    let [sifted, plain] = [(*fixture.blocks).clone(), fixture.without_detail()].map(|cached| {
         fixture.cached = Arc::new(cached);
         assert!(fixture.search(&queries[0], 10, false, &|_| true).unwrap().rounds.is_empty());
         let before = RowCounts::of_this_thread();
