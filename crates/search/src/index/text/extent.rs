@@ -21,6 +21,32 @@ pub(crate) struct Extent {
     bytes: Range<usize>,
 }
 
+/// Makes a whole stream a page at a time, so that it is never held twice.
+#[derive(Default)]
+pub(super) struct StreamWriter {
+    pages: SmallVec<[Block; 1]>,
+    /// What follows the pages. Append to it, and call [`Self::flush`] now and then.
+    pub rest: Vec<u8>,
+}
+
+impl StreamWriter {
+    pub fn len(&self) -> usize {
+        self.pages.len() * PAGE_BYTES + self.rest.len()
+    }
+
+    pub fn flush(&mut self) {
+        let (whole, _) = self.rest.as_chunks::<PAGE_BYTES>();
+        self.pages.extend(whole.iter().map(|page| Block::copy_of(page)));
+        self.rest.drain(..whole.len() * PAGE_BYTES);
+    }
+
+    pub fn finish(mut self) -> Extent {
+        let bytes = 0..self.len();
+        self.pages.extend(self.rest.chunks(PAGE_BYTES).map(Block::copy_of));
+        Extent { pages: self.pages, bytes }
+    }
+}
+
 impl Extent {
     /// A whole stream.
     pub fn copy_of(bytes: &[u8]) -> Self {

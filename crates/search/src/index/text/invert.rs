@@ -2,15 +2,25 @@
 //!
 //! A chunk searches that form directly, and a segment writes it out in pages, so both hold the same
 //! bytes and one reader serves both.
+//!
+//! A term takes some 200 bytes in a hash table, which is five times its place in the finished index.
+//! So the table is bounded. When it is full it becomes a compact sorted *run*, and the runs are merged
+//! at the end. Beside that table, inverting takes at most about four times the index that it makes.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use foldhash::HashMap;
 use freshet_format::Damaged;
 use freshet_model::text::{Analysis, Position};
 
-use super::extent::Extent;
+use super::extent::{Extent, StreamWriter};
 use super::lengths::{Lengths, Totals};
 use super::list::{List, Posting, put, take};
 use crate::key::{Key, KeyList};
+
+/// The most terms in the hash table. Few texts of a million paragraphs have more.
+pub(super) const MAX_TABLE_TERMS: usize = if cfg!(test) { 100 } else { 200_000 };
 
 /// The index of one attribute's texts.
 pub(crate) struct Inverted {
@@ -35,11 +45,17 @@ struct Sightings {
     last: (u32, Position),
 }
 
+/// The sightings in some consecutive tokens. For each term in ascending order, it has the term and
+/// then its [`Sightings::bytes`], each after its length.
+type Run = Vec<u8>;
+
 /// Collects rows in ascending order.
 pub(super) struct Inverter {
     analysis: Analysis,
     lengths: Vec<u32>,
-    terms: HashMap<Box<str>, Sightings>,
+    /// Oldest first. The table has what came after them.
+    runs: Vec<Run>,
+    table: HashMap<Box<str>, Sightings>,
 }
 
 impl Sightings {
@@ -52,52 +68,163 @@ impl Sightings {
 
 impl Inverter {
     pub fn new(analysis: Analysis, rows: u32) -> Self {
-        Self { analysis, lengths: vec![0; rows as usize], terms: HashMap::default() }
+        Self {
+            analysis,
+            lengths: vec![0; rows as usize],
+            runs: Vec::new(),
+            table: HashMap::default(),
+        }
     }
 
     pub fn add<'a>(&mut self, row: u32, elements: impl IntoIterator<Item = &'a str>) {
         let mut length = 0;
         self.analysis.tokenize(elements, |token, position| {
             length += 1;
-            match self.terms.get_mut(token) {
-                Some(sightings) => sightings.add(row, position),
-                None => self.terms.entry(token.into()).or_default().add(row, position),
+            if let Some(sightings) = self.table.get_mut(token) {
+                return sightings.add(row, position);
             }
+            if self.table.len() == MAX_TABLE_TERMS {
+                self.runs.push(to_run(&mut self.table));
+            }
+            self.table.entry(token.into()).or_default().add(row, position);
         });
         self.lengths[row as usize] = length.max(1);
     }
 
     pub fn finish(self) -> Result<Inverted, Damaged> {
-        let Self { analysis, lengths, terms } = self;
-        let mut sorted = Vec::from_iter(terms);
-        sorted.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-        let (mut terms, mut starts) = (KeyList::default(), vec![0]);
-        let (mut lists, mut positions, mut postings) = (Vec::new(), Vec::new(), Vec::new());
-        for (term, sightings) in sorted {
-            let (start, mut bytes, mut row) = (positions.len() as u64, &sightings.bytes[..], 0);
-            postings.clear();
-            while !bytes.is_empty() {
-                let skipped: u32 = take(&mut bytes)?;
-                let distance: Position = take(&mut bytes)?;
-                row += skipped;
-                if skipped > 0 || postings.is_empty() {
-                    let length = lengths[row as usize];
-                    postings.push(Posting { row, frequency: 0, length, position_bytes: 0 });
-                }
-                let before = positions.len();
-                put(distance, &mut positions);
-                let posting = postings.last_mut().expect("one has been pushed");
-                posting.frequency += 1;
-                posting.position_bytes += (positions.len() - before) as u32;
-            }
-            List::write(&postings, start, &mut lists);
-            terms.push(Key::Bytes(term.as_bytes()));
-            starts.push(u32::try_from(lists.len()).map_err(Damaged::new)?);
+        let Self { analysis, lengths, mut runs, mut table } = self;
+        runs.push(to_run(&mut table));
+        let mut unread = Vec::from_iter(runs.iter().map(Vec::as_slice));
+        let mut next = BinaryHeap::new();
+        for (run, rest) in unread.iter_mut().enumerate() {
+            next.extend(take_piece(rest)?.map(|term| Reverse((term, run))));
         }
-        let rows = lengths.len() as u32;
-        let totals = Totals::of(lengths.iter().copied());
+        let (mut terms, mut starts, mut lists) =
+            (KeyList::default(), vec![0], StreamWriter::default());
+        let mut writer = ListWriter { lengths: &lengths, ..ListWriter::default() };
+        // Each term's runs come oldest first, so its rows ascend.
+        while let Some(Reverse((term, run))) = next.pop() {
+            writer.add(take_piece(&mut unread[run])?.unwrap_or_default())?;
+            next.extend(take_piece(&mut unread[run])?.map(|term| Reverse((term, run))));
+            if next.peek().is_none_or(|Reverse((other, _))| *other != term) {
+                writer.end_list(&mut lists);
+                terms.push(Key::Bytes(term));
+                starts.push(u32::try_from(lists.len()).map_err(Damaged::new)?);
+            }
+        }
+        let (lists, positions) = (lists.finish(), writer.positions.finish());
+        let (rows, totals) = (lengths.len() as u32, Totals::of(lengths.iter().copied()));
         let lengths = Lengths::new(&lengths);
-        let (lists, positions) = (Extent::copy_of(&lists), Extent::copy_of(&positions));
         Ok(Inverted { analysis, totals, rows, lengths, terms, starts, lists, positions })
+    }
+}
+
+/// Empties the table.
+fn to_run(table: &mut HashMap<Box<str>, Sightings>) -> Run {
+    let mut sorted = Vec::from_iter(table.drain());
+    sorted.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    let size = |(term, sightings): &(Box<str>, Sightings)| term.len() + sightings.bytes.len() + 4;
+    let mut run = Vec::with_capacity(sorted.iter().map(size).sum());
+    for (term, sightings) in sorted {
+        for piece in [term.as_bytes(), &sightings.bytes] {
+            put(piece.len() as u64, &mut run);
+            run.extend_from_slice(piece);
+        }
+    }
+    run
+}
+
+/// Takes a term or its sightings off the front of what is left of a run, unless nothing is.
+fn take_piece<'a>(rest: &mut &'a [u8]) -> Result<Option<&'a [u8]>, Damaged> {
+    if rest.is_empty() {
+        return Ok(None);
+    }
+    let length: usize = take(rest)?;
+    Ok(rest.split_off(..length))
+}
+
+/// Turns one term's sightings after another into lists and positions.
+#[derive(Default)]
+struct ListWriter<'a> {
+    lengths: &'a [u32],
+    positions: StreamWriter,
+    /// Those of the current term, where its positions start, and its last position.
+    postings: Vec<Posting>,
+    start: usize,
+    last_position: Position,
+}
+
+impl ListWriter<'_> {
+    /// The first of the `sightings` may be in the same row as the last of the run before.
+    fn add(&mut self, mut sightings: &[u8]) -> Result<(), Damaged> {
+        let (mut row, mut position): (u32, Position) = (0, 0);
+        while !sightings.is_empty() {
+            let (skipped, distance): (u32, Position) =
+                (take(&mut sightings)?, take(&mut sightings)?);
+            row += skipped;
+            position = if skipped == 0 { position + distance } else { distance };
+            if self.postings.last().is_none_or(|last| last.row != row) {
+                let length = self.lengths[row as usize];
+                self.postings.push(Posting { row, frequency: 0, length, position_bytes: 0 });
+                self.last_position = 0;
+            }
+            let before = self.positions.len();
+            put(
+                position - std::mem::replace(&mut self.last_position, position),
+                &mut self.positions.rest,
+            );
+            let posting = self.postings.last_mut().expect("one has been pushed");
+            posting.frequency += 1;
+            posting.position_bytes += (self.positions.len() - before) as u32;
+        }
+        Ok(())
+    }
+
+    fn end_list(&mut self, lists: &mut StreamWriter) {
+        List::write(&self.postings, self.start as u64, &mut lists.rest);
+        self.postings.clear();
+        self.start = self.positions.len();
+        lists.flush();
+        self.positions.flush();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_model::text::TextOptions;
+
+    use super::super::positions::ListPositions;
+    use super::*;
+
+    #[test]
+    fn a_text_with_more_terms_than_the_table_holds_keeps_every_position() {
+        let word = |row: usize, at: usize| {
+            if at.is_multiple_of(7) { 0 } else { (row * 31 + at * 13) % 450 }
+        };
+        let mut inverter = Inverter::new(TextOptions::parse("true", None).unwrap().analysis(), 9);
+        for row in 0..9 {
+            let words = Vec::from_iter((0..300).map(|at| format!("w{}", word(row, at))));
+            inverter.add(row as u32, [words.join(" ").as_str()]);
+            assert!(inverter.table.len() <= MAX_TABLE_TERMS);
+        }
+        assert!(inverter.runs.len() > 9, "runs end within rows");
+        let index = inverter.finish().unwrap();
+        for number in 0..450 {
+            let term =
+                index.terms.view().find(Key::Bytes(format!("w{number}").as_bytes())).unwrap();
+            let read =
+                |term: usize| List::read(&index.lists, &mut (index.starts[term] as usize), 9);
+            let list = term.map(|term| read(term).unwrap()).unwrap_or_default();
+            let stored = list.positions.start as usize..list.positions.end as usize;
+            let stored = index.positions.part(stored).unwrap();
+            let mut reader = ListPositions::new(&list, &stored);
+            for row in 0..9 {
+                let mut found = Vec::new();
+                reader.read(row as u32, &mut found).unwrap();
+                let expected =
+                    (0..300).filter(|at| word(row, *at) == number).map(|at| at as Position);
+                assert_eq!(found, Vec::from_iter(expected));
+            }
+        }
     }
 }

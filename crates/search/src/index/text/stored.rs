@@ -11,15 +11,15 @@ use freshet_model::text::Analysis;
 use serde::{Deserialize, Serialize};
 
 use super::extent::{Extent, PAGE_BYTES};
-use super::invert::Inverted;
+use super::invert::{Inverted, MAX_TABLE_TERMS};
 use super::lengths::{Lengths, Totals};
 use super::live::Remembered;
 use crate::blocks::{Blocks, check_pages, ensure};
 use crate::dictionary::Dictionary;
 
-/// What a merge holds for each distinct term, and for each byte of the finished index.
+/// What a merge holds for each term in its hash table, and for each byte of the finished index.
 const MERGE_BYTES_PER_TERM: u64 = 200;
-const MERGE_BYTES_PER_BYTE: u64 = 5;
+const MERGE_BYTES_PER_BYTE: u64 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Stream {
@@ -115,7 +115,7 @@ impl StoredText {
 
     pub(super) fn merge_bytes(&self) -> u64 {
         let stored: u64 = self.blocks().map(|block| u64::from(block.payload_bytes)).sum();
-        u64::from(self.dictionary.end().ordinal) * MERGE_BYTES_PER_TERM
+        u64::from(self.dictionary.end().ordinal).min(MAX_TABLE_TERMS as u64) * MERGE_BYTES_PER_TERM
             + stored * MERGE_BYTES_PER_BYTE
     }
 
