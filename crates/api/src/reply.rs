@@ -294,6 +294,7 @@ impl Buffer {
     fn computed(&mut self, computed: &Computed) {
         match computed {
             Computed::Number(number) => self.json(&number.min(f32::MAX)),
+            Computed::Null => self.json(&()),
             Computed::Bool(value) => self.json(value),
             Computed::Fragments(fragments) => self.array(fragments, Self::fragment),
         }

@@ -36,6 +36,7 @@ struct AttributeSchema<'a> {
     type_name: Option<String>,
     filterable: Option<bool>,
     ann: Option<&'a RawValue>,
+    nullable: Option<bool>,
     full_text_search: Option<&'a RawValue>,
     regex: Option<bool>,
     glob: Option<bool>,
@@ -94,12 +95,13 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
     };
     let full_text_search =
         entry.full_text_search.map(|raw| full_text_setting(&field, raw)).transpose()?;
-    let AttributeSchema { filterable, glob, regex, fuzzy, .. } = entry;
+    let AttributeSchema { filterable, nullable, glob, regex, fuzzy, .. } = entry;
     Ok(Declaration {
         name,
         declared_type,
         filterable,
         ann,
+        nullable,
         metric,
         recall_target,
         full_text_search,
@@ -145,6 +147,9 @@ pub fn describe(schema: &Schema) -> Map<String, Value> {
             Some(target) => json!({"recall_target": target.share()}),
             None => true.into(),
         };
+        if vector.presence.is_some() {
+            described["nullable"] = true.into();
+        }
         entries.insert(vector.name.clone(), described);
     }
     for (_, attribute) in schema.live_attributes() {

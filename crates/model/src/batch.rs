@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use freshet_governor::spend;
 
-use crate::{AttributeId, Document, Field, Filter, Id, Operator, Schema, Value, Vectors};
+use crate::{
+    AttributeId, Document, Field, Filter, Id, Operator, Schema, Value, Vector, VectorId, Vectors,
+};
 
 /// Roughly what it takes to make one value an operand.
 const SORTED_VALUE_NANOS: u64 = 50;
@@ -49,17 +51,26 @@ pub struct Selection {
     pub allow_partial: bool,
 }
 
-/// Attributes to set, or with `None` to clear, in ascending order.
+/// What to set, or with `None` to clear, in ascending order.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Patch(pub Vec<(AttributeId, Option<Value>)>);
+pub struct Patch {
+    /// Attributes other than vectors.
+    pub attributes: Vec<(AttributeId, Option<Value>)>,
+    /// Nullable vectors.
+    pub vectors: Vec<(VectorId, Option<Vector>)>,
+}
 
 impl Patch {
     /// `document` with the patch applied, and without the values that `schema` has dropped.
     pub fn apply(&self, mut document: Document, schema: &Schema) -> Document {
-        let patched = |id: &AttributeId| self.0.binary_search_by_key(id, |(id, _)| *id).is_ok();
+        let patched =
+            |id: &AttributeId| self.attributes.binary_search_by_key(id, |(id, _)| *id).is_ok();
         document.attributes.retain(|(id, _)| !patched(id) && !schema.is_dropped(*id));
         document.attributes.extend(self.values());
         document.attributes.sort_unstable_by_key(|(id, _)| *id);
+        for (id, vector) in &self.vectors {
+            document.set_vector(schema, *id, vector.clone());
+        }
         document
     }
 
@@ -69,7 +80,7 @@ impl Patch {
     }
 
     fn values(&self) -> impl Iterator<Item = (AttributeId, Value)> {
-        self.0.iter().filter_map(|(id, value)| Some((*id, value.clone()?)))
+        self.attributes.iter().filter_map(|(id, value)| Some((*id, value.clone()?)))
     }
 }
 

@@ -79,6 +79,8 @@ pub enum OffsetUnit {
 /// What a [`Computation`] gives for one row.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Computed {
+    /// The distance of a vector that the row lacks.
+    Null,
     /// A score or a distance.
     Number(f32),
     /// Whether a filter matches.

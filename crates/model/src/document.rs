@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use smallvec::SmallVec;
 use zerocopy::IntoBytes;
 
-use crate::{AttributeId, Field, Scalar, Value, VectorId};
+use crate::{AttributeId, Field, Scalar, Schema, Value, VectorId};
 
 const _: () = assert!(cfg!(target_endian = "little"), "stored arrays are little-endian");
 
@@ -58,7 +58,7 @@ impl<'de> Deserialize<'de> for Vector {
     }
 }
 
-/// A document's vectors, by [`VectorId`]. A stored document has one for each vector attribute, and
+/// A document's vectors, by [`VectorId`]. A stored document lacks only nullable ones, and
 /// a returned one has those that were asked for. A single vector takes no allocation of its own.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Vectors(SmallVec<[Option<Vector>; 1]>);
@@ -79,6 +79,15 @@ impl Vectors {
             self.0.resize(place + 1, None);
         }
         self.0[place] = Some(vector);
+    }
+
+    /// Takes away the vector of that attribute.
+    pub fn remove(&mut self, id: VectorId) {
+        self.0.get_mut(usize::from(id.0)).and_then(Option::take);
+        // Equal sets of vectors must compare equal.
+        while self.0.last() == Some(&None) {
+            self.0.pop();
+        }
     }
 
     /// Each vector, in ascending order of attribute.
@@ -109,14 +118,16 @@ impl From<Vector> for Vectors {
     }
 }
 
-/// A plain list, since only whole documents are stored.
+/// A plain list, in which an empty vector stands for a missing one.
 impl Serialize for Vectors {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        use ser::{Error as _, SerializeSeq};
+        use ser::SerializeSeq;
         let mut list = serializer.serialize_seq(Some(self.0.len()))?;
         for vector in &self.0 {
-            let missing = || S::Error::custom("a stored document lacks a vector");
-            list.serialize_element(vector.as_ref().ok_or_else(missing)?)?;
+            match vector {
+                Some(vector) => list.serialize_element(vector)?,
+                None => list.serialize_element(&Vector(Arc::default()))?,
+            }
         }
         list.end()
     }
@@ -131,7 +142,11 @@ impl<'de> Deserialize<'de> for Vectors {
                 formatter.write_str("a list of vectors")
             }
             fn visit_seq<A: de::SeqAccess<'de>>(self, mut list: A) -> Result<Vectors, A::Error> {
-                std::iter::from_fn(|| list.next_element::<Vector>().transpose()).collect()
+                let mut vectors = Vectors::NONE;
+                while let Some(vector) = list.next_element::<Vector>()? {
+                    vectors.0.push((!vector.0.is_empty()).then_some(vector));
+                }
+                Ok(vectors)
             }
         }
         deserializer.deserialize_seq(List)
@@ -154,6 +169,21 @@ impl Document {
     pub fn get(&self, attribute: AttributeId) -> Option<&Value> {
         let index = self.attributes.binary_search_by_key(&attribute, |(id, _)| *id).ok()?;
         Some(&self.attributes[index].1)
+    }
+
+    /// Sets or clears a vector, together with its `presence` if it is nullable.
+    pub fn set_vector(&mut self, schema: &Schema, id: VectorId, vector: Option<Vector>) {
+        if let Some(presence) = schema.vector(id).and_then(|it| it.presence) {
+            self.attributes.retain(|(other, _)| *other != presence);
+            if vector.is_some() {
+                let place = self.attributes.partition_point(|(other, _)| *other < presence);
+                self.attributes.insert(place, (presence, Value::Scalar(Scalar::Bool(true))));
+            }
+        }
+        match vector {
+            Some(vector) => self.vectors.set(id, vector),
+            None => self.vectors.remove(id),
+        }
     }
 
     /// The field's value or values, unless it is null.

@@ -9,8 +9,11 @@ use std::fmt;
 use freshet_format::{Unknown, lossless};
 use serde::{Deserialize, Serialize};
 
-use crate::RecallTarget;
 use crate::text::TextOptions;
+use crate::{Filter, RecallTarget, Scalar};
+
+/// Begins the name of a hidden attribute. No client's name may.
+const HIDDEN: char = '$';
 
 /// An attribute's place in [`Schema::attributes`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -198,7 +201,7 @@ pub enum Precision {
     I8,
 }
 
-/// An attribute that holds a vector in every document.
+/// An attribute that holds a vector in every document, unless it is nullable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VectorAttribute {
     /// Its name in the API.
@@ -212,6 +215,10 @@ pub struct VectorAttribute {
     /// `None` until the user sets one. It can change, with effect at once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recall_target: Option<RecallTarget>,
+    /// Set if it is nullable: the hidden attribute that is `true` in just the documents that have the
+    /// vector. Indexes hold stand-ins for the others, and a search is filtered by this attribute.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub presence: Option<AttributeId>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -226,7 +233,12 @@ impl VectorAttribute {
         metric: Metric,
     ) -> Self {
         let (name, unknown) = (name.into(), Unknown::NONE);
-        Self { name, dimensions, precision, metric, recall_target: None, unknown }
+        Self { name, dimensions, precision, metric, recall_target: None, presence: None, unknown }
+    }
+
+    /// The filter that a document has it, unless every document does.
+    pub fn filter_for_presence(&self) -> Option<Filter> {
+        Some(Filter::In(Field::Attribute(self.presence?), vec![Scalar::Bool(true)]))
     }
 
     /// The target for queries that have none of their own.
@@ -240,7 +252,7 @@ impl VectorAttribute {
 pub struct Schema {
     /// `Uint`, `String` or `Uuid`.
     pub id: ScalarType,
-    /// Indexed by [`VectorId`]. The first write fixes them, and they all have one metric.
+    /// Indexed by [`VectorId`]. They all have one metric. After the first write, only nullable ones are added.
     #[serde(deserialize_with = "lossless")]
     pub vectors: Vec<VectorAttribute>,
     /// Indexed by [`AttributeId`].
@@ -265,10 +277,27 @@ impl Schema {
         self.live_attributes().find(|(_, attribute)| attribute.name == name)
     }
 
-    /// The attributes that have not been dropped, in ascending order.
+    /// The attributes that clients can name, in ascending order.
     pub fn live_attributes(&self) -> impl Iterator<Item = (AttributeId, &Attribute)> {
-        let numbered = self.attributes.iter().enumerate().filter(|(_, it)| !it.dropped);
+        let numbered = self
+            .attributes
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| !it.dropped && !it.name.starts_with(HIDDEN));
         numbered.map(|(index, attribute)| (AttributeId(index as u16), attribute))
+    }
+
+    /// Those, and the hidden ones: all that a whole document may hold.
+    pub fn stored_attributes(&self) -> impl Iterator<Item = AttributeId> {
+        (0..self.attributes.len() as u16).map(AttributeId).filter(|id| !self.is_dropped(*id))
+    }
+
+    /// Adds a vector that documents may lack.
+    pub fn add_nullable_vector(&mut self, vector: VectorAttribute) {
+        let presence = Some(AttributeId(self.attributes.len() as u16));
+        let value_type = ValueType { element: ScalarType::Bool, array: false };
+        self.attributes.push(Attribute::new(format!("{HIDDEN}{}", vector.name), value_type));
+        self.vectors.push(VectorAttribute { presence, ..vector });
     }
 
     /// Whether the attribute has been dropped.

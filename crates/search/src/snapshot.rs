@@ -9,9 +9,10 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::filter::SegmentFilter;
 use freshet_format::{ObjectId, ReadError, Reader};
 use freshet_host::planted;
-use freshet_model::{Id, Schema, Size, Vector, VectorId};
+use freshet_model::{Field, Id, Schema, Size, Vector, VectorId};
 
 use crate::key::Key;
 use crate::segment::Split;
@@ -121,7 +122,7 @@ impl Snapshot {
 
     /// The merge of the segments at `inputs`, as one share.
     pub fn merge_of(&self, inputs: Range<usize>) -> Split {
-        Split::whole(&self.0.segments[inputs])
+        Split::whole(&self.0.schema, &self.0.segments[inputs])
     }
 
     /// With the segments at `inputs` replaced by the `outputs` merged from them, perhaps long ago.
@@ -214,23 +215,33 @@ impl Snapshot {
         seed: u64,
         reader: &Reader,
     ) -> Result<Vec<Vector>, ReadError> {
-        if self.0.schema.vector(attribute).is_none() {
-            return Ok(Vec::new());
+        let Some(declared) = self.0.schema.vector(attribute) else { return Ok(Vec::new()) };
+        let (mut round, mut holding) = (Round::default(), Vec::new());
+        for LiveSegment { segment, hidden } in &self.0.segments {
+            let Some(index) = segment.vector_index(&self.0.schema, attribute)? else { continue };
+            let mut rows = hidden.live(segment.rows());
+            if let Some(presence) = declared.presence {
+                let nulls = SegmentFilter::nulls(Field::Attribute(presence), segment, reader);
+                bitmap::subtract(&mut rows, &round.attempt(nulls)?.unwrap_or_default());
+            }
+            holding.push((index, rows));
         }
-        let mut chosen = choose(count as u64, self.0.size.rows, seed).into_iter().peekable();
+        round.finish()?;
+        let live = self.0.tail.select(None)?;
+        let in_tail = || live.documents(&self.0.tail).filter_map(|it| it.vectors.get(attribute));
+        let in_segments: u64 = holding.iter().map(|(_, rows)| u64::from(bitmap::count(rows))).sum();
+        let total = in_segments + in_tail().count() as u64;
+
+        let mut chosen = choose(count as u64, total, seed).into_iter().peekable();
         let mut ordinals = 0u64..;
         let mut is_chosen = || ordinals.next().and_then(|it| chosen.next_if_eq(&it)).is_some();
-        let mut round = Round::default();
-        let mut vectors = Vec::new();
-        for LiveSegment { segment, hidden } in &self.0.segments {
-            let index = segment.indexes().vectors.get(attribute)?;
-            for row in bitmap::ones(&hidden.live(segment.rows())).filter(|_| is_chosen()) {
+        let (mut round, mut vectors) = (Round::default(), Vec::new());
+        for (index, rows) in &holding {
+            for row in bitmap::ones(rows).filter(|_| is_chosen()) {
                 vectors.extend(round.attempt(index.vector(row, reader))?);
             }
         }
-        let live = self.0.tail.select(None)?;
-        let documents = live.documents(&self.0.tail).filter(|_| is_chosen());
-        vectors.extend(documents.filter_map(|document| document.vectors.get(attribute).cloned()));
+        vectors.extend(in_tail().filter(|_| is_chosen()).cloned());
         round.finish().map(|()| vectors)
     }
 

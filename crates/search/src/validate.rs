@@ -4,17 +4,21 @@
 //! its declared type, so a document that does not is refused here as damaged, before it can cause a panic.
 
 use freshet_format::Damaged;
-use freshet_model::{AttributeId, Changes, Id, Scalar, Schema, Value, Vector, VectorAttribute};
+use freshet_model::{AttributeId, Changes, Id, Scalar, Schema, Value, VectorAttribute, VectorId};
 
 /// Checks everything about `changes` but that their ids are distinct.
 pub(crate) fn check_changes(schema: &Schema, changes: &Changes) -> Result<(), Damaged> {
     for document in &changes.upserts {
         check_id(schema, &document.id)?;
-        let fits = |(id, vector): (_, &Vector)| {
-            schema.vector(id).is_some_and(|attribute| vector_fits(attribute, &vector.0))
+        let fits = |(id, attribute): (_, &VectorAttribute)| {
+            let is_expected = attribute.presence.is_none_or(|it| document.get(it).is_some());
+            document
+                .vectors
+                .get(id)
+                .map_or(!is_expected, |it| is_expected && vector_fits(attribute, &it.0))
         };
-        let vectors = || document.vectors.iter();
-        if vectors().count() != schema.vectors.len() || !vectors().all(fits) {
+        let are_known = document.vectors.iter().all(|(id, _)| schema.vector(id).is_some());
+        if !are_known || !VectorId::all().zip(&schema.vectors).all(fits) {
             return Err(Damaged::new("vector does not fit the schema"));
         }
         if !document.attributes.is_sorted_by(|left, right| left.0 < right.0) {

@@ -114,3 +114,27 @@ def test_there_are_at_most_eight_vectors_with_one_metric(plain):
     assert not plain.exists()
     create({f"v{n}": PAIR for n in range(8)}, **COSINE).ok()
     assert plain.ids(rank_by=["v7", "ANN", [1, 2]]) == [1]
+
+
+def test_a_nullable_vector_can_be_added_left_out_patched_and_cleared(namespace):
+    namespace.write(upsert_rows=[{"id": id, "text": "filed"} for id in range(4)])
+    schema = {"later": PAIR | {"nullable": True}}
+    namespace.try_write(schema=schema).refused(saying="distance_metric")
+    namespace.write(schema=schema, distance_metric="euclidean_squared")
+    assert namespace.schema()["later"]["nullable"] is True and set(namespace.schema()) == {"id", "text", "later"}
+    nearest = lambda: [namespace.ids(rank_by=["later", kind, [0, 0]]) for kind in ("ANN", "kNN")]
+    assert nearest() == [[], []]
+
+    namespace.write(patch_rows=[{"id": 1, "later": [3, 0]}, {"id": 2, "later": [0, 0]}], upsert_rows=[{"id": 4, "later": [1, 0]}, {"id": 5}])
+    assert nearest() == [[2, 4, 1]] * 2
+    namespace.write(patch_rows=[{"id": 2, "later": None}, {"id": 1, "text": "kept"}])
+    assert nearest() == [[4, 1]] * 2
+    assert namespace.ids(filters=["later", "Eq", None]) == [0, 2, 3, 5]
+    assert namespace.rows()[:3] == [{"id": 0, "text": "filed"}, {"id": 1, "text": "kept", "later": [3, 0]}, {"id": 2, "text": "filed"}]
+    distances = namespace.query(top_k=2, compute_attributes={"far": ["later", "VectorDist", [0, 0]]})["rows"]
+    assert [row["far"] for row in distances] == [None, 9]
+
+    namespace.try_write(schema={"later": PAIR | {"nullable": False}}).refused(saying="cannot change")
+    namespace.try_write(schema={"text": PAIR | {"nullable": True}}).refused(saying="cannot change the type")
+    namespace.try_write(schema={"text": {"nullable": True}}).refused(saying="only for vectors")
+    namespace.try_query(top_k=1, filters=["$later", "Eq", True]).refused()

@@ -96,6 +96,7 @@ fn schema() -> Value {
         ("regex", boolean(), "Only when it is on."),
         ("fuzzy", boolean(), "Only when it is on."),
         ("ann", either(&[boolean(), ann]), "Only for a vector."),
+        ("nullable", boolean(), "Only when it is on."),
     ]))
 }
 

@@ -77,7 +77,8 @@ fn declaration() -> Value {
     object(&[], [
         ("type", named("Type"), "It can never change."),
         ("filterable", boolean(), "Whether queries may filter and order on the attribute."),
-        ("ann", either(&[boolean(), ann]), "Required for a vector. The first write may declare up to 8."),
+        ("ann", either(&[boolean(), ann]), "Required for a vector. A namespace may have up to 8."),
+        ("nullable", boolean(), "For a vector: documents may lack it, patches may set it, and it may be added later."),
         ("full_text_search", text_search, "Enables `BM25` and the token filters. For a new attribute, it makes `filterable` default to false."),
         ("glob", boolean(), "Enables `Glob` and `IGlob` even if it is not filterable, and likewise."),
         ("regex", boolean(), "Enables `Regex`, and likewise."),

@@ -19,6 +19,8 @@ pub struct Declaration {
     pub filterable: Option<bool>,
     /// Whether it is a vector to index.
     pub ann: Option<bool>,
+    /// Whether it is a vector that documents may lack.
+    pub nullable: Option<bool>,
     /// The metric, if `ann` was an object that gave one.
     pub metric: Option<Metric>,
     /// The target, likewise.
@@ -105,6 +107,9 @@ impl Declaration {
         check_attribute_name(name)?;
         match name.as_str() {
             _ if self.drop => Ok(()),
+            _ if self.nullable.is_some() && !self.is_vector() => {
+                refuse!("`nullable` is only for vectors, but `{name}` is not one")
+            }
             "id" => self.check_id(),
             _ if self.is_vector() => self.check_vector(),
             _ => Ok(()),

@@ -45,6 +45,15 @@ impl Expression {
             Self::And(parts) => Filter::And(all(parts)?),
             Self::Or(parts) => Filter::Or(all(parts)?),
             Self::Not(part) => Filter::Not(Box::new(part.bind(binder)?)),
+            Self::Compare(
+                name,
+                operator @ (Operator::Eq | Operator::NotEq),
+                Operand::Literal(Literal::Null),
+            ) if let Some(presence) =
+                binder.schema.vector_named(name).and_then(|it| it.1.presence) =>
+            {
+                operator.filter(Field::Attribute(presence), Vec::new())
+            }
             Self::Compare(name, operator, Operand::Literal(literal)) => {
                 Comparison::new(binder.schema, name, *operator)?.with_literal(literal)?
             }

@@ -39,6 +39,8 @@ impl Operations {
         let mut names: Vec<&str> = declared().map(|it| it.name.as_str()).chain([VECTOR]).collect();
         names.sort_unstable_by_key(|name| (*name != VECTOR, *name));
         names.dedup();
+        // These are added along with the other declarations, as they would be in any later write.
+        names.retain(|name| self.declaration(name).is_none_or(|it| it.nullable != Some(true)));
         let metric = self.metric.or_else(|| declared().find_map(|declaration| declaration.metric));
         let mut vectors = Vec::new();
         for name in names {
@@ -109,6 +111,9 @@ impl Operations {
             if !declaration.is_vector() {
                 refuse!("vector attribute `{name}` must be declared with `\"ann\": true`");
             }
+            if declaration.nullable.is_some_and(|nullable| nullable != vector.presence.is_some()) {
+                refuse!("cannot change whether the vector `{name}` is `nullable`");
+            }
             let target = declaration.recall_target.or(vector.recall_target);
             if target != vector.recall_target {
                 Arc::make_mut(schema).vectors[usize::from(id.0)].recall_target = target;
@@ -116,7 +121,7 @@ impl Operations {
             return Ok(());
         }
         if declaration.is_vector() {
-            return Err(late_vector(name));
+            return self.add_vector(schema, declaration);
         }
         let is_new = schema.attribute(name).is_none();
         let index = match (schema.attribute(name), declaration.declared_type) {
@@ -134,6 +139,35 @@ impl Operations {
         if attribute != schema.attributes[index] {
             Arc::make_mut(schema).attributes[index] = attribute;
         }
+        Ok(())
+    }
+
+    /// Adds a vector to a schema whose documents, if it has any, lack it.
+    fn add_vector(&self, schema: &mut Arc<Schema>, declaration: &Declaration) -> Result<(), Error> {
+        let name = declaration.name.as_str();
+        if declaration.nullable != Some(true) {
+            return Err(late_vector(name));
+        }
+        if let Some((_, attribute)) = schema.attribute(name) {
+            refuse!(
+                "cannot change the type of `{name}` from {} to a vector",
+                attribute.value_type()
+            );
+        }
+        if schema.vectors.len() == MAX_VECTORS {
+            refuse!("cannot add `{name}`: a namespace may have at most {MAX_VECTORS} vectors");
+        }
+        let Some((dimensions, precision)) = self.vector_type(name)? else {
+            refuse!("new attribute `{name}` needs a `type` in `schema`");
+        };
+        let existing = schema.vectors.first().map(|vector| vector.metric);
+        let Some(metric) = existing.or(self.metric).or(declaration.metric) else {
+            refuse!("the first write with vectors needs `distance_metric`");
+        };
+        let vector = VectorAttribute::new(name, dimensions, precision, metric);
+        vector.check_metric(declaration.metric)?;
+        let vector = VectorAttribute { recall_target: declaration.recall_target, ..vector };
+        Arc::make_mut(schema).add_nullable_vector(vector);
         Ok(())
     }
 
@@ -236,7 +270,7 @@ fn add_attribute(
 
 fn drop_attribute(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {
     if name == "id" || schema.vector_named(name).is_some() {
-        refuse!("cannot drop `{name}`: every document has its id and its vectors");
+        refuse!("cannot drop `{name}`: the id and the vectors stay for ever");
     }
     if let Some((id, attribute)) = schema.attribute(name) {
         // With no name and no options, it has no index either.
@@ -249,7 +283,7 @@ fn drop_attribute(schema: &mut Arc<Schema>, name: &str) -> Result<(), Error> {
 
 fn late_vector(name: &str) -> Error {
     Error::Invalid(format!(
-        "cannot add the vector `{name}`: a namespace has only the vectors that its first write \
-         gives a type or values"
+        "cannot add the vector `{name}`: after a namespace's first write, it must be declared \
+         with `\"nullable\": true`"
     ))
 }

@@ -9,7 +9,7 @@ use super::table::{check_distinct, check_value_count};
 use super::{Declaration, Expression, Literal, Table, VECTOR};
 use crate::{
     Affected, AttributeId, Batch, Document, Error, Metric, Name, Patch, ScalarType, Schema,
-    Selection, Value, VectorId, Vectors, WriteOutcome, refuse,
+    Selection, Value, Vector, VectorAttribute, VectorId, Vectors, WriteOutcome, refuse,
 };
 
 /// The parts of a write, as the client gave them.
@@ -69,7 +69,7 @@ impl WriteRequest {
         }
         operations.schema.iter().flatten().try_for_each(Declaration::check)?;
         check_distinct(operations.tables().flat_map(|table| &table.ids))?;
-        operations.upserts.iter().for_each(Table::prepare_vectors);
+        operations.upserts.iter().chain(&operations.patches).for_each(Table::prepare_vectors);
         Ok(Self(operations))
     }
 
@@ -196,30 +196,51 @@ impl ByFilter {
 fn bind_upserts(table: &Table, schema: &Schema) -> Result<Vec<Document>, Error> {
     let blank = |id| Document { id, vectors: Vectors::NONE, attributes: Vec::new() };
     let mut documents: Vec<_> = table.typed_ids(schema.id)?.into_iter().map(blank).collect();
-    for (id, attribute) in VectorId::all().zip(&schema.vectors) {
-        let column = table.find(&attribute.name);
-        let vectors = column.map(|column| column.vectors()).transpose()?.unwrap_or_default();
-        if vectors.len() != documents.len() {
-            refuse!("every upserted row must have the vector `{}`", attribute.name);
-        }
-        for (document, vector) in documents.iter_mut().zip(vectors) {
-            document.vectors.set(id, attribute.stored(vector)?);
-        }
-    }
     for_each_cell(table, schema, |row, attribute, value| {
         documents[row].attributes.extend(value.map(|value| (attribute, value)));
     })?;
+    for (id, attribute) in VectorId::all().zip(&schema.vectors) {
+        let mut count = 0;
+        for_each_vector(table, attribute, |row, vector| {
+            count += usize::from(vector.is_some());
+            documents[row].set_vector(schema, id, vector);
+        })?;
+        if count != documents.len() && attribute.presence.is_none() {
+            refuse!("every upserted row must have the vector `{}`", attribute.name);
+        }
+    }
     Ok(documents)
 }
 
 fn bind_patches(table: &Table, rows: usize, schema: &Schema) -> Result<Vec<Patch>, Error> {
+    let is_nullable = |name| schema.vector_named(name).is_some_and(|(_, it)| it.presence.is_some());
     let mut vectors = schema.vectors.iter().map(|vector| vector.name.as_str()).chain([VECTOR]);
-    if let Some(vector) = vectors.find(|name| table.find(name).is_some()) {
-        refuse!("a patch cannot change the vector `{vector}`: upsert the whole document");
+    if let Some(vector) = vectors.find(|name| table.find(name).is_some() && !is_nullable(name)) {
+        refuse!(
+            "a patch cannot change the vector `{vector}`, which is not `nullable`: upsert the whole document"
+        );
     }
     let mut patches = vec![Patch::default(); rows];
-    for_each_cell(table, schema, |row, attribute, value| patches[row].0.push((attribute, value)))?;
+    for_each_cell(table, schema, |row, id, value| patches[row].attributes.push((id, value)))?;
+    for (id, attribute) in VectorId::all().zip(&schema.vectors) {
+        for_each_vector(table, attribute, |row, vector| patches[row].vectors.push((id, vector)))?;
+    }
     Ok(patches)
+}
+
+/// Gives `visit` each row that has a cell for `attribute`, with its vector unless that is null.
+fn for_each_vector(
+    table: &Table,
+    attribute: &VectorAttribute,
+    mut visit: impl FnMut(usize, Option<Vector>),
+) -> Result<(), Error> {
+    let Some(column) = table.find(&attribute.name) else { return Ok(()) };
+    let mut vectors = column.vectors()?.iter();
+    for (row, literal) in &column.cells {
+        let vector = if matches!(literal, Literal::Null) { None } else { vectors.next() };
+        visit(*row, vector.map(|vector| attribute.stored(vector)).transpose()?);
+    }
+    Ok(())
 }
 
 /// Gives `visit` each cell with its row, in ascending order of attribute. A column that is not in

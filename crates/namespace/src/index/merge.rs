@@ -52,10 +52,6 @@ impl Merge {
         let mut families = Vec::from_iter(snapshot.segments().map(|(it, _)| it.info().family));
         let inputs = Vec::from_iter(families.drain(run.clone()));
         let family = inputs.into_iter().find(|it| it.is_some() && families.contains(it)).flatten();
-        // A segment's estimate of memory leaves out any text index that it has yet to get.
-        let mut inputs = snapshot.segments().take(run.end).skip(run.start);
-        let adds_index = inputs.any(|(segment, _)| segment.needs_text_index(snapshot.schema()));
-        let limit_bytes = if adds_index { limit_bytes / 2 } else { limit_bytes };
         let (schema, whole) = (snapshot.schema().clone(), Arc::new(snapshot.merge_of(run)));
         Self { schema, whole, family, keep_tombstones, limit_bytes, timeout_factor }
     }

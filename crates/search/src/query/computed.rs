@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader, Round};
 use freshet_governor::{hold, spend};
-use freshet_model::{
-    Computation, Computed, Document, Metric, Projection, Row, Schema, Vector, VectorId,
-};
+use freshet_model::{Computation, Computed, Metric, Projection, Row, Schema, Vector, VectorId};
 
 use super::highlight::highlight;
 use super::scope::Scope;
@@ -62,7 +60,9 @@ impl Computing {
                 Computation::Score(_) => Computed::Number(scorer().score(document)),
                 Computation::Filter(filter) => Computed::Bool(filter.matches(document)),
                 Computation::Distance(attribute, query) => {
-                    Computed::Number(distance(schema, document, *attribute, query))
+                    let distance =
+                        |stored| Computed::Number(distance(schema, *attribute, stored, query));
+                    document.vectors.get(*attribute).map_or(Computed::Null, distance)
                 }
                 Computation::Highlight(it) => {
                     hold(document_bytes);
@@ -75,8 +75,7 @@ impl Computing {
     }
 }
 
-fn distance(schema: &Schema, document: &Document, attribute: VectorId, query: &Vector) -> f32 {
-    let stored = document.vectors.get(attribute).expect("the projection has the vector");
+fn distance(schema: &Schema, attribute: VectorId, stored: &Vector, query: &Vector) -> f32 {
     let sum = |term: fn(f64, f64) -> f64| -> f64 {
         stored
             .0

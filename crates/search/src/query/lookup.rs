@@ -39,7 +39,7 @@ impl Snapshot {
         }
         let whole = Projection {
             vectors: self.schema().vector_ids().collect(),
-            attributes: self.schema().live_attributes().map(|(id, _)| id).collect(),
+            attributes: self.schema().stored_attributes().collect(),
             computed: Vec::new(),
         };
         for (index, place) in found {

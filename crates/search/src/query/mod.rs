@@ -20,7 +20,9 @@ mod values;
 use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
-use freshet_model::{Answer, Document, Field, Output, Projection, Query, Ranking, Row, Vectors};
+use freshet_model::{
+    Answer, Document, Field, Filter, Output, Projection, Query, Ranking, Row, Vectors,
+};
 use freshet_vector::{Efforts, QueryClass};
 
 use self::aggregate::Aggregates;
@@ -108,6 +110,12 @@ impl Search {
                 match ranking {
                     _ if limit == 0 => Work::Nothing,
                     Ranking::Nearest { attribute, vector, exact } => {
+                        if let Some(present) =
+                            schema.vector(attribute).and_then(|it| it.filter_for_presence())
+                        {
+                            filter =
+                                Some(Filter::And(filter.into_iter().chain([present]).collect()));
+                        }
                         let search = ByDistance::new(schema, attribute, vector, page.end(), exact);
                         search.map_or(Work::Nothing, |search| Work::Nearest(Box::new(search), page))
                     }

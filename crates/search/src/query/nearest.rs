@@ -15,9 +15,9 @@ use super::scope::Scope;
 use crate::filter::Matches;
 use crate::segment::LiveSegment;
 use crate::tail::TailMatches;
-use crate::{Round, Snapshot, bitmap};
+use crate::{Chunk, Round, Snapshot, bitmap};
 use freshet_vector::{
-    Candidates, Efforts, Index, Nearest, Neighbor, Parts, QueryClass, TailVectors,
+    Candidates, Efforts, Index, Nearest, Neighbor, Part, Parts, QueryClass, TailVectors,
 };
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
@@ -64,6 +64,7 @@ impl ByDistance {
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
         let found = self.with_parts(scope, reader, Nearest::run)?;
         let rows = found.into_iter().map(|Neighbor { part, row, distance }| {
+            let part = place_among_all(part, self.attribute, &scope.snapshot);
             (distance, Place { part, row }, Some((distance as f32).min(f32::MAX)))
         });
         Ok(rank(rows).collect())
@@ -78,7 +79,7 @@ impl ByDistance {
     pub fn share_tails(searches: Vec<(&mut Self, &Snapshot)>) {
         let ready =
             searches.into_iter().filter_map(|(Self { nearest, attribute, tail, .. }, snapshot)| {
-                Some((nearest, masks(tail.as_ref()?, *attribute, snapshot).ok()?))
+                Some((nearest, masks(tail.as_ref()?, *attribute, snapshot)))
             });
         let (searches, masks): (Vec<_>, Vec<_>) = ready.unzip();
         let tails: Vec<_> = masks.iter().map(|masks| as_candidates(masks)).collect();
@@ -113,12 +114,12 @@ impl ByDistance {
         if std::mem::take(&mut self.waited_for_filter) {
             self.skip_codes(snapshot, &matches, reader);
         }
-        let segments = with_indexes(live, self.attribute, &matches)?;
+        let segments = with_indexes(snapshot, self.attribute, &matches)?;
         let tail = match &mut self.tail {
             Some(tail) => tail,
             unset => unset.insert(snapshot.tail().select(filter.as_ref())?),
         };
-        let masks = masks(tail, self.attribute, snapshot)?;
+        let masks = masks(tail, self.attribute, snapshot);
         let parts = Parts { segments: &segments, tail: &as_candidates(&masks) };
         step(&mut self.nearest, &parts, reader)
     }
@@ -135,7 +136,7 @@ impl ByDistance {
         let guess =
             |(live, estimate): (&LiveSegment, u32)| Guess::new(live.segment.rows(), estimate);
         let guesses: Vec<_> = live.iter().zip(estimates).map(guess).collect();
-        let segments = with_indexes(live, self.attribute, &guesses).ok()?;
+        let segments = with_indexes(&scope.snapshot, self.attribute, &guesses).ok()?;
         self.nearest.want_codes(&Parts { segments: &segments, tail: &[] }, reader);
         Some(())
     }
@@ -166,24 +167,49 @@ fn has_codes_in_bucket(snapshot: &Snapshot, attribute: VectorId, reader: &Reader
     indexes.any(|index| index.code_tier(reader) == Tier::Bucket)
 }
 
+/// The segments that have the vector. All do, unless it is nullable.
 fn with_indexes<'a>(
-    segments: &'a [LiveSegment],
+    snapshot: &'a Snapshot,
     attribute: VectorId,
     candidates: &'a [impl Candidates],
-) -> Result<BySegment<(&'a Index, &'a dyn Candidates)>, Damaged> {
-    let indexes = segments.iter().map(|live| live.segment.indexes().vectors.get(attribute));
-    indexes.zip(candidates).map(|(index, rows)| Ok((index?, rows as &dyn Candidates))).collect()
+) -> Result<Vec<(&'a Index, &'a dyn Candidates)>, Damaged> {
+    let mut indexed = Vec::new();
+    for (live, rows) in snapshot.live_segments().iter().zip(candidates) {
+        let index = live.segment.vector_index(snapshot.schema(), attribute)?;
+        indexed.extend(index.map(|index| (index, rows as &dyn Candidates)));
+    }
+    Ok(indexed)
 }
 
+/// The chunks that have the vector, which are those written since it was added.
 fn masks<'a>(
     matches: &'a TailMatches,
     attribute: VectorId,
     snapshot: &'a Snapshot,
-) -> Result<Vec<(&'a TailVectors, Mask<'a>)>, Damaged> {
-    matches
-        .by_chunk(snapshot.tail())
-        .map(|(chunk, mask)| Ok((chunk.indexes().vectors.get(attribute)?, Mask(mask))))
-        .collect()
+) -> Vec<(&'a TailVectors, Mask<'a>)> {
+    let mask =
+        |(chunk, mask): (&'a Chunk, _)| Some((chunk.indexes().vectors.get(attribute)?, Mask(mask)));
+    matches.by_chunk(snapshot.tail()).filter_map(mask).collect()
+}
+
+/// The search numbers only the parts that have the vector. This gives a `part`'s number among all.
+fn place_among_all(part: Part, attribute: VectorId, snapshot: &Snapshot) -> Part {
+    fn nth(have_it: impl Iterator<Item = bool>, index: u32) -> u32 {
+        let mut places = have_it.zip(0..).filter_map(|(has_it, place)| has_it.then_some(place));
+        places.nth(index as usize).expect("the search was given that part")
+    }
+    let Some(presence) = snapshot.schema().vector(attribute).and_then(|it| it.presence) else {
+        return part;
+    };
+    match part {
+        Part::Segment(index) => {
+            Part::Segment(nth(snapshot.segments().map(|(it, _)| it.holds(presence)), index))
+        }
+        Part::Chunk(index) => Part::Chunk(nth(
+            snapshot.chunks().map(|it| it.indexes().vectors.get(attribute).is_some()),
+            index,
+        )),
+    }
 }
 
 fn as_candidates<'a>(

@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
-use freshet_format::{ReadError, Reader, RowRecord};
+use freshet_format::{Damaged, ReadError, Reader, RowRecord};
 use freshet_governor::{hold, spend};
-use freshet_model::{Document, Projection, Row, VectorId, Vectors};
+use freshet_model::{Document, Projection, Row, Schema, VectorId, Vectors};
 
 use super::scope::Scope;
 use crate::row::StoredRow;
@@ -17,6 +17,8 @@ use crate::{Round, Snapshot};
 use freshet_vector::Part;
 
 const COPIED_BYTES_PER_NANO: u64 = 4;
+/// So many rows of a page are fetched beside the ids that settle its ties.
+const MAX_READ_AHEAD_ROWS: usize = 128;
 
 /// Where a row is in a snapshot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,9 +42,11 @@ impl Place {
         let document = match self.part {
             Part::Segment(index) => {
                 let segment = &snapshot.live_segments()[index as usize].segment;
-                let vectors = read_vectors(segment, self.row, &projection.vectors, reader);
+                let vectors =
+                    read_vectors(snapshot.schema(), segment, self.row, &projection.vectors, reader);
                 let record = segment.table().get(self.row, RowRecord::Attributes, reader)?;
-                let (vectors, stored) = (vectors?, StoredRow(&record));
+                let stored = StoredRow(&record);
+                let vectors = without_stand_ins(vectors?, stored, snapshot.schema())?;
                 Document { vectors, ..stored.decode(snapshot.schema(), &projection.attributes)? }
             }
             Part::Chunk(index) => {
@@ -69,8 +73,27 @@ pub(super) fn count_kept(document: &Document) {
     hold(bytes);
 }
 
-/// The vectors that `row` has for `attributes`. All that are missing are noted at once.
+/// Those of the `vectors` that `row` really has.
+#[inline]
+fn without_stand_ins(
+    mut vectors: Vectors,
+    row: StoredRow<'_>,
+    schema: &Schema,
+) -> Result<Vectors, Damaged> {
+    for (id, attribute) in VectorId::all().zip(&schema.vectors) {
+        if let Some(presence) = attribute.presence
+            && row.cell(presence)?.is_none()
+        {
+            vectors.remove(id);
+        }
+    }
+    Ok(vectors)
+}
+
+/// What is stored for `attributes` in `row`, even a stand-in for a null.
+/// All that are missing are noted at once.
 fn read_vectors(
+    schema: &Schema,
     segment: &Segment,
     row: u32,
     attributes: &[VectorId],
@@ -78,7 +101,7 @@ fn read_vectors(
 ) -> Result<Vectors, ReadError> {
     let (mut round, mut vectors) = (Round::default(), Vectors::NONE);
     for &attribute in attributes {
-        let index = segment.indexes().vectors.get(attribute)?;
+        let Some(index) = segment.vector_index(schema, attribute)? else { continue };
         if let Some(vector) = round.attempt(index.vector(row, reader))? {
             vectors.set(attribute, vector);
         }
@@ -197,7 +220,15 @@ impl Reading {
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Row>, ReadError> {
         let Self { ranked, wanted, projection, cut_ties, page } = self;
         if let Some(ties) = cut_ties {
-            let by_id = ties.run(ranked, &Projection::default(), scope, reader)?;
+            let by_id =
+                ties.run(ranked, &Projection::default(), scope, reader).inspect_err(|_| {
+                    // Only for the note of what is missing, so that the page comes in the same round.
+                    for Ranked { place, .. } in
+                        ranked[wanted.clone()].iter().take(MAX_READ_AHEAD_ROWS)
+                    {
+                        let _ = place.document(&scope.snapshot, projection, reader);
+                    }
+                })?;
             let settled: Vec<_> = by_id.iter().map(|(ranked, _)| *ranked).collect();
             for tie in settled.chunk_by(|left, right| left.rank == right.rank) {
                 ranked[tie[0].rank..][..tie.len()].copy_from_slice(tie);

@@ -142,8 +142,11 @@ pub(super) fn survey(
     rows: &[StoredRow<'_>],
 ) -> Result<(Vec<AttributeId>, u64), Damaged> {
     let mut populated = vec![None; schema.attributes.len()];
-    let dimensions = schema.total_dimensions() as u64;
-    let mut logical_bytes = rows.len() as u64 * dimensions * size_of::<f32>() as u64;
+    let vector_bytes = |presence: Option<AttributeId>| -> u64 {
+        let vectors = schema.vectors.iter().filter(|it| it.presence == presence);
+        vectors.map(|it| u64::from(it.dimensions) * size_of::<f32>() as u64).sum()
+    };
+    let mut logical_bytes = rows.len() as u64 * vector_bytes(None);
     for row in rows {
         let (id, cells) = row.split()?;
         logical_bytes += id.logical_bytes();
@@ -155,6 +158,7 @@ pub(super) fn survey(
             ensure(fits && previous < Some(index), "row does not fit the schema")?;
             previous = Some(index);
             populated[index] = Some(cell.attribute);
+            logical_bytes += vector_bytes(Some(cell.attribute));
             for element in cell.elements() {
                 logical_bytes += element?.logical_bytes();
             }

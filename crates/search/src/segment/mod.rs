@@ -20,7 +20,8 @@ use freshet_format::{
     BlockRef, Damaged, Kinds, ObjectId, ReadError, Reader, RowLayout, RowTable, Unknown,
 };
 use freshet_model::text::Analysis;
-use freshet_model::{AttributeId, Field, Schema};
+use freshet_model::{AttributeId, Field, Schema, VectorId};
+use freshet_vector::Index;
 use serde::{Deserialize, Serialize};
 
 pub use self::fold::fold;
@@ -213,6 +214,18 @@ impl Segment {
     /// Whether any row has `attribute`.
     pub(crate) fn holds(&self, attribute: AttributeId) -> bool {
         self.directory.attributes.binary_search(&attribute).is_ok()
+    }
+
+    /// The index of a vector attribute, unless that is nullable and no row has it.
+    pub(crate) fn vector_index(
+        &self,
+        schema: &Schema,
+        id: VectorId,
+    ) -> Result<Option<&Index>, Damaged> {
+        match schema.vector(id).and_then(|it| it.presence) {
+            Some(presence) if !self.holds(presence) => Ok(None),
+            _ => self.indexes.vectors.get(id).map(Some),
+        }
     }
 
     pub(crate) fn text_index<'a>(

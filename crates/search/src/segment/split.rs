@@ -8,18 +8,25 @@
 //! rows that were written after them.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader, Round};
 use freshet_host::planted;
+use freshet_model::Schema;
 use freshet_vector::{WeightedPoint, divide};
 
 use super::live::LiveSegment;
 use super::{Segment, SegmentInfo};
 use crate::index::Kind;
+use crate::index::text::searchable;
 use crate::{Hidden, prorate};
 
 /// Beside its inputs and its output, a merge holds lists of this much for each row or tombstone.
 const LIST_BYTES_PER_ENTRY: u64 = 170;
+
+/// What a text index is taken to need for each byte of its rows, until there is one to go by. Prose
+/// needs under two.
+const NEW_TEXT_INDEX_FACTOR: u64 = 3;
 
 /// Shares are planned to take this much of a job's memory on average, and this much more than the
 /// average at most. The slack lets a boundary go around a dense region.
@@ -43,9 +50,9 @@ pub fn share_count(bytes: u64, job_bytes: u64) -> usize {
 }
 
 impl Segment {
-    /// About the most memory that it adds to a merge, if so many of its rows are `hidden`.
-    pub fn merge_bytes(&self, hidden: u32) -> u64 {
-        let rows = self.merge_bytes_for_rows(self.rows().saturating_sub(hidden));
+    /// About the most memory that it adds to a merge under `schema`, if so many of its rows are `hidden`.
+    pub fn merge_bytes(&self, schema: &Schema, hidden: u32) -> u64 {
+        let rows = self.merge_bytes_for_rows(schema, self.rows().saturating_sub(hidden));
         self.info.index_offset + rows + self.merge_bytes_for_tombstones()
     }
 
@@ -56,9 +63,13 @@ impl Segment {
     }
 
     /// The memory for so many of its `rows`, apart from the blocks that they are read from.
-    fn merge_bytes_for_rows(&self, rows: u32) -> u64 {
-        let all = self.info.bytes + self.indexes.merge_bytes(self.rows());
-        prorate(all, rows, self.rows()) + u64::from(rows) * LIST_BYTES_PER_ENTRY
+    fn merge_bytes_for_rows(&self, schema: &Schema, rows: u32) -> u64 {
+        let mut all = self.info.bytes + self.indexes.merge_bytes(self.rows());
+        if searchable(schema).any(|(id, analysis)| self.lacks_text_index(id, &analysis)) {
+            all += self.info.index_offset * NEW_TEXT_INDEX_FACTOR;
+        }
+        let each = LIST_BYTES_PER_ENTRY + self.indexes.vectors.merge_bytes_lacking(schema);
+        prorate(all, rows, self.rows()) + u64::from(rows) * each
     }
 }
 
@@ -82,19 +93,20 @@ pub struct Share {
 
 /// A merge of adjacent segments, as one or more shares.
 pub struct Split {
+    schema: Arc<Schema>,
     inputs: Vec<LiveSegment>,
     /// Each share's pieces, in stored order. Empty if the merge is not split.
     shares: Vec<Vec<Piece>>,
 }
 
 impl Split {
-    pub(crate) fn whole(inputs: &[LiveSegment]) -> Self {
-        Self { inputs: inputs.to_vec(), shares: Vec::new() }
+    pub(crate) fn whole(schema: &Arc<Schema>, inputs: &[LiveSegment]) -> Self {
+        Self { schema: schema.clone(), inputs: inputs.to_vec(), shares: Vec::new() }
     }
 
     /// Divides it so that no share takes more than `job_bytes`, as far as rows can be divided.
     pub fn within(&self, job_bytes: u64, seed: u64, reader: &Reader) -> Result<Self, ReadError> {
-        let (mut split, total) = (Self::whole(&self.inputs), self.whole_bytes());
+        let (mut split, total) = (Self::whole(&self.schema, &self.inputs), self.whole_bytes());
         let blocks = self.inputs.iter().flat_map(|live| live.segment.table().blocks());
         let largest_block = blocks.map(|block| u64::from(block.payload_bytes)).max().unwrap_or(0);
         let job_bytes = job_bytes.max(MIN_BLOCKS_PER_SHARE * largest_block);
@@ -111,6 +123,9 @@ impl Split {
             clusters.extend(found.into_iter().map(|(rows, centroid)| (input, rows, centroid)));
         }
         round.finish()?;
+        // The rows of a segment that has no vectors yet all stand at the origin.
+        let dimensions = clusters.iter().map(|(.., centroid)| centroid.len()).max().unwrap_or(0);
+        clusters.iter_mut().for_each(|(.., centroid)| centroid.resize(dimensions, 0.0));
         for _ in 0..MAX_ATTEMPTS {
             split.shares = self.divide(&clusters, count, seed);
             if (0..split.count()).all(|number| split.memory_bytes(number) <= job_bytes) {
@@ -142,7 +157,10 @@ impl Split {
     }
 
     fn whole_bytes(&self) -> u64 {
-        self.inputs.iter().map(|live| live.segment.merge_bytes(live.hidden.count())).sum()
+        self.inputs
+            .iter()
+            .map(|live| live.segment.merge_bytes(&self.schema, live.hidden.count()))
+            .sum()
     }
 
     fn tombstone_bytes(&self) -> u64 {
@@ -159,7 +177,8 @@ impl Split {
             let mut blocks = Vec::from_iter(blocks);
             crate::coalesce(&mut blocks);
             bytes += blocks.iter().map(|range| range.end - range.start).sum::<u64>();
-            bytes += segment.merge_bytes_for_rows(pieces.iter().map(|it| it.live_rows).sum());
+            bytes += segment
+                .merge_bytes_for_rows(&self.schema, pieces.iter().map(|it| it.live_rows).sum());
         }
         bytes
     }
@@ -196,7 +215,8 @@ impl Split {
     /// Cuts `clusters` into pieces that take up to about `largest_bytes`.
     fn cut(&self, clusters: &[(usize, Range<u32>, Vec<f32>)], largest_bytes: u64) -> Vec<Piece> {
         const SAMPLE_ROWS: u32 = 1 << 16;
-        let sampled = |live: &LiveSegment| live.segment.merge_bytes_for_rows(SAMPLE_ROWS);
+        let sampled =
+            |live: &LiveSegment| live.segment.merge_bytes_for_rows(&self.schema, SAMPLE_ROWS);
         let sampled_bytes = Vec::from_iter(self.inputs.iter().map(sampled));
         let mut pieces = Vec::new();
         for (cluster, &(input, ref rows, _)) in clusters.iter().enumerate() {

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use freshet_model::{
     Aggregate, Attribute, AttributeId, Document, Field, Filter, Float, Id, Metric, Output,
     Precision, Projection, Query, Ranking, Scalar, ScalarType, Schema, Value, Vector,
-    VectorAttribute, VectorId,
+    VectorAttribute, VectorId, Vectors,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -94,6 +94,13 @@ impl Generator {
         });
     }
 
+    /// Documents will have it with this chance.
+    pub fn add_nullable_vector(&mut self, dimensions: u32, chance: f64) {
+        let name = format!("vector{}", self.schema.vectors.len());
+        self.schema.add_nullable_vector(VectorAttribute { name, ..vector_attribute(dimensions) });
+        self.spreads.push(Spread { distinct: 2, present: chance });
+    }
+
     pub fn add_attribute(&mut self, attribute: Attribute, distinct: u32, present: f64) {
         self.schema.attributes.push(attribute);
         self.spreads.push(Spread { distinct, present });
@@ -153,7 +160,13 @@ impl Generator {
                 attributes.push((AttributeId(index as u16), value));
             }
         }
-        Document { id: self.id(number), vectors: self.vectors().into_iter().collect(), attributes }
+        let mut document = Document { id: self.id(number), vectors: Vectors::NONE, attributes };
+        for (id, vector) in VectorId::all().zip(self.vectors()) {
+            let presence = self.schema.vector(id).unwrap().presence;
+            let has_it = presence.is_none_or(|presence| document.get(presence).is_some());
+            document.set_vector(&self.schema, id, has_it.then_some(vector));
+        }
+        document
     }
 
     /// Upserts and deletes of up to `count` distinct ids.

@@ -87,7 +87,8 @@ pub fn step(table: &mut Table, generator: &mut Generator, merging: &mut Option<M
         }
         7 => {
             let index = generator.random.random_range(0..generator.schema.attributes.len());
-            generator.schema.attributes[index].filterable ^= true;
+            let attribute = &mut generator.schema.attributes[index];
+            attribute.filterable ^= !attribute.name.starts_with('$');
             generator.add_random_attribute();
             table.schema = Arc::new(generator.schema.clone());
             table.write(Vec::new(), Vec::new());
@@ -131,6 +132,35 @@ fn histories_over_hundreds_of_ids_agree_with_a_plain_map() {
 #[test]
 fn histories_that_fill_several_dictionary_pages_agree_with_a_plain_map() {
     (300..312).for_each(|seed| run_history(seed, 5000, 30));
+}
+
+#[test]
+fn histories_with_vectors_that_come_later_agree_with_a_plain_map() {
+    for (seed, ids) in (500..530).zip([12, 100, 600, 1000, 5000].into_iter().cycle()) {
+        println!("seed {seed}");
+        let first = (seed % 2 == 0).then_some(5);
+        let mut generator = Generator::new(seed, ID_TYPES[seed as usize % 3], first, ids);
+        generator.add_random_attribute();
+        let mut table = Table::new(generator.schema.clone());
+        let mut merging = None;
+        for number in 0..40 {
+            if [8, 20].contains(&number) {
+                let (dimensions, chance) =
+                    (generator.pick(&[3, 33]), generator.pick(&[0.01, 0.5, 1.0]));
+                generator.add_nullable_vector(dimensions, chance);
+                table.schema = Arc::new(generator.schema.clone());
+                table.write(Vec::new(), Vec::new());
+            }
+            step(&mut table, &mut generator, &mut merging);
+            check_queries(&table, &mut generator, 8);
+            check_lookups(&table, &mut generator);
+        }
+        for (segment, _) in table.snapshot.segments() {
+            table
+                .objects
+                .read(|reader| freshet_search::check(&table.schema, segment.info(), reader));
+        }
+    }
 }
 
 #[test]

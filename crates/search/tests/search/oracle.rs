@@ -36,6 +36,9 @@ pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query,
                 }
                 _ => None,
             };
+            if let Ranking::Nearest { attribute, .. } = ranking.ungrouped() {
+                matches.retain(|document| document.vectors.get(*attribute).is_some());
+            }
             sort(&mut matches, ranking, &distance_of);
             let page = matches.iter().skip(*offset).take(*limit);
             let row = |document: &&Document| {
@@ -43,6 +46,9 @@ pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query,
                     projection.computed.iter().map(|(name, computation)| match computation {
                         Computation::Filter(filter) => {
                             (name.clone(), Computed::Bool(filter.matches(document)))
+                        }
+                        Computation::Distance(id, _) if document.vectors.get(*id).is_none() => {
+                            (name.clone(), Computed::Null)
                         }
                         Computation::Distance(attribute, vector) => (
                             name.clone(),

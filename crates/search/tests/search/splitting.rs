@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use freshet_model::{AttributeId, Document, Id, Scalar, ScalarType, Schema, Value, Vector};
+use freshet_model::{
+    AttributeId, Document, Id, Scalar, ScalarType, Schema, Value, Vector, VectorId,
+};
 use freshet_search::Snapshot;
 
 use crate::generate::{attribute, vector_attribute};
@@ -50,6 +52,44 @@ fn each_share_fits_its_job_and_reads_little_but_its_own_rows() {
             table.objects.try_read_from(Arc::new(crate::table::Memory::default()), merge).unwrap();
         assert!((fetches.bytes as u64) < row_bytes / 2, "{} of {row_bytes}", fetches.bytes);
     }
+}
+
+#[test]
+fn a_merge_is_expected_to_take_memory_for_the_indexes_that_it_will_add() {
+    let mut table = four_segments();
+    let mut bytes_after = |change: fn(&mut Schema)| {
+        change(Arc::make_mut(&mut table.schema));
+        table.write(vec![], vec![]);
+        table.snapshot.merge_of(0..4).memory_bytes(0)
+    };
+    let plain = bytes_after(|_| {});
+    let with_text = bytes_after(|it| it.attributes[0].full_text_search = Some("true".into()));
+    let with_vector = bytes_after(|it| it.add_nullable_vector(vector_attribute(1000)));
+    assert!(with_text > plain + 40_000 * 2 * 1000 && with_vector > with_text + 40_000 * 4 * 1000);
+}
+
+#[test]
+fn a_merge_leaves_no_copy_of_a_deleted_vector_standing_in_for_a_null() {
+    const SECRET: [f32; 4] = [1.234, 5.678, 9.012, 3.456];
+    let mut table = table();
+    Arc::make_mut(&mut table.schema).add_nullable_vector(vector_attribute(4));
+    let mut documents = Vec::from_iter((0..50).map(|number| document(number, 1)));
+    for (document, vector) in documents.iter_mut().zip([SECRET, [1.0; 4]]) {
+        document.set_vector(&table.schema, VectorId(1), Some(Vector(vector.into())));
+    }
+    table.write(documents, vec![]);
+    table.fold_all();
+    let copies = |table: &Table| {
+        let object = table.snapshot.segments().next().unwrap().0.info().contents;
+        let blocks = table.objects.blocks.iter().filter(|(key, _)| key.object == object);
+        let secret = SECRET.map(f32::to_le_bytes).concat();
+        blocks.flat_map(|(_, block)| block.windows(secret.len())).filter(|it| *it == secret).count()
+    };
+    assert_eq!(copies(&table), 25);
+    table.write(vec![], vec![id(0)]);
+    table.fold_all();
+    table.merge(0..2);
+    assert_eq!(copies(&table), 0);
 }
 
 #[test]

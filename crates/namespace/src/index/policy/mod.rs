@@ -101,7 +101,7 @@ impl Shape {
     pub fn of(segment: &Segment, hidden: u32, schema: &Schema) -> Self {
         let &SegmentInfo { bytes, rows, tombstones, family, .. } = segment.info();
         let (merge_bytes, tombstone_bytes) =
-            (segment.merge_bytes(hidden), segment.merge_bytes_for_tombstones());
+            (segment.merge_bytes(schema, hidden), segment.merge_bytes_for_tombstones());
         Self {
             bytes,
             rows,

@@ -1,10 +1,14 @@
 //! Clusters each vector attribute of a new segment, and writes its index.
 
 use freshet_format::{BlockWriter, Damaged, RowWriter};
-use freshet_model::{Document, VectorId};
+use freshet_model::request::limits::MAX_DIMENSIONS;
+use freshet_model::{Document, VectorAttribute, VectorId};
 use freshet_vector::{AllVectors, Directory, IndexBuilder, invert};
 
 use crate::index::kind::{Benefit, Builder, NewRows, Origin, Prefetch, Source, cover};
+
+/// Stands in for a nullable vector that no row has.
+static ZEROS: [f32; MAX_DIMENSIONS] = [0.0; MAX_DIMENSIONS];
 
 pub(crate) struct VectorsBuilder<'a> {
     rows: NewRows<'a>,
@@ -20,8 +24,12 @@ impl<'a> VectorsBuilder<'a> {
         sources: &[Source<'a, Vec<AllVectors>>],
     ) -> Result<Self, Damaged> {
         let (mut indexes, mut record_bytes) = (Vec::new(), 0);
-        for (id, attribute) in VectorId::all().zip(&rows.schema.vectors) {
-            let vectors = gather(id, rows.origins, sources)?;
+        // Indexes are found by their place, so only the last ones can be left out.
+        let is_held =
+            |it: &VectorAttribute| it.presence.is_none_or(|id| rows.populated.contains(&id));
+        let count = rows.schema.vectors.iter().rposition(is_held).map_or(0, |last| last + 1);
+        for (id, attribute) in VectorId::all().zip(&rows.schema.vectors[..count]) {
+            let vectors = gather(id, attribute, rows, sources)?;
             let mut index = IndexBuilder::new(attribute, &vectors, rows.seed);
             record_bytes = index.place_in_record(record_bytes);
             indexes.push(index);
@@ -94,18 +102,32 @@ impl Builder for VectorsBuilder<'_> {
     }
 }
 
-/// The vector that each of `origins` has for `attribute`.
+/// The vector that each of the `rows` has for the `attribute` with that `id`, or else a stand-in.
 fn gather<'a>(
-    attribute: VectorId,
-    origins: &[Origin],
+    id: VectorId,
+    attribute: &VectorAttribute,
+    rows: NewRows<'a>,
     sources: &[Source<'a, Vec<AllVectors>>],
 ) -> Result<Vec<&'a [f32]>, Damaged> {
-    let of_document = |document: &'a Document| Some(&*document.vectors.get(attribute)?.0);
+    let of_document = |document: &'a Document| Some(&*document.vectors.get(id)?.0);
     let of_source = |source: &Source<'a, Vec<AllVectors>>| match *source {
         Source::Log(documents) => documents.iter().map(of_document).collect(),
-        Source::Segment(loaded) => Some(loaded.get(usize::from(attribute.0))?.iter().collect()),
+        Source::Segment(loaded) => {
+            loaded.get(usize::from(id.0)).into_iter().flat_map(|all| all.iter().map(Some)).collect()
+        }
     };
-    let sources: Option<Vec<Vec<&[f32]>>> = sources.iter().map(of_source).collect();
-    let sources = sources.ok_or_else(|| Damaged::new("a row lacks a vector"))?;
-    Ok(origins.iter().map(|it| sources[it.source as usize][it.place as usize]).collect())
+    let sources: Vec<Vec<Option<&[f32]>>> = sources.iter().map(of_source).collect();
+    let mut own = Vec::with_capacity(rows.origins.len());
+    for (Origin { source, place }, stored) in rows.origins.iter().zip(rows.stored) {
+        let vector = sources[*source as usize].get(*place as usize).copied().flatten();
+        own.push(match attribute.presence {
+            // An old stand-in is never carried over, since it may be a deleted row's vector.
+            Some(presence) if stored.cell(presence)?.is_none() => None,
+            _ => Some(vector.ok_or_else(|| Damaged::new("a row lacks a vector"))?),
+        });
+    }
+    // Other rows' vectors leave the index's centre and scale as they would be. Zeros would not.
+    let mut stand_ins = own.iter().flatten().copied().cycle();
+    let zeros = ZEROS.get(..attribute.dimensions as usize).unwrap_or_default();
+    Ok(own.iter().map(|vector| vector.or_else(|| stand_ins.next()).unwrap_or(zeros)).collect())
 }

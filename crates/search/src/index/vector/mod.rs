@@ -7,6 +7,9 @@
 //!
 //! All of a row's full vectors lie together in the row table, so a merge that takes a run of rows
 //! reads nothing else, and one read serves both re-ranking and the reply.
+//!
+//! A row that lacks a nullable vector is indexed with a stand-in, and a filter keeps it out of searches.
+//! A segment or chunk in which no row has the vector need have no index for it.
 
 mod build;
 mod tail;
@@ -14,7 +17,7 @@ mod tail;
 use std::sync::Arc;
 
 use freshet_format::{BlockRef, Damaged, ObjectId, ReadError, Reader, Round, RowTable};
-use freshet_model::{Document, Schema, VectorId};
+use freshet_model::{Document, Schema, VectorAttribute, VectorId};
 use freshet_vector::{AllVectors, Directory, Index, check_placement};
 
 use self::build::VectorsBuilder;
@@ -33,6 +36,15 @@ pub(crate) struct VectorIndexes(Vec<Index>);
 impl VectorIndexes {
     pub fn get(&self, attribute: VectorId) -> Result<&Index, Damaged> {
         self.0.get(usize::from(attribute.0)).ok_or_else(|| Damaged::new("segment lacks a vector"))
+    }
+
+    /// About the memory that a merge takes for each row, for the vectors that have no index here.
+    pub fn merge_bytes_lacking(&self, schema: &Schema) -> u64 {
+        // The stand-ins are written in full, and as codes that are held twice.
+        let bytes = |it: &VectorAttribute| {
+            5 * u64::from(it.dimensions) + MERGE_BYTES_PER_FURTHER_VECTOR as u64
+        };
+        schema.vectors.iter().skip(self.0.len()).map(bytes).sum()
     }
 
     /// The index whose clusters the segment's rows follow.
@@ -74,7 +86,10 @@ impl Kind for VectorIndexes {
         rows: &[u32],
         reader: &Reader,
     ) -> Result<Self::Input, ReadError> {
-        ensure(self.0.len() == schema.vectors.len(), "segment has the wrong number of vectors")?;
+        let lacking = schema.vectors.get(self.0.len()..);
+        let is_whole =
+            lacking.is_some_and(|lacking| lacking.iter().all(|it| it.presence.is_some()));
+        ensure(is_whole, "segment has the wrong number of vectors")?;
         let (mut round, mut loaded) = (Round::default(), Vec::new());
         for (index, attribute) in self.0.iter().zip(&schema.vectors) {
             let Some(vectors) = round.attempt(index.all_vectors(rows, reader))? else { continue };

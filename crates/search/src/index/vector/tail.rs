@@ -2,7 +2,7 @@
 
 use freshet_format::Damaged;
 use freshet_host::planted;
-use freshet_model::{Document, Schema, VectorId};
+use freshet_model::{Document, Schema, Vector, VectorAttribute, VectorId};
 use freshet_vector::TailVectors;
 use smallvec::SmallVec;
 
@@ -11,8 +11,11 @@ pub(crate) struct TailVectorIndexes(SmallVec<[TailVectors; 1]>);
 
 impl TailVectorIndexes {
     pub fn new(schema: &Schema, documents: &[Document]) -> Result<Self, Damaged> {
-        let index = |(id, attribute)| {
-            let vectors = documents.iter().filter_map(|document| document.vectors.get(id).cloned());
+        let index = |(id, attribute): (_, &VectorAttribute)| {
+            let zeros =
+                attribute.presence.map(|_| Vector(vec![0.0; attribute.dimensions as usize].into()));
+            let vectors =
+                documents.iter().filter_map(|it| it.vectors.get(id).or(zeros.as_ref()).cloned());
             if planted("second-vector-misplaced") && id != VectorId::FIRST {
                 return TailVectors::new(attribute, vectors.rev().collect());
             }
@@ -21,7 +24,8 @@ impl TailVectorIndexes {
         VectorId::all().zip(&schema.vectors).map(index).collect::<Result<_, _>>().map(Self)
     }
 
-    pub fn get(&self, attribute: VectorId) -> Result<&TailVectors, Damaged> {
-        self.0.get(usize::from(attribute.0)).ok_or_else(|| Damaged::new("log entry lacks a vector"))
+    /// `None` if the entry was written before the attribute was added.
+    pub fn get(&self, attribute: VectorId) -> Option<&TailVectors> {
+        self.0.get(usize::from(attribute.0))
     }
 }
