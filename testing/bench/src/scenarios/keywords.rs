@@ -12,7 +12,7 @@ use crate::session::Session;
 const CLUSTER_CORES: usize = 16;
 
 pub const PLAN: Plan = Plan {
-    node_flags: "--threads 4",
+    node_flags: "--threads 8",
     namespaces: 100,
     rows: 2_000_000,
     largest: 400_000,
