@@ -194,6 +194,7 @@ impl Search {
                     id,
                     &it.analysis,
                     it.terms.len() + it.prefixes.len() * TERMS_PER_PREFIX,
+                    false,
                 )
             });
             let values =

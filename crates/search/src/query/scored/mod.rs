@@ -32,6 +32,8 @@ use crate::{Chunk, Snapshot};
 
 /// Rough warm costs, in nanoseconds.
 const SCORED_ROW_NANOS: u64 = 2;
+/// For each term of a ranking, which skips most of its list. A token filter skips nothing.
+const RANKED_ROWS_PER_NANO: u64 = 4;
 const VALUED_ROW_NANOS: u64 = 150;
 const LOOKUP_NANOS: u64 = 500;
 const ANALYSED_ROW_NANOS: u64 = 10_000;
@@ -99,8 +101,8 @@ impl ByScore {
     /// A rough forecast of the warm CPU time, in nanoseconds, beside that of its filters.
     pub fn cost_nanos(&self, snapshot: &Snapshot) -> u64 {
         let queries = self.formula.queries.iter();
-        let terms =
-            queries.map(|(it, _)| text_nanos(snapshot, it.attribute, &it.analysis, it.terms.len()));
+        let terms = queries
+            .map(|(it, _)| text_nanos(snapshot, it.attribute, &it.analysis, it.terms.len(), true));
         let valued = self.worths.len() as u64 + u64::from(!self.formula.is_bounded);
         let row_nanos = self.filters.len() as u64 * SCORED_ROW_NANOS + valued * VALUED_ROW_NANOS;
         terms.sum::<u64>() + snapshot.size().rows * row_nanos
@@ -231,6 +233,7 @@ pub(super) fn text_nanos(
     attribute: AttributeId,
     analysis: &Analysis,
     terms: usize,
+    is_ranking: bool,
 ) -> u64 {
     let segments = snapshot.live_segments().iter().map(|live| &live.segment);
     let segments = segments.map(|it| (it.rows(), it.lacks_text_index(attribute, analysis)));
@@ -239,6 +242,9 @@ pub(super) fn text_nanos(
         chunks.map(|it| (it.rows(), it.indexes().texts.get(attribute, analysis).is_none()));
     let nanos = |(rows, lacks_index): (u32, bool)| match lacks_index {
         true => u64::from(rows) * ANALYSED_ROW_NANOS,
+        false if is_ranking => {
+            terms as u64 * (LOOKUP_NANOS + u64::from(rows) / RANKED_ROWS_PER_NANO)
+        }
         false => terms as u64 * (LOOKUP_NANOS + u64::from(rows) * SCORED_ROW_NANOS),
     };
     segments.chain(chunks).map(nanos).sum()
