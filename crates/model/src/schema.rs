@@ -10,7 +10,7 @@ use freshet_format::{Unknown, lossless};
 use serde::{Deserialize, Serialize};
 
 use crate::text::TextOptions;
-use crate::{Filter, RecallTarget, Scalar};
+use crate::{Document, Filter, RecallTarget, Scalar};
 
 /// Begins the name of a hidden attribute. No client's name may.
 const HIDDEN: char = '$';
@@ -290,6 +290,13 @@ impl Schema {
     /// Those, and the hidden ones: all that a whole document may hold.
     pub fn stored_attributes(&self) -> impl Iterator<Item = AttributeId> {
         (0..self.attributes.len() as u16).map(AttributeId).filter(|id| !self.is_dropped(*id))
+    }
+
+    /// The size of the vectors that `document` lacks. Their stand-ins take that much in an index.
+    pub fn null_bytes(&self, document: &Document) -> u64 {
+        let nulls =
+            self.vector_ids().zip(&self.vectors).filter(|it| document.vectors.get(it.0).is_none());
+        nulls.map(|(_, vector)| u64::from(vector.dimensions) * size_of::<f32>() as u64).sum()
     }
 
     /// Adds a vector that documents may lack.

@@ -73,6 +73,8 @@ pub struct TailEntry {
     pub position: Position,
     pub(crate) backlog_bytes: u64,
     pub(crate) upserts: usize,
+    /// If so, earlier entries were not counted for that vector, and are not folded together with it.
+    pub(crate) may_add_vector: bool,
     pub(crate) committed_at: Instant,
     pub(crate) receipts: Arc<[Receipt]>,
 }
@@ -244,15 +246,19 @@ impl TailEntry {
     }
 
     pub(crate) fn of(entry: &Entry, committed_at: Instant) -> Self {
-        let Entry { position, changes, receipts, .. } = entry;
+        let Entry { position, changes, receipts, null_bytes, schema, .. } = entry;
         let upserts =
             changes.upserts.iter().map(|document| backlog_bytes(&document.id, Some(document)));
         let deletes = changes.deletes.iter().map(|id| backlog_bytes(id, None));
-        let backlog_bytes = upserts.chain(deletes).sum();
+        let backlog_bytes = upserts.chain(deletes).chain(null_bytes.map(u64::from)).sum();
         Self {
             position: *position,
             backlog_bytes,
             upserts: changes.upserts.len(),
+            may_add_vector: schema
+                .iter()
+                .flat_map(|it| &it.vectors)
+                .any(|it| it.presence.is_some()),
             committed_at,
             receipts: receipts[..].into(),
         }

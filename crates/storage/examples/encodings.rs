@@ -186,7 +186,15 @@ fn candidates<T: Serialize + DeserializeOwned>(title: &str, value: &T) {
 fn entries(title: &str, changes: Changes) {
     candidates(title, &changes);
     let (position, committed, receipts) = (POSITION, POSITION.slot, Vec::new());
-    let entry = Entry { position, committed, written_at: 1 << 50, schema: None, changes, receipts };
+    let entry = Entry {
+        position,
+        committed,
+        written_at: 1 << 50,
+        schema: None,
+        changes,
+        receipts,
+        null_bytes: None,
+    };
     let record = Record::Entry(entry);
     let mut roster: Roster =
         envelope::decode(include_bytes!("../../cluster/fixtures/roster.bin")).unwrap();

@@ -43,6 +43,7 @@ fn entry() -> Entry {
     let vectors = Vector([0.5, -1.0].into()).into();
     let upserts = vec![Document { id: Id(Scalar::Uint(1)), vectors, attributes: vec![] }];
     Entry {
+        null_bytes: None,
         position: POSITION,
         committed: Slot(4),
         written_at: 9,

@@ -138,3 +138,9 @@ def test_a_nullable_vector_can_be_added_left_out_patched_and_cleared(namespace):
     namespace.try_write(schema={"text": PAIR | {"nullable": True}}).refused(saying="cannot change the type")
     namespace.try_write(schema={"text": {"nullable": True}}).refused(saying="only for vectors")
     namespace.try_query(top_k=1, filters=["$later", "Eq", True]).refused()
+
+
+def test_null_vectors_count_towards_the_backlog(namespace):
+    schema = {"wide": {"type": "[10000]f32", "ann": True, "nullable": True}}
+    namespace.write(upsert_rows=[{"id": 0}], schema=schema, distance_metric="cosine_distance")
+    namespace.try_write(upsert_columns={"id": list(range(20_000))}).refused(413)

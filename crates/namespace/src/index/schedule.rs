@@ -232,7 +232,8 @@ impl Schedule {
             }
             let mut taken_bytes = 0;
             let taken = tail.range(start..).take_while(|entry| {
-                let has_room = taken_bytes <= policy::full_fold_bytes(backlog_limit_bytes);
+                let has_room = taken_bytes <= policy::full_fold_bytes(backlog_limit_bytes)
+                    && (entry.position == first.position || !entry.may_add_vector);
                 taken_bytes += entry.backlog_bytes;
                 has_room
             });
@@ -308,6 +309,7 @@ mod tests {
             position: EPOCH.start().advance(slot as u64),
             backlog_bytes: size << 20,
             upserts: 1,
+            may_add_vector: false,
             committed_at: at(0),
             receipts: [].into(),
         };

@@ -82,6 +82,7 @@ impl Namespace {
             position: Epoch(1).start(),
             backlog_bytes: (rows * LOGGED_BYTES) as u64,
             upserts: rows as usize,
+            may_add_vector: false,
             committed_at: now,
             receipts: [].into(),
         });

@@ -211,7 +211,7 @@ impl Resolver<'_> {
             }
             for document in self.documents(&ids)?.into_iter().flatten() {
                 let patched = patch.apply(document, &self.batch.schema);
-                if !self.fits(selection, backlog_bytes(&patched.id, Some(&patched))) {
+                if !self.fits(selection, self.size(&patched.id, Some(&patched))) {
                     break;
                 }
                 self.write(Kind::Patch, patched.id.clone(), Some(patched))?;
@@ -271,12 +271,17 @@ impl Resolver<'_> {
         Ok(())
     }
 
+    /// What a write adds to the backlog, with the vectors that it lacks.
+    fn size(&self, id: &Id, document: Option<&Document>) -> u64 {
+        backlog_bytes(id, document) + document.map_or(0, |it| self.batch.schema.null_bytes(it))
+    }
+
     fn write(&mut self, kind: Kind, id: Id, document: Option<Document>) -> Result<(), Unresolved> {
-        let bytes = backlog_bytes(&id, document.as_ref());
+        let bytes = self.size(&id, document.as_ref());
         spend(bytes);
         hold(WRITE_BYTES + document.as_ref().map_or(0, Document::resident_bytes));
         // A later step of the batch may overwrite what an earlier one wrote.
-        let replaced_bytes = self.writes.get(&id).map_or(0, |old| backlog_bytes(&id, old.as_ref()));
+        let replaced_bytes = self.writes.get(&id).map_or(0, |old| self.size(&id, old.as_ref()));
         self.written_bytes = self.written_bytes + bytes - replaced_bytes;
         if self.written_bytes > self.limit_bytes {
             return Err(Unresolved::Refused(too_large(self.written_bytes, self.limit_bytes)));

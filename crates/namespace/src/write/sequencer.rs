@@ -43,6 +43,8 @@ struct Group {
     schema_changed: bool,
     receipts: Vec<Receipt>,
     reserved_bytes: u64,
+    /// The part of that which is for null vectors.
+    null_bytes: u64,
 }
 
 /// A batch that was resolved against all that is sequenced, and asks to come next.
@@ -59,6 +61,7 @@ pub(super) struct Draft {
     pub schema: Arc<Schema>,
     /// The room that its batches took in the backlog.
     pub reserved_bytes: u64,
+    null_bytes: u64,
     committed: Slot,
     schema_changed: bool,
     writes: Arc<Writes>,
@@ -106,13 +109,16 @@ impl Sequencer {
         confirm: impl FnOnce() -> Result<(), Error>,
     ) -> Result<(WriteOutcome, Option<Receipt>), Error> {
         let schema_changed = !self.has_schema(Some(&schema));
-        let bytes = writes.iter().map(|(id, document)| backlog_bytes(id, document.as_ref())).sum();
+        let null_bytes = self.null_bytes(&schema, &writes);
+        let bytes = writes.iter().map(|(id, document)| backlog_bytes(id, document.as_ref()));
+        let bytes = bytes.sum::<u64>() + null_bytes;
         if !writes.is_empty() || schema_changed || attempt.may_leave_receipt() {
             backlog.reserve(bytes, now)?;
         }
         confirm().inspect_err(|_| backlog.unreserve(bytes))?;
 
         self.group.reserved_bytes += bytes;
+        self.group.null_bytes += null_bytes;
         self.group.schema_changed |= schema_changed;
         Arc::make_mut(&mut self.group.writes).extend(writes);
         self.schema = Some(schema);
@@ -124,6 +130,14 @@ impl Sequencer {
         Ok((outcome, receipt))
     }
 
+    /// What stand-ins will take for a batch's `writes`, and if it adds a vector, for the group's others.
+    fn null_bytes(&self, schema: &Schema, writes: &Writes) -> u64 {
+        let adds_vector =
+            self.schema.as_ref().is_some_and(|old| old.vectors.len() < schema.vectors.len());
+        let earlier = adds_vector.then(|| self.group.writes.values()).into_iter().flatten();
+        writes.values().chain(earlier).flatten().map(|document| schema.null_bytes(document)).sum()
+    }
+
     /// Whether the open group should take no more batches.
     pub fn is_full(&self) -> bool {
         self.group.reserved_bytes >= FULL_ENTRY_BYTES
@@ -132,7 +146,7 @@ impl Sequencer {
     /// Closes the open group, and gives it a slot if it has anything to write. The slots before
     /// `committed` are known to be in the bucket.
     pub fn close(&mut self, committed: Slot, backlog: &mut Backlog, now: Instant) -> Option<Draft> {
-        let Group { writes, schema_changed, receipts, reserved_bytes } =
+        let Group { writes, schema_changed, receipts, reserved_bytes, null_bytes } =
             std::mem::take(&mut self.group);
         if writes.is_empty() && !schema_changed && receipts.is_empty() {
             return None;
@@ -151,6 +165,7 @@ impl Sequencer {
             writes,
             receipts,
             reserved_bytes,
+            null_bytes,
         })
     }
 
@@ -187,6 +202,7 @@ impl Draft {
             schema: schema_changed.then_some(schema),
             changes,
             receipts,
+            null_bytes: self.null_bytes.try_into().ok(),
         }
     }
 }

@@ -181,7 +181,7 @@ fn with_indexes<'a>(
     Ok(indexed)
 }
 
-/// The chunks that have the vector, which are those written since it was added.
+/// The chunks that have the vector.
 fn masks<'a>(
     matches: &'a TailMatches,
     attribute: VectorId,

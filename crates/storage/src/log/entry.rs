@@ -1,5 +1,6 @@
 //! What a log slot holds: an entry or a seal.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -56,6 +57,9 @@ pub struct Entry {
     /// What must be remembered of its batches to stop their duplicates.
     #[serde(with = "packed")]
     pub receipts: Vec<Receipt>,
+    /// What the nullable vectors that its rows lack add to the backlog.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub null_bytes: Option<NonZeroU64>,
 }
 
 impl Stored for Record {

@@ -7,25 +7,30 @@ use freshet_vector::TailVectors;
 use smallvec::SmallVec;
 
 /// By [`VectorId`]. A query visits every chunk, so a single vector is kept one pointer closer.
-pub(crate) struct TailVectorIndexes(SmallVec<[TailVectors; 1]>);
+pub(crate) struct TailVectorIndexes(SmallVec<[Option<TailVectors>; 1]>);
 
 impl TailVectorIndexes {
     pub fn new(schema: &Schema, documents: &[Document]) -> Result<Self, Damaged> {
         let index = |(id, attribute): (_, &VectorAttribute)| {
+            if attribute.presence.is_some()
+                && documents.iter().all(|it| it.vectors.get(id).is_none())
+            {
+                return Ok(None);
+            }
             let zeros =
                 attribute.presence.map(|_| Vector(vec![0.0; attribute.dimensions as usize].into()));
             let vectors =
                 documents.iter().filter_map(|it| it.vectors.get(id).or(zeros.as_ref()).cloned());
             if planted("second-vector-misplaced") && id != VectorId::FIRST {
-                return TailVectors::new(attribute, vectors.rev().collect());
+                return TailVectors::new(attribute, vectors.rev().collect()).map(Some);
             }
-            TailVectors::new(attribute, vectors.collect())
+            TailVectors::new(attribute, vectors.collect()).map(Some)
         };
         VectorId::all().zip(&schema.vectors).map(index).collect::<Result<_, _>>().map(Self)
     }
 
-    /// `None` if the entry was written before the attribute was added.
+    /// `None` if the attribute is nullable, and none of the entry's rows has it.
     pub fn get(&self, attribute: VectorId) -> Option<&TailVectors> {
-        self.0.get(usize::from(attribute.0))
+        self.0.get(usize::from(attribute.0))?.as_ref()
     }
 }
