@@ -75,7 +75,7 @@ impl Call {
     }
 }
 
-fn document(id: u64, Row { born, stamp, score, shape }: Row) -> Value {
+fn document(id: u64, row @ Row { born, stamp, score, shape }: Row) -> Value {
     let vector = coordinates(Space::First, Space::First.vector(born, id));
     let mark = format!("{MARK}{born:06}/{id:04}");
     let mut document =
@@ -84,12 +84,12 @@ fn document(id: u64, Row { born, stamp, score, shape }: Row) -> Value {
     if born.is_multiple_of(5) {
         document[format!("extra_{}", born % 7)] = born.into();
     }
-    if shape.has_second_vector {
+    if row.has_vector(id, Space::Second) {
         document["second"] = coordinates(Space::Second, Space::Second.vector(born, id));
     }
     if shape.has_text {
-        // It tells a row whose text is null from one of another shape.
-        document["has_text"] = true.into();
+        // It tells a row whose text or second vector is null from one of another shape.
+        document[if shape.has_second_vector { "has_both" } else { "has_text" }] = true.into();
         if let Some(text) = text(born, id) {
             document["text"] = text.into();
         }
@@ -149,7 +149,8 @@ fn write_body(batch: &Batch) -> Value {
     if !batch.upserts.is_empty() {
         body["distance_metric"] = "euclidean_squared".into();
         if shape.has_second_vector {
-            body["schema"]["second"] = json!({"type": "[3]f16", "ann": true});
+            body["schema"]["second"] =
+                json!({"type": "[3]f16", "ann": true, "nullable": shape.has_text});
         }
     }
     if let Some(options) = batch.options {
@@ -340,8 +341,8 @@ fn parse_shaped(query: &Query, shaped: &Shaped, reply: &Value) -> Option<Answer>
 fn parse_row(query: &Query, value: &Value) -> Option<(u64, Row)> {
     let (born, id) = marks(value["mark"].as_str()?.as_bytes()).next()?;
     let shape = Shape {
-        has_text: value["has_text"] == true,
-        has_second_vector: value["second"].is_array(),
+        has_text: value["has_text"] == true || value["has_both"] == true,
+        has_second_vector: value["second"].is_array() || value["has_both"] == true,
     };
     let row = Row { born, stamp: value["stamp"].as_u64()?, score: value["score"].as_u64()?, shape };
     let mut expected = document(id, row);

@@ -33,8 +33,16 @@ pub struct Row {
 pub struct Shape {
     /// A [`text`], unless that is null.
     pub has_text: bool,
-    /// A vector in [`Space::Second`].
+    /// A vector in [`Space::Second`]. Beside a text it is nullable, and one row in three lacks it.
     pub has_second_vector: bool,
+}
+
+impl Row {
+    /// Whether the row with this `id` has that vector.
+    pub fn has_vector(&self, id: u64, space: Space) -> bool {
+        let is_null = self.shape.has_text && (self.born + id).is_multiple_of(3);
+        space == Space::First || (self.shape.has_second_vector && !is_null)
+    }
 }
 
 /// One of a row's vector attributes.
@@ -347,6 +355,7 @@ impl Query {
             }
             Self::Nearest { space, to, limit, below, .. } => {
                 let mut nearest: Vec<_> = matching(below).collect();
+                nearest.retain(|(id, row)| row.has_vector(*id, space));
                 nearest.sort_by_cached_key(|&(id, row)| {
                     (distance(to, space.vector(row.born, id)), id)
                 });
