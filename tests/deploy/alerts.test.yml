@@ -78,6 +78,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'freshet_roster_distrusted_total{job="freshet",instance="a"}', values: 0x28 1 1}
+      - {series: 'freshet_set_aside_total{job="freshet",instance="a",what="job"}', values: 0x20 1x9}
       - {series: 'freshet_damaged_namespaces_total{job="freshet",instance="a"}', values: 0x20 1x9}
       - {series: 'freshet_cache_disk_failures_total{job="freshet",instance="a",operation="open"}', values: 1x30}
       - {series: 'freshet_key_file_problems{job="freshet",instance="a"}', values: 0x25 1x4}
@@ -86,6 +87,7 @@ tests:
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="FreshetRosterDistrusted"}', value: 1}
+          - {labels: '{alertname="FreshetSetAside"}', value: 1}
           - {labels: '{alertname="FreshetNamespaceDamaged"}', value: 1}
           - {labels: '{alertname="FreshetCacheDiskFailing"}', value: 1}
           - {labels: '{alertname="FreshetKeyFileUnsound"}', value: 1}

@@ -20,9 +20,11 @@ pub fn status(error: &Error) -> u16 {
         Error::WrongShape(_) => 422,
         Error::Overloaded { .. } => 429,
         Error::Damaged(_) => 500,
-        Error::Unavailable(_) | Error::Unsettled(_) | Error::Overtaken | Error::Unsupported(_) => {
-            503
-        }
+        Error::Unavailable(_)
+        | Error::Unsettled(_)
+        | Error::Overtaken
+        | Error::SetAside(_)
+        | Error::Unsupported(_) => 503,
     }
 }
 
@@ -30,9 +32,10 @@ pub fn status(error: &Error) -> u16 {
 pub fn retry_after(error: &Error) -> Option<Duration> {
     match error {
         Error::Overloaded { retry_after, .. } => Some(*retry_after),
-        Error::Unavailable(_) | Error::Unsettled(_) | Error::Unsupported(_) => {
-            Some(UNAVAILABLE_WAIT)
-        }
+        Error::Unavailable(_)
+        | Error::Unsettled(_)
+        | Error::SetAside(_)
+        | Error::Unsupported(_) => Some(UNAVAILABLE_WAIT),
         Error::Indexing(_) => Some(INDEXING_WAIT),
         // There is nothing to wait for, but the SDKs ignore a wait of zero.
         Error::Overtaken => Some(Duration::from_millis(1)),

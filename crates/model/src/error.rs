@@ -43,6 +43,9 @@ pub enum Error {
     /// An object that the namespace needs is missing or corrupt.
     #[error("{0}")]
     Damaged(String),
+    /// Several nodes have died while opening the namespace. Until it is tried again, it can only be deleted.
+    #[error("{0}")]
+    SetAside(String),
     /// An object that the namespace needs is sound, but was written by another version of Freshet.
     /// Nothing may be deleted or rewritten on its account.
     #[error("{0}")]

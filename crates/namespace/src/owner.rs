@@ -220,6 +220,19 @@ impl Owner {
         Ok(())
     }
 
+    /// Makes the head say that the namespace can be opened, if earlier failures have put that in doubt.
+    pub async fn clear_failed_opens(&self) -> Result<(), Error> {
+        let mut saved = self.tenure.head.lock().await;
+        if saved.head.failed_opens.is_worth_clearing()
+            && self.replica.documents()?.existing().is_ok()
+        {
+            let head = self.tenure.revise(&saved);
+            let change = HeadChange { head, outputs: vec![], update: Update::Publish(vec![]) };
+            change_head(&self.tenure, &self.collector, &mut saved, change).await?;
+        }
+        Ok(())
+    }
+
     /// Whether the publisher has been asked to index the tail without its usual delays.
     pub fn is_retiring(&self) -> bool {
         self.publisher.is_retiring()

@@ -51,7 +51,7 @@ pub enum Documents {
     Absent,
     /// It exists.
     Live(Live),
-    /// Something that the head needs cannot be read. Only deletion works.
+    /// Something that the head needs cannot be read, or the namespace is set aside. Only deletion works.
     Damaged(Error),
 }
 

@@ -24,6 +24,7 @@ use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Name};
 use freshet_storage::age::{Age, AgeClock};
 use freshet_storage::errors::{unavailable, unreachable};
+use freshet_storage::failed_opens::FailedOpens;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths;
 use freshet_storage::position::{Epoch, Position};
@@ -239,7 +240,12 @@ impl Tenure {
         let end = |state: &State| state.documents.existing().is_ok().then_some(state.end);
         let applied = self.replica.read(end).ok().flatten().or(saved.head.applied);
         let effort_hint = self.replica.tuning().hint(saved.head.generation);
+        // We have outlived opening it, unless we never tried.
+        let is_aside =
+            |state: &State| matches!(state.documents, Documents::Damaged(Error::SetAside(_)));
+        let is_opened = self.replica.read(is_aside) == Ok(false);
         Head {
+            failed_opens: if is_opened { FailedOpens::default() } else { saved.head.failed_opens },
             age: self.age(),
             applied,
             effort_hint,

@@ -132,11 +132,25 @@ pub(crate) async fn take(
     let (context, name) = (replica.context(), replica.name());
     let (found, expected) =
         found.map_or((Head::unwritten(), None), |saved| (saved.head, Some(saved.tag)));
-    let head = found.revised(context.host.random()).claimed_by(me);
+    let mut head = found.revised(context.host.random()).claimed_by(me);
+    let now = context.host.wall_time();
+    // A follower has opened the namespace already, and we have outlived any attempt of our own.
+    // One whose creation is not in the head may not exist, and only its log can say.
+    let is_untried = held.is_none() && found.owner != Some(me) && found.contents.is_some();
+    let time_aside = found.failed_opens.time_aside(now).filter(|_| is_untried);
+    let is_suspect = found.owner.is_some() || !found.failed_opens.is_none();
+    if is_untried && is_suspect && time_aside.is_none() {
+        head.failed_opens = found.failed_opens.and_another(now, |it| context.host.jitter(it));
+    }
     // A namespace that was not released was in use, and its queries will follow.
     let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
-    let (tag, state) =
-        swap_and_load(context, name, (&found, expected), (&head, held), purpose, preview).await?;
+    let (tag, state) = match time_aside {
+        Some(time) => Box::pin(set_aside(context, name, (&found, expected), &head, time)).await?,
+        None => {
+            swap_and_load(context, name, (&found, expected), (&head, held), purpose, preview)
+                .await?
+        }
+    };
     tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");
     if planted("early-release") {
         crate::planted::release_if_unwanted(context, name, &head, &tag, quarantine_ends).await?;
@@ -153,7 +167,51 @@ pub(crate) async fn take(
     if !planted("takeover-skips-creation") {
         owner.finish_creation().await.map_err(|_| no_longer_owner())?;
     }
+    owner.clear_failed_opens().await.map_err(|_| no_longer_owner())?;
     Ok(owner)
+}
+
+/// Swaps `head` in for `found` and seals the earlier epochs, but loads nothing, for `time` more.
+async fn set_aside(
+    context: &Context,
+    name: &Name,
+    (found, expected): (&Head, Option<Tag>),
+    head: &Head,
+    time: Duration,
+) -> Result<(Tag, State), Error> {
+    let claim = swap(context, name, expected, head);
+    let (tag, ()) = futures::try_join!(claim, mark_unreleased(context, name, found))?;
+    Replay::seal_unread(&context.host, &context.bucket, name, head).await?;
+    let failures = head.failed_opens.count;
+    tracing::error!(namespace = %name, failures, ?time, "a namespace is set aside");
+    metrics::counter!("freshet_set_aside_total", "what" => "namespace").increment(1);
+    let error = Error::SetAside(format!(
+        "the namespace is set aside, because {failures} nodes in a row stopped while opening it. \
+         It will be tried again within about {} minutes, and can be deleted meanwhile",
+        time.as_secs().div_ceil(60)
+    ));
+    Ok((tag, State::damaged(head, error)))
+}
+
+async fn swap(
+    context: &Context,
+    name: &Name,
+    expected: Option<Tag>,
+    head: &Head,
+) -> Result<Tag, Error> {
+    match context.bucket.swap(&paths::head(name), expected.as_ref(), head.encode()).await {
+        Swapped::Saved(tag) => Ok(tag),
+        Swapped::NotSaved => Err(no_longer_owner()),
+        Swapped::Unknown(error) => Err(unreachable(error)),
+    }
+}
+
+/// An owner that did not release the namespace may have PUTs under way, and no marker for them.
+async fn mark_unreleased(context: &Context, name: &Name, found: &Head) -> Result<(), Error> {
+    if found.owner.is_some() {
+        put_marker(&context.host, &context.bucket, name, found.epoch).await?;
+    }
+    Ok(())
 }
 
 /// The state of a namespace that we have claimed with `head`, from the bucket alone.
@@ -180,13 +238,7 @@ async fn swap_and_load(
     preview: oneshot::Sender<Replica>,
 ) -> Result<(Tag, State), Error> {
     let Context { host, bucket, .. } = &**context;
-    let claim = async {
-        match bucket.swap(&paths::head(name), expected.as_ref(), head.encode()).await {
-            Swapped::Saved(tag) => Ok(tag),
-            Swapped::NotSaved => Err(no_longer_owner()),
-            Swapped::Unknown(error) => Err(unreachable(error)),
-        }
-    };
+    let claim = swap(context, name, expected, head);
     // Reading runs beside the claim: if the claim succeeds the head had not changed, so nothing
     // that it needs had been collected. Sealing waits, since only a claim gives leave to write.
     let log = async {
@@ -208,13 +260,7 @@ async fn swap_and_load(
         }
         Ok(indexed)
     };
-    // An owner that did not release the namespace may have PUTs under way, and no marker for them.
-    let marker = async {
-        if found.owner.is_some() {
-            put_marker(host, bucket, name, found.epoch).await?;
-        }
-        Ok(())
-    };
+    let marker = mark_unreleased(context, name, found);
     let ((tag, log), indexed, ()) = futures::try_join!(log, segments, marker)?;
     let state = match held {
         Some(held) => match held.resume(context, name, head, log).await {

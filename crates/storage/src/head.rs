@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::age::Age;
 use crate::checkpoint::CheckpointInfo;
 use crate::errors::{unreachable, unreadable};
+use crate::failed_opens::FailedOpens;
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position};
 use crate::purging::Purging;
@@ -68,6 +69,9 @@ pub struct Head {
     /// Whether the namespace is read-only, and where it came from.
     #[serde(default, skip_serializing_if = "Properties::is_default")]
     pub properties: Properties,
+    /// The takeovers in a row that no node is known to have survived.
+    #[serde(default, skip_serializing_if = "FailedOpens::is_none")]
+    pub failed_opens: FailedOpens,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -160,6 +164,7 @@ impl Head {
             pinned_replicas: 0,
             effort_hint: None,
             properties: Properties::default(),
+            failed_opens: FailedOpens::default(),
             unknown: Unknown::NONE,
         }
     }
@@ -178,6 +183,7 @@ impl Head {
         self.pinned_replicas = 0;
         self.effort_hint = None;
         self.properties = Properties::default();
+        self.failed_opens = FailedOpens::default();
         self.raise_generation();
     }
 

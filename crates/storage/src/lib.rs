@@ -7,6 +7,7 @@
 pub mod age;
 pub mod checkpoint;
 pub mod errors;
+pub mod failed_opens;
 pub mod features;
 pub mod head;
 pub mod indexer;

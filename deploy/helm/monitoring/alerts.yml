@@ -32,6 +32,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} met a missing or corrupt object."
+      - alert: FreshetSetAside
+        expr: increase(freshet_set_aside_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} set aside a {{ $labels.what }} that keeps killing processes."
       - alert: FreshetRequestsFailing
         expr: >-
           sum by (job) (rate(freshet_requests_total{status="503"}[5m]))

@@ -26,6 +26,8 @@ const RARE_EVENTS: &[(&str, &[(&str, &str)])] = &[
     ("freshet_requests_total", &[("operation", "query"), ("status", "500")]),
     ("freshet_requests_total", &[("operation", "write"), ("status", "500")]),
     ("freshet_roster_distrusted_total", &[]),
+    ("freshet_set_aside_total", &[("what", "job")]),
+    ("freshet_set_aside_total", &[("what", "namespace")]),
 ];
 
 #[derive(Clone, Copy, clap::ValueEnum)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_local::{Client, EVERYONE, Faults};
+use freshet_local::{Client, EVERYONE, Faults, Latency, Profile};
 use futures::future::join_all;
 
 use crate::fixture::{Cluster, Folder, pause, until_true};
@@ -91,6 +91,22 @@ async fn provoke_replicas(cluster: &Cluster, unseen: &mut Unseen) {
     unseen.provoke(cluster, "freshet_hedged_queries_total", stall).await;
 }
 
+/// Kills the indexer whenever it is likely to have a job, which cannot end while its uploads hang.
+async fn provoke_lost_jobs(cluster: &Cluster, unseen: &mut Unseen) {
+    let (indexer, latency) = (cluster.indexer(0), Some(Latency::between(60_000, 60_000)));
+    let hanging = Profile { key_contains: "/doomed/".into(), latency, ..Profile::default() };
+    let clients = [(indexer.name().to_owned(), hanging)].into();
+    cluster.set_faults(&Faults { clients, ..Faults::default() }).await.unwrap();
+    Table::new("doomed", 64).upsert(&cluster.client(0), 0..200, 1).await;
+    let kill = async || {
+        pause(2000).await;
+        indexer.restart().await.unwrap();
+    };
+    unseen.provoke(cluster, "freshet_set_aside_total", kill).await;
+    cluster.client(0).delete("doomed").await.unwrap();
+    cluster.set_faults(&Faults::default()).await.unwrap();
+}
+
 #[tokio::test]
 async fn every_metric_in_the_dashboard_and_the_alerts_moves_in_a_troubled_cluster() {
     let folder = Folder::new();
@@ -107,6 +123,7 @@ async fn every_metric_in_the_dashboard_and_the_alerts_moves_in_a_troubled_cluste
     table.check(&cluster.client(0)).await;
     unseen.provoke(&cluster, "freshet_cache_disk_written_bytes_total", async || {}).await;
     provoke_replicas(&cluster, &mut unseen).await;
+    provoke_lost_jobs(&cluster, &mut unseen).await;
 
     std::fs::write(&key_file, "[[key]]").unwrap();
     unseen.provoke(&cluster, "freshet_key_file_problems", async || {}).await;

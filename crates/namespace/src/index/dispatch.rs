@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_cluster::{Role, Service};
+use freshet_cluster::{CallError, Role, Service};
 use freshet_format::envelope;
 use freshet_model::{Error, Name};
 use freshet_search::{Segment, SegmentInfo};
@@ -79,6 +79,11 @@ pub(crate) async fn run_job(
     Ok((segment, output))
 }
 
+/// The indexer took the job, and then died, panicked or was cut off.
+pub(super) fn lost_job() -> Error {
+    unavailable("the indexer stopped while it had the job")
+}
+
 async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Error> {
     let context = &tenure.context;
     let view = context.cluster.view();
@@ -90,6 +95,10 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Erro
         (None, _) => return Err(unavailable("the cluster has no indexer")),
     };
     let reply = context.cluster.call(indexer, Service::Job, envelope::encode(&job)).await;
-    let JobReply(result) = envelope::decode(&reply.map_err(unavailable)?).map_err(unavailable)?;
+    let reply = reply.map_err(|error| match error {
+        CallError::NoReply(_) => lost_job(),
+        CallError::NotDelivered(_) => unavailable(error),
+    })?;
+    let JobReply(result) = envelope::decode(&reply).map_err(unavailable)?;
     result.map_err(unavailable)
 }

@@ -25,11 +25,11 @@ use freshet_storage::receipts::Receipt;
 use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use tokio::sync::watch;
 
-use super::dispatch::{Product, RunOn, build};
+use super::dispatch::{Product, RunOn, build, lost_job};
 use super::merge::{Merge, merge_limit_bytes};
 use super::policy::Shape;
 use super::publish::{Finished, Replaces, publish};
-use super::schedule::{Facts, NewJob, Plan, Schedule};
+use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
 use crate::collect::Collector;
 use crate::state::{State, TailEntry};
 use crate::tenure::Tenure;
@@ -300,11 +300,22 @@ impl Publisher {
             }),
         );
         let (mut finished, mut any_failed) = (Vec::new(), false);
+        let mut lost = [None; 2];
         for mut job in done {
+            let kind = job.kind();
             match Pin::new(&mut job.result).take_output().expect("the job is done") {
-                Ok(result) => finished.push(result),
+                Ok(result) => {
+                    kind.inspect(|kind| self.schedule.note_built(*kind));
+                    finished.push(result);
+                }
                 Err(error) => {
-                    tracing::debug!(namespace = %self.tenure.name, %error, "a job failed");
+                    if self.schedule.should_warn() {
+                        tracing::warn!(namespace = %self.tenure.name, ?kind, %error, "a job failed");
+                    }
+                    if let Some(kind) = kind.filter(|_| error == lost_job()) {
+                        // One death loses all the jobs that the indexer had, and counts once.
+                        lost[kind as usize] = Some(kind);
+                    }
                     any_failed = true;
                     if now >= job.times_out_at {
                         tracing::warn!(namespace = %self.tenure.name, "a job ran out of time");
@@ -317,6 +328,7 @@ impl Publisher {
                 }
             }
         }
+        lost.into_iter().flatten().for_each(|kind| self.note_lost(kind, now));
         if any_failed {
             self.schedule.note_failure(now, |pause| self.tenure.context.host.jitter(pause));
         } else if !finished.is_empty() {
@@ -324,9 +336,25 @@ impl Publisher {
         }
         (finished, any_failed)
     }
+
+    fn note_lost(&mut self, kind: JobKind, now: Instant) {
+        if let Some(time) = self.schedule.note_lost(kind, now) {
+            tracing::error!(namespace = %self.tenure.name, ?kind, ?time, "a job is set aside");
+            metrics::counter!("freshet_set_aside_total", "what" => "job").increment(1);
+        }
+    }
 }
 
 impl Running {
+    /// `None` if no indexer is involved.
+    fn kind(&self) -> Option<JobKind> {
+        match self.replaces {
+            Replaces::Entries { .. } => Some(JobKind::Fold),
+            Replaces::Segments { .. } => Some(JobKind::Merge),
+            Replaces::Checkpoint { .. } | Replaces::PurgeRequest => None,
+        }
+    }
+
     fn is_done(&self) -> bool {
         matches!(self.result, MaybeDone::Done(_))
     }

@@ -36,6 +36,31 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration
 /// starved indexer would start the same job over and over, and never finish it.
 const MAX_TIMEOUT_FACTOR: u32 = 32;
 
+/// A job that is lost this many times in a row may be what kills the indexers. Jobs of its kind are
+/// then *set aside*, for ever longer, so that other namespaces still get theirs done.
+const MAX_LOST_JOBS: u32 = 5;
+const SET_ASIDE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_secs(3600));
+
+/// Folds and merges are set aside separately, so a deadly merge does not stop writes.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum JobKind {
+    Fold,
+    Merge,
+}
+
+/// The jobs of one kind that were lost since the last one succeeded.
+struct Losses {
+    count: u32,
+    backoff: Backoff,
+    aside_until: Instant,
+}
+
+impl Default for Losses {
+    fn default() -> Self {
+        Self { count: 0, backoff: SET_ASIDE_BACKOFF, aside_until: Instant::default() }
+    }
+}
+
 /// A namespace at one moment.
 #[derive(Clone, Copy)]
 pub(super) struct Facts<'a> {
@@ -111,7 +136,11 @@ pub(super) struct Schedule {
     last_write: Instant,
     retry_from: Instant,
     backoff: Backoff,
+    /// Since the last success.
+    failures: u32,
     timeout_factor: u32,
+    /// By [`JobKind`].
+    losses: [Losses; 2],
 }
 
 impl Schedule {
@@ -131,7 +160,9 @@ impl Schedule {
             last_write: now,
             retry_from: Instant::default(),
             backoff: RETRY_BACKOFF,
+            failures: 0,
             timeout_factor: 1,
+            losses: Default::default(),
         }
     }
 
@@ -142,8 +173,12 @@ impl Schedule {
         let shapes = self.mark_overdue(facts, &mut plan);
         let has_data = !facts.tail.is_empty() || !shapes.is_empty();
         if has_data && plan.is_due(self.retry_from, facts.now) {
-            self.plan_folds(facts, &shapes, &mut plan);
-            self.plan_merges(facts, shapes.clone(), &mut plan);
+            if plan.is_due(self.losses[JobKind::Fold as usize].aside_until, facts.now) {
+                self.plan_folds(facts, &shapes, &mut plan);
+            }
+            if plan.is_due(self.losses[JobKind::Merge as usize].aside_until, facts.now) {
+                self.plan_merges(facts, shapes.clone(), &mut plan);
+            }
             self.plan_checkpoint(facts, &shapes, &mut plan);
         }
         self.plan_request(facts, &shapes, &mut plan);
@@ -165,11 +200,32 @@ impl Schedule {
     }
 
     pub fn note_failure(&mut self, now: Instant, jitter: impl FnOnce(Duration) -> Duration) {
+        self.failures = self.failures.saturating_add(1);
         self.retry_from = now + jitter(self.backoff.next_pause());
     }
 
     pub fn note_success(&mut self) {
         self.backoff = RETRY_BACKOFF;
+        self.failures = 0;
+    }
+
+    /// Whether the next failure deserves a warning. While there is no indexer, every namespace
+    /// fails every few seconds, so warnings grow ever rarer.
+    pub fn should_warn(&self) -> bool {
+        self.failures.saturating_add(1).is_power_of_two()
+    }
+
+    /// Says for how long jobs of this kind are now set aside, if they are.
+    pub fn note_lost(&mut self, kind: JobKind, now: Instant) -> Option<Duration> {
+        let losses = &mut self.losses[kind as usize];
+        losses.count += 1;
+        let pause = (losses.count >= MAX_LOST_JOBS).then(|| losses.backoff.next_pause())?;
+        losses.aside_until = now + pause;
+        Some(pause)
+    }
+
+    pub fn note_built(&mut self, kind: JobKind) {
+        self.losses[kind as usize] = Losses::default();
     }
 
     fn mark_overdue(&mut self, facts: &Facts, plan: &mut Plan) -> Vec<Shape> {
@@ -378,6 +434,22 @@ mod tests {
         let paused = schedule.plan(&facts(12, &tail));
         assert_eq!((paused.jobs, paused.alarm), (vec![], Some(at(13))));
         assert_eq!(schedule.plan(&facts(13, &tail)).jobs, [fold(0..1, false)]);
+    }
+
+    #[test]
+    fn a_kind_of_job_that_keeps_being_lost_is_set_aside_for_ever_longer_and_the_other_goes_on() {
+        let (mut schedule, tail) = (schedule(), tail(&[1]));
+        let mut lose = |kind| schedule.note_lost(kind, at(10)).map(|pause| pause.as_secs());
+        assert_eq!(
+            [JobKind::Merge; 6].map(&mut lose),
+            [None, None, None, None, Some(30), Some(60)]
+        );
+        assert_eq!(schedule.plan(&facts(11, &tail)).jobs, [fold(0..1, false)]);
+        (0..5).for_each(|_| _ = schedule.note_lost(JobKind::Fold, at(10)));
+        assert_eq!(schedule.plan(&facts(39, &tail)).jobs, []);
+        assert_eq!(schedule.plan(&facts(40, &tail)).jobs, [fold(0..1, false)]);
+        schedule.note_built(JobKind::Fold);
+        assert_eq!(schedule.note_lost(JobKind::Fold, at(50)), None);
     }
 
     #[test]

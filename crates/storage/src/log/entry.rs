@@ -13,7 +13,7 @@ use freshet_model::{Changes, Error, Name, Schema};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::errors::{missing, unreachable, unreadable};
+use crate::errors::{damaged, missing, unreachable, unreadable};
 use crate::features;
 use crate::paths::Part;
 use crate::position::{Position, Slot};
@@ -167,6 +167,18 @@ pub async fn read_record(
         _ => host.compute(Lane::Write, move || Record::decode(&object.body, position)).await,
     };
     record.map(Some).map_err(|error| unreadable(&key, error))
+}
+
+/// As [`read_record`], but of an entry it reads only the first bytes, and then calls it damaged.
+pub(super) async fn read_seal(
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+) -> Result<Option<Record>, Error> {
+    let key = Part::Log(position).key(name);
+    let start = bucket.get_range(&key, 0..SEAL_BYTES).await.map_err(unreachable)?;
+    let seal = start.map(|bytes| Record::decode(&bytes, position));
+    seal.transpose().map_err(|_| damaged(&key, "the entry was not read"))
 }
 
 /// Reads entries that are known to be committed.

@@ -13,6 +13,7 @@ use freshet_model::{Error, Name};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::entry::read_seal;
 use super::{Entry, Record, read_record};
 use crate::errors::{missing, unreachable};
 use crate::head::Head;
@@ -40,6 +41,7 @@ struct EpochLog {
     /// Every slot before this is known to have been filled, up to its epoch's seal.
     confirmed: Position,
     sealed: bool,
+    skips_entries: bool,
 }
 
 impl Replay {
@@ -52,10 +54,32 @@ impl Replay {
         from: Position,
         head: &Head,
     ) -> Result<Self, Error> {
+        Self::find_ends(host, bucket, name, (from, head), false).await
+    }
+
+    /// Seals the epochs before `head`'s without loading any of their entries.
+    pub async fn seal_unread(
+        host: &Host,
+        bucket: &Bucket,
+        name: &Name,
+        head: &Head,
+    ) -> Result<(), Error> {
+        let ends = Self::find_ends(host, bucket, name, (head.position, head), true).await?;
+        ends.seal_all(host, bucket, name).await.map(drop)
+    }
+
+    async fn find_ends(
+        host: &Host,
+        bucket: &Bucket,
+        name: &Name,
+        (from, head): (Position, &Head),
+        skips_entries: bool,
+    ) -> Result<Self, Error> {
         let starts = (from.epoch.0..head.epoch.0).map(|epoch| from.max(Epoch(epoch).start()));
         let confirmed = head.confirmed_end();
         let read = |next| async move {
-            let mut log = EpochLog { entries: Vec::new(), next, confirmed, sealed: false };
+            let mut log =
+                EpochLog { entries: Vec::new(), next, confirmed, sealed: false, skips_entries };
             log.read_on(host, bucket, name).await.map(|()| log)
         };
         stream::iter(starts).map(read).buffered(CONCURRENT_EPOCHS).try_collect().await.map(Self)
@@ -98,7 +122,13 @@ impl EpochLog {
 
     async fn read_on(&mut self, host: &Host, bucket: &Bucket, name: &Name) -> Result<(), Error> {
         let bucket = &bucket.replaying();
-        let read = |position| read_record(host, bucket, name, position);
+        let skips_entries = self.skips_entries;
+        let read = |position| async move {
+            match skips_entries {
+                true => read_seal(bucket, name, position).await,
+                false => read_record(host, bucket, name, position).await,
+            }
+        };
         let mut round = 0;
         loop {
             let start = self.next;

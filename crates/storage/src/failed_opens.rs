@@ -1,0 +1,97 @@
+//! Keeps a namespace that kills whoever opens it from killing nodes for ever.
+//!
+//! A process that dies records nothing. So each takeover counts itself in the head beforehand, with the
+//! swap that it makes anyway, and an owner that has opened the namespace clears the count. Once that has
+//! gone on for long, claimants *set the namespace aside*: they own it without loading it, so it can still
+//! be deleted. After a pause one of them tries again. Pauses are random, so that a namespace which only
+//! had the bad luck to be opened beside a deadly one is next tried without it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A count alone would not do: while a network fails, healthy nodes are evicted many times in a row.
+/// This is also as long as receipts last, so deleting the unread log forgets none that is still owed.
+const MAX_FAILING_TIME: Duration = Duration::from_secs(300);
+/// One gap between two failures counts for at most this, since the two clocks may differ.
+const MAX_GAP: Duration = Duration::from_secs(30);
+const MAX_PAUSE: Duration = Duration::from_secs(6 * 3600);
+
+/// The takeovers in a row whose nodes are not known to have survived them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedOpens {
+    /// How many.
+    pub count: u32,
+    /// For how long they have gone on since the second, in which time nothing was served.
+    failing_ms: u64,
+    /// When the last began, and when the next may. Both are in milliseconds since 1970.
+    tried_at: i64,
+    retry_at: i64,
+}
+
+impl FailedOpens {
+    /// Whether there have been none.
+    pub fn is_none(&self) -> bool {
+        self.count == 0
+    }
+
+    /// Whether an owner that has opened the namespace should say so before it serves. After an ordinary
+    /// failover that can wait for its next swap, which spares a PUT for each namespace.
+    pub fn is_worth_clearing(self) -> bool {
+        self.count > 1
+    }
+
+    /// For how much longer the namespace is set aside, if it is.
+    pub fn time_aside(self, now: i64) -> Option<Duration> {
+        let left = Duration::from_millis(self.retry_at.saturating_sub(now).try_into().ok()?);
+        // Any longer, and one of the two clocks was wrong.
+        self.pause().filter(|pause| left <= 2 * *pause).map(|_| left)
+    }
+
+    /// With one more, which is about to begin.
+    pub fn and_another(self, now: i64, jitter: impl FnOnce(Duration) -> Duration) -> Self {
+        let max_gap =
+            if self.is_worth_clearing() { self.pause().unwrap_or(MAX_GAP) } else { Duration::ZERO };
+        let gap_ms = now.saturating_sub(self.tried_at).clamp(0, max_gap.as_millis() as i64);
+        let next = Self {
+            count: self.count.saturating_add(1),
+            failing_ms: self.failing_ms.saturating_add(gap_ms as u64),
+            tried_at: now,
+            retry_at: 0,
+        };
+        let retry_at = |pause| now.saturating_add(jitter(pause).as_millis() as i64);
+        Self { retry_at: next.pause().map_or(0, retry_at), ..next }
+    }
+
+    /// As long as the failures have lasted, so each pause about doubles the next.
+    fn pause(self) -> Option<Duration> {
+        let failing = Duration::from_millis(self.failing_ms);
+        (failing >= MAX_FAILING_TIME).then_some(failing.min(MAX_PAUSE))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(seconds: impl IntoIterator<Item = i64>) -> FailedOpens {
+        let fail = |failed: FailedOpens, second| failed.and_another(second * 1000, |pause| pause);
+        seconds.into_iter().fold(FailedOpens::default(), fail)
+    }
+
+    #[test]
+    fn neither_a_brief_storm_nor_wrong_clocks_set_a_namespace_aside() {
+        assert_eq!(after(0..200).time_aside(200_000), None);
+        assert_eq!(after((0..10).map(|day| day * 86_400)).pause(), None);
+    }
+
+    #[test]
+    fn pauses_begin_after_five_minutes_and_double_and_no_clock_makes_them_endless() {
+        let seconds_aside = |failed: FailedOpens, second: i64| {
+            failed.time_aside(second * 1000).map(|it| it.as_secs())
+        };
+        assert_eq!(seconds_aside(after(0..=301), 302), Some(299));
+        assert_eq!(seconds_aside(after((0..=301).chain([602])), 602), Some(600));
+        assert_eq!([602, -1000].map(|second| seconds_aside(after(0..=301), second)), [None; 2]);
+    }
+}
