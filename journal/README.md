@@ -66,6 +66,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Where the headline's CPU and its slowest queries go](headline-gap.md)
 - [How nodes talk to each other](peer-transport.md)
 - [Refusing queries under overload](admission.md)
+- [Keeping one tenant from harming the others](tenants.md)
 - [One controller, and a handover in which no query waits](placement.md)
 - [Shedding: placement that copes with skew](shedding.md)
 - [Choosing replicas, and routing among them](spreading.md)

@@ -6,7 +6,7 @@ key or namespace starve another. A limit on concurrent queries cannot do that. T
 namespace or a takeover, using no CPU, while a hundred scans can be seconds of work.
 
 ## What was built (`crates/server/src/admission`)
-The two rules about network threads below were [later replaced](network-threads.md): every search now passes through the queue.
+The two rules about network threads below were [later replaced](network-threads.md): every search now passes through the queue. [Each lane now has its own](tenants.md), and work can be interrupted.
 
 - **A fair queue in front of the query threads**, so it holds only work that wants a core. Keys take turns, then each
   key's namespaces. A search is charged its measured time afterwards, so shares are of time and not of searches.
