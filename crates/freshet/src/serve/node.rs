@@ -183,6 +183,7 @@ impl NodeArguments {
 }
 
 /// The size of the memory cache of a node that has the machine to itself.
+#[cfg(feature = "bench")]
 pub fn default_cache_memory() -> u64 {
     default_cache_bytes(process::memory_bytes())
 }
