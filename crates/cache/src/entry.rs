@@ -12,7 +12,6 @@ use metrics::counter;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use tokio::sync::watch;
 
-use crate::fetched::Blocks;
 use crate::holdings::Holdings;
 use crate::part::FileName;
 use crate::single_flight::Loads;
@@ -74,7 +73,7 @@ impl Entry {
     }
 
     /// Puts blocks in the block cache, evicting others if need be.
-    pub(crate) fn admit(&self, blocks: &Blocks) {
+    pub(crate) fn admit(&self, blocks: &[(BlockKey, Block)]) {
         if blocks.is_empty() {
             return;
         }

@@ -26,7 +26,7 @@ use crate::entry::Entry;
 use crate::fetched::{Blocks, FetchError, Fetched};
 use crate::holdings::Arrival;
 use crate::part::{FileName, Part, length};
-use crate::read::{Accepted, Read, verify};
+use crate::read::{Accepted, Read, Run, verify};
 use crate::runs::{BUCKET_GAP_BYTES, DISK_GAP_BYTES, runs, span};
 use crate::single_flight::{Load, Offer, Wanted};
 use crate::tiers::count_loaded;
@@ -329,7 +329,7 @@ fn locate(
 }
 
 fn disk_reads(groups: &[Group]) -> Vec<Read> {
-    let mut reads = Vec::new();
+    let mut reads = Vec::with_capacity(groups.iter().map(|group| group.pieces.len()).sum());
     for Group { file, pieces, .. } in groups {
         let file = file.as_ref().expect("these groups are on disk");
         reads.extend(runs(pieces, DISK_GAP_BYTES).map(|run| Read::of_run(file.clone(), run)));
@@ -355,20 +355,21 @@ fn sort_out(
     groups: Vec<Group>,
     found: Vec<Option<Accepted>>,
 ) -> (Blocks, Vec<Group>) {
-    let (mut found, mut intact, mut lost) = (found.into_iter(), Vec::new(), Vec::new());
+    let mut intact = Vec::with_capacity(groups.iter().map(|group| group.pieces.len()).sum());
+    let mut lost = Vec::new();
+    let mut found = found.into_iter();
     for group in groups {
+        let start = intact.len();
         let of_group = found.by_ref().take(runs(&group.pieces, DISK_GAP_BYTES).count());
-        let mut blocks: Blocks = of_group.filter_map(|it| it?.into_blocks()).flatten().collect();
+        intact.extend(of_group.filter_map(|it| it?.into_blocks()).flatten());
         let wanted = group.pieces.iter().map(|piece| piece.key(group.segment));
-        if !blocks.iter().map(|(key, _)| *key).eq(wanted) {
+        if !intact[start..].iter().map(|(key, _)| *key).eq(wanted) {
+            intact.truncate(start);
             group.file.iter().for_each(|file| entry.lose(file));
             lost.push(group);
-            continue;
+        } else if group.is_kept() {
+            entry.admit(&intact[start..]);
         }
-        if group.is_kept() {
-            entry.admit(&blocks);
-        }
-        intact.append(&mut blocks);
     }
     (intact, lost)
 }
@@ -486,5 +487,5 @@ fn verifier(
     segment: ObjectId,
     run: Vec<BlockRef>,
 ) -> impl FnOnce(&[u8]) -> Result<Blocks, Damaged> {
-    move |body| verify(segment, &run, body)
+    move |body| verify(segment, &run, body).map(Run::into_vec)
 }

@@ -3,10 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshet_format::{Block, BlockRef, Damaged, ObjectId};
+use freshet_format::{Block, BlockKey, BlockRef, Damaged, ObjectId};
 use smallvec::SmallVec;
 
-use crate::fetched::Blocks;
 use crate::part::FileName;
 use crate::runs::span;
 
@@ -24,8 +23,11 @@ pub struct Read {
 /// What a [`Read`] brought. A disk cannot make one up, and so cannot pass off wrong bytes.
 pub struct Accepted(Contents);
 
+/// The blocks of one read, which is nearly always of one record.
+pub(crate) type Run = SmallVec<[(BlockKey, Block); 1]>;
+
 enum Contents {
-    Verified(Blocks),
+    Verified(Run),
     Unverified(Vec<u8>),
 }
 
@@ -62,7 +64,7 @@ impl Accepted {
         }
     }
 
-    pub(crate) fn into_blocks(self) -> Option<Blocks> {
+    pub(crate) fn into_blocks(self) -> Option<Run> {
         match self.0 {
             Contents::Verified(blocks) => Some(blocks),
             Contents::Unverified(_) => None,
@@ -71,8 +73,8 @@ impl Accepted {
 }
 
 /// The blocks of a run, checked in `body`, which holds the run's span.
-pub(crate) fn verify(segment: ObjectId, run: &[BlockRef], body: &[u8]) -> Result<Blocks, Damaged> {
-    let mut blocks = Vec::with_capacity(run.len());
+pub(crate) fn verify(segment: ObjectId, run: &[BlockRef], body: &[u8]) -> Result<Run, Damaged> {
+    let mut blocks = Run::with_capacity(run.len());
     for block in run {
         let (key, Range { start, end }) = (block.key(segment), block.range());
         let stored = body.get((start - run[0].offset) as usize..(end - run[0].offset) as usize);

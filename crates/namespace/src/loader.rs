@@ -236,6 +236,11 @@ fn reading_in_place<T>(
         for _ in 0..MAX_ROUNDS_IN_PLACE {
             match step(reader) {
                 Err(ReadError::Missing) if read_missing(reader) => {}
+                Ok(output) => {
+                    // Freed on this thread, their memory is at hand for its next query's rows.
+                    reader.unpin_all();
+                    return Ok(output);
+                }
                 ended => return ended,
             }
         }
