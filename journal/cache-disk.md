@@ -97,3 +97,24 @@ What is left is flat: submitting the reads is 16%, switching threads 10%, alloca
 An audit had sent its thousands of reads as one batch. The queue counted that as one turn, but the drive served it ahead of every query. Before that was mended, on 32 cores at full size, p99 was 52 ms at 1,316 queries a second, with 1.49 ms of CPU.
 Through 80 s of `--parts bursts --seconds 4` it was 27 ms, 91 in the worst second, with 1.96 ms. Afterwards the whole five minutes, at 783 queries a second, had a p99 of 15 ms, and 92 in the worst
 second. Nothing was missed. The CPU was 2.0 ms for each query, which includes taking the bursts' million rows and loading their merges.
+
+## What the scorecard's `on-disk` part includes
+It had shown 1.3-1.7 ms of CPU, a p99 of 18-87 ms and a peak of 2.2 GiB, all worse than the figures above. Reading the node's metrics once a second explained them.
+
+- **The peak is the bulk load's backlog.** At six tenths of the size, the node grew to 2.0 GiB while 2.6 GB were loaded faster than they were indexed, and fell to 0.65 GiB as the last was folded. Under queries it had 0.48.
+- **The load's merges are still being cached when the measuring begins.** Each generation of merges is downloaded and written out, over three times the data in all, at the drive's 300-450 MB/s. At two thirds of the size that ends
+  three seconds before the measuring, which then gives 0.9 ms and a p99 of 4.5 ms, or 1.05 and 7.5 through bursts. At full size on 32 cores it went on for three seconds of the ten in one run, and for seven in another. In the first, those seconds had 2.0 ms and a p99 of 11-35 ms, and the rest 1.4 and 7-9.
+
+Gentler writing did not help. These are `--parts on-disk,bursts --scale 0.65 --seconds 5`, one run each on four virtual machines of 8 cores. None was kept.
+
+| After each write | p99 through the bursts, ms | The worst second |
+|---|--:|--:|
+| **A pause as long as the write** | 7.5 | 28 |
+| Three times as long | 8.8 | 66 |
+| That long, and then until no read is under way | 6.9 | 25 |
+| That long, with writes of 128 KiB | 8.0 | 51 |
+
+The third also ran at full size, where its slow seconds had 33-89 ms.
+
+The profile of a calm query is flat. Switching threads is a sixth of it, allocating a thirteenth, and checksums a fiftieth. Records are now freed on the thread that read them, and each takes one allocation fewer.
+In six alternating pairs at four tenths of the size that gave 1.1-2.0 ms against 1.4-2.1. It was lower in every pair, but the rate that the benchmark chose varied twofold, so the size of the gain is not known.

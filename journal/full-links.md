@@ -30,13 +30,13 @@ four windows. The first query to a million rows of 768 dimensions took 819 ms at
 It is not less code. The cache lost its queue, its window and their glue, but the bucket gained those, and progress, the budget, health and credentials.
 
 ## Measured
-`freshet bench slow-link`, on virtual machines of 8 cores, with the bucket at 100-200 ms. One run of each unless there is a range, which is of three.
+`freshet bench slow-link`, on virtual machines of 8 cores, with the bucket at 100-200 ms. The old code ran once, and the new three times, or five for warming.
 
 | | Before | Now | Target |
 |---|---|---|---|
-| Four backlogs of 250 MB over 1 Gbit/s, ideally 8.0 s | not open after a minute | 8.9 s | 16 s |
-| 252 MB at 20 MB/s, ideally 12.6 s | not run | warm after 16 s, in all three | 18.9 s |
-| The bytes carried for that | not run | **1.18-1.26 times** | 1.2 |
+| Four backlogs of 250 MB over 1 Gbit/s, ideally 8.0 s | not open after a minute | 8.9-9.2 s | 16 s |
+| 252 MB at 20 MB/s, ideally 12.6 s | not run | warm after 16-17 s | 18.9 s |
+| The bytes carried for that | not run | **1.18-1.34 times** | 1.2 |
 | A store with half of the 800 MB/s needed, for 30 s | recovers at once | recovers at once, and the roster does not change | within 30 s |
 
 Four nodes with small caches did not bring on the old outage. Twelve do in the simulation, where a read of the roster took 1.2 s with the old code. The run on 32 machines was not repeated.
@@ -49,7 +49,7 @@ Four nodes with small caches did not bring on the old outage. Twelve do in the s
 |---|--:|--:|
 | One deferrable read is always in flight | 26 s | 2.42 |
 | While the link is full, they get one byte in 32. Queries that are waiting also look again when a fill starts | 17 s | 1.29 |
-| And no read is hedged while its bytes are arriving over a busy link | 16 s | 1.18-1.26 |
+| And no read is hedged while its bytes are arriving over a busy link | 16-17 s | 1.18-1.34 |
 
 What is left is the first queries, which pay the namespace's rent before its download starts. The price is that queries wait for the download: 3 to 21 of 150 waited too long, and got a 503.
 
@@ -64,7 +64,7 @@ that they back up. The threshold for hanging then doubled, and some calls failed
 **My first simulated store could not fail.** With three nodes the old code passed it too. It has twelve now.
 
 ## Not solved
-Under a steady overload of cold queries, the link stays full of reads whose clients are about to give up. In 30 s of twice the link's load, 31% of queries got a 503, and nearly all of the last ones. That needs prompt refusals, and not a better queue.
+Under a steady overload of cold queries, the link stays full of reads whose clients are about to give up. In 30 s of twice the link's load, 8-31% of queries got a 503, and the rest took seconds. That needs prompt refusals, and not a better queue.
 
 ## Health and credentials
 A path's [health](../crates/bucket/src/health.rs) is two facts: the median time of the last 16 small calls, and whether all reads or all writes have failed for 3 s. A node that has been relieved of its

@@ -79,3 +79,27 @@ have the whole drive, and no backlog of queries is left to work off. Two runs on
 | 4.3 s | 705, 15, 28, 21, 36, 38, 67, 14, 10, 12, 11, 11 | **7 s** | 0 |
 
 The second misses the target by one second of 67 ms. It had only 5 s of load before its restart, so its namespaces had learned little of their search effort, and followers were being added. We did not separate those causes.
+
+## The relapse
+In two runs of three, p99 came back to 53-71 ms some seconds after a restart, and emptied disks took 9 s or over 18 to settle. I read every process's CPU and the nodes' metrics once a second, during
+`freshet bench scorecard --parts restart,emptied` on 32 cores, at `c086ced`.
+
+**I had guessed that it was downloads.** At three tenths of the size, the one slow second was the one in which a merge's output came in at 380 MB/s. At full size it is the other way round. These are seconds of one run:
+
+| Seconds after the restart | Indexers' cores | Downloads, MB/s | Seconds of searching, each second | p99 ms |
+|---|--:|--:|--:|--:|
+| 2-4 | 7-12 | 0-30 | 11-13 | 18-22 |
+| 6-8 | 12-13 | 20-160 | 13-15 | 39-88 |
+| 10-12 | 2-3 | 180-620 | 10-12 | 8-15 |
+
+A restart abandons the merges that were running, and all of them begin again together. The indexers share the benchmark's machine, so with the nodes' 15 cores and the generator it is full, and searches wait for a core.
+Limiting unawaited downloads to a quarter confirmed that they are not the cause: those two runs settled after 11 and 2 s, and the two without it after 8 and 9.
+
+With emptied disks, the caches were warm after 3-4 s in all four runs. The nodes then had seconds of queries to work off, just as the merges began. They settled after 9, 11, 12 and 17 s.
+
+Large merges now run only on cores that nothing else wants. There has been one run of each since, at `1055f5a`. Both followed the headline's 25 s of load and not 5 s, so they had fewer merges to begin again, and are not proof.
+
+| | p99 of each second, ms |
+|---|---|
+| On their disks | 573, 5, 7, 5, 5, 5, 5, 5, 6, 6, 5, 5 |
+| On emptied disks | 3,047, 2,261, 1,442, 672, 6, and then 4-5 |
