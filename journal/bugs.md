@@ -88,7 +88,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | The cache keeps the segments that were last listed for a namespace. A follower or a warming that was behind could list older ones after a handover had been prepared on the same node. | An idle new owner kept merged-away segments, with deleted rows, on its cache disk until its next merge or release. | Simulation: 6 of 100,000 seeds | None staged. Those six seeds pass with the fix |
 | Re-ranking judged eight rows at a time against one cutoff, and a cold search's batches end at other rows than a warm one's. | Now and then the same query had a different last row cold than warm. | A test, once the effort had changed its luck | `a_further_vector_is_found_as_well_and_as_soon_as_the_first` |
 | On the network threads, yielding no longer made hyper read a socket that a short read had emptied. | A write whose client had already hung up could be sequenced. | Independent review | `a_recheck_finds_a_hang_up_whose_event_nobody_has_handled` |
-| A brief search's turn chose its search only when it ran, and could get a long one that had come since. | Long searches could hold every network thread, and stall writes and peers. | Independent review | `a_long_search_never_runs_in_the_turn_of_a_brief_one` |
+| A brief search's turn chose its search only when it ran, and could get a long one that had come since. | Long searches could hold every network thread, and stall writes and peers. | Independent review | Each lane now has its own queue: `a_brief_search_that_goes_on_is_stopped_and_then_kept_off_the_network_threads` |
 | A merge held its share of an indexer's memory while it read directories, and while it renewed a marker that had run out in the queue. | An indexer with a queue took up to four round trips for each merge where two would do, and a tiny one took over a minute to finish an index. | Simulation: 2 of 100,000 seeds | `a_merge_that_has_waited_holds_up_the_next_for_only_two_round_trips`, in `regressions.rs` |
 | Visits that waited for a place each looked for one every second, so a node's own sweeps could always get there before a peer's visit. | The peer's sweep stood still for a minute, and a log entry outlasted the purge deadline. | Simulation: seed 50059161, of 100,000 | `visits_get_a_place_in_the_order_in_which_they_began_to_wait`, in `purging.rs` |
 | Namespaces that nobody had used for over a minute kept their places while a sweep queued for the one that was left. | With two places, namespaces were purged one at a time, and deleted rows outlasted the deadline. | Simulation: seed 50001563, of 100,000 | `unused_namespaces_give_their_places_to_a_sweep_that_waits`, in `purging.rs` |
