@@ -12,11 +12,8 @@ use freshet_host::Instant;
 use freshet_model::Error;
 
 use crate::failure::no_longer_owner;
-use crate::settings::Settings;
+use crate::settings::{RESIDENT_PER_BACKLOG_BYTE, Settings};
 use crate::state::TailEntry;
-
-/// A tail's rows and indexes take up to about this many times what the backlog counts.
-pub(crate) const RESIDENT_PER_BACKLOG_BYTE: u64 = 3;
 
 /// Each entry costs a takeover one read and each query a little time, however small it is.
 const MAX_ENTRIES: usize = 4096;

@@ -10,11 +10,11 @@ use freshet_host::Host;
 use freshet_model::Error;
 
 use crate::Settings;
-use crate::backlog::RESIDENT_PER_BACKLOG_BYTE;
 use crate::effort::Budget;
 use crate::holds::Holds;
 use crate::inherited_receipts::InheritedReceipts;
 use crate::pins::Pins;
+use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
 
 /// How long an owner tries to settle a write to the bucket before it gives the namespace up.
 const SETTLE_LIMIT: Duration = Duration::from_secs(120);

@@ -5,6 +5,9 @@ use std::time::Duration;
 /// See [`Settings::collect_within`].
 const MAX_COLLECT_WITHIN: Duration = Duration::from_secs(3600);
 
+/// A tail's rows and indexes take up to about this many times what the backlog counts.
+pub(crate) const RESIDENT_PER_BACKLOG_BYTE: u64 = 3;
+
 /// A node's settings for the namespaces that it owns.
 #[derive(Clone, Debug)]
 pub struct Settings {
