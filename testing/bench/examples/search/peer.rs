@@ -1,8 +1,9 @@
 //! Our side of a comparison with another engine, which a script in `benchmarks/` directs.
 //!
 //! The rows are written to a folder unless they are there already, and the script is told so with
-//! the line `exported`. After that, each line of input names a class of filter. Its queries are
-//! answered, and one line of JSON gives them, their answers and the CPU time that they took.
+//! the line `exported`. After that, each line of input names a class of filter, and may add a step
+//! of effort or `exact`. Its queries are answered, and one line of JSON gives them, their answers and
+//! the CPU time that they took.
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
@@ -11,13 +12,16 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use freshet_bench::data::Dataset;
 use freshet_bench::data::filter::CLASSES;
-use freshet_model::{Id, Scalar};
+use freshet_format::Reader;
+use freshet_model::{Id, Query, Scalar};
+use freshet_search::{Effort, Efforts, Search};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rayon::prelude::*;
 use rustix::time::ClockId;
 use serde_json::{Value, json};
 
-use crate::classes::warm;
+use crate::classes::ids;
 use crate::table::Table;
 use crate::{Options, timed};
 
@@ -50,7 +54,13 @@ fn export(data: &Dataset, options: &Options, folder: &Path) -> Result<()> {
 }
 
 /// A class has the same queries in every turn.
-fn turn(table: &Table, options: &Options, name: &str) -> Result<Value> {
+fn turn(table: &Table, options: &Options, line: &str) -> Result<Value> {
+    let (name, effort) = line.split_once(' ').unwrap_or((line, ""));
+    let (kind, efforts) = match effort {
+        "" => ("ANN", Efforts::default()),
+        "exact" => ("kNN", Efforts::default()),
+        step => ("ANN", Efforts::uniform(Effort::from_step(step.parse()?))),
+    };
     let class = CLASSES.iter().find(|class| class.name == name).context("no such class")?;
     let mut random = SmallRng::seed_from_u64(options.seed);
     let (mut queries, mut described) = (Vec::new(), Vec::new());
@@ -58,11 +68,19 @@ fn turn(table: &Table, options: &Options, name: &str) -> Result<Value> {
         let (mut vector, topic) = table.data.query(0, &mut random);
         options.distortions.place(&mut vector, topic);
         let filter = class.draw(&table.data, 0, topic, &mut random);
-        queries.push(table.query("ANN", &vector, &filter, options.top_k[0])?);
+        queries.push(table.query(kind, &vector, &filter, options.top_k[0])?);
         let filter: Value = serde_json::from_str(&filter.to_string())?;
         described.push(json!({"vector": vector, "filter": filter}));
     }
-    let answer_all = || queries.iter().map(|query| warm(table, query)).collect::<Result<Vec<_>>>();
+    let answer = |query: &Query| {
+        let mut search = Search::new(table.snapshot.clone(), query.clone());
+        search.set_efforts(efforts);
+        ids(search.run(&Reader::new(table.block_maps.clone()))?)
+    };
+    let answer_all = || match kind {
+        "kNN" => queries.par_iter().map(answer).collect::<Result<Vec<_>>>(),
+        _ => queries.iter().map(answer).collect(),
+    };
     let (answers, seconds) = timed(ClockId::ProcessCPUTime, answer_all);
     let numbers = |ids: Vec<Id>| ids.into_iter().map(number).collect::<Result<Vec<_>>>();
     let answers = answers?.into_iter().map(numbers).collect::<Result<Vec<_>>>()?;
