@@ -35,6 +35,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Vector codes: how many bits, and in what layout](vector-codes.md)
 - [Clustering, and ranking the centroids](clustering.md)
 - [The size of clusters, and what a scored row costs](cluster-size.md)
+- [Signs before the codes, and corrections after them](signs-and-corrections.md)
 - [A row is found by its own vector](own-vector.md)
 - [How far a search goes](search-effort.md)
 - [Recall that each namespace measures and holds](recall-audits.md)

@@ -9,8 +9,8 @@ use freshet_format::{ReadError, Round};
 
 use crate::recycled::Recycled;
 
-/// How many words are evaluated in one call.
-const WINDOW_WORDS: usize = 256;
+/// About how many words are evaluated in one call.
+pub const WINDOW_WORDS: usize = 256;
 
 /// The rows of one segment or tail chunk that are live and match the filter, evaluated on demand.
 ///

@@ -27,10 +27,6 @@ use crate::target::Target;
 const HOME_CLUSTERS: usize = 2;
 /// Groups are opened until this many of their clusters are ranked for each that is taken.
 const CHOICE: usize = 10;
-/// A step opens at least this many groups.
-const MIN_OPENED_GROUPS: usize = 4;
-/// The order is worked out again once the limit has fallen below this share of what it was.
-const STALE_LIMIT_SHARE: f32 = 0.995;
 
 /// A group of one of a search's targets.
 #[derive(Clone, Copy)]
@@ -197,7 +193,7 @@ impl Frontier {
 
     /// Orders the clusters by what they need to have a row within the squared distance `limit`.
     pub fn order_by(&mut self, limit: f32) {
-        if self.limit.is_none_or(|old| limit < STALE_LIMIT_SHARE * old) {
+        if self.limit.is_none_or(|old| limit < old) {
             self.limit = Some(limit);
             self.order_from(0);
         }
@@ -265,7 +261,7 @@ impl Frontier {
     fn open_until(&mut self, targets: &[Target<'_>], wanted: usize) -> Result<(), ReadError> {
         while self.grouped < wanted && self.unranked > 0 {
             let closed = order::count_within(&self.centres, f32::MAX);
-            let count = ((wanted - self.grouped) * closed / self.unranked).max(MIN_OPENED_GROUPS);
+            let count = ((wanted - self.grouped) * closed).div_ceil(self.unranked);
             let mut opening = std::mem::take(&mut self.opening);
             least(&self.centres, count, &mut opening);
             assert!(!opening.is_empty(), "only opened and dropped groups have no centre");

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use freshet_format::{ReadError, Round};
 
+use crate::candidates::WINDOW_WORDS;
 use crate::codes::NEGLIGIBLE_LENGTH;
 use crate::frontier::Frontier;
 use crate::kernels::sieve::{Sieve, Threshold};
@@ -17,8 +18,6 @@ use crate::{RowCounts, signs};
 /// Rows are scored when about this many are gathered: enough for their loads to overlap, and few
 /// enough for the work arrays to stay in the fastest cache.
 const BATCH_ROWS: usize = 1024;
-/// Where few rows match or pass their signs, a batch covers no more words of rows than this.
-const MAX_BATCH_WORDS: usize = 256;
 /// A cluster is sifted if one of its rows in this many matches. Otherwise their codes are fewer
 /// lines of memory than its signs.
 const SIFTED_SHARE_DIVISOR: u32 = 5;
@@ -169,10 +168,10 @@ impl<'a, 't> Scorer<'a, 't> {
             && self.round.is_complete()
             && self.tally.shortlist.cutoff().radius.is_finite();
         let thinning = target.index.directory.rows() as usize / target.matches.max(1);
-        let batch_words = if may_sift { MAX_BATCH_WORDS } else { BATCH_ROWS / 64 * thinning };
+        let batch_words = if may_sift { WINDOW_WORDS } else { BATCH_ROWS / 64 * thinning };
         let Tally { spans, distances, .. } = &mut *self.tally;
         let clusters = entries.iter().map(|&entry| target.index.rows_of(frontier.cluster(entry)));
-        let length = spans.cover(clusters, batch_words.min(MAX_BATCH_WORDS));
+        let length = spans.cover(clusters, batch_words.min(WINDOW_WORDS));
         self.round.attempt(spans.fill(target.candidates))?;
         distances.clear();
         distances.extend(entries[..length].iter().map(|&entry| frontier.distance(entry)));

@@ -8,7 +8,7 @@ use std::ops::Range;
 use freshet_format::ReadError;
 
 use crate::candidates::Candidates;
-use crate::kernels::{list_scattered_bits, runs};
+use crate::kernels::{floats, list_scattered_bits, runs};
 
 #[derive(Default)]
 pub struct Spans {
@@ -50,7 +50,7 @@ impl Spans {
                 break;
             }
         }
-        self.numbers.resize(used as usize + runs::OVERRUN, 0);
+        self.numbers.resize(used as usize + floats::LANES, 0);
         runs::number_words(&mut self.numbers, &self.ends, &self.clusters);
         self.numbers.truncate(used as usize);
         self.clusters.len()

@@ -14,3 +14,4 @@ mod table;
 mod text;
 mod together;
 mod traps;
+mod walking;

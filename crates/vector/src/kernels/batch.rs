@@ -15,7 +15,7 @@ pub(super) const STEP_ROWS: usize = 16;
 /// How many rows are compared with a panel of centroids at a time.
 pub(super) const PANEL_ROWS: usize = 8;
 /// How far ahead of a scan its rows are requested from memory.
-const PREFETCH_BYTES: usize = 6144;
+pub(super) const PREFETCH_BYTES: usize = 6144;
 
 /// Four bytes from each of [`STEP_ROWS`] rows, which fill one register.
 #[derive(Clone, Copy)]

@@ -8,9 +8,6 @@ use std::ops::Range;
 use super::floats::LANES;
 use super::simd::{Simd, vectorised};
 
-/// How many elements beyond the last run may be written.
-pub const OVERRUN: usize = LANES;
-
 vectorised! {
     /// Sets each run of `numbers` to those of the words of a bitmap that its element of `rows` spans.
     pub fn number_words(numbers: &mut [u32], ends: &[u32], rows: &[Range<u32>]) {

@@ -8,7 +8,7 @@ use std::marker::PhantomData;
 
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::batch::STEP_ROWS;
+use super::batch::{PREFETCH_BYTES, STEP_ROWS};
 use super::layout::{LINE_BYTES, Weights, prefetch_line};
 use super::simd::{Simd, vectorised};
 use crate::recycled::Recycled;
@@ -19,8 +19,6 @@ pub const PAIR_DIMENSIONS: usize = 64;
 const WORD_TILES: usize = 64 / STEP_ROWS;
 /// The greatest entry of a table. A pair adds up four of them in a byte.
 const MAX_ENTRY: i32 = 63;
-/// How far ahead of a scan its tiles are requested from memory.
-const PREFETCH_LINES: usize = 96;
 
 pub(super) type Line = [u8; LINE_BYTES];
 
@@ -219,7 +217,7 @@ impl<'a> Sieve<'a> {
 
 #[inline(always)]
 fn tiles_ahead(pairs: usize) -> usize {
-    PREFETCH_LINES.div_ceil(2 * pairs + 1)
+    PREFETCH_BYTES.div_ceil(tile_bytes(pairs * PAIR_DIMENSIONS))
 }
 
 #[inline(always)]

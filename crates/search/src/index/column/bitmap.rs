@@ -64,3 +64,19 @@ impl LoadedBitmap {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scattered_words_are_read_across_pages() {
+        let all = Vec::from_iter(0..2 * PAGE_WORDS as u64 + 10);
+        let pages = all.chunks(PAGE_WORDS).map(|page| Block::copy_of(page.as_bytes()));
+        let last = PAGE_WORDS as u32 - 1;
+        let numbers = [0, 0, last, last + 1, last + 1, 2 * last + 11];
+        let mut words = [1; 6];
+        LoadedBitmap(pages.collect()).flip_each_in(&numbers, &mut words);
+        assert_eq!(words, numbers.map(|number| u64::from(number) ^ 1));
+    }
+}

@@ -1,0 +1,1 @@
+# Signs before the codes, and corrections after them
