@@ -242,7 +242,11 @@ struct Guess {
 impl Guess {
     fn new(rows: u32, estimate: u32) -> Self {
         let bits = (u64::from(estimate) * 32 / u64::from(rows.max(1))).clamp(1, 32) as u32;
-        Self { word: (1 << bits) - 1, estimate: if estimate == 0 { 0 } else { rows } }
+        // Under a match to a cluster, all the matches are scored. With one to a block of codes or
+        // more, that takes most of the blocks, so the guess must not be walked either.
+        let needs_all_codes = (rows / 2048..=rows / 256).contains(&estimate);
+        let estimate = if estimate == 0 || needs_all_codes { estimate } else { rows };
+        Self { word: (1 << bits) - 1, estimate }
     }
 }
 

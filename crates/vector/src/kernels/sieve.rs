@@ -135,9 +135,9 @@ impl<'a> Sieve<'a> {
         self.distances.push(distance);
     }
 
-    /// Clears from `bitmap` the rows that fail `threshold`, except for the best of each run.
-    pub fn sift(&mut self, tables: &Tables, threshold: Threshold, bitmap: &mut [u64]) {
-        assert_eq!(tables.pairs().len(), self.pairs);
+    /// Starts to load the first tiles, and gives `kernel` the 16 bits of each in `bitmap`.
+    #[inline(always)]
+    pub(super) fn run(&mut self, bitmap: &mut [u64], kernel: impl FnOnce(&Self, &mut [u16])) {
         const { assert!(cfg!(target_endian = "little"), "a word's first bits come first") };
         let masks = <[u16]>::mut_from_bytes(bitmap.as_mut_bytes()).expect("they are whole words");
         let Some(&last) = self.tiles.last() else { return };
@@ -145,15 +145,7 @@ impl<'a> Sieve<'a> {
         let ahead = tiles_ahead(self.pairs);
         self.tiles.extend(std::iter::repeat_n(last, ahead));
         self.tiles[..ahead].iter().for_each(|&tile| prefetch_tile(tile, self.pairs));
-        match Simd::fastest() {
-            Simd::Portable => self.sift_by(tables, threshold, masks, portable_sums),
-            // SAFETY: the processor has AVX2.
-            #[cfg(target_arch = "x86_64")]
-            Simd::Avx2 => unsafe { super::avx2::sift(self, tables, threshold, masks) },
-            // SAFETY: the processor has AVX-512 with VNNI.
-            #[cfg(target_arch = "x86_64")]
-            Simd::Avx512 => unsafe { super::avx512::sift(self, tables, threshold, masks) },
-        }
+        kernel(self, masks);
         self.tiles.truncate(self.places.len());
     }
 
@@ -226,7 +218,7 @@ fn prefetch_tile(tile: *const u8, pairs: usize) {
 }
 
 #[inline(always)]
-fn portable_sums(signs: &[[Line; 2]], tables: &Tables) -> [i32; STEP_ROWS] {
+pub(super) fn portable_sums(signs: &[[Line; 2]], tables: &Tables) -> [i32; STEP_ROWS] {
     let mut sums = [0; STEP_ROWS];
     for (line, [low, high]) in signs.as_flattened().iter().zip(tables.pairs().as_flattened()) {
         let tables = low.as_chunks::<16>().0.iter().zip(high.as_chunks::<16>().0);
