@@ -40,6 +40,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [How far a search goes](search-effort.md)
 - [Recall that each namespace measures and holds](recall-audits.md)
 - [Recall on classes of data that the index had not seen](unseen-classes.md)
+- [A lower floor, luck at top 1, and who pays for audits](recall-tuning.md)
 - [A stopping rule that was fitted to our data](fitted-stopping-rule.md)
 - [What a search costs](search-cost.md)
 - [The tail's exact scan](tail-scan.md)

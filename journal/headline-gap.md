@@ -29,7 +29,7 @@ profile-guided. So the rows for code that crosses crates overstate the gap. Use 
 
 ## What it shows
 - **Vector search is nearly half of the gap,** and includes the audits, at about 0.28 cores. The small namespaces get 0.98 for a target of 0.95, because of
-  [the floor on effort](recall-audits.md#what-it-holds). The hot one is at its target.
+  [the floor on effort](recall-audits.md#what-it-holds). The hot one is at its target. The floor [has since been lowered](recall-tuning.md#the-floor).
 - **The network threads saved a sixth of the context switches, and no time in Linux.** We had expected the saving there.
 - **Huge pages were worth about 5% of the CPU** in their one run, and did nothing for p99. The page faults stayed, so small pages are not their only cause.
   They take 1.6% of the samples.

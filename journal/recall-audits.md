@@ -35,6 +35,7 @@ The pool's step from a table of usual efforts was first 2 for top 10 and top 100
 Two things were considered and not built. Reporting the evidence's recall at the effort in force would be steadier, but that effort was chosen from the same evidence, so the figure
 could never be under the target. Running audits in the fair query queue would charge them to a key's share, but that share matters only while queries wait, when audits
 all but stop, and a query could then wait behind a full scan. A namespace instead buys audits with its own queries, and gets fewer the more they cost.
+The second [was built later](recall-tuning.md#who-pays), once no query had to wait for the end of another's long work.
 
 ## The cautious start could overload a node for good
 The first scorecard with audits refused 2,126 queries in the five seconds after loading, and nodes of three cores refused even 2,000 queries a second after a
@@ -44,6 +45,8 @@ that fills the cores, and audits, which run at the lowest priority, then cannot 
 above the usual effort. Limiting the start to the first 300 queries was the other option, but that is still a second of CPU in one burst.
 
 ## What it holds
+These are the first figures. [Later ones](recall-tuning.md#what-it-holds-now) follow a lower floor and a stricter test at top 1.
+
 Each figure is one run, on a real node, with one client and brute force as the judge. The chunks were in four segments, and were measured one change earlier,
 which altered only the reported figure. A figure for top 1 has a standard error of 0.007 over 1,000 queries, and 0.014 over 250.
 

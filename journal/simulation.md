@@ -331,7 +331,7 @@ its deadline with that, so the first in the queue now looks every 100 ms. Each c
 
 ### Exact searches that are never answered
 
-At 4c523c1 the 2,000 fixed seeds pass, every mark is reached, and all 72 planted bugs are caught. Of 100,008 fresh seeds, two fail, so the target of 100,000 without a failure is **missed**.
+At 4c523c1 the 2,000 fixed seeds pass, every mark is reached, and all 72 planted bugs are caught. Of 100,008 fresh seeds, two fail, so the target of 100,000 without a failure was **missed**.
 
 Both have indexers of 12 KiB, which left 39 and 65 tiny segments, a memory cache of one byte, a bucket at 100-200 ms, and `idle_release` of 2 s. An exact search without a filter then
 makes one round trip after another, mostly for one or two blocks, and takes longer than the 7 and 10 s that its client had come to wait after two minutes of attempts.
@@ -339,3 +339,5 @@ The namespace is released while the search runs, and each attempt reads from the
 
 The scan's window of 64 MiB now runs on from one segment into the next, so 60 tiny segments take one round where they took 60. And a namespace is not idle while a search of it runs,
 which costs each query two atomic additions. Both seeds still failed at 3135796, and pass with these changes.
+
+At 71f10a5, 100,000 fresh seeds then passed in one run (`freshet-simulation --first 120000000 --seeds 100000`, divided among 32 machines).

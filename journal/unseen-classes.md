@@ -81,7 +81,7 @@ Three ran again with `--own 50000`, which asks for that many rows by their own v
 
 - On `growing` at top 1, the node reported 0.961 after 123 audits. Brute force found one wrong answer in 2,250, and none in the last 500. One wrong answer in 123 audits of equal weight would give 0.992.
 - On the third run of `two_models` at top 1, it reported 0.958 after 129 audits. The last 500 queries had 0.982, and the 1,500 before them 0.965. That is within the sampling error of so few audits.
-- `growing` was run again at e9ef91f, with the new weights. At top 1 the node reported 0.977 after 434 audits, and brute force found no wrong answer, so **the miss remains**. At top 10 and 100 it was within 0.005. The cause is not known.
+- `growing` was run again at e9ef91f, with the new weights. At top 1 the node reported 0.977 after 434 audits, and brute force found no wrong answer, so the miss remained. At top 10 and 100 it was within 0.005. [The cause](recall-tuning.md#ties-by-rounding) was that audits counted ties as misses.
 
 ## What this does not show
 
