@@ -13,13 +13,12 @@ use futures::future::BoxFuture;
 use metrics::{counter, histogram};
 use parking_lot::Mutex;
 
-use crate::bucket::LARGE_PUT_BYTES;
 use crate::health::Access;
 use crate::link::Link;
 use crate::pace::{Pace, Timeouts, longest_transfer};
 use crate::queue::{Cost, Permit, Priority};
 use crate::resends::Cause;
-use crate::{Bucket, Progress, StoreError};
+use crate::{Progress, StoreError};
 
 /// With the queue's limits and the budget of resends, this bounds connections.
 const MAX_OUTSTANDING: usize = 3;
@@ -29,6 +28,8 @@ const BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_
 const DENIED_PAUSE: Duration = Duration::from_millis(250);
 /// A read that trickles is given up after this many times the longest time for an upload of its size.
 const MAX_TRICKLING: u32 = 8;
+/// The parts of an upload that are sent before the first one ends.
+const MAX_UNSEEN_BYTES: u64 = 32 << 20;
 /// The time of a call that moves no more than this says how far away the bucket is.
 const SMALL_BYTES: u64 = 128 << 10;
 
@@ -67,12 +68,15 @@ impl Kind {
     }
 }
 
-impl Bucket {
-    /// Waits for the turn of one call.
-    pub(crate) async fn turn(&self, kind: &Kind, cost: Cost) -> Result<Permit, Unreachable> {
-        let permit = self.link.enter(&self.host, kind.priority, cost).await;
-        permit.ok_or_else(|| give_up(kind, "too many requests are waiting"))
-    }
+/// Waits for the turn of one call.
+pub(crate) async fn turn(
+    host: &Host,
+    link: &Link,
+    kind: &Kind,
+    cost: Cost,
+) -> Result<Permit, Unreachable> {
+    let permit = link.enter(host, kind.priority, cost).await;
+    permit.ok_or_else(|| give_up(kind, "too many requests are waiting"))
 }
 
 struct Attempt<'a, T> {
@@ -116,15 +120,16 @@ where
 {
     /// Sends the first attempt. The caller has a turn in the queue.
     pub(crate) fn start(
-        bucket: &'a Bucket,
+        host: &'a Host,
+        link: &'a Link,
         kind: &'a Kind,
         progress: &'a Progress,
         make: Make,
     ) -> Self {
-        let started = bucket.host.now();
+        let started = host.now();
         let mut attempts = Self {
-            host: &bucket.host,
-            link: &bucket.link,
+            host,
+            link,
             kind,
             progress,
             make,
@@ -183,7 +188,7 @@ where
         let unseen_bytes = match (self.kind.access, self.kind.priority) {
             (Some(Access::Read), _) => 0,
             // An upload in parts shows progress, but only as each part ends.
-            (_, Priority::Write) => bytes.min(LARGE_PUT_BYTES as u64),
+            (_, Priority::Write) => bytes.min(MAX_UNSEEN_BYTES),
             _ => bytes,
         };
         self.kind.pace.lock().timeouts(bytes, unseen_bytes)

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
 
-use crate::attempts::{Attempts, Kind, NO_REPLY, Unreachable};
+use crate::attempts::{self, Attempts, Kind, NO_REPLY, Unreachable};
 use crate::health::{Access, Health};
 use crate::link::{Link, read_cost};
 use crate::queue::{Cost, Permit, Priority, Queue};
@@ -288,6 +288,10 @@ impl Bucket {
         self.call(&self.kinds.list, &Progress::default(), attempt).await
     }
 
+    pub(crate) async fn turn(&self, kind: &Kind, cost: Cost) -> Result<Permit, Unreachable> {
+        attempts::turn(&self.host, &self.link, kind, cost).await
+    }
+
     /// Takes a turn that counts no bytes, and repeats `attempt` until one succeeds.
     pub(crate) async fn call<'a, T>(
         &self,
@@ -305,7 +309,7 @@ impl Bucket {
         progress: &Progress,
         attempt: impl Fn() -> BoxFuture<'a, Result<T, StoreError>>,
     ) -> Result<T, Unreachable> {
-        let mut attempts = Attempts::start(self, kind, progress, |_| attempt());
+        let mut attempts = Attempts::start(&self.host, &self.link, kind, progress, |_| attempt());
         loop {
             if let Some(output) = attempts.answer().await? {
                 return Ok(output);
