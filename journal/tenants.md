@@ -27,6 +27,18 @@ Rows marked * were run "before" on a shared machine. *Calm* is the time from the
 After the query for 6 GB the node needs over 100 ms, probably to free a gigabyte. On a machine with 40 runnable threads for 32 cores, the abuses that send large bodies took the bystander's query p99 to 100-780 ms, and once
 got it 429s: reading bodies is not shared fairly, and it competes with brief searches for the network threads.
 
+## What it costs
+**The target of under 3% of the headline's CPU is not shown by timing.** `1055f5a` and its parent ran alternately, twelve times each, on four virtual machines of eight cores:
+`freshet bench headline --scale 0.2 --seconds 10 --warm-up 4 --seed 1 --keep DIR --binary BUILD`, without link-time optimisation.
+
+| | Nodes' cores: mean | Range | The generator's cores, for the same work |
+|---|--:|--:|--:|
+| Parent | 1.92 | 1.45-2.28 | 0.347 |
+| With metering | 2.02 | 1.40-2.54 | 0.356 |
+
+That is 5% more, or 2.6% after allowing for the machines' speed as the generator shows it, and the runs differ by far more than either. In a profile of the nodes, the functions of the governor and of
+admission together took 1.5%, of which some was there before; that leaves out counting that is inlined. No counted cost moved beyond its tolerance, though the future of a query is about 250 bytes larger.
+
 ## Interrupting work
 | Option | For | Against |
 |---|---|---|
@@ -62,7 +74,7 @@ The dry run of a patch fetched its row, and then dropped it, since the cache kee
 Keeping the dry run's *result* would have needed a record of all that was written since. Keeping its *blocks* cannot be wrong, since the sequencer still resolves against the current state. If a merge has moved the row, the write is handed back to fetch again.
 
 ## Containment
-The first design set a namespace aside after four takeovers in a row that nobody survived. **It failed 6 of about 14,000 seeds.** In four, a failing network had evicted healthy nodes that often, and a sound namespace then stayed unavailable for minutes. One deleted
+The first design set a namespace aside after four takeovers in a row that nobody survived. **It failed 6 of about 15,000 seeds.** In four, a failing network had evicted healthy nodes that often, and a sound namespace then stayed unavailable for minutes. One deleted
 a namespace whose unread log held receipts that were still owed, and one "deleted" a namespace that had never been created. A process cannot tell another's death from its eviction, but a deadly namespace outlasts a storm. So the failures must now last five minutes, which is also
 how long receipts do. The price is five minutes of crashes before a namespace is contained.
 
