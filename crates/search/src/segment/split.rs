@@ -65,7 +65,8 @@ impl Segment {
     /// The memory for so many of its `rows`, apart from the blocks that they are read from.
     fn merge_bytes_for_rows(&self, schema: &Schema, rows: u32) -> u64 {
         let mut all = self.info.bytes + self.indexes.merge_bytes(self.rows());
-        if searchable(schema).any(|(id, analysis)| self.lacks_text_index(id, &analysis)) {
+        // An index of another analysis is counted already, and is about the size of its successor.
+        if searchable(schema).any(|(id, _)| self.holds(id) && !self.indexes.texts.has_any(id)) {
             all += self.info.index_offset * NEW_TEXT_INDEX_FACTOR;
         }
         let each = LIST_BYTES_PER_ENTRY + self.indexes.vectors.merge_bytes_lacking(schema);

@@ -69,6 +69,18 @@ fn a_merge_is_expected_to_take_memory_for_the_indexes_that_it_will_add() {
 }
 
 #[test]
+fn an_index_that_is_to_be_rebuilt_is_not_counted_twice() {
+    let mut table = table();
+    let mut bytes_under = |setting: &str, rows: u64| {
+        Arc::make_mut(&mut table.schema).attributes[0].full_text_search = Some(setting.into());
+        table.write((0..rows).map(|number| document(number, 9)).collect(), vec![]);
+        table.fold_all();
+        table.snapshot.merge_of(0..1).memory_bytes(0)
+    };
+    assert_eq!(bytes_under("true", 100), bytes_under(r#"{"stemming": true}"#, 0));
+}
+
+#[test]
 fn a_merge_leaves_no_copy_of_a_deleted_vector_standing_in_for_a_null() {
     const SECRET: [f32; 4] = [1.234, 5.678, 9.012, 3.456];
     let mut table = table();

@@ -53,6 +53,11 @@ pub(crate) fn searchable(schema: &Schema) -> impl Iterator<Item = (AttributeId, 
 }
 
 impl Texts {
+    /// Whether `attribute` has an index, of whatever analysis.
+    pub fn has_any(&self, attribute: AttributeId) -> bool {
+        self.indexes.iter().any(|(id, _)| *id == attribute)
+    }
+
     pub fn get(&self, attribute: AttributeId, analysis: &Analysis) -> Option<&StoredText> {
         let place = self.indexes.binary_search_by_key(&attribute, |(id, _)| *id).ok()?;
         if planted("text-index-of-old-setting") {
