@@ -33,6 +33,11 @@ impl<'a> Cursor<'a> {
         Self { list, group: 0, decoded: None, count: 0, rows, pending: None, frequencies }
     }
 
+    /// Calls `visit` with the rows of each group in turn.
+    pub fn for_each_group(mut self, mut visit: impl FnMut(&[u32])) -> Result<(), Damaged> {
+        (0..self.list.groups().len()).try_for_each(|group| self.rows(group).map(&mut visit))
+    }
+
     pub fn list(&self) -> &'a List {
         self.list
     }

@@ -15,7 +15,6 @@ use smallvec::SmallVec;
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::cursor::Cursor;
 use super::extent::Extent;
 use crate::blocks::{ensure, take_array};
 
@@ -242,12 +241,6 @@ impl List {
     fn span(&self, index: usize, end: impl Fn(&Group) -> U32) -> Range<u32> {
         let start = index.checked_sub(1).map_or(0, |previous| end(&self.groups[previous]).get());
         start..end(&self.groups[index]).get()
-    }
-
-    /// Calls `visit` with the rows of each group in turn.
-    pub fn for_each_group(&self, mut visit: impl FnMut(&[u32])) -> Result<(), Damaged> {
-        let mut cursor = Cursor::new(self);
-        (0..self.groups.len()).try_for_each(|group| cursor.rows(group).map(&mut visit))
     }
 }
 

@@ -87,7 +87,7 @@ impl Base {
             return Ok(*count);
         }
         let mut count = 0;
-        list.for_each_group(|rows| {
+        Cursor::new(list).for_each_group(|rows| {
             count += rows.iter().filter(|row| self.hidden.contains(**row)).count() as u32;
         })?;
         if is_long && counts().len() < MAX_REMEMBERED_TERMS {

@@ -199,7 +199,7 @@ fn lists_with_any<'a>(lists: &'a [List], candidates: &[u64]) -> Result<Vec<&'a L
     let mut found = Vec::new();
     for list in lists {
         let mut has_any = false;
-        list.for_each_group(|rows| {
+        Cursor::new(list).for_each_group(|rows| {
             has_any = has_any || rows.iter().any(|row| bitmap::contains(candidates, *row));
         })?;
         found.extend(has_any.then_some(list));
