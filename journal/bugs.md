@@ -113,3 +113,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | All of a node's audits had one price, and counted against no key. | One key's many new namespaces left the others almost none. | Review | `a_key_whose_namespaces_are_all_new_leaves_another_its_half_of_the_audits` |
 | A damaged namespace was opened afresh every 10 s, and each opening left an epoch for all later ones to replay. | After 12 hours it cost 823,000 requests to the bucket an hour. | A staged failure | `a_damaged_namespace_is_opened_afresh_less_and_less_often` |
 | A key could pin any number of replicas. | One tenant could take all of a node's places for followers. | Review | `a_key_can_pin_only_so_much_on_each_node` |
+| A router with no memory asked the preferred node, which was its own after a restart, and so did every router on a node where a sweep was reading the head. | Queries to a busy namespace waited for the bucket in a rolling restart. | The scorecard, and then the test | `no_query_waits_for_the_bucket_while_every_node_restarts_in_turn` |

@@ -40,9 +40,6 @@ use crate::registry::Registry;
 /// How long the source's owner may take to open it.
 const DESCRIBE_LIMIT: Duration = Duration::from_secs(10);
 
-/// From the preferred node to the owner, and perhaps back after a release.
-const MAX_REDIRECTS: usize = 3;
-
 /// How long past an ordinary write's deadline a request waits for staging, and then for the swap.
 /// Together they are less than the router's patience, so that the client is told what happened.
 const STAGING_OVERRUN: Duration = Duration::from_secs(20);
@@ -239,24 +236,11 @@ async fn ask_owner(
     registry: &Arc<Registry>,
     source: &Name,
 ) -> Result<(Incarnation, Description), Error> {
-    let context = &registry.context;
-    let mut owner = None;
-    for _ in 0..MAX_REDIRECTS {
-        let view = context.cluster.view();
-        let preferred = view.preferred(source).map(|node| node.incarnation);
-        let node = owner.or(preferred).ok_or_else(no_longer_owner)?;
-        let may_claim = Some(node) == preferred;
-        let reply = if Some(node) == view.me {
-            describe(registry, source, may_claim).await
-        } else {
-            peer::ask(context, node, Message::Describe { name: source.clone(), may_claim }).await?
-        };
-        match reply {
-            Reply::Described(description) => return Ok((node, description)),
-            Reply::NotFound => return Err(not_found(source)),
-            Reply::Elsewhere(other) => owner = other,
-            _ => break,
-        }
+    let message = |may_claim| Message::Describe { name: source.clone(), may_claim };
+    let here = |may_claim| describe(registry, source, may_claim);
+    match peer::ask_owner(&registry.context, source, None, message, here).await? {
+        (owner, Reply::Described(description)) => Ok((owner, description)),
+        (_, Reply::NotFound) => Err(not_found(source)),
+        _ => Err(no_longer_owner()),
     }
-    Err(no_longer_owner())
 }

@@ -7,7 +7,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, Standing};
+use freshet_cluster::Incarnation;
 use freshet_model::{Error, Name};
 use freshet_namespace::{
     Confirmation, Failure, Follower, News, Pull, Replica, Upstream, no_longer_owner,
@@ -18,8 +18,6 @@ use crate::intent::Intent;
 use crate::peer::{self, Message, Reply};
 use crate::registry::Registry;
 
-/// The guessed owner, then the preferred node, then the true owner.
-const MAX_NODES_ASKED: usize = 3;
 /// The follower gives up sooner, and hangs up.
 const CONFIRM_LIMIT: Duration = Duration::from_secs(5);
 
@@ -84,7 +82,12 @@ impl Upstream for Peers {
     ) -> BoxFuture<'a, Result<(Incarnation, Confirmation), Error>> {
         Box::pin(async move {
             let registry = self.0.upgrade().ok_or_else(no_longer_owner)?;
-            ask_owner(&registry, name, guess).await
+            let question = |may_claim| Message::Confirm { name: name.clone(), may_claim };
+            let here = |may_claim| confirm(&registry, name, may_claim);
+            match peer::ask_owner(&registry.context, name, guess, question, here).await? {
+                (owner, Reply::Confirmed(confirmation)) => Ok((owner, confirmation)),
+                _ => Err(no_longer_owner()),
+            }
         })
     }
 
@@ -102,31 +105,4 @@ impl Upstream for Peers {
             }
         })
     }
-}
-
-async fn ask_owner(
-    registry: &Arc<Registry>,
-    name: &Name,
-    mut guess: Option<Incarnation>,
-) -> Result<(Incarnation, Confirmation), Error> {
-    for _ in 0..MAX_NODES_ASKED {
-        let view = registry.context.cluster.view();
-        let preferred = || view.preferred(name).map(|member| member.incarnation);
-        let guessed =
-            guess.filter(|node| !matches!(view.standing(*node), Standing::Evicted { .. }));
-        let node = guessed.or_else(preferred).ok_or_else(no_longer_owner)?;
-        let may_claim = Some(node) == preferred();
-        let reply = if Some(node) == view.me {
-            confirm(registry, name, may_claim).await
-        } else {
-            let question = Message::Confirm { name: name.clone(), may_claim };
-            peer::ask(&registry.context, node, question).await?
-        };
-        match reply {
-            Reply::Confirmed(confirmation) => return Ok((node, confirmation)),
-            Reply::Elsewhere(other) => guess = other,
-            _ => break,
-        }
-    }
-    Err(no_longer_owner())
 }

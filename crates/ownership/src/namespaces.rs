@@ -101,6 +101,16 @@ impl Namespaces {
         self.registry.holds(name)
     }
 
+    /// Whether a request for `name` had best wait here. An opening, such as a sweep's, will probably
+    /// only find the owner that this node is following, and takes a read of the head to do so.
+    pub fn is_likely_owner(&self, name: &Name) -> bool {
+        match self.registry.is_opening(name) {
+            Some(true) => self.followed_owner(name).is_none(),
+            Some(false) => true,
+            None => false,
+        }
+    }
+
     /// Answers one query or several from one snapshot.
     pub async fn query(
         &self,

@@ -1,10 +1,10 @@
 //! What nodes say to one another about namespaces: placement, handover, following, copying and
 //! sweeping.
 
-use freshet_cluster::{Incarnation, Service};
+use freshet_cluster::{Incarnation, Service, Standing};
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
-use freshet_namespace::{Confirmation, Context, Description, News, Pull};
+use freshet_namespace::{Confirmation, Context, Description, News, Pull, no_longer_owner};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths::{Marker, Part};
@@ -12,6 +12,9 @@ use freshet_storage::position::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::{Assignment, Orders, Reports};
+
+/// The guessed owner, then the preferred node, then the true owner.
+const MAX_NODES_ASKED: usize = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -101,6 +104,35 @@ pub(crate) async fn ask(
         Reply::Failed(reason) => Err(unavailable(reason)),
         reply => Ok(reply),
     }
+}
+
+/// Finds the owner of `name` as a router would, and gives it with its reply. Both `message` and
+/// `answer_here`, which stands in for it on this node, are told whether that node may claim.
+pub(crate) async fn ask_owner<F: Future<Output = Reply>>(
+    context: &Context,
+    name: &Name,
+    mut guess: Option<Incarnation>,
+    message: impl Fn(bool) -> Message,
+    answer_here: impl Fn(bool) -> F,
+) -> Result<(Incarnation, Reply), Error> {
+    for _ in 0..MAX_NODES_ASKED {
+        let view = context.cluster.view();
+        let preferred = view.preferred(name).map(|member| member.incarnation);
+        let guessed =
+            guess.filter(|node| !matches!(view.standing(*node), Standing::Evicted { .. }));
+        let node = guessed.or(preferred).ok_or_else(no_longer_owner)?;
+        let may_claim = Some(node) == preferred;
+        let reply = if Some(node) == view.me {
+            answer_here(may_claim).await
+        } else {
+            ask(context, node, message(may_claim)).await?
+        };
+        match reply {
+            Reply::Elsewhere(other) => guess = other,
+            reply => return Ok((node, reply)),
+        }
+    }
+    Err(no_longer_owner())
 }
 
 /// As [`ask`], for a message whose only answer is that it was done.

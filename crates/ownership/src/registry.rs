@@ -90,6 +90,11 @@ impl Registry {
         self.held.read().contains_key(name)
     }
 
+    /// `None` if the namespace is not held at all.
+    pub fn is_opening(&self, name: &Name) -> Option<bool> {
+        Some(matches!(self.held.read().get(name)?, Held::Opening(_)))
+    }
+
     pub fn count(&self) -> usize {
         self.held.read().len()
     }

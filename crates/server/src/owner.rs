@@ -60,7 +60,7 @@ impl Owner {
     ) -> Outcome {
         let may_follow = attempt.known_replicas.is_some();
         let as_follower = may_follow && self.namespaces.is_ready_follower(&request.name);
-        if attempt.from_memory && !as_follower && !self.namespaces.holds(&request.name) {
+        if attempt.from_memory && !as_follower && !self.namespaces.is_likely_owner(&request.name) {
             if may_follow {
                 return Outcome::NotAReplica;
             }

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use freshet_cluster::{Incarnation, Standing, View};
+use freshet_cluster::{Incarnation, Role, Standing, View};
 use freshet_host::{Backoff, Instant, planted};
 use freshet_model::{Error, Name};
 use futures::FutureExt;
@@ -43,6 +43,8 @@ const QUERY_OVERRUN: Duration = Duration::from_secs(2);
 const LONG_OVERRUN: Duration = Duration::from_secs(30);
 /// Redirections followed without a pause: remembered owner, then preferred node, then true owner.
 const PROMPT_REDIRECTIONS: u32 = 2;
+/// By then its busy namespaces have moved to a new node, or it follows them and knows their owners.
+const NEWCOMER_FOR: Duration = Duration::from_secs(3);
 /// A roster change ends a back-off at once, so this bounds only waits that it does not explain.
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(200));
 
@@ -51,6 +53,7 @@ pub(crate) struct Router {
     pub(crate) relay: Relay,
     /// The process has been told to stop.
     pub(crate) is_stopping: AtomicBool,
+    started: Instant,
     routes: Routes,
     peers: Arc<Mutex<Peers>>,
     refusals: Refusals,
@@ -79,6 +82,7 @@ impl Router {
         let peers = Arc::<Mutex<Peers>>::default();
         Self {
             relay: Relay::new(owner.host.clone(), owner.cluster.clone(), peers.clone()),
+            started: owner.host.now(),
             owner,
             is_stopping: AtomicBool::new(false),
             routes: Routes::default(),
@@ -151,11 +155,24 @@ impl Router {
         remembered: Option<Incarnation>,
         view: &View,
     ) -> Option<Target> {
-        let here = || view.me.filter(|_| self.owner.namespaces.holds(name));
-        let guess = told.unwrap_or_else(|| here().or(remembered));
+        let here = || view.me.filter(|_| self.owner.namespaces.is_likely_owner(name));
+        let guess =
+            told.unwrap_or_else(|| here().or(remembered).or_else(|| self.stand_in(name, view)));
         let preferred = view.preferred(name).map(|member| member.incarnation);
         let node = guess.filter(|node| view.member(*node).is_some()).or(preferred)?;
         Some(Target { node, may_claim: Some(node) == preferred, known_replicas: None })
+    }
+
+    /// A node that has just started is preferred for namespaces that the next in rank still owns.
+    /// Asking that one takes a call between peers, where finding out from the head takes the bucket.
+    fn stand_in(&self, name: &Name, view: &View) -> Option<Incarnation> {
+        let is_newcomer = self.owner.host.now() < self.started + NEWCOMER_FOR;
+        if !is_newcomer || Some(view.preferred(name)?.incarnation) != view.me {
+            return None;
+        }
+        let next = view.ranked(name, Role::Node).get(1)?.incarnation;
+        // One that joined after us has never stood in for us.
+        (Some(next) < view.me).then_some(next)
     }
 
     /// Asks the best replica, and a second if that fails, refuses or is slow.
