@@ -114,3 +114,5 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A damaged namespace was opened afresh every 10 s, and each opening left an epoch for all later ones to replay. | After 12 hours it cost 823,000 requests to the bucket an hour. | A staged failure | `a_damaged_namespace_is_opened_afresh_less_and_less_often` |
 | A key could pin any number of replicas. | One tenant could take all of a node's places for followers. | Review | `a_key_can_pin_only_so_much_on_each_node` |
 | A router with no memory asked the preferred node, which was its own after a restart, and so did every router on a node where a sweep was reading the head. | Queries to a busy namespace waited for the bucket in a rolling restart. | The scorecard, and then the test | `no_query_waits_for_the_bucket_while_every_node_restarts_in_turn` |
+| A 429 from one replica was final. | Queries were refused while another replica had room. | Restarts at full load | `a_query_that_one_replica_refuses_is_answered_by_another` |
+| Placement ignored health, and a detour began only when a call failed. | A node with 40% loss kept its namespaces at a p99 of 7 s. | Faults on separate machines | The scenarios in `health.rs` |

@@ -29,6 +29,8 @@ struct Network {
     /// So many forwarded calls are run, and their replies lost.
     replies_to_lose: usize,
     forwarded: usize,
+    /// This node's answers to forwarded requests are turned into 429s.
+    refusing: Option<usize>,
 }
 
 struct Wire(usize, Arc<Mutex<Network>>);
@@ -56,8 +58,21 @@ impl Transport for Wire {
             (node, loses_reply)
         };
         let reply = node.answer(to.incarnation, service, body).await.ok_or_else(refused)?;
+        let is_refusing = self.1.lock().refusing == to.address.parse().ok();
+        let reply =
+            if is_refusing && service == Service::Forward { as_refusal(reply) } else { reply };
         if loses_reply { Err(CallError::NoReply("lost".into())) } else { Ok(reply) }
     }
+}
+
+/// Edits the status in an encoded reply, which makes its fields one byte longer.
+fn as_refusal(reply: Bytes) -> Bytes {
+    const OK: &[u8] = b"status\xcc\xc8";
+    let Some(at) = reply.windows(OK.len()).position(|window| window == OK) else { return reply };
+    let length = u32::from_le_bytes(reply[..4].try_into().unwrap()) + 1;
+    let parts =
+        [&length.to_le_bytes(), &reply[4..at], b"status\xcd\x01\xad", &reply[at + OK.len()..]];
+    parts.concat().into()
 }
 
 struct Fixture {
@@ -184,6 +199,27 @@ async fn a_broken_link_is_routed_around_until_it_mends() {
         assert_eq!(fixture.post(WRITE, &insert(id), None).await.status(), 200);
         assert_eq!(fixture.network.lock().forwarded, hops);
         assert_eq!(fixture.count().await, id + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_that_one_replica_refuses_is_answered_by_another() {
+    let mut fixture = Fixture::start(Settings::default()).await;
+    let nodes = fixture.network.lock().nodes.clone();
+    let pin = Bytes::from(json!({"pinning": {"replicas": 2}}).to_string());
+    let pin = Request::patch("/v1/namespaces/a/metadata").body(pin).unwrap();
+    assert_eq!(nodes[&fixture.owner].handle(pin).await.status(), 200);
+    fixture.host.sleep(Duration::from_secs(5)).await;
+    let follows =
+        |node: &usize| nodes[node].namespaces().is_ready_follower(&Name::new("a").unwrap());
+    let follower = (0..3).find(follows).unwrap();
+    fixture.router = 3 - fixture.owner - follower;
+    assert_eq!(fixture.count().await, 1);
+
+    for refusing in [fixture.owner, follower].repeat(10) {
+        fixture.network.lock().refusing = Some(refusing);
+        fixture.host.sleep(Duration::from_millis(200)).await;
+        assert_eq!(fixture.count().await, 1);
     }
 }
 

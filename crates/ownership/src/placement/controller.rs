@@ -3,12 +3,11 @@
 //! Looking costs no request. A tick sends one message to each node that follows anything for this
 //! one, so a cluster with nothing busy, pinned or moving sends none.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cache::{Load, Residency};
+use freshet_cache::Load;
 use freshet_cluster::{Incarnation, Role, View};
 use freshet_host::Instant;
 
@@ -16,9 +15,10 @@ use super::decide::{Action, Condition, Facts, Node, Peer, Rank, Recency, decide}
 use super::followed::Room;
 use super::messages::{Assignment, NodeLoad, Orders, Reports, density};
 use super::plan::Plan;
+use super::survey::{Surveyed, survey};
 use crate::follower_rpc::start_follower;
 use crate::handover::hand_over;
-use crate::owned::{Owned, Record};
+use crate::owned::Owned;
 use crate::peer::{self, Message, Reply};
 use crate::registry::Registry;
 use crate::release::release;
@@ -38,28 +38,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(3);
 /// A stopping node leaves if nothing has left it, and no heir has been warming, for this long.
 const MAX_DRAIN_STALL: Duration = Duration::from_secs(30);
 
-/// A namespace unused for this long is not worth warming an heir for.
-const UNUSED_AFTER: Duration = Duration::from_secs(120);
-/// An idle namespace that no indexer has compacted in this time is released as it is.
-const COMPACTION_LIMIT: Duration = Duration::from_secs(600);
 /// A damaged namespace is opened afresh in case its objects have been restored. Each opening leaves an
 /// epoch for all later ones to replay, so the wait is this long for each such epoch.
 const DAMAGED_RELEASE: Duration = Duration::from_secs(10);
-/// A namespace that only a sweep wants stays for this long, in case the next sweep wants it too,
-/// unless other namespaces may be waiting for its place.
-const SWEEP_STAY: Duration = Duration::from_secs(10);
-/// A namespace that has been unused for this long may have to give its place to a sweep.
-const YIELD_AFTER: Duration = Duration::from_secs(10);
-
-/// One namespace, as a tick found it.
-struct Surveyed {
-    owned: Arc<Owned>,
-    record: Record,
-    residency: Residency,
-    recency: Recency,
-    is_moving: bool,
-}
-
 /// What one tick carries from one namespace to the next.
 struct Tick {
     registry: Arc<Registry>,
@@ -160,49 +141,6 @@ fn tick(registry: &Arc<Registry>, elapsed: Duration) -> bool {
         context.host.detach(send(registry.clone(), node, namespaces, orders));
     }
     tick.is_moving
-}
-
-/// Brings every namespace's record up to date, and judges how recently it was used.
-fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
-    let settings = &registry.context.settings;
-    let mut all =
-        Vec::from_iter(registry.all_serving().into_iter().map(|it| (it.update_record(now), it)));
-    all.sort_by_key(|(record, _)| (Reverse(record.last_used), record.first_seen));
-    // Never less than a tick: a request that has just opened a namespace may not be counted yet.
-    let sweep_stay = if registry.has_room_for_sweep() { SWEEP_STAY } else { TICK };
-    // For a sweep that waits for a place, the least recently used counts as idle early. A purge has a
-    // deadline, whereas this costs at most one cold open for each tick.
-    let may_yield =
-        |record: &Record| !record.is_pinned && record.is_unused_for(YIELD_AFTER, now) == Some(true);
-    let yielding = all.iter().rposition(|(record, _)| may_yield(record));
-    let yielding = yielding.filter(|_| registry.is_sweep_waiting());
-
-    let judge = |(rank, (record, owned)): (usize, (Record, Arc<Owned>))| {
-        let (places, mut idle_from) = match record.last_used {
-            Some(used) => (settings.max_open_namespaces, used + settings.idle_release),
-            None => (registry.places_with_sweeps(), record.first_seen.unwrap_or(now) + sweep_stay),
-        };
-        if yielding == Some(rank) {
-            idle_from = idle_from.min(now);
-        }
-        let is_idle = now >= idle_from && !record.is_pinned;
-        let is_finished =
-            is_idle && (now >= idle_from + COMPACTION_LIMIT || owned.owner.is_compacted());
-        let recency = if rank >= places || is_finished {
-            Recency::Finished
-        } else if record.is_pinned || record.is_unused_for(UNUSED_AFTER, now) == Some(false) {
-            Recency::InUse
-        } else {
-            Recency::Unused
-        };
-        // An idle namespace is first compacted, so that it opens quickly and needs no sweep for now.
-        if is_idle != owned.owner.is_retiring() && !record.would_lose_work() {
-            owned.owner.set_retiring(is_idle);
-        }
-        let is_moving = record.is_leaving || owned.plan.lock().has_heir_accepted().is_some();
-        Surveyed { residency: owned.owner.replica().residency(), owned, record, recency, is_moving }
-    };
-    all.into_iter().enumerate().map(judge).collect()
 }
 
 impl Surveyed {

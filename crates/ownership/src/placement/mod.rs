@@ -17,6 +17,7 @@ mod demand;
 mod followed;
 mod messages;
 mod plan;
+mod survey;
 
 pub(crate) use self::followed::Followed;
 pub(crate) use self::messages::{Assignment, Duty, Orders, Reports, Usage};

@@ -1,0 +1,75 @@
+//! The first step of a tick: how recently each namespace was used, next to all the others.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_cache::Residency;
+use freshet_host::Instant;
+
+use super::decide::Recency;
+use crate::owned::{Owned, Record};
+use crate::registry::Registry;
+
+/// A namespace unused for this long is not worth warming an heir for.
+const UNUSED_AFTER: Duration = Duration::from_secs(120);
+/// An idle namespace that no indexer has compacted in this time is released as it is.
+const COMPACTION_LIMIT: Duration = Duration::from_secs(600);
+/// A namespace that only a sweep wants stays for this long, in case the next sweep wants it too,
+/// unless other namespaces may be waiting for its place.
+const SWEEP_STAY: Duration = Duration::from_secs(10);
+/// A request that has just opened a namespace may not be counted yet.
+const MIN_SWEEP_STAY: Duration = Duration::from_secs(1);
+/// A namespace that has been unused for this long may have to give its place to a sweep.
+const YIELD_AFTER: Duration = Duration::from_secs(10);
+
+/// One namespace, as a tick found it.
+pub(super) struct Surveyed {
+    pub owned: Arc<Owned>,
+    pub record: Record,
+    pub residency: Residency,
+    pub recency: Recency,
+    pub is_moving: bool,
+}
+
+/// Brings every namespace's record up to date, and judges how recently it was used.
+pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
+    let settings = &registry.context.settings;
+    let mut all =
+        Vec::from_iter(registry.all_serving().into_iter().map(|it| (it.update_record(now), it)));
+    all.sort_by_key(|(record, _)| (Reverse(record.last_used), record.first_seen));
+    let sweep_stay = if registry.has_room_for_sweep() { SWEEP_STAY } else { MIN_SWEEP_STAY };
+    // For a sweep that waits for a place, the least recently used counts as idle early. A purge has a
+    // deadline, whereas this costs at most one cold open for each tick.
+    let may_yield =
+        |record: &Record| !record.is_pinned && record.is_unused_for(YIELD_AFTER, now) == Some(true);
+    let yielding = all.iter().rposition(|(record, _)| may_yield(record));
+    let yielding = yielding.filter(|_| registry.is_sweep_waiting());
+
+    let judge = |(rank, (record, owned)): (usize, (Record, Arc<Owned>))| {
+        let (places, mut idle_from) = match record.last_used {
+            Some(used) => (settings.max_open_namespaces, used + settings.idle_release),
+            None => (registry.places_with_sweeps(), record.first_seen.unwrap_or(now) + sweep_stay),
+        };
+        if yielding == Some(rank) {
+            idle_from = idle_from.min(now);
+        }
+        let is_idle = now >= idle_from && !record.is_pinned;
+        let is_finished =
+            is_idle && (now >= idle_from + COMPACTION_LIMIT || owned.owner.is_compacted());
+        let recency = if rank >= places || is_finished {
+            Recency::Finished
+        } else if record.is_pinned || record.is_unused_for(UNUSED_AFTER, now) == Some(false) {
+            Recency::InUse
+        } else {
+            Recency::Unused
+        };
+        // An idle namespace is first compacted, so that it opens quickly and needs no sweep for now.
+        if is_idle != owned.owner.is_retiring() && !record.would_lose_work() {
+            owned.owner.set_retiring(is_idle);
+        }
+        let is_moving = record.is_leaving || owned.plan.lock().has_heir_accepted().is_some();
+        Surveyed { residency: owned.owner.replica().residency(), owned, record, recency, is_moving }
+    };
+    all.into_iter().enumerate().map(judge).collect()
+}
