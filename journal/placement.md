@@ -50,3 +50,29 @@ A handover needs the bucket, so a node that cannot write evicts itself through a
 
 My first version withdrew nodes in the test of a starved machine, since stalls lengthen every delay. It would have done the same to an overloaded node, and passed the overload on. Now neither a node
 that lacks CPU nor its word counts. The first limit for round trips, 120 ms, was about the mean of a link that stutters, so the symptom never lasted for 3 s.
+
+## Measured
+Six nodes, two routers (`--weight 0`), two indexers, the emulator at 100-200 ms and the generator, each on a virtual machine of 8 cores. The build had the controller, the routing loop and the self-check, and no LTO.
+The load is the whole headline, sent to the routers. Every answer was checked, and none was wrong. Each row is one run, and the earlier figures, from 998813d, were taken through the nodes themselves.
+
+    freshet bench headline --urls ROUTER,ROUTER --seed 1 --keep DIR --seconds 100
+
+| Event | Before | Now |
+|---|---|---|
+| None | p99 44 ms | The hot namespace's p99 is 8-19 ms in each second |
+| Each node gets SIGTERM and starts again, 14 s apart | 30,066 queries and 12,261 writes refused; hot p99 up to 3.3 s | None of 2.0 million queries and 409,000 writes is refused or fails. Hot p99 is 18 ms overall, and under 50 in 96 of 100 seconds; the others had 50, 56, 57 and 77. A stop takes 3-10 s |
+| The hot namespace's owner is killed, and returns after 12 s | 3,004 queries refused | No query is refused. In the worst second the hot median is 211 ms and p90 240. The 914 writes that it held get a 503, and writes are back within 2 s |
+| That node loses 40% of its packets | p99 7 s, for good | It withdraws after 5.6 s. The hot namespace is under 150 ms after 9 s, and all after 15 s. Meanwhile 56 queries and 1,853 writes get a 503. Nobody is evicted |
+
+In three of the restart's four slow seconds, the other namespaces were just as slow, and the hot one moved in only one of them. I have not shown their cause.
+Four seconds *before* the kill, 1% of the other namespaces' queries took 1.1-1.5 s for two seconds. That is unexplained too.
+
+At a quarter of the load on one machine, the hot namespace had a second with a p99 of 137 ms just as its owner returned. The new process was the preferred node, and read the head to find out that it was not yet the owner.
+It now asks the next node in rank first. The scenario that I wrote for that found a second way: a sweep opens the namespace on the heir, and local queries joined that opening. The runs above came before both fixes.
+
+## What it did not save
+The aim was a thousand lines fewer. Without comments and tests, `ownership` (but for copies and sweeps) went from 2,291 lines to 2,470, and routing from 689 to 702. The self-check added 205 to `cluster`.
+What was deleted came back as what a move now does better: a fallback when an heir is silent or full, waiting for replacements, dismissing followers, and the pings of links.
+The gain is in mechanisms: one loop for three, one budget for four, and one kind of message for three.
+
+Not done: a namespace's queries are still counted twice, by `Usage` and by the cache's heat, and a takeover and a follower still load their state by different code.
