@@ -70,6 +70,21 @@ Four seconds *before* the kill, 1% of the other namespaces' queries took 1.1-1.5
 At a quarter of the load on one machine, the hot namespace had a second with a p99 of 137 ms just as its owner returned. The new process was the preferred node, and read the head to find out that it was not yet the owner.
 It now asks the next node in rank first. The scenario that I wrote for that found a second way: a sweep opens the namespace on the heir, and local queries joined that opening. The runs above came before both fixes.
 
+On one machine of 32 cores, which the four nodes share with the indexers and the generator, three alternating runs without LTO compared ec20cc5 with it plus the routing loop, the self-check and those two fixes.
+The host kept its cores waiting for 54-168 s in each run.
+
+    freshet bench scorecard --parts headline,rolling
+
+| | ec20cc5 | With those |
+|---|---|---|
+| Headline: nodes' cores | 17.1, 15.9, 16.2 | 15.9, 16.7, 16.3 |
+| Headline: p99, ms | 44, 18, 25 | 19, 40, 32 |
+| Rolling restart: refused or failed | not run | none, twice |
+| Its worst second's p99, ms | | **1,098** and 168 |
+| Its seconds over 50 ms | | 11 of 57, and 7 of 52 |
+
+So the target is missed there. The slow seconds come in spells of five to seven, which looks like a full machine and not like a handover, but I have not shown that.
+
 ## What it did not save
 The aim was a thousand lines fewer. Without comments and tests, `ownership` (but for copies and sweeps) went from 2,291 lines to 2,470, and routing from 689 to 702. The self-check added 205 to `cluster`.
 What was deleted came back as what a move now does better: a fallback when an heir is silent or full, waiting for replacements, dismissing followers, and the pings of links.

@@ -14,6 +14,7 @@
 //! rejoining, and progress, for which we rely on the simulation. `model/README.md` has the full list.
 
 mod claim;
+mod controller;
 mod copy;
 mod follower_rpc;
 mod handover;

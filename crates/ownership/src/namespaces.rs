@@ -27,10 +27,10 @@ use crate::follower_rpc::{self, Following, start_follower};
 use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
 use crate::peer::{Message, Reply};
-use crate::placement::{ReplicaSet, controller};
+use crate::placement::ReplicaSet;
 use crate::registry::Registry;
 use crate::sweep::Sweeper;
-use crate::{copy, handover};
+use crate::{controller, copy, handover};
 
 /// The memory with which a node folds a copy's tail itself, if the cluster has no indexer.
 const LOCAL_JOB_BYTES: u64 = 512 << 20;

@@ -36,7 +36,7 @@ struct Entry {
 
 /// What this node has to spare.
 #[derive(Clone, Copy)]
-pub(super) struct Room {
+pub(crate) struct Room {
     pub cache: Load,
     pub is_busy: bool,
     /// The node is stopping, unhealthy, or only routes.
@@ -103,7 +103,7 @@ impl Followed {
     }
 
     /// Counts against `room` the followers that do not show in the caches' load yet.
-    pub(super) fn reserve(&self, room: &mut Room) {
+    pub(crate) fn reserve(&self, room: &mut Room) {
         let warming = self.0.values().filter(|entry| !entry.follower.is_ready());
         for (assignment, _) in warming.filter_map(|entry| entry.assignment.as_ref()) {
             room.cache.add(&assignment.residency);
@@ -111,7 +111,7 @@ impl Followed {
     }
 
     /// Accepts or renews `offer` and says how its follower is doing, or declines it.
-    pub(super) fn consider(
+    pub(crate) fn consider(
         &mut self,
         offer: Assignment,
         room: &mut Room,
@@ -135,7 +135,7 @@ impl Followed {
     }
 
     /// Stops following, unless a later owner than that of `epoch` has asked for it.
-    pub(super) fn dismiss(&mut self, name: &Name, epoch: u32) {
+    pub(crate) fn dismiss(&mut self, name: &Name, epoch: u32) {
         if self.assignment(name).is_some_and(|last| last.epoch <= epoch) {
             self.0.remove(name);
             count_change("dropped");
@@ -143,7 +143,7 @@ impl Followed {
     }
 
     /// Brings the usage up to date, and gives the cores that the followers keep busy.
-    pub(super) fn measure(&mut self, elapsed: Duration) -> f64 {
+    pub(crate) fn measure(&mut self, elapsed: Duration) -> f64 {
         for Entry { follower, usage, .. } in self.0.values_mut() {
             usage.add(follower.replica().take_activity(), elapsed);
         }
@@ -153,7 +153,7 @@ impl Followed {
 
     /// Drops the followers that have run out, and if the caches overflow, the one that does least for
     /// its size. False if there was none to drop.
-    pub(super) fn drop_unwanted(&mut self, cache: Load, now: Instant) -> bool {
+    pub(crate) fn drop_unwanted(&mut self, cache: Load, now: Instant) -> bool {
         let assigned = self.0.values().filter_map(|entry| entry.assignment.as_ref());
         let (expired, current): (Vec<_>, Vec<_>) =
             assigned.partition(|(_, at)| now - *at >= KEPT_FOR);
@@ -168,7 +168,7 @@ impl Followed {
     }
 
     /// Whether an owner still asks for any of the followers.
-    pub(super) fn is_any_needed(&self, now: Instant) -> bool {
+    pub(crate) fn is_any_needed(&self, now: Instant) -> bool {
         let mut assigned = self.0.values().filter_map(|entry| entry.assignment.as_ref());
         assigned.any(|(_, at)| now - *at < NEEDED_FOR)
     }

@@ -77,7 +77,7 @@ impl Assignment {
 }
 
 /// A namespace's use for each of its bytes, which is how the caches rank it.
-pub(super) fn density(residency: &Residency) -> f64 {
+pub(crate) fn density(residency: &Residency) -> f64 {
     residency.heat / residency.bytes().max(1) as f64
 }
 

@@ -73,7 +73,7 @@ impl Plan {
     }
 
     /// Takes in this tick's load. `steady_rate` is the rate of requests that earns a follower.
-    pub(super) fn update_demand(
+    pub(crate) fn update_demand(
         &mut self,
         own: (Usage, NodeLoad),
         pinned: usize,
@@ -96,7 +96,7 @@ impl Plan {
     }
 
     /// Forgets the followers that have gone or failed. `weight` is a node's, if it is a member.
-    pub(super) fn prune(
+    pub(crate) fn prune(
         &mut self,
         bytes: u64,
         weight: impl Fn(Incarnation) -> Option<u32>,
@@ -117,7 +117,7 @@ impl Plan {
         });
     }
 
-    pub(super) fn standing(&self, node: Incarnation, now: Instant) -> Standing {
+    pub(crate) fn standing(&self, node: Incarnation, now: Instant) -> Standing {
         let Some(follower) = self.followers.get(&node) else {
             return self.refusals.get(&node).map_or(Standing::NotAsked, |(standing, _)| *standing);
         };
@@ -130,7 +130,7 @@ impl Plan {
         }
     }
 
-    pub(super) fn awaits_lost_follower(&self, now: Instant) -> bool {
+    pub(crate) fn awaits_lost_follower(&self, now: Instant) -> bool {
         let needs_cores =
             self.shares_load || self.demand.is_overloaded(now) || self.usage().cores >= HEAVY_CORES;
         !needs_cores && self.last_loss.is_some_and(|loss| now - loss < REPLACE_AFTER)
@@ -138,7 +138,7 @@ impl Plan {
 
     /// Notes that `node` is being asked to follow, and gives the duty to ask for. A last resort
     /// stays one for as long as it is the heir, or it would decline again.
-    pub(super) fn follow(&mut self, node: Incarnation, duty: Duty, now: Instant) -> Duty {
+    pub(crate) fn follow(&mut self, node: Incarnation, duty: Duty, now: Instant) -> Duty {
         let follower = self.followers.entry(node).or_insert(Follower::new(None, now));
         if (follower.duty, duty) != (Duty::LastResort, Duty::Heir) {
             follower.duty = duty;
@@ -146,12 +146,12 @@ impl Plan {
         follower.duty
     }
 
-    pub(super) fn unfollow(&mut self, node: Incarnation) {
+    pub(crate) fn unfollow(&mut self, node: Incarnation) {
         self.followers.remove(&node);
     }
 
     /// Takes in the reply to an offer of `duty`, in which `None` declines.
-    pub(super) fn hear(
+    pub(crate) fn hear(
         &mut self,
         node: Incarnation,
         duty: Duty,
@@ -174,17 +174,17 @@ impl Plan {
     }
 
     /// Every node that is being asked to follow, ready or not.
-    pub(super) fn followers(&self) -> impl Iterator<Item = (Incarnation, Duty)> {
+    pub(crate) fn followers(&self) -> impl Iterator<Item = (Incarnation, Duty)> {
         self.followers.iter().map(|(node, follower)| (*node, follower.duty))
     }
 
     /// Whether an heir has been asked, and if so, whether it has accepted.
-    pub(super) fn has_heir_accepted(&self) -> Option<bool> {
+    pub(crate) fn has_heir_accepted(&self) -> Option<bool> {
         let heir = self.followers.values().find(|follower| follower.duty.is_heir())?;
         Some(heir.report.is_some())
     }
 
-    pub(super) fn is_heir_warming(&self) -> bool {
+    pub(crate) fn is_heir_warming(&self) -> bool {
         self.followers.values().any(|follower| follower.duty.is_heir() && !follower.is_ready())
     }
 

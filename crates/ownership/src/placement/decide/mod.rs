@@ -16,7 +16,7 @@ const MAX_HEIRS_ASKED: usize = 3;
 
 /// One namespace at one moment.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Facts<'a> {
+pub(crate) struct Facts<'a> {
     /// The other nodes that take namespaces, in placement's order, and then any other follower.
     pub peers: &'a [Peer<'a>],
     pub zone: Option<&'a str>,
@@ -37,7 +37,7 @@ pub(super) struct Facts<'a> {
 
 /// Another node, and what it has to do with the namespace.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Peer<'a> {
+pub(crate) struct Peer<'a> {
     pub node: Incarnation,
     pub zone: Option<&'a str>,
     pub rank: Rank,
@@ -46,7 +46,7 @@ pub(super) struct Peer<'a> {
 
 /// How placement ranks a peer against this node.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Rank {
+pub(crate) enum Rank {
     Higher,
     Lower,
     /// It is stopping or unhealthy, and takes no namespaces.
@@ -54,7 +54,7 @@ pub(super) enum Rank {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-pub(super) enum Standing {
+pub(crate) enum Standing {
     /// It has lately been silent, too slow to warm up, or unwilling even as a last resort.
     Failed,
     /// It has lately declined, for lack of room.
@@ -68,7 +68,7 @@ pub(super) enum Standing {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) enum Recency {
+pub(crate) enum Recency {
     /// It is pinned, or was used recently enough to be worth warming an heir for.
     #[default]
     InUse,
@@ -78,7 +78,7 @@ pub(super) enum Recency {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) enum Condition {
+pub(crate) enum Condition {
     #[default]
     Sound,
     /// Nobody could follow it. If it `is_due`, it is opened afresh in case it has been repaired.
@@ -87,7 +87,7 @@ pub(super) enum Condition {
 
 /// What this node has to say about keeping the namespace.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) enum Node {
+pub(crate) enum Node {
     #[default]
     Willing,
     /// Its caches overflow, and this is among the namespaces that they are least able to keep.
@@ -100,7 +100,7 @@ pub(super) enum Node {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Action {
+pub(crate) enum Action {
     /// Ask the node to follow, or to go on following.
     Follow(Incarnation, Duty),
     Unfollow(Incarnation),
@@ -109,7 +109,7 @@ pub(super) enum Action {
     Release,
 }
 
-pub(super) fn decide(facts: &Facts) -> Vec<Action> {
+pub(crate) fn decide(facts: &Facts) -> Vec<Action> {
     let may_leave = match facts.node {
         Node::Stopping => true,
         Node::Unproved => false,

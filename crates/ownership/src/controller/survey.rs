@@ -7,8 +7,8 @@ use std::time::Duration;
 use freshet_cache::Residency;
 use freshet_host::Instant;
 
-use super::decide::Recency;
 use crate::owned::{Owned, Record};
+use crate::placement::Recency;
 use crate::registry::Registry;
 
 /// A namespace unused for this long is not worth warming an heir for.

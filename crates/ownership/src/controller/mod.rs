@@ -1,7 +1,9 @@
-//! The node's one loop for placement: it gathers facts, asks [`decide`], and carries the actions out.
+//! The node's one loop for placement: it gathers facts, asks [`decide()`], and carries the actions out.
 //!
 //! Looking costs no request. A tick sends one message to each node that follows anything for this
 //! one, so a cluster with nothing busy, pinned or moving sends none.
+
+mod survey;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,15 +13,15 @@ use freshet_cache::Load;
 use freshet_cluster::{Incarnation, Role, View};
 use freshet_host::Instant;
 
-use super::decide::{Action, Condition, Facts, Node, Peer, Rank, Recency, decide};
-use super::followed::Room;
-use super::messages::{Assignment, NodeLoad, Orders, Reports, density};
-use super::plan::Plan;
-use super::survey::{Surveyed, survey};
+use self::survey::{Surveyed, survey};
 use crate::follower_rpc::start_follower;
 use crate::handover::hand_over;
 use crate::owned::Owned;
 use crate::peer::{self, Message, Reply};
+use crate::placement::{
+    Action, Assignment, Condition, Facts, Node, NodeLoad, Orders, Peer, Plan, Rank, Recency,
+    Reports, Room, decide, density,
+};
 use crate::registry::Registry;
 use crate::release::release;
 
