@@ -170,7 +170,7 @@ async fn keeps_the_contract(store: Arc<dyn Store>) {
     objects_of_any_size_are_read_whole_and_by_range(&bucket).await;
     a_copy_outlives_its_original(&bucket).await;
     listings_take_any_prefix_and_resume_after_any_key(&bucket).await;
-    many_keys_are_listed_and_deleted(&bucket).await;
+    many_keys_are_listed_and_deleted(&*store, &bucket).await;
 }
 
 async fn a_copy_outlives_its_original(bucket: &Bucket) {
@@ -285,9 +285,10 @@ async fn listings_take_any_prefix_and_resume_after_any_key(bucket: &Bucket) {
     assert_eq!(list("nothing/", None, 100).await, [""; 0]);
 }
 
-async fn many_keys_are_listed_and_deleted(bucket: &Bucket) {
+async fn many_keys_are_listed_and_deleted(store: &dyn Store, bucket: &Bucket) {
     let mut keys: Vec<_> = (0..1100).map(|slot| format!("log/{}/{slot:04}", slot / 600)).collect();
-    let put = async |key| bucket.put(key, "entry".into()).await.unwrap();
+    // One request each. The bucket would hedge a slow one, and the loser may land after the delete.
+    let put = async |key| drop(store.put(key, "entry".into(), Precondition::None).await.unwrap());
     stream::iter(keys.iter().map(String::as_str)).for_each_concurrent(16, put).await;
     let first = bucket.list("log/", None, 1000).await.unwrap();
     let second = bucket.list("log/", Some(&first[999].key), 1000).await.unwrap();
