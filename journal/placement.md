@@ -16,7 +16,7 @@ That replaced warming for handovers, the search for room, guests, and loading a 
 - **A follower ranks in its cache by its owner's heat,** which comes with each assignment. That replaced pretended queries every minute.
 
 ## No query waits for the swap
-The old owner answers while its swap is in flight, if its roster still shows the successor, and for one lease at most. [The model](../model/README.md) has the rule, and nine new bugs.
+The old owner answers while its swap is in flight, if its roster still shows the successor, and for one lease at most. [The model](../model/README.md) has the rule, and twelve new bugs.
 
 | When the successor learns of the swap from the head, and not from the old owner | Verdict |
 |---|---|
