@@ -341,3 +341,7 @@ The scan's window of 64 MiB now runs on from one segment into the next, so 60 ti
 which costs each query two atomic additions. Both seeds still failed at 3135796, and pass with these changes.
 
 At 71f10a5, 100,000 fresh seeds then passed in one run (`freshet-simulation --first 120000000 --seeds 100000`, divided among 32 machines).
+
+## A process that was barred from joining
+Seed 155025343 at `4cd0271` failed because a process gave up joining, which the harness never allowed. Two faults in a row had cut it off from its peers and failed its swaps of the roster, from its first
+seconds until the 82nd. A real process exits after a minute of that, as it is meant to. The harness now starts it again, but only if such a fault is still in force. Any other failure to join still fails the seed.

@@ -81,7 +81,14 @@ impl Fleet {
                 host.sleep(ms(10)).await;
             }
             let setup = other_setup.unwrap_or_else(|| fleet.plan.setup());
-            let program = fleet.boot(address, &host, setup).await.expect("the process joins");
+            let booted = fleet.boot(address, &host, setup).await;
+            // A process exits if it cannot join for a minute, and its supervisor starts it again.
+            // Only a fault that still bars it from the roster excuses that.
+            if booted.is_err() && fleet.world.is_barred_from_roster(address) {
+                fleet.kill(address);
+                return fleet.start(address);
+            }
+            let program = booted.expect("the process joins");
             let callee: Arc<dyn Callee> = match program.clone() {
                 Program::Node(node) => Arc::new(node),
                 Program::Indexer(indexer) => Arc::new(indexer),

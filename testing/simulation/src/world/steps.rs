@@ -159,6 +159,12 @@ impl World {
         Obstructed(self.clone(), obstruction)
     }
 
+    /// Whether the process at `address` is being kept from writing the roster.
+    pub(crate) fn is_barred_from_roster(&self, address: usize) -> bool {
+        let bars = |it: &Obstruction| it.sender == address && it.steps.contains(&Step::RosterSwap);
+        self.hazards.obstructions.lock().iter().any(bars)
+    }
+
     /// Fails every PUT of a log entry by the process at `sender`, until the result is dropped.
     pub fn refuse_appends(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::Append];
