@@ -94,6 +94,7 @@ easy and hard queries under four filters:
 
 Time ran out for three of the 72 cold cells, which are rare words under the filter `away` on the generated data. At 4cabcde, whose slower index gave fewer audits, the chunks'
 reported figure was 0.025 too low in one of 24 cells, and 0.022 too high in two of the 16 interleaved runs. One of those had a mean of 0.942 over its 6,000 queries.
+At 245bb71, after the last changes to the index, all 24 warm cells of the passages and 12 of the chunks' were run again. The lowest were 0.960 at first and 0.951 later, and the reported figure was within 0.016.
 
 | Trial | Result |
 |---|---|
