@@ -246,6 +246,11 @@ impl Registry {
         let opening = std::panic::AssertUnwindSafe(Box::pin(self.acquire(&name, intent, preview)))
             .catch_unwind();
         let opened = opening.await.unwrap_or_else(|_| Err(no_longer_owner().into()));
+        if let Some(follower) = self.follower(&name).filter(|_| opened.is_err()) {
+            // The claim may have listed an older head's segments. While the follower has the namespace
+            // open, nothing else would take those off the cache disk.
+            follower.replica().list_segments_again().await;
+        }
         match &opened {
             Ok(owned) => self.held.write().insert(name, Held::Owned(owned.clone())),
             Err(_) => self.held.write().remove(&name),
