@@ -25,13 +25,26 @@ It rewrites the text and then splits it as `word_v4` does, keeping a list of its
 - Splitting wherever a letter meets a digit would make `F3d` equal `F.3d`, but would also cut up hashes and part numbers. Only `2d`, `3d`, `4th` and `5th` are set apart.
 - Unicode's sentences end at `v.` and `S. Ct.`, which would make "same sentence" useless around a citation. Under this tokenizer, initials and 44 abbreviations end none.
 
+## Vectors that come later
+
+A nullable vector has a hidden attribute that says which rows have it. The other rows are indexed with a stand-in, and every search is filtered by that attribute. So the vector index knows nothing of nulls, and
+`["embedding", "Eq", null]` is an ordinary filter. An index of only some rows would save their codes, but not their place in the row table, and every part of a search would need a second numbering.
+
+Zeros were the first stand-in. They moved the index's centre, so other rows' vectors now stand in, and each merge chooses them anew, so that no deleted vector lingers. This is recall at 10 on 100,020 real passages, with 200 questions:
+
+| Rows that have the vector | 5% | 30% (Euclidean) | 50% | All |
+|---|---|---|---|---|
+| Zeros, two runs | 0.86, 0.87 | 0.95, 0.95 | 0.98, 0.97 | 0.96, 0.96 |
+| Other rows' vectors | 0.99 | 0.98 | 0.98 | 0.96 |
+
+A stand-in costs as much as a vector, so a null counts towards the backlog, and a merge's estimate includes the vectors that it will add.
+
 ## Followers
 
 A limit on groups can be judged beside entries in doubt by the old rule: a row that was left out gave way to rows of the answer. Sort keys are judged by the first alone.
-Groups, and any computed BM25 score or highlight, depend on every row, and go to the owner.
+Groups, and any computed BM25 score or highlight, depend on every row, and are [run in each possible state](text-index.md#followers-while-the-owner-is-away).
 
 ## Checks
 
-Random histories compare each of these with brute force (`crates/search/tests/search/shaping.rs` and `text/`), also beside entries in doubt. Highlights have only examples,
-through the official SDK. The text tests in the official Python and TypeScript repositories (2.8.0) pass unmodified, except `schema and metadata`, which expects a stale count.
-The simulation and the fault run have none of these kinds of query.
+Random histories compare each of these with brute force (`crates/search/tests/search/shaping.rs` and `text/`), also beside entries in doubt. The text tests in the official Python and TypeScript repositories (2.8.0) pass unmodified, except `schema and metadata`, which expects a stale count.
+The simulation checks patterns, sort keys, `limit.per`, groups, highlights by word, fusion and a nullable vector, through faults and on followers. The fault run has none of these.

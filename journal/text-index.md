@@ -18,11 +18,28 @@ and the alternatives were rejected by argument. [The rest of the query language]
 | Options that change | The index names its analysis. A part that lacks the right one is searched by analysing its rows, and is rewritten | Always a 409 refuses what we can answer quickly. It is kept for [large namespaces](query-language.md) |
 | Merges | Analyse the texts again | Renumbering old lists would make each share of a split merge read every list, and needs the other path anyway for changed options |
 | The tail | The same bytes as in a segment, in memory | A second form needs a second scorer |
-| Top rows | Block-max MAXSCORE over windows of 4,096 rows | WAND sorts its cursors at every step, which is slow for the long queries that questions make |
+| Top rows | Block-max MAXSCORE over windows of 8,192 rows | WAND sorts its cursors at every step, which is slow for the long queries that questions make |
 | `Sum`, `Max`, `Product` | Bound by the sum of the leaves, then score the survivors exactly, in one fixed order | Using the bounding sum as the score would add terms in an order that differs between windows, so equal documents might not tie |
 | Many ties | Walk the index of ids for the lowest | A prefix gives every match the score 1, and reading all their ids would read all their rows |
 
-A follower that probes the bucket answers a scored query only if no entry is in doubt, since any row changes every score.
+## Followers while the owner is away
+
+Any row changes every score, so an entry in doubt cannot be judged alone, as it is for a vector query.
+
+| Option | Verdict |
+|---|---|
+| Answer with the statistics of the confirmed state | Scores would be stale, and the order might be, against the promise |
+| Show the entries in doubt | A paused owner may still answer without them |
+| Accept scores that agree within the API's 1e-5 | By argument it would seldom apply: a hundred rows among a million move `N` by 1e-4 |
+| **Run the query in every possible state, and answer if the results look alike** | Chosen. A fusion shows only ranks, so a hybrid query usually passes. So does a count that the entries leave alone |
+
+A plain keyword query therefore still waits for the takeover if any text was in flight. How many hybrid queries pass under load has not been measured.
+
+## A merge's memory
+
+A term takes some 200 bytes in the hash table that inverts a text, so text of distinct words took thirty times its size. The table now holds at most 200,000 terms, and
+becomes a sorted run when it is full. Inverting one range of terms at a time would bound it further, but would analyse such a text a hundred times over. The estimate that splits a
+merge goes by the old index, or by three times the rows if there is none. That replaced halving the limit. The figures are from counting the structures, and not from a measured peak.
 
 ## Traps in the analyser
 
@@ -41,9 +58,66 @@ A follower that probes the bucket answers a scored query only if no entry is in 
 | Default options | 0.445 | 0.445 |
 | With stemming | 0.490 | 0.490 |
 
+On 100,020 passages of the US Code with `e5-small` vectors, the query is the heading of a section, and a hit is a passage of that section in the top 10 (`keywords.py compare`, 9c29617).
+
+| 500 queries | Vector | Keywords, stemmed | Hybrid (RRF of 50 each) |
+|---|---|---|---|
+| Hits | 54.2% | 54.0% | 58.2% |
+| Mean reciprocal rank | 0.391 | 0.405 | 0.444 |
+
 ## Speed and size
 
-[`benchmarks/against_tantivy.py`](../benchmarks/against_tantivy.py): 757,239 paragraphs of the US Code (146 MB), a tenth deleted, top 10, one query at a time. Median / p99 in ms.
+[`benchmarks/against_tantivy.py`](../benchmarks/against_tantivy.py): 757,245 paragraphs of the US Code (146 MB), a tenth deleted, top 10. Both run as libraries on one thread. Our rows have random vectors,
+which scatters them; tantivy's stay in the documents' order. There are 1,000 queries of each kind, drawn with a seed that was not used in tuning. Each cell is the median / p99 in ms, of each query's best of three.
+
+| 4cd0271 | tantivy 0.27 | Freshet | Under a filter of 10% | of 1% |
+|---|---|---|---|---|
+| Index | 54.7 MB | 53.8 MB: 37% of the text | | |
+| 1-3 words | 0.26 / 2.9 | 0.18 / 1.5 | 0.20 / 1.5 | 0.20 / 0.5 |
+| Headings | 0.25 / 5.2 | 0.31 / 1.6 | 0.26 / 1.2 | 0.25 / 1.0 |
+| 25-60 words | 25 / 145 | 3.6 / 12 | 2.3 / 4.8 | 2.2 / 4.1 |
+| Three-word phrase | 0.17 / 7.9 | 0.26 / 9.3 | | |
+
+That is one turn each, on a quiet virtual machine. In three more on an overloaded machine, our medians were 0.6-1.1 times tantivy's for 1-3 words, 1.4-2.0 for headings, 0.16-0.19 for long queries and 1.5-2.7 for phrases.
+
+**The median is still missed for headings and phrases,** and a filter adds 0.02 ms to the shortest queries. The profile of a phrase is mostly seeks into groups and their positions. We think that the order of rows
+is the cause, since a rare word's rows then each fall in another group of a common word, but that was not tested. Bitmaps for the densest lists would spare a seek its decoding, and were not built.
+
+These steps were timed on 400 queries and a busy machine, where tantivy took 0.53, 0.47-0.59, 39 and 0.32 ms.
+
+| Median in ms | 1-3 words | Headings | 25-60 words | Phrase |
+|---|---|---|---|---|
+| Before (d95dfd3) | 0.38 | 0.65 | 6.6 | 1.32 |
+| Lists and positions read in place; headers of one size; a phrase stops at the first word that does not fit | 0.24 | 0.63 | 7.6 | 0.34 |
+| No branch on a row in the inner loops; a narrow filter drives the search; wider windows (6801c87) | 0.20 | 0.32 | 3.0 | 0.26 |
+| The rarest terms' rows scored first, to raise the threshold early (4867639; removed) | 0.18 | 0.31 | 3.2 | 0.27 |
+
+- **A wrong guess:** that a low threshold in the first windows was costly. Raising it early changed nothing that could be told from noise.
+- Much of the gap that was first reported was in the measurement. Ours went through HTTP and Python, at another time than tantivy's.
+- Under light writes a tail has some 200 chunks, and finding terms in them by binary search was the largest item of a loaded node's profile. They are now hashed.
+
+## Under load
+
+`freshet bench hybrid`: 2 million rows with 1 KB of text in 100 namespaces, a bucket at 100-200 ms, 1,000 batches and 5,000 filtered hybrid queries a second. Four nodes and two indexers shared
+two machines of 8 cores. The runs of 20 s followed each other on the same data, at about 4cd0271.
+
+| Run | p50, ms | p99, ms | Refused | Wrong |
+|---|---|---|---|---|
+| 5 s after the bulk load was indexed | 14.7 | **319** | 0 | 0 |
+| Second | 4.5 | **56** | 0 | 0 |
+| Third | 3.6 | 14 | 0 | 0 |
+| Fourth | 4.2 | 18 | 0 | 0 |
+| Then keywords alone | 3.0 | 9.7 | 0 | 0 |
+
+So the target of 50 ms holds only from about a minute after a bulk load. The likely causes are the load's last merges, and vector searches that are still at their starting effort.
+An earlier build, on one machine with the nodes held to four threads each, refused 3-13% of the queries in that first run, while cores were idle. The scenario now gives them eight.
+
+`freshet bench cold-keywords --nodes 1 --latency 500` makes a first keyword query to a million rows. Of 16, 14 took 2.08-2.36 s, which is four round trips. Two took 2.52 and 2.56 s, and whether that was a fifth trip
+or the busy machine is not known. Before, 1 of 8 took 2.75 s. A tie at the end of the page was found to cost further rounds, and the page is now fetched beside the ids that settle it.
+
+## The first measurements, through HTTP
+
+The same paragraphs, one query at a time. Median / p99 in ms.
 **These are rough.** The machine had two to four times more work than cores, and each column is one run, at a different time. Freshet's include 0.1 ms of HTTP, and only 998813d was built with LTO.
 
 | | tantivy 0.27, two runs | 998813d | One bound for a group (b3d63e5) | Four bounds, two runs |
@@ -61,14 +135,11 @@ A follower that probes the bucket answers a scored query only if no entry is in 
 - **A wrong guess:** that the least length for each occurrence, beside the greatest frequency, would be a tight bound. The first comes from a short row and the second from a long
   one, so by a rough calculation hardly a group could be skipped. Four ranges of frequency cost three more bytes for 128 postings, and halved the time of short queries.
 - The first run with four bounds scored each posting before it looked at the filter, which was slower under a filter. The second has that undone.
-- **The target is missed at the median,** by 2-5 times for short queries and 7-10 for phrases. It is met for long queries, and for size. We think that the cause is the order of rows: tantivy
-  keeps that of the documents, so a word's rows lie together, while clustering scatters ours, and nearly every group of a common word holds a candidate. That was not tested.
-  A query also copies and parses its lists each time, and a phrase its positions too.
 
 ## What does not scale yet
 
 - A query reads every row's length: 2 MB for a million rows, when it is cold.
-- A query copies and holds its terms' whole lists, and a phrase their whole positions. No window bounds that.
+- A query fetches and holds its terms' whole lists, and a phrase their whole positions. No window bounds that.
 - A token filter is evaluated for a whole segment, even if a vector search visits little of it.
-- The backlog counts a row's text but not its index in the tail. A merge that adds a first index only guesses its memory, by halving its shares.
+- The backlog counts a row's text but not its index in the tail.
 - An indexer of an older build does not add the index, so until it is upgraded the same segments are rewritten every few seconds.
