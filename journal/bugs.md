@@ -117,3 +117,4 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A 429 from one replica was final. | Queries were refused while another replica had room. | Restarts at full load | `a_query_that_one_replica_refuses_is_answered_by_another` |
 | Placement ignored health, and a detour began only when a call failed. | A node with 40% loss kept its namespaces at a p99 of 7 s. | Faults on separate machines | The scenarios in `health.rs` |
 | A cold query read the ids that settle a tie at the end of its page, and only then the page. | It took one or two more round trips. | `freshet bench cold-keywords` | None yet; that benchmark shows it |
+| A claim that failed late, on a node that followed the namespace, left the cache listing the segments of the older head that it had read. | Deleted rows stayed on that follower's cache disk until the namespace next changed. | Simulation: seed 200042238 | None is staged. The seed failed before the fix and passed after it, with no other change |
