@@ -36,7 +36,6 @@ So clusters now stop growing at 256 rows, until a quarter of the root passes tha
 - **Codes interleaved in blocks, with the filter as a mask,** were estimated and not built. A block of 16 rows is 640 bytes at 128 dimensions, so a row that a 1% filter picks out would
   cost six times the memory traffic that it does now, and a dense scan is limited by memory either way. It needs a second copy of the codes to pay.
 
-## What to try next
-- Centroids of four bits, where clusters are wide beside their distance from the centre. That halves the cost of a cluster under a thin filter, and would let clusters shrink again.
-- Dropping a group's empty clusters when it is opened, before their centroids are measured.
-- A second code for rows near a border, and further bits for the shortlist. Neither was tried.
+## What came next
+[Signs and corrections](signs-and-corrections.md) has narrower centroids, tiles as a second copy, dropping empty clusters, and further bits for the shortlist.
+Vectors of over 384 dimensions then got clusters of half the size. A second code for rows near a border has not been tried.
