@@ -37,9 +37,10 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration
 const MAX_TIMEOUT_FACTOR: u32 = 32;
 
 /// A job that is lost this many times in a row may be what kills the indexers. Jobs of its kind are
-/// then *set aside*, for ever longer, so that other namespaces still get theirs done.
+/// then *set aside*, for ever longer, so that other namespaces still get theirs done. A bad network
+/// loses jobs too, so the pause is never much longer than the trouble has already lasted.
 const MAX_LOST_JOBS: u32 = 5;
-const SET_ASIDE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(30), Duration::from_secs(3600));
+const SET_ASIDE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(3600));
 
 /// Folds and merges are set aside separately, so a deadly merge does not stop writes.
 #[derive(Clone, Copy, Debug)]
@@ -218,6 +219,10 @@ impl Schedule {
     /// Says for how long jobs of this kind are now set aside, if they are.
     pub fn note_lost(&mut self, kind: JobKind, now: Instant) -> Option<Duration> {
         let losses = &mut self.losses[kind as usize];
+        // It was under way before the pause began, and so says nothing new.
+        if now < losses.aside_until {
+            return None;
+        }
         losses.count += 1;
         let pause = (losses.count >= MAX_LOST_JOBS).then(|| losses.backoff.next_pause())?;
         losses.aside_until = now + pause;
@@ -439,13 +444,13 @@ mod tests {
     #[test]
     fn a_kind_of_job_that_keeps_being_lost_is_set_aside_for_ever_longer_and_the_other_goes_on() {
         let (mut schedule, tail) = (schedule(), tail(&[1]));
-        let mut lose = |kind| schedule.note_lost(kind, at(10)).map(|pause| pause.as_secs());
-        assert_eq!(
-            [JobKind::Merge; 6].map(&mut lose),
-            [None, None, None, None, Some(30), Some(60)]
-        );
+        let mut lose =
+            |second| schedule.note_lost(JobKind::Merge, at(second)).map(|it| it.as_secs());
+        assert_eq!([1, 2, 3, 4, 5].map(&mut lose), [None, None, None, None, Some(5)]);
+        // Only a job that was tried after a pause lengthens the next.
+        assert_eq!([5, 6, 10, 11].map(&mut lose), [None, None, Some(10), None]);
         assert_eq!(schedule.plan(&facts(11, &tail)).jobs, [fold(0..1, false)]);
-        (0..5).for_each(|_| _ = schedule.note_lost(JobKind::Fold, at(10)));
+        (0..5).for_each(|_| _ = schedule.note_lost(JobKind::Fold, at(35)));
         assert_eq!(schedule.plan(&facts(39, &tail)).jobs, []);
         assert_eq!(schedule.plan(&facts(40, &tail)).jobs, [fold(0..1, false)]);
         schedule.note_built(JobKind::Fold);
