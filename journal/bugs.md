@@ -116,6 +116,6 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | A router with no memory asked the preferred node, which was its own after a restart, and so did every router on a node where a sweep was reading the head. | Queries to a busy namespace waited for the bucket in a rolling restart. | The scorecard, and then the test | `no_query_waits_for_the_bucket_while_every_node_restarts_in_turn` |
 | A 429 from one replica was final. | Queries were refused while another replica had room. | Restarts at full load | `a_query_that_one_replica_refuses_is_answered_by_another` |
 | Placement ignored health, and a detour began only when a call failed. | A node with 40% loss kept its namespaces at a p99 of 7 s. | Faults on separate machines | The scenarios in `health.rs` |
-| A cold query read the ids that settle a tie at the end of its page, and only then the page. | It took one or two more round trips. | `freshet bench cold-keywords` | None yet; that benchmark shows it |
+| A cold query read the ids that settle a tie at the end of its page, and only then the page. | It took one or two more round trips. | `freshet bench cold-keywords` | `a_tie_at_the_end_of_a_cold_page_costs_no_further_round` |
 | A claim that failed late, on a node that followed the namespace, left the cache listing the segments of the older head that it had read. | Deleted rows stayed on that follower's cache disk until the namespace next changed. | Simulation: seed 200042238 | None is staged. The seed failed before the fix and passed after it, with no other change |
 | Every merge that was lost doubled the pause of a job that was set aside, even if it had been under way before that pause began. | A few seconds of bad network stopped a namespace's merges for four minutes, past its purge deadline. | Simulation: 3 seeds in 97,000, such as 300097805 | `a_kind_of_job_that_keeps_being_lost_is_set_aside_for_ever_longer_and_the_other_goes_on`, in `schedule.rs` |

@@ -423,6 +423,13 @@ mod tests {
     }
 
     #[test]
+    fn a_fold_ends_before_an_entry_that_may_add_a_vector() {
+        let mut tail = tail(&[1; 4]);
+        tail[2].may_add_vector = true;
+        assert_eq!(schedule().plan(&facts(1, &tail)).jobs, [fold(0..2, false), fold(2..4, true)]);
+    }
+
+    #[test]
     fn a_surge_is_split_into_consecutive_folds_of_which_the_later_keep_tombstones() {
         let tail = tail(&[20; 20]);
         let jobs = schedule().plan(&facts(0, &tail)).jobs;

@@ -341,6 +341,31 @@ fn a_merge_builds_a_missing_index_and_then_a_query_reads_little() {
 }
 
 #[test]
+fn a_tie_at_the_end_of_a_cold_page_costs_no_further_round() {
+    let mut world = World::new(1, 0);
+    Arc::make_mut(&mut world.table.schema).attributes[0].full_text_search = Some("true".into());
+    let document = |id: u64| {
+        let text = match id {
+            0 => "rare rare",
+            5_000 | 10_000 => "rare word",
+            _ => "other words that fill many blocks of rows",
+        };
+        let attributes = vec![(TEXTS[0], Value::Scalar(Scalar::String(text.into())))];
+        Document { id: Id(Scalar::Uint(id)), vectors: Vectors::NONE, attributes }
+    };
+    world.table.write((0..15_000).map(document).collect(), Vec::new());
+    world.table.fold_all();
+    let options = world.table.schema.attributes[0].text_options().unwrap();
+    let (analysis, parameters) = (options.analysis(), options.parameters);
+    let rounds = |limit| {
+        let terms = vec![("rare".into(), 1)];
+        let score = Score::Bm25(Bm25 { attribute: TEXTS[0], analysis, parameters, terms });
+        world.table.query_from(Arc::default(), &rows(None, Ranking::Score(score), limit)).1.rounds
+    };
+    assert_eq!(rounds(2), rounds(3));
+}
+
+#[test]
 fn mutated_text_indexes_never_cause_a_panic() {
     let mut detected = 0;
     for seed in 0..4 {
