@@ -345,3 +345,18 @@ At 71f10a5, 100,000 fresh seeds then passed in one run (`freshet-simulation --fi
 ## A process that was barred from joining
 Seed 155025343 at `4cd0271` failed because a process gave up joining, which the harness never allowed. Two faults in a row had cut it off from its peers and failed its swaps of the roster, from its first
 seconds until the 82nd. A real process exits after a minute of that, as it is meant to. The harness now starts it again, but only if such a fault is still in force. Any other failure to join still fails the seed.
+
+## Shares that are abandoned at the deadline
+Seeds 155018195 at `4cd0271` and 300066191 at `951802e` fail alike. With an indexer of 12 KiB, a split merge that only saves queries some work runs for 90 s, and is still running at the purge deadline.
+The check waits for it, and excuses the outputs that some head goes on to name. But the namespace changes owner, so no head names them, and they are deleted as orphans.
+
+They hold only rows that are live. The check still cannot excuse them, because a patched row's old version has the same mark as its new one, and it tells the two apart by their order in a head.
+So this is left failing. It ends when a merge outlives a change of owner, or when the marks tell versions apart.
+
+## What the large runs found after the new placement and containment
+| Commit | Seeds | Failures |
+|---|--:|---|
+| `71f10a5`, before those | 100,000 | None |
+| `4cd0271` | 17,650 | A process that was barred from joining, and abandoned shares |
+| `ce399f6`, with the harness mended | 49,242 | Deleted rows on a follower's cache disk, after a claim beside it failed |
+| `951802e` | 97,168 | Three in which lost merges were set aside for minutes, and abandoned shares |
