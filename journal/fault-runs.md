@@ -139,6 +139,37 @@ In the short run the bucket was searched about 90 s after the last fault, agains
 The search does not see into compressed log entries or cache disks. `freshet verify` was stopped after 15 s, and had found its first 37 namespaces sound.
 `holds.py` refused each of six violations that were planted in a record, but has not been run against a planted bug.
 
+## Nine machines, with handovers all the time (2027-01-05)
+
+These runs test the placement controller, the handover's overlap, the new routing and interrupted queries. They were made by someone who wrote none of that, once each.
+Three clusters shared nine machines of 8 cores, with the flags of the earlier runs. Each had five nodes that took clients' requests, a sixth that kept leaving and joining
+under new names, and two indexers. A node's weight changed at each start. Every run ended with an audit, a loss of power on all machines but the clients', wiped caches, and a second audit.
+
+| System | Lease | Faults of its own | Handovers | Writes acknowledged | Reads checked | Followers' answers, by asking and by probing | Queries run again | Recall | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 9abf4da, release build, 5 min of faults | 1 s | 113 | 872 | 11,444 | 151,842 | 38,701 and 826 | 2,509 | 0.992 | none |
+| The same | 0 | 107 | 472 | 8,630 | 44,052 | 9,319 and 681 | 676 | 0.991 | none |
+| The same, with assertions | 1 s | 66 | 370 | 12,859 | 178,046 | 47,187 and 804 | 5,378 | 0.994 | none |
+| 04ad2da, two fixes later, with assertions, 2.5 min | 1 s | 53 | 337 | 3,771 | 44,635 | 10,662 and 356 | 1,230 | 0.992 | none |
+| The same | 0 | 50 | 167 | 3,516 | 17,395 | 3,497 and 253 | 414 | 0.992 | none |
+| The same | 1 s | 27 | 140 | 4,920 | 59,721 | 14,522 and 306 | 1,633 | 0.994 | none |
+
+A cluster's own faults were `machine.py`'s, with many more orderly stops: 145 plain ones, and 79 in which the node was killed or paused while it drained. Further faults hit all three clusters:
+33 in the first run and 20 in the second. Those were 28 partitions (13 of them one-way), 12 links with 35% loss or 300 ms of delay, and 13 losses of power, two of them at the bucket.
+The counts of handovers, followers' answers and queries run again come from the nodes' metrics, so they are approximate.
+
+`freshet-faults` asks no hybrid query and has no nullable vector. So a further script kept three small namespaces with one writer each, and asked for keyword, hybrid and nullable-vector
+rankings, counts and groups, some behind a filter slow enough to be interrupted. Each answer had to be that of a state between the last write acknowledged and the last one sent,
+and none could go backwards. It checked 42,025 hybrid answers, among others. Neither it nor the script of the further stops is in the repository. `holds.py` passed beside one cluster in each run.
+
+Eight answers were then doctored, one at a time, and each was refused: a stale read, a lost write, a refused write that was applied, a score, a count, a group's count, the order of a hybrid answer,
+and a keyword answer given 10 s late.
+
+No process crashed or logged an error, and no namespace was set aside. An orderly stop of a node took about 6 s, and 21 s at most. Three earlier runs on one machine, with 316 faults and 1,818 handovers, gave no wrong answer either.
+In one of them an indexer was ended from outside by a SIGHUP, whose sender was not found. In the same one, at a load average of 130, the indexers, which lower their own priority, were evicted again and again, and jobs timed out.
+
+These runs leave out wrong clocks, slow disks, limits of memory and of keys, vectors long enough for corrections, and a namespace that is really set aside. They seldom strike within a handover's overlap, which the simulation aims at.
+
 ## Can it fail?
 
 `cargo test -p freshet-faults` plants violations of each promise in small records. Bugs from
