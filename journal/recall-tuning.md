@@ -109,3 +109,15 @@ At 245bb71, after the last changes to the index, all 24 warm cells of the passag
 
 On the chunks, rare words lie about half a standard deviation further away than questions, and the alarm for a drift is at 0.45. So it probably came late in that run, and audits at
 top 1 need about twenty to notice by themselves. A lower alarm would be fitted to these data, and each false one gives a busy namespace its starting effort. It was left as it is.
+
+## What the headline costs against 998813d
+`freshet bench headline --seed 1 --seconds 15 --binary PROGRAM`, with plain release builds in turn, on a 32-core virtual machine that a few cores of other work shared. The new build has a faster index too, so this is not the cost of audits alone.
+
+| | 998813d | 9abf4da |
+|---|---|---|
+| Nodes' cores | 16.4, 16.4, 16.1 | 14.3, 14.0, 13.4 |
+| Of those, audits | | 0.28, 0.29, 0.27, which is 2.0% |
+| Query p99, ms | 11.5, 7.4, 6.9 | 4.2, 4.0, 3.7 |
+| Lowest recall of 17 filters in the hot namespace, from 200 queries each | 0.970, 0.972, 0.972 | 0.938, 0.934, 0.943 |
+
+The hot namespace's worst filter is up to 0.016 under the target of 0.95. A sample of that size, and the choice of the lowest of 17, explain about that much, but a larger sample was not taken.

@@ -360,3 +360,4 @@ So this is left failing. It ends when a merge outlives a change of owner, or whe
 | `4cd0271` | 17,650 | A process that was barred from joining, and abandoned shares |
 | `ce399f6`, with the harness mended | 49,242 | Deleted rows on a follower's cache disk, after a claim beside it failed |
 | `951802e` | 97,168 | Three in which lost merges were set aside for minutes, and abandoned shares |
+| `4a17dae`, with those three mended | 100,032, from 400000000 | None. Abandoned shares are rare enough to be missed by such a run, and are not mended |
