@@ -63,7 +63,9 @@ def cell(template, runs):
     def values(figure):
         part, name = figure.split(".")
         found = [run[part][name] for run in runs if name in run.get(part, {})]
-        return [math.inf if value is None else value for value in found]
+        # A missing time is endless, but a missing rate means that none was reached.
+        missing = 0 if name == "queries_s" else math.inf
+        return [missing if value is None else value for value in found]
 
     def as_range(match):
         low, high = (f"{it:,}".replace("inf", "∞") for it in (min(values(match[1])), max(values(match[1]))))
