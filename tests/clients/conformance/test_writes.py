@@ -127,7 +127,8 @@ def test_conditions_skip_silently(namespace):
     unset = ["v", "Eq", {"$ref_new": "v"}]
     reply = namespace.write(deletes=[1, 4, 9], delete_condition=unset, return_affected_ids=True)
     assert (counts(reply), reply["deleted_ids"]) == ({"deleted": 1}, [4])
-    reply = namespace.write(delete_by_filter=["v", "Eq", 0], delete_condition=["Or", []])
+    namespace.try_write(delete_by_filter=["v", "Eq", 0], delete_condition=["Or", []]).refused()
+    reply = namespace.write(delete_by_filter=["v", "Eq", 0])
     assert counts(reply) == {"deleted": 1}
     assert namespace.rows() == [{"id": 1, "v": 6}, {"id": 2, "v": 7}]
 
