@@ -147,3 +147,23 @@ fn by_filter_operations_carry_their_limits() {
     assert_eq!((delete.row_limit, delete.allow_partial), (5_000_000, true));
     assert_eq!((patch.row_limit, patch.allow_partial), (50_000, false));
 }
+
+#[test]
+fn a_condition_that_only_a_filter_could_obey_is_refused() {
+    let table = r#"
+        400 | `delete_condition` | "delete_by_filter": F, "delete_condition": F
+        400 | `delete_condition` | "delete_by_filter": F, "delete_condition": F, "deletes": []
+        400 | `delete_condition` | "delete_by_filter": F, "delete_condition": F, "patch_rows": [{"id": 1}]
+        400 | `delete_condition` | "patch_by_filter": P, "delete_condition": F
+        400 | `patch_condition` | "patch_by_filter": P, "patch_condition": F
+        400 | `patch_condition` | "patch_by_filter": P, "patch_condition": F, "patch_columns": {"id": []}
+        400 | `patch_condition` | "delete_by_filter": F, "patch_condition": F, "deletes": [1]
+        400 | `upsert_condition` | "patch_by_filter": P, "upsert_condition": F"#;
+    let write = |fields: &str| {
+        let fields = fields.replace('P', r#"{"filters": F, "patch": {"year": 1}}"#);
+        parse_write(format!("{{{}}}", fields.replace('F', r#"["open", "Eq", true]"#)).as_bytes())
+    };
+    assert_refusals(table, write);
+    write(r#""deletes": [], "delete_condition": F"#).unwrap();
+    write(r#""delete_by_filter": F, "patch_rows": [{"id": 1}], "patch_condition": F"#).unwrap();
+}

@@ -67,6 +67,7 @@ impl WriteRequest {
         {
             refuse!("the write is empty: give it upserts, patches, deletes or a schema");
         }
+        operations.check_conditions()?;
         operations.schema.iter().flatten().try_for_each(Declaration::check)?;
         check_distinct(operations.tables().flat_map(|table| &table.ids))?;
         operations.upserts.iter().chain(&operations.patches).for_each(Table::prepare_vectors);
@@ -137,6 +138,27 @@ impl Operations {
     pub(super) fn tables(&self) -> impl Iterator<Item = &Table> {
         let by_filter = self.patch_by_filter.iter().map(|(_, patch)| patch);
         self.upserts.iter().chain(&self.patches).chain(by_filter).chain(&self.deletes)
+    }
+
+    /// A condition governs only its own list of rows. If it has none, its author meant it for the
+    /// by-filter operation, which would then change the very rows that it was to protect.
+    fn check_conditions(&self) -> Result<(), Error> {
+        if self.delete_by_filter.is_none() && self.patch_by_filter.is_none() {
+            return Ok(());
+        }
+        for (name, condition, list) in [
+            ("upsert_condition", &self.upsert_condition, &self.upserts),
+            ("patch_condition", &self.patch_condition, &self.patches),
+            ("delete_condition", &self.delete_condition, &self.deletes),
+        ] {
+            if condition.is_some() && list.as_ref().is_none_or(|list| list.rows() == 0) {
+                refuse!(
+                    "`{name}` applies only to rows that are listed by id, and there are none: to \
+                     narrow a by-filter operation, join the condition to its filter with `And`"
+                );
+            }
+        }
+        Ok(())
     }
 
     fn bind_rows(&self, schema: Arc<Schema>) -> Result<Batch, Error> {
