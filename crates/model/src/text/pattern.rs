@@ -28,10 +28,10 @@ impl Pattern {
     /// One that must match a whole string, or else what is wrong with it.
     pub fn glob(glob: &str, ignore_case: bool) -> Result<Self, String> {
         let mut builder = GlobBuilder::new(glob);
-        let glob = builder.case_insensitive(ignore_case).backslash_escape(true).build();
-        let glob = glob.map_err(|error| error.kind().to_string())?;
+        builder.case_insensitive(ignore_case).backslash_escape(true).empty_alternates(true);
+        let glob = builder.build().map_err(|error| error.kind().to_string())?;
         // A `*` also crosses line breaks.
-        Self::regex(&format!("(?s){}", glob.regex()))
+        Self::regex(&format!("(?s){}", by_characters(glob.regex())))
     }
 
     /// One that may match anywhere in a string, or else what is wrong with it.
@@ -48,6 +48,27 @@ impl Pattern {
         spend(text.len() as u64 * MATCHED_BYTE_NANOS);
         self.0.is_match(text.as_bytes())
     }
+}
+
+/// `globset` writes a pattern of bytes, in which `?` or a class matches only a part of `é`. This is
+/// the same pattern of characters: Unicode is left on, and each `\xNN` becomes its byte again.
+fn by_characters(regex: &str) -> String {
+    let mut rest = regex.strip_prefix("(?-u)").unwrap_or(regex).as_bytes();
+    let digit = |byte: &u8| char::from(*byte).to_digit(16).unwrap_or(0) as u8;
+    let mut bytes = Vec::new();
+    while !rest.is_empty() {
+        let taken;
+        (taken, rest) = rest.split_at(match rest {
+            [b'\\', b'x', _, _, ..] => 4,
+            [b'\\', _, ..] => 2,
+            _ => 1,
+        });
+        match taken {
+            [_, _, high, low] => bytes.push(digit(high) << 4 | digit(low)),
+            _ => bytes.extend(taken),
+        }
+    }
+    String::from_utf8_lossy(&bytes).into()
 }
 
 /// A text that some substring must be within a few edits of.
