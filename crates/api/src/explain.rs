@@ -131,6 +131,7 @@ fn describe(test: &Filter) -> String {
                 ValueTest::Equals(_) => "equals an array",
                 ValueTest::Pattern(_) => "matches a pattern",
                 ValueTest::Fuzzy(_) => "nearly holds a text",
+                ValueTest::Phrases(_) => "has a word in the place of each dropped one",
                 ValueTest::InFragment(..) => "has those in one sentence or paragraph",
             };
             format!("{what}, reading each row that the other tests leave")

@@ -46,6 +46,8 @@ pub enum ValueTest {
     Fuzzy(Fuzzy),
     /// Some one sentence or paragraph passes.
     InFragment(Fragmenting, Arc<TokenTest>),
+    /// The tokens pass a test whose phrases start or end with dropped words.
+    Phrases(TokenTest),
 }
 
 impl ValueTest {
@@ -57,6 +59,7 @@ impl ValueTest {
             Self::Equals(expected) => elements == expected,
             Self::Pattern(pattern) => texts.any(|text| pattern.matches(text)),
             Self::Fuzzy(fuzzy) => texts.any(|text| fuzzy.matches(text)),
+            Self::Phrases(test) => test.matches(texts),
             Self::InFragment(fragmenting, test) => texts.any(|text| {
                 let mut fragments = fragmenting.divide(text, &test.analysis).into_iter();
                 fragments.any(|bytes| test.matches([&text[bytes]]))

@@ -143,6 +143,87 @@ fn a_write_cannot_be_filtered_by_a_text_that_loses_its_tokens() {
     }
 }
 
+/// Each line of `table` has the texts that match, and a filter on `text`, which has this `schema`.
+#[track_caller]
+fn assert_matches(schema: &str, texts: &str, table: &str) {
+    let texts = Vec::from_iter(texts.split(", "));
+    let row = |(id, text)| format!(r#"{{"id": {id}, "text": {text}}}"#);
+    let quote = |it: &&str| if it.starts_with('[') { it.to_string() } else { format!("\"{it}\"") };
+    let rows = Vec::from_iter(texts.iter().map(quote).enumerate().map(row)).join(",");
+    let namespace =
+        Namespace::with(&format!(r#"{{"schema": {{"text": {schema}}}, "upsert_rows": [{rows}]}}"#));
+    for (expected, text) in table.lines().filter_map(|line| line.split_once('|')) {
+        let filter = bind(&namespace, &format!(r#"["text", {text}]"#)).expect("a valid filter");
+        let found = texts.iter().zip(&namespace.documents).filter(|it| filter.matches(it.1));
+        assert_eq!(Vec::from_iter(found.map(|it| *it.0)).join(", "), expected.trim(), "{text}");
+    }
+}
+
+#[test]
+fn a_glob_matches_characters_and_not_bytes() {
+    let table = r#"
+        café, cafe             | "Glob", "caf?"
+                               | "Glob", "caf??"
+        café                   | "Glob", "caf[à-ü]"
+        café, 𝄞é               | "Glob", "*[é]*"
+        Müller                 | "Glob", "M[üu]ller"
+        Möller                 | "Glob", "M[!ü]ll*"
+        日本, 𝄞é               | "Glob", "??"
+        𝄞é                     | "Glob", "\\𝄞{é,ü}"
+        \\xe9                  | "Glob", "\\\\xe9"
+        Müller                 | "IGlob", "mÜLLER"
+        Müller, Möller         | "IGlob", "m[À-Ü]*"
+        cafe, caf              | "Glob", "caf{,e}"
+        cafe, caf, 日本, \\xe9 | "NotGlob", "*[é-ü]*""#;
+    assert_matches(r#""string""#, r"café, cafe, caf, Müller, Möller, 日本, 𝄞é, \\xe9", table);
+}
+
+const DROPS_WORDS: &str =
+    r#"{"full_text_search": {"remove_stopwords": true, "max_token_length": 8}}"#;
+
+#[test]
+fn a_dropped_word_stands_for_one_word_at_the_ends_of_a_phrase_too() {
+    let table = r#"
+        found guilty, found not guilty, so. Guilty | "ContainsTokenSequence", "not guilty"
+        found guilty, found not guilty, so. Guilty | "ContainsTokenSequence", "innocently guilty"
+        found not guilty                           | "ContainsTokenSequence", "is not guilty"
+        guilty as, guilty found                    | "ContainsTokenSequence", "guilty not"
+                                                   | "ContainsTokenSequence", "not guilty not"
+        found not guilty                           | "ContainsNear", ["found", "not guilty"], {"within": 0}
+        found not guilty                           | "ContainsNear", ["found not", "guilty"], {"within": 0}
+                                                   | "ContainsNear", ["found not", "not guilty"], {"within": 9}
+        found not guilty                           | "ContainsNear", [{"prefix": "f"}, "not guilty"], {"same": "sentence"}
+        found guilty, found not guilty             | "ContainsNear", ["found", {"any": ["not guilty", "guilty"]}], {"within": 0, "ordered": true}"#;
+    let texts = "guilty, found guilty, found not guilty, guilty as, guilty found, so. Guilty";
+    assert_matches(DROPS_WORDS, texts, table);
+
+    let table = r#"["a guilty"]    | "ContainsTokenSequence", "not guilty"
+                   ["guilty a","b"] | "ContainsTokenSequence", "guilty not""#;
+    assert_matches(DROPS_WORDS, r#"["a","guilty","b"], ["a guilty"], ["guilty a","b"]"#, table);
+}
+
+#[test]
+fn a_write_cannot_be_filtered_by_a_text_that_loses_a_stop_word() {
+    let table = r#"
+        400 | stop word | "ContainsAllTokens", "not guilty"
+        400 | stop word | "ContainsAnyToken", "guilty NOT"
+        400 | stop word | "ContainsAllTokens", "not guil", {"last_as_prefix": true}
+        400 | stop word | "ContainsTokenSequence", "found not guilty"
+        400 | stop word | "ContainsNear", ["found", {"any": ["liable", "not guilty"]}], {"within": 0}"#;
+    let namespace = Namespace::with(&format!(
+        r#"{{"schema": {{"text": {DROPS_WORDS}}}, "upsert_rows": [{{"id": 1, "text": "a"}}]}}"#
+    ));
+    for write in [
+        r#"{"delete_by_filter": ["Not", ["text", TEST]]}"#,
+        r#"{"patch_by_filter": {"filters": ["text", TEST], "patch": {"year": 1}}}"#,
+        r#"{"upsert_rows": [{"id": 1}], "upsert_condition": ["text", TEST]}"#,
+    ] {
+        let bind = |test: &str| namespace.bind(write.replace("TEST", test));
+        assert_refusals(table, bind);
+        bind(r#""ContainsAllTokens", "found no", {"last_as_prefix": true}"#).unwrap();
+    }
+}
+
 #[test]
 fn nesting_stops_at_32_whatever_the_depth() {
     let library = Namespace::with(LIBRARY);

@@ -62,8 +62,30 @@ type Tokens = Vec<(String, Position)>;
 
 /// A [`NearPhrase`] after analysis.
 enum Analysed {
-    Words(Tokens),
+    /// The tokens, and how many words there were with the dropped ones.
+    Words(Tokens, Position),
     Prefix(String),
+}
+
+impl Analysed {
+    /// How many words were dropped before its first token and after its last.
+    fn dropped_at_ends(&self) -> Position {
+        match self {
+            Self::Words(tokens, words)
+                if let Some((first, last)) = tokens.first().zip(tokens.last()) =>
+            {
+                words - (last.1 + 1 - first.1)
+            }
+            _ => 0,
+        }
+    }
+}
+
+/// Whether a phrase keeps the places of the words that were dropped at its ends.
+#[derive(Clone, Copy, PartialEq)]
+enum Ends {
+    Kept,
+    Trimmed,
 }
 
 /// An attribute with `full_text_search`, and where a request names it.
@@ -111,17 +133,14 @@ impl<'a> TextField<'a> {
 
     pub fn bind_filter(&self, request: &TokenRequest) -> Result<Filter, Error> {
         let of_words = |keywords: &Keywords, rule| {
-            self.check_nothing_lost(&keywords.text)?;
+            self.check_nothing_lost(&keywords.text, keywords.last_as_prefix)?;
             let (tokens, prefix) = self.split_prefix(keywords)?;
             Ok(self.filter(self.test(&tokens, Vec::from_iter(prefix), rule)))
         };
         match request {
             TokenRequest::Any(keywords) => of_words(keywords, TokenRule::Any),
             TokenRequest::All(keywords) => of_words(keywords, TokenRule::All),
-            TokenRequest::Sequence(text) => {
-                let phrase = Analysed::Words(self.phrase(text)?);
-                Ok(self.filter(self.near(&[vec![phrase]], 0, true)))
-            }
+            TokenRequest::Sequence(text) => Ok(self.within(&[vec![self.phrase(text)?]], 0, true)),
             TokenRequest::Near { operands, reach, ordered } => {
                 self.bind_near(&self.analyse_operands(operands)?, *reach, *ordered)
             }
@@ -138,20 +157,35 @@ impl<'a> TextField<'a> {
             Reach::Within(within) if within > MAX_NEAR_WITHIN.into() => {
                 refuse!("`within` may be at most {MAX_NEAR_WITHIN}")
             }
-            Reach::Within(within) => Ok(self.filter(self.near(operands, within as u32, ordered))),
+            Reach::Within(within) => Ok(self.within(operands, within as u32, ordered)),
             Reach::Same(_) if self.options.analysis().is_pre_tokenized() => {
                 refuse!("`same` cannot be used with `pre_tokenized_array`")
             }
             Reach::Same(fragmenting) => {
                 // The index knows no sentences. It finds the rows that have all the phrases.
-                let test = Arc::new(self.near(operands, MAX_NEAR_WITHIN, ordered));
-                let in_fragment = Arc::new(ValueTest::InFragment(fragmenting, test.clone()));
-                Ok(Filter::And(vec![
-                    Filter::Tokens(self.attribute, test),
-                    Filter::Value(Field::Attribute(self.attribute), in_fragment),
-                ]))
+                let near = |ends| self.near(operands, MAX_NEAR_WITHIN, ordered, ends);
+                let in_fragment = ValueTest::InFragment(fragmenting, Arc::new(near(Ends::Kept)));
+                Ok(self.narrowed(near(Ends::Trimmed), in_fragment))
             }
         }
+    }
+
+    fn within(&self, operands: &[Vec<Analysed>], within: u32, ordered: bool) -> Filter {
+        let most = |phrases: &Vec<Analysed>| phrases.iter().map(Analysed::dropped_at_ends).max();
+        let dropped = operands.iter().filter_map(most).sum::<Position>() as u32;
+        // The index knows neither dropped words nor where a text ends. It finds the rows in which
+        // the rest of the phrases are near enough to leave room for them.
+        let trimmed = self.near(operands, within + dropped, ordered, Ends::Trimmed);
+        if dropped == 0 {
+            return self.filter(trimmed);
+        }
+        self.narrowed(trimmed, ValueTest::Phrases(self.near(operands, within, ordered, Ends::Kept)))
+    }
+
+    /// The rows that pass `exact`, which are among those that the index finds for `weaker`.
+    fn narrowed(&self, weaker: TokenTest, exact: ValueTest) -> Filter {
+        let exact = Filter::Value(Field::Attribute(self.attribute), Arc::new(exact));
+        Filter::And(vec![self.filter(weaker), exact])
     }
 
     fn analyse_operands(&self, operands: &[Vec<NearPhrase>]) -> Result<Vec<Vec<Analysed>>, Error> {
@@ -164,39 +198,53 @@ impl<'a> TextField<'a> {
         }
         let mut token_count = 0;
         let mut analyse = |phrase: &NearPhrase| {
-            let mut tokens = match phrase {
-                NearPhrase::Words(text) => self.phrase(text)?,
+            let (count, analysed) = match phrase {
+                NearPhrase::Words(text) => {
+                    (self.tokens(text, self.options.analysis())?.len(), self.phrase(text)?)
+                }
                 NearPhrase::Prefix(word) => {
                     self.check_length(word)?;
-                    self.tokens(word, self.options.analysis().for_prefix())?
+                    match &self.tokens(word, self.options.analysis().for_prefix())?[..] {
+                        [] => return Err(too_few()),
+                        [(prefix, _)] => (1, Analysed::Prefix(prefix.clone())),
+                        _ => refuse!("a `prefix` must be one word, not {word}"),
+                    }
                 }
             };
-            token_count += tokens.len();
-            match (phrase, tokens.len()) {
-                _ if token_count > MAX_NEAR_TOKENS => {
-                    refuse!("`ContainsNear` may have at most {MAX_NEAR_TOKENS} tokens in all")
-                }
-                (_, 0) => Err(too_few()),
-                (NearPhrase::Words(_), _) => Ok(Analysed::Words(tokens)),
-                (NearPhrase::Prefix(_), 1) => Ok(Analysed::Prefix(tokens.remove(0).0)),
-                (NearPhrase::Prefix(word), _) => refuse!("a `prefix` must be one word, not {word}"),
+            token_count += count;
+            if token_count > MAX_NEAR_TOKENS {
+                refuse!("`ContainsNear` may have at most {MAX_NEAR_TOKENS} tokens in all");
             }
+            if count == 0 { Err(too_few()) } else { Ok(analysed) }
         };
         operands.iter().map(|phrases| phrases.iter().map(&mut analyse).collect()).collect()
     }
 
-    fn phrase(&self, text: &Literal) -> Result<Tokens, Error> {
-        self.check_nothing_lost(text)?;
-        self.tokens(text, self.options.analysis())
+    fn phrase(&self, text: &Literal) -> Result<Analysed, Error> {
+        self.check_nothing_lost(text, false)?;
+        let analysis = self.options.analysis();
+        let words = self.tokens(text, analysis.for_prefix())?.len();
+        Ok(Analysed::Words(self.tokens(text, analysis)?, words as Position))
     }
 
-    /// In a write, refuses a text that has no tokens, or that loses one for its length. What is
-    /// left of such a text would select other rows than its author meant.
-    fn check_nothing_lost(&self, text: &Literal) -> Result<(), Error> {
+    /// In a write, refuses a text that has no tokens, or that loses a word. What is left of such a
+    /// text would select other rows than its author meant.
+    fn check_nothing_lost(&self, text: &Literal, last_as_prefix: bool) -> Result<(), Error> {
+        if self.purpose != Purpose::Write {
+            return Ok(());
+        }
         self.check_length(text)?;
-        if self.purpose == Purpose::Write && self.tokens(text, self.options.analysis())?.is_empty()
-        {
-            refuse!("a write cannot be filtered by `{}`: {text} has no tokens", self.name);
+        let (name, analysis) = (self.name, self.options.analysis());
+        let tokens = self.tokens(text, analysis)?;
+        if tokens.is_empty() {
+            refuse!("a write cannot be filtered by `{name}`: {text} has no tokens");
+        }
+        let mut words = self.tokens(text, analysis.for_prefix())?;
+        words.truncate(words.len() - usize::from(last_as_prefix));
+        let is_lost =
+            |(_, at): &&(_, Position)| tokens.binary_search_by_key(at, |it| it.1).is_err();
+        if let Some((word, _)) = words.iter().find(is_lost) {
+            refuse!("a write cannot be filtered by `{name}`: {text} has the stop word '{word}'");
         }
         Ok(())
     }
@@ -214,23 +262,35 @@ impl<'a> TextField<'a> {
         Ok(())
     }
 
-    fn near(&self, operands: &[Vec<Analysed>], within: u32, ordered: bool) -> TokenTest {
+    fn near(
+        &self,
+        operands: &[Vec<Analysed>],
+        within: u32,
+        ordered: bool,
+        ends: Ends,
+    ) -> TokenTest {
         let mut words = Vec::new();
         let mut prefixes = Vec::new();
         for phrase in operands.iter().flatten() {
             match phrase {
-                Analysed::Words(tokens) => words.extend_from_slice(tokens),
+                Analysed::Words(tokens, _) => words.extend_from_slice(tokens),
                 Analysed::Prefix(prefix) => prefixes.push(prefix.clone()),
             }
         }
         let mut test = self.test(&words, prefixes, TokenRule::All);
         let place = |sorted: &[String], token: &String| sorted.partition_point(|it| it < token);
         let phrase = |phrase: &Analysed| match phrase {
-            Analysed::Words(tokens) => {
-                let placed = |(token, at): &(String, Position)| {
-                    (place(&test.terms, token), at - tokens[0].1)
-                };
-                Phrase(tokens.iter().map(placed).collect())
+            Analysed::Words(tokens, words) => {
+                let placed = tokens.iter().map(|(token, at)| (place(&test.terms, token), *at));
+                let mut placed = Vec::from_iter(placed);
+                // Whatever lies between two words is a word, so only the outermost are looked for.
+                if ends == Ends::Kept && placed.first().is_some_and(|(_, at)| *at > 0) {
+                    placed.insert(0, (test.any_word(), 0));
+                }
+                if ends == Ends::Kept && placed.last().is_some_and(|(_, at)| at + 1 < *words) {
+                    placed.push((test.any_word(), words - 1));
+                }
+                Phrase(placed.iter().map(|(term, at)| (*term, at - placed[0].1)).collect())
             }
             Analysed::Prefix(it) => Phrase(vec![(test.terms.len() + place(&test.prefixes, it), 0)]),
         };

@@ -32,15 +32,33 @@ pub enum TokenRule {
 }
 
 impl TokenTest {
+    /// The place after the terms and the prefixes. In a phrase it stands for any one word, even a
+    /// dropped one. An index does not know those, so such a test must be made of the text itself.
+    pub(crate) fn any_word(&self) -> usize {
+        self.terms.len() + self.prefixes.len()
+    }
+
     /// Whether the text made of `elements` passes.
     pub fn matches<'a>(&self, elements: impl IntoIterator<Item = &'a str>) -> bool {
-        let positions = self.positions(elements, |_, _| {});
+        let elements = Vec::from_iter(elements);
+        let mut positions = self.positions(elements.iter().copied(), |_, _| {});
+        if self.has_any_word() {
+            let mut words = Vec::new();
+            self.analysis.for_prefix().tokenize(elements, |_, position| words.push(position));
+            positions.push(words);
+        }
         let mut found = positions.iter().map(|positions| !positions.is_empty());
         match &self.rule {
             TokenRule::Any => found.any(|found| found),
             TokenRule::All => found.all(|found| found),
             TokenRule::Near(proximity) => proximity.holds(&positions),
         }
+    }
+
+    fn has_any_word(&self) -> bool {
+        let TokenRule::Near(proximity) = &self.rule else { return false };
+        let mut tokens = proximity.operands.iter().flatten().flat_map(|phrase| &phrase.0);
+        tokens.any(|(term, _)| *term == self.any_word())
     }
 
     /// The bytes of `text` that hold any of its terms, or any of its phrases if it has those.

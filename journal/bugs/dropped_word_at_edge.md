@@ -1,0 +1,22 @@
+# A dropped word at the end of a phrase stood for no word, so a delete of `not guilty` removed `guilty`
+
+- **Status:** fixed
+- **Harm:** lost data
+- **Test:** `a_dropped_word_stands_for_one_word_at_the_ends_of_a_phrase_too` and `a_write_cannot_be_filtered_by_a_text_that_loses_a_stop_word` in `crates/api/tests/wire/filters.rs`
+
+## How it showed
+
+With `remove_stopwords`, `ContainsNear` of `found` and `not guilty` within 0 found and deleted `found guilty`, and missed `found not guilty`. The case now passes: the query is right, and the delete is refused.
+
+## Cause
+
+A phrase began at its first kept token and ended at its last. And the check that a write loses no word looked only at their lengths.
+
+## Fix
+
+An index knows neither dropped words nor where a text ends. So it finds the rows in which the kept tokens are near enough, and `ValueTest::Phrases` tests the whole phrases on those rows' text.
+A write whose filter or condition loses a stop word, anywhere in its text, gets a 400. A prefix is not dropped, so it may be one.
+
+## Cost
+
+A phrase that starts or ends with a dropped word reads, and analyses twice, each row that has the rest. Other phrases cost what they did. No format changes.
