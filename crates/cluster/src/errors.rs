@@ -24,6 +24,14 @@ impl JoinError {
         ))
     }
 
+    pub(crate) fn older_members(names: &[String]) -> Self {
+        Self(format!(
+            "these members run an older build, and this one cannot work beside it: {}. Stop every \
+             older node and indexer, and this build takes the cluster over by itself",
+            names.join(", ")
+        ))
+    }
+
     pub(crate) fn copied(location: &str, evidence: &str) -> Self {
         Self(format!(
             "{location} holds a copy of another cluster: {evidence}. To make the copy a cluster \

@@ -13,6 +13,13 @@ use freshet_host::Host;
 
 use crate::{Member, ROSTER_KEY, Roster, RosterVersion};
 
+/// The formats and messages that came with the corrections of the changelog. A build that has it
+/// writes them unconditionally, so it joins only where it is on, and turns it on by itself.
+pub const CORRECTIONS: Feature = Feature {
+    name: "corrections-1",
+    summary: "Keeps out builds that would misread newer objects. This build needs it on.",
+};
+
 /// Each attempt is lost only to a member that joins, leaves or is evicted meanwhile.
 const MAX_ATTEMPTS: usize = 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -56,7 +63,7 @@ impl Roster {
     }
 
     /// The next version, in which `feature` is on.
-    fn with_feature(&self, feature: Feature, nonce: u64) -> Result<Self, FeatureError> {
+    pub(crate) fn with_feature(&self, feature: Feature, nonce: u64) -> Result<Self, FeatureError> {
         let lacking = Vec::from_iter(self.members_without(feature.name).map(|it| it.name.clone()));
         if !lacking.is_empty() {
             return Err(FeatureError::Lacking(lacking));

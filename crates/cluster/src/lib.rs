@@ -23,7 +23,7 @@ mod view;
 
 pub use config::ClusterConfig;
 pub use errors::{JoinError, NoProof};
-pub use features::{FeatureError, read_roster, turn_on};
+pub use features::{CORRECTIONS, FeatureError, read_roster, turn_on};
 pub use pause::LastPause;
 pub use process::{AdoptError, Cluster, adopt};
 pub use roster::{

@@ -8,9 +8,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_format::envelope::{self, Stored};
-use freshet_format::{Damaged, DecodeError, Unknown};
+use freshet_format::{Damaged, DecodeError, Feature, Unknown};
 use freshet_host::Host;
 use serde::{Deserialize, Serialize};
+
+use crate::CORRECTIONS;
 
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
@@ -116,6 +118,12 @@ pub struct Roster {
 impl Stored for Roster {
     const MAGIC: [u8; 4] = *b"FROS";
     const IS_REWRITTEN: bool = true;
+    const FEATURES: &[Feature] = &[CORRECTIONS];
+
+    /// That keeps an older build's tools from rewriting the roster, and not only its members.
+    fn required_features(&self) -> Vec<Feature> {
+        Vec::from_iter(self.is_on(CORRECTIONS).then_some(CORRECTIONS))
+    }
 }
 
 /// What a process wants of the roster.

@@ -1,6 +1,7 @@
 //! The features that this build has. It announces them in the roster, and writes one only while
 //! the roster says that it is on, so no member ever meets an object that it cannot read.
 
+pub use freshet_cluster::CORRECTIONS;
 use freshet_format::Feature;
 
 /// Log entries may be compressed.
@@ -11,4 +12,5 @@ pub const COMPRESSED_LOG: Feature =
 pub const ALL: &[Feature] = &[
     #[cfg(not(feature = "without-compressed-log"))]
     COMPRESSED_LOG,
+    CORRECTIONS,
 ];

@@ -13,8 +13,12 @@ use freshet_format::{DecodeError, envelope};
 use freshet_host::Host;
 
 use super::state::{Reading, Shared};
+use super::upgrade::Upgrade;
 use crate::membership::Membership;
-use crate::{ClusterConfig, HEADS_PREFIX, JoinError, ROSTER_KEY, Role, Roster, Secret, Transport};
+use crate::{
+    CORRECTIONS, ClusterConfig, HEADS_PREFIX, JoinError, ROSTER_KEY, Role, Roster, Secret,
+    Transport,
+};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -27,6 +31,8 @@ pub(super) async fn find_or_create(
 ) -> Result<Arc<Shared>, JoinError> {
     let (lease, may_create, location) = (config.lease, config.may_create, bucket.location());
     let (grace, role) = (config.grace, config.role);
+    let needs_corrections = config.features.contains(&CORRECTIONS);
+    let mut upgrade = Upgrade::new(&host, &bucket, &*transport);
     let membership = Membership::new(config, host.random());
     // Known once listed. The roster is read again after that: another process may have founded the
     // cluster and written heads in between.
@@ -44,7 +50,10 @@ pub(super) async fn find_or_create(
                 if let Some(feature) = membership.lacking_feature(&roster) {
                     return Err(JoinError::lacking(feature));
                 }
-                break Reading { sent, roster, tag: object.tag };
+                if roster.is_on(CORRECTIONS) || !needs_corrections {
+                    break Reading { sent, roster, tag: object.tag };
+                }
+                upgrade.step(&roster, &object.tag).await?;
             }
             (Ok(None), Some(true)) => {
                 let reason =

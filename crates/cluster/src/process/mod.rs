@@ -11,6 +11,7 @@ mod messages;
 mod reader;
 mod roster_writer;
 mod state;
+mod upgrade;
 mod watcher;
 
 use std::sync::Arc;
