@@ -54,7 +54,7 @@ def mutate(random, part):
 
 @pytest.mark.parametrize("metric", ["cosine_distance", "euclidean_squared"])
 def test_no_request_gets_a_server_error_or_spoils_the_namespace(metric):
-    seed = int(os.environ.get("FRESHET_FUZZ_SEED", 0))
+    seed = int(os.environ["FRESHET_MUTATIONS_SEED"])
     random, namespace = Random(seed), Namespace(indexed=True)
     namespace.write(upsert_rows=[random_row(random, id) for id in IDS], schema=SCHEMA, distance_metric=metric)
     accepted = 0

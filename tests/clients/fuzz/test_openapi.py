@@ -20,8 +20,9 @@ CHECKS = [
 ]
 # Named like the strings that a generator tries first, so that some random filters bind.
 ROW = {"id": 0, "vector": [0.6, 0.8], "0": "", "00": 0, "1": [0.5], "A": False}
+CONFIG = schemathesis.Config(seed=int(os.environ["FRESHET_OPENAPI_SEED"]))
 
-description = schemathesis.openapi.from_url(f"{URLS[0]}/openapi.json", headers=HEADERS)
+description = schemathesis.openapi.from_url(f"{URLS[0]}/openapi.json", headers=HEADERS, config=CONFIG)
 existing = Namespace()
 
 

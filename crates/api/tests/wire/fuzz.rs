@@ -46,6 +46,13 @@ fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
 }
 
+/// A test that fails shows what it printed, and so its seed.
+fn seeded_rng() -> StdRng {
+    let seed = setting("FRESHET_FUZZ_SEED", 0);
+    println!("FRESHET_FUZZ_SEED={seed}");
+    StdRng::seed_from_u64(seed)
+}
+
 fn random_part<'a>(value: &'a mut Value, rng: &mut StdRng) -> &'a mut Value {
     let length = value.as_array().map(Vec::len).or(value.as_object().map(|map| map.len()));
     let Some(length) = length.filter(|length| *length > 0 && rng.random_bool(0.85)) else {
@@ -157,7 +164,7 @@ fn mutated_requests_are_refused_or_bind_soundly() {
     let library = Namespace::with(LIBRARY);
     assert!(REQUESTS.iter().all(|request| try_everywhere(request.as_bytes(), &library)));
     let requests = REQUESTS.map(|request| json(request.as_bytes()));
-    let mut rng = StdRng::seed_from_u64(setting("FRESHET_FUZZ_SEED", 0));
+    let mut rng = seeded_rng();
     let cases = setting("FRESHET_FUZZ_CASES", 40_000);
     let mut accepted = 0;
     for _ in 0..cases {
@@ -182,7 +189,7 @@ fn deep_or_long_values_anywhere_neither_overflow_the_stack_nor_come_back_in_the_
         format!("[{}1]", "1,".repeat(SIZE)),
         "9".repeat(SIZE),
     ];
-    let mut rng = StdRng::seed_from_u64(setting("FRESHET_FUZZ_SEED", 0));
+    let mut rng = seeded_rng();
     for request in REQUESTS.iter().cycle().take(20 * REQUESTS.len()) {
         let mut request = json(request.as_bytes());
         *random_part(&mut request, &mut rng) = PLACEHOLDER.into();
