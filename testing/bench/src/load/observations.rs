@@ -24,6 +24,8 @@ pub enum Outcome {
     /// Any other status, a broken connection, or a wrong answer.
     Failed,
     TimedOut,
+    /// The generator gave it up unsent, because it was late or had too many in flight. No node saw it.
+    NotSent,
 }
 
 /// Why a request was sent.

@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinSet;
 use tokio::time::timeout_at;
 
@@ -342,11 +343,7 @@ impl Worker {
         let Shared { in_flight, connections, .. } = &*self.shared;
         let turns =
             &in_flight[arrival.namespace][usize::from(matches!(purpose, Purpose::Write { .. }))];
-        let room = async { (turns.acquire().await, connections.acquire().await) };
-        let Ok(_room) = timeout_at(clock::instant(arrival.due + LONGEST_WAIT_TO_SEND), room).await
-        else {
-            return Err(Miss::without_effect(Outcome::TimedOut, "not sent: too many in flight"));
-        };
+        let _room = wait_for_room(turns, connections, arrival.due + LONGEST_WAIT_TO_SEND).await?;
         *sent = clock::now();
         match timeout_at(clock::instant(*sent + TIMEOUT), self.pool.send(arrival.node, request))
             .await
@@ -380,6 +377,18 @@ impl Worker {
     }
 }
 
+/// Takes one of a namespace's turns and one of the connections, unless the deadline comes first.
+async fn wait_for_room<'a>(
+    turns: &'a Semaphore,
+    connections: &'a Semaphore,
+    deadline: Micros,
+) -> Result<[Option<SemaphorePermit<'a>>; 2], Miss> {
+    let room = async { [turns.acquire().await.ok(), connections.acquire().await.ok()] };
+    timeout_at(clock::instant(deadline), room)
+        .await
+        .map_err(|_| Miss::without_effect(Outcome::NotSent, "not sent: too many in flight"))
+}
+
 impl Miss {
     fn new(outcome: Outcome, description: impl ToString) -> Self {
         Self { outcome, description: description.to_string(), had_no_effect: false }
@@ -401,5 +410,19 @@ impl Miss {
         quoted.retain(|character| !character.is_ascii_digit());
         let had_no_effect = (400..500).contains(&status);
         Self { outcome, description: format!("{status} {quoted}"), had_no_effect }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_finds_no_room_is_not_sent_rather_than_timed_out() {
+        let (free, full) = (Semaphore::new(1), Semaphore::new(0));
+        for (turns, connections) in [(&free, &full), (&full, &free)] {
+            let miss = wait_for_room(turns, connections, clock::now()).await.unwrap_err();
+            assert_eq!((miss.outcome, miss.had_no_effect), (Outcome::NotSent, true));
+        }
     }
 }

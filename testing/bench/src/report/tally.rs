@@ -51,6 +51,9 @@ pub struct Tally {
     pub unavailable: u64,
     pub failed: u64,
     pub timed_out: u64,
+    /// Earlier reports count these among those that timed out.
+    #[serde(default)]
+    pub not_sent: u64,
     pub rows_accepted: u64,
     /// Of the requests that were answered.
     pub latencies: Histogram,
@@ -75,6 +78,7 @@ impl Tally {
             Outcome::Unavailable => self.unavailable += 1,
             Outcome::Failed => self.failed += 1,
             Outcome::TimedOut => self.timed_out += 1,
+            Outcome::NotSent => self.not_sent += 1,
         }
     }
 
@@ -84,13 +88,14 @@ impl Tally {
         self.unavailable += other.unavailable;
         self.failed += other.failed;
         self.timed_out += other.timed_out;
+        self.not_sent += other.not_sent;
         self.rows_accepted += other.rows_accepted;
         self.latencies.absorb(&other.latencies);
         self.refusal_latencies.absorb(&other.refusal_latencies);
     }
 
     pub fn missed(&self) -> u64 {
-        self.refused + self.unavailable + self.failed + self.timed_out
+        self.refused + self.unavailable + self.failed + self.timed_out + self.not_sent
     }
 
     pub fn answered(&self) -> u64 {

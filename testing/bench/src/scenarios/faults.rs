@@ -166,7 +166,11 @@ pub async fn outage(session: &mut Session) -> Result<()> {
         "seconds to full service",
         clock::seconds(last_bad.unwrap_or(0).saturating_sub(healed)),
     );
-    for (name, outcome) in [("failures", Outcome::Failed), ("timeouts", Outcome::TimedOut)] {
+    for (name, outcome) in [
+        ("failures", Outcome::Failed),
+        ("timeouts", Outcome::TimedOut),
+        ("not sent", Outcome::NotSent),
+    ] {
         run.note(
             name,
             seen.records.iter().filter(|record| record.outcome == outcome).count() as f64,

@@ -6,6 +6,7 @@ use super::Part;
 use crate::arguments::Arguments;
 use crate::clock::{self, Micros};
 use crate::load::observations::Record;
+use crate::report::tally::Tally;
 use crate::report::{Report, p99_ms_by_second};
 use crate::session::Measured;
 
@@ -44,11 +45,17 @@ impl Card {
             self.note(part, "steady_s", seconds_until_steady(&p99s));
         }
         self.note(part, "worst_ms", p99s.into_iter().reduce(f64::max));
-        let queries = measured.run.queries();
-        let refused = queries.refused + queries.unavailable;
-        self.note(part, "refused", refused as f64);
-        self.note(part, "failed", (queries.missed() - refused) as f64);
-        self.note(part, "writes_missed", measured.run.writes().missed() as f64);
+        self.note(part, "late_p99_ms", measured.run.lateness.quantile_ms(0.99));
+        self.note_misses(part, &measured.run.queries(), &measured.run.writes());
+    }
+
+    /// A request that was never sent says nothing of the nodes by itself, so it is counted apart.
+    fn note_misses(&mut self, part: Part, queries: &Tally, writes: &Tally) {
+        self.note(part, "refused", (queries.refused + queries.unavailable) as f64);
+        self.note(part, "failed", (queries.failed + queries.timed_out) as f64);
+        self.note(part, "not_sent", queries.not_sent as f64);
+        self.note(part, "writes_missed", writes.missed() as f64);
+        self.note(part, "writes_not_sent", writes.not_sent as f64);
     }
 
     pub fn count_wrong_answers(&mut self, report: &Report) {
@@ -86,6 +93,31 @@ fn seconds_until_steady(p99s_ms: &[f64]) -> Option<f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::load::observations::{Outcome, Purpose};
+
+    #[test]
+    fn requests_that_were_never_sent_are_missed_but_have_not_failed() {
+        use Outcome::*;
+        let record = |outcome| Record {
+            due: 0,
+            latency: 1,
+            lateness: 0,
+            namespace: 0,
+            port: 0,
+            stream: 0,
+            purpose: Purpose::Probe,
+            outcome,
+        };
+        let records = [Answered, Refused, Failed, TimedOut, NotSent, NotSent, NotSent].map(record);
+        let mut tally = Tally::default();
+        tally.absorb(&records.iter().collect());
+        let mut card = Card { line: Map::new(), wrong_answers: 0, started: 0 };
+        card.note_misses(Part::Rolling, &tally, &tally);
+        let expected = json!({
+            "refused": 1, "failed": 2, "not_sent": 3, "writes_missed": 6, "writes_not_sent": 3
+        });
+        assert_eq!(card.line["rolling"], expected);
+    }
 
     #[test]
     fn a_relapse_postpones_the_steady_state() {

@@ -68,6 +68,7 @@ async fn headline(session: &mut Session, target: &Arc<Target>, card: &mut Card) 
         ("p999_ms", queries.quantile_ms(0.999)),
         ("write_p99_ms", run.writes().quantile_ms(0.99)),
         ("missed", Some((queries.missed() + run.writes().missed()) as f64)),
+        ("not_sent", Some((queries.not_sent + run.writes().not_sent) as f64)),
         ("recall", recalls.filter_map(|recall| recall.value()).reduce(f64::min)),
         ("cores", run.figure(NODE_CORES)),
         ("indexer_cores", run.figure(INDEXER_CORES)),
