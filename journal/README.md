@@ -85,6 +85,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [The simulation](simulation.md)
 - [Model checking](model-checking.md)
 - [Black-box fault runs](fault-runs.md)
+- [Checking the promises from outside](promise-checks.md)
 - [Counting costs instead of timing them](counted-costs.md)
 
 ## Measuring
