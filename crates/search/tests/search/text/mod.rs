@@ -1,5 +1,6 @@
 //! Keyword search over random histories, against brute force.
 
+mod attributes;
 mod model;
 
 use std::sync::Arc;
@@ -7,8 +8,8 @@ use std::sync::Arc;
 use freshet_format::{Block, BlockKey};
 use freshet_model::text::{Phrase, Proximity, TextOptions, TokenRule, TokenTest};
 use freshet_model::{
-    AttributeId, Bm25, Computation, Computed, Curve, Document, Field, Filter, Id, Output, Query,
-    Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, Vectors,
+    AttributeId, Bm25, Computation, Computed, Curve, Document, Field, Filter, Id, Measure, Output,
+    Query, Ranking, Scalar, ScalarType, Schema, Score, Value, Vector, Vectors,
 };
 use freshet_search::{Search, Segment, Snapshot, Widened, check};
 use rand::rngs::StdRng;
@@ -194,14 +195,16 @@ impl World {
         // Each row's score is also worked out from the row alone.
         let Output::Rows { projection, .. } = &mut query.output else { unreachable!() };
         projection.computed.push(("again".into(), Computation::Score(score.clone())));
-        let is_valued = |it: &&Score| matches!(it, Score::Attribute { .. } | Score::Distance(..));
-        let keeps_zeros = score.leaves().iter().any(is_valued);
+        let keeps_zeros = model::reads_attribute(&score);
         let model = Model { schema: &self.table.schema, documents: &self.table.documents };
         let passes = |document| query.filter.as_ref().is_none_or(|it| model.passes(it, document));
         let scored = model.documents.values().zip(model.scores(&score));
         let scored =
             scored.filter(|(document, score)| (keeps_zeros || *score > 0.0) && passes(document));
-        let mut expected = Vec::from_iter(scored.map(|(it, score)| (it.id.clone(), score as f32)));
+        // A score that reads an attribute is not rounded to 32 bits.
+        let rounded = |score: f64| if keeps_zeros { score } else { f64::from(score as f32) };
+        let mut expected =
+            Vec::from_iter(scored.map(|(it, score)| (it.id.clone(), rounded(score))));
         expected.sort_by(|left, right| right.1.total_cmp(&left.1));
         expected.truncate(limit);
         let warm = self.table.query_from(Arc::new(self.table.objects.blocks.clone()), &query).0;
@@ -210,8 +213,12 @@ impl World {
             assert!(
                 rows.iter().all(|it| it.computed[0].1 == Computed::Number(it.distance.unwrap()))
             );
-            let found = rows.into_iter().map(|row| (row.document.id, row.distance.unwrap()));
-            assert_eq!(Vec::from_iter(found), expected, "{query:?}");
+            assert_eq!(rows.len(), expected.len(), "{query:?}");
+            for (row, (id, score)) in rows.iter().zip(&expected) {
+                // The model adds and multiplies in another order.
+                let is_close = (row.distance.unwrap().to_f64() - score).abs() <= 1e-13 * score;
+                assert!(row.document.id == *id && is_close, "{row:?} {id:?} {score} {query:?}");
+            }
         }
         expected.len()
     }
@@ -295,7 +302,7 @@ fn a_text_of_more_than_65535_tokens_has_its_exact_length() {
     let model = Model { schema: &world.table.schema, documents: &world.table.documents };
     let best = model.scores(&score).into_iter().fold(0.0, f64::max) as f32;
     let answer = world.table.query(&rows(None, Ranking::Score(score), 1));
-    assert!(answer.rows()[0].distance == Some(best) && world.verify());
+    assert!(answer.rows()[0].distance == Some(Measure::Single(best)) && world.verify());
 }
 
 #[test]

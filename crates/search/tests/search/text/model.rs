@@ -59,16 +59,20 @@ impl Model<'_> {
 
     /// The score of every document, in order of id.
     pub fn scores(&self, score: &Score) -> Vec<f64> {
-        self.values(score).into_iter().map(|value| value.unwrap_or(0.0)).collect()
+        self.or_zero(score, reads_attribute(score))
+    }
+
+    fn or_zero(&self, score: &Score, rounds_bm25: bool) -> Vec<f64> {
+        self.values(score, rounds_bm25).into_iter().map(|value| value.unwrap_or(0.0)).collect()
     }
 
     /// `None` stands for a null attribute.
-    fn values(&self, score: &Score) -> Vec<Option<f64>> {
+    fn values(&self, score: &Score, rounds_bm25: bool) -> Vec<Option<f64>> {
         let combine = |parts: &[Score], join: fn(f64, f64) -> f64| {
             let pairwise = |all: Vec<f64>, next: Vec<f64>| {
                 all.into_iter().zip(next).map(|(left, right)| join(left, right)).collect()
             };
-            parts.iter().map(|part| self.scores(part)).reduce(pairwise).unwrap()
+            parts.iter().map(|part| self.or_zero(part, rounds_bm25)).reduce(pairwise).unwrap()
         };
         let map = |values: Vec<Option<f64>>, change: &dyn Fn(f64) -> f64| {
             values.into_iter().map(|value| value.map(change)).collect()
@@ -88,14 +92,24 @@ impl Model<'_> {
             Score::Filter(filter) => {
                 self.documents.values().map(|it| f64::from(self.passes(filter, it))).collect()
             }
+            Score::Bm25(query) if rounds_bm25 => {
+                self.bm25(query).into_iter().map(|it| f64::from(it as f32)).collect()
+            }
             Score::Bm25(query) => self.bm25(query),
-            Score::Product(weight, part) => return map(self.values(part), &|it| it * weight),
+            Score::Product(weight, part) => {
+                return map(self.values(part, rounds_bm25), &|it| it * weight);
+            }
             Score::Attribute { field, .. } => return numbers(*field),
             Score::Distance(field, origin) => {
                 return map(numbers(*field), &|it| (it - origin).abs());
             }
             Score::Curve(curve, part) => {
-                return map(self.values(part), &|x| {
+                let mut values = self.values(part, rounds_bm25);
+                for leaf in part.leaves().into_iter().filter(|_| curve.decays) {
+                    let pairs = values.iter_mut().zip(self.values(leaf, rounds_bm25));
+                    pairs.for_each(|(value, of_leaf)| *value = of_leaf.and(*value));
+                }
+                return map(values, &|x| {
                     let [x, m] = [x.max(0.0), curve.midpoint].map(|it| it.powf(curve.exponent));
                     (if curve.decays { m } else { x }) / (x + m)
                 });
@@ -154,4 +168,9 @@ fn place(
             && placed.iter().all(|it| it.1 <= start || (!near.ordered && end <= it.0))
             && place(test, near, words, &[placed, &[(start, end)]].concat())
     })
+}
+
+/// Such a score is not rounded to 32 bits, but each `BM25` in it is.
+pub fn reads_attribute(score: &Score) -> bool {
+    score.leaves().iter().any(|it| matches!(it, Score::Attribute { .. } | Score::Distance(..)))
 }

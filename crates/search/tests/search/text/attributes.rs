@@ -1,0 +1,53 @@
+//! Scores that read attributes.
+
+use freshet_model::{Curve, Document, Field, Id, Ranking, Scalar, Score, Value, Vectors};
+
+use super::{GROUP, SIGNED, World, rows};
+
+/// Checks the order of rows 0, 1, ... that have these values, in the tail and in a segment.
+#[track_caller]
+fn assert_order(values: &[(Option<u64>, Option<i64>)], score: &Score, expected: &[u64]) {
+    let document = |(&(group, signed), id): (&(Option<u64>, Option<i64>), u64)| {
+        let cells = [(GROUP, group.map(Scalar::Uint)), (SIGNED, signed.map(Scalar::Int))];
+        let cells = cells.into_iter().filter_map(|(id, it)| Some((id, Value::Scalar(it?))));
+        Document { id: Id(Scalar::Uint(id)), vectors: Vectors::NONE, attributes: cells.collect() }
+    };
+    let mut table = World::new(1, 1).table;
+    table.write(values.iter().zip(0..).map(document).collect(), Vec::new());
+    for _ in 0..2 {
+        let answer = table.query(&rows(None, Ranking::Score(score.clone()), expected.len()));
+        let found = answer.into_rows().into_iter().map(|row| row.document.id.0);
+        let expected = expected.iter().copied().map(Scalar::Uint);
+        assert_eq!(Vec::from_iter(found), Vec::from_iter(expected), "{score:?}");
+        table.fold_all();
+    }
+}
+
+fn decay(midpoint: f64, part: Score) -> Score {
+    Score::Curve(Curve { decays: true, midpoint, exponent: 2.0 }, Box::new(part))
+}
+
+#[test]
+fn a_score_keeps_the_precision_of_its_attributes() {
+    const NOON: u64 = 1_767_268_800;
+    let seconds = Vec::from_iter((0..50).map(|n| (Some(NOON + n), Some(0))));
+    let field = Field::Attribute(GROUP);
+    let (value, near) =
+        (Score::Attribute { field, signed: false }, Score::Distance(field, NOON as f64 + 30.0));
+    let other = Score::Distance(Field::Attribute(SIGNED), 1.0);
+    assert_order(&seconds, &value, &[49, 48, 47]);
+    assert_order(&seconds, &Score::Sum(vec![value, other]), &[49, 48, 47]);
+    assert_order(&seconds, &decay(604_800.0, near), &[30, 29, 31]);
+}
+
+#[test]
+fn a_decay_that_reads_a_null_scores_nothing() {
+    let values = [(None, None), (Some(5), None), (Some(8), Some(8)), (Some(6), Some(5))];
+    let [group, signed] = [GROUP, SIGNED].map(|id| Score::Distance(Field::Attribute(id), 5.0));
+    let at_least_0 = Score::Max(vec![Score::Constant(0.0), group.clone()]);
+    assert_order(&values, &decay(1.0, at_least_0), &[1, 3, 2, 0]);
+    for combine in [Score::Sum, Score::Max] {
+        let both = combine(vec![group.clone(), signed.clone()]);
+        assert_order(&values, &decay(1.0, both), &[3, 2, 0, 1]);
+    }
+}
