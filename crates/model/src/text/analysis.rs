@@ -113,10 +113,14 @@ impl Analysis {
     /// Raised whenever the same options would give other tokens, or an index's lists are laid out
     /// otherwise, so that indexes are rebuilt.
     const VERSION: u32 = 2;
+    /// The same for the `legal` tokenizer, whose rules have changed once more.
+    const LEGAL_VERSION: u32 = Self::VERSION + 1;
 
     /// What an index stores to say how it was built. Equal names mean equal tokens.
     pub fn name(&self) -> String {
-        serde_json::json!([Self::VERSION, self]).to_string()
+        let is_legal = self.tokenizer == Tokenizer::Legal;
+        serde_json::json!([if is_legal { Self::LEGAL_VERSION } else { Self::VERSION }, self])
+            .to_string()
     }
 
     /// Whether texts and queries are given as arrays of tokens.

@@ -9,6 +9,8 @@ use std::ops::Range;
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
+use super::initials::{ends_word, leading_initials};
+
 /// The series of a law report, which some styles print with nothing before it, as in `NY2d`.
 const SERIES: [&str; 4] = ["2d", "3d", "4th", "5th"];
 
@@ -114,7 +116,7 @@ fn normalize_citations(text: &str) -> Rewritten {
         let rest = &text[offset..];
         let starts_word = !previous.is_alphanumeric() && previous != '\'';
         let mut length = character.len_utf8();
-        if starts_word && let Some(initials) = leading_initials(rest) {
+        if starts_word && let Some(initials) = leading_initials(&text[..offset], rest) {
             length = initials.len();
             out.replace(
                 offset..offset + length,
@@ -131,43 +133,9 @@ fn normalize_citations(text: &str) -> Rewritten {
     out
 }
 
-/// Two or more lone letters with periods between them, such as `U.S.C` or `U. S. C`. They must be
-/// spaced alike, or else `Exhibit A. U.S. courts` would have the word `AUS`.
-fn leading_initials(text: &str) -> Option<&str> {
-    let is_lone_letter = |at: usize| {
-        text.as_bytes().get(at).is_some_and(u8::is_ascii_alphabetic) && ends_word(&text[at + 1..])
-    };
-    if !is_lone_letter(0) {
-        return None;
-    }
-    let is_close = |end: usize| text[end..].starts_with('.') && is_lone_letter(end + 1);
-    let is_spaced = |end: usize| {
-        text[end..].starts_with(". ")
-            && is_lone_letter(end + 2)
-            && text[end + 3..].starts_with('.')
-            && !is_close(end + 3)
-    };
-    let mut end = 1;
-    if is_close(end) {
-        while is_close(end) {
-            end += ".X".len();
-        }
-    } else if !text.starts_with(['v', 'V']) {
-        // That letter stands between the parties to a case, as in `Smith v. U. S.`.
-        while is_spaced(end) {
-            end += ". X".len();
-        }
-    }
-    (end > 1).then(|| &text[..end])
-}
-
 fn starts_with_series(text: &str) -> bool {
     SERIES.iter().any(|series| {
         text.get(..series.len()).is_some_and(|start| start.eq_ignore_ascii_case(series))
             && ends_word(&text[series.len()..])
     })
-}
-
-fn ends_word(rest: &str) -> bool {
-    !rest.starts_with(char::is_alphanumeric)
 }

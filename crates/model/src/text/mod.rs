@@ -5,6 +5,7 @@
 
 mod analysis;
 mod fragments;
+mod initials;
 mod legal;
 mod matching;
 mod options;

@@ -114,6 +114,34 @@ fn the_legal_tokenizer_gives_each_way_of_printing_a_citation_the_same_tokens() {
 }
 
 #[test]
+fn the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their_letters() {
+    for (expected, spellings) in [
+        ("0:15 1:usc 2:78j", "15 U. S. C § 78j|15 U.S. C. § 78j|15 U. S.C. 78j|15 U S C §78j"),
+        ("0:usc 1:78j", "U. S. C § 78j|U.  S.  C. 78j|u. s. c 78j"),
+        ("0:usc 1:app", "U. S. C App.|U.S.C. App."),
+        ("0:410 1:us", "410 U. S|410 U.S"),
+        ("0:va 1:hospital", "V. A. hospital|v. a. hospital|V.A. hospital"),
+        ("0:the 1:va", "the V. A.|The V. A.|THE V. A.|the v. a."),
+        ("0:boston 1:vfw", "Boston V. F. W.|Boston VFW"),
+        // None of these has initials where it might seem to.
+        ("0:roe 1:v 2:us", "Roe v. U. S.|ROE V. U. S.|Roe V. U. S.|roe v. u. s"),
+        ("0:roe 1:v 2:j 3:doe", "Roe v. J. Doe|ROE V. J. DOE|roe v. j. doe"),
+        ("0:plan 1:b 2:a 3:party", "Plan B. A party"),
+        ("0:us 1:a 2:party", "U. S. A party"),
+        ("0:a 1:o'brien", "A. O'Brien"),
+        ("0:2 1:x 2:y 3:3", "2 x y 3"),
+    ] {
+        spellings.split('|').for_each(|text| assert_eq!(tokens(LEGAL, text), expected, "{text}"));
+    }
+}
+
+#[test]
+fn only_indexes_whose_tokens_have_changed_are_rebuilt() {
+    let name = |setting| TextOptions::parse(setting, None).unwrap().analysis().name();
+    assert!(name("true").starts_with("[2,") && name(LEGAL).starts_with("[3,"));
+}
+
+#[test]
 fn a_legal_token_points_into_the_text_that_it_came_from() {
     let analysis = TextOptions::parse(LEGAL, None).unwrap().analysis();
     let (text, mut found) = ("é ﬁ\u{ad}led U. S. C. F3d", Vec::new());
