@@ -143,3 +143,32 @@ fn only_a_string_longer_than_any_supported_value_is_refused_for_its_length() {
         Namespace::default().bind(body(r#"\""#))
     });
 }
+
+#[test]
+fn a_number_too_long_to_be_read_exactly_is_refused() {
+    let zeros = "0".repeat(700_000);
+    let library = Namespace::with(crate::fixture::LIBRARY);
+    for one in [format!("1{zeros}e-700000"), format!("0.{zeros}1e700001")] {
+        let table = r#"
+            400 | `score` | {"patch_rows": [{"id": 1, "score": ONE}]}
+            400 | `new` | {"patch_rows": [{"id": 1, "new": [ONE]}]}
+            400 | `vector` | {"upsert_rows": [{"id": 1, "vector": [ONE, 1]}]}
+            400 | `score` | {"delete_by_filter": ["score", "Eq", ONE]}"#;
+        assert_refusals(table, |body| library.bind(body.replace("ONE", &one)));
+    }
+}
+
+#[test]
+fn a_time_in_a_filter_is_cut_as_it_is_in_a_row() {
+    let time = r#""2024-03-02T00:00:00.0005Z""#;
+    let namespace = Namespace::with(&format!(
+        r#"{{"schema": {{"at": "datetime"}}, "upsert_rows": [{{"id": 1, "at": {time}}}]}}"#
+    ));
+    for (operator, expected) in
+        [("Eq", true), ("Gte", true), ("Lte", true), ("Lt", false), ("Gt", false)]
+    {
+        let query = format!(r#"{{"top_k": 1, "filters": ["at", "{operator}", {time}]}}"#);
+        let filter = namespace.query(query).unwrap().remove(0).filter.unwrap();
+        assert_eq!(filter.matches(&namespace.documents[0]), expected, "{operator}");
+    }
+}

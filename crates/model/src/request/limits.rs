@@ -7,6 +7,9 @@ pub const MAX_ID_BYTES: usize = 64;
 pub const MAX_ATTRIBUTE_NAME_BYTES: usize = 128;
 /// Attributes in a namespace, beside the id and the vectors.
 pub const MAX_ATTRIBUTES: usize = 1024;
+/// The characters of one number. Parsers cap an exponent at about 65,536, and so misread a number
+/// that has as many digits to make up for it. The longest exact `f64` has about 1,100.
+pub const MAX_NUMBER_CHARS: usize = 10_000;
 /// Vector attributes in a namespace.
 pub const MAX_VECTORS: usize = 8;
 /// The length of a vector.

@@ -14,7 +14,7 @@ use jiff::civil::DateTime;
 use jiff::fmt::temporal::Pieces;
 
 use super::excerpt;
-use super::limits::MAX_BYTES_VALUE;
+use super::limits::{MAX_BYTES_VALUE, MAX_NUMBER_CHARS};
 use crate::{Float, Scalar, ScalarType, Value, ValueType, Vector};
 
 /// Roughly what one value takes to convert, and to sort if it is in a list.
@@ -61,7 +61,8 @@ impl Literal {
             Err(_) => {}
         }
         // No type takes a NaN, so text that is no number is refused with the rest.
-        let number = text.parse().unwrap_or(f64::NAN);
+        let number =
+            text.parse().ok().filter(|_| text.len() <= MAX_NUMBER_CHARS).unwrap_or(f64::NAN);
         if text.contains(['.', 'e', 'E']) { Self::Float(number) } else { Self::Huge(number) }
     }
 

@@ -8,7 +8,7 @@ use half::f16;
 use half::slice::HalfFloatSliceExt;
 use zerocopy::IntoBytes;
 
-use super::limits::MAX_DIMENSIONS;
+use super::limits::{MAX_DIMENSIONS, MAX_NUMBER_CHARS};
 use crate::{Error, Precision, Vector, VectorAttribute, refuse};
 
 /// From here up, a number rounds to infinity as an `f16`.
@@ -29,7 +29,7 @@ pub fn vector_from_numbers(name: &str, text: &str) -> Result<Vector, Error> {
         let start = rest.trim_ascii_start();
         let (number, length) = fast_float2::parse_partial(start).unwrap_or((f32::NAN, 0));
         rest = start[length..].trim_ascii_start().get(1..).unwrap_or_default();
-        number
+        if length <= MAX_NUMBER_CHARS { number } else { f32::NAN }
     });
     finite(name, elements.collect())
 }
