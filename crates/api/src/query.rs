@@ -131,13 +131,11 @@ pub fn parse_query(body: &[u8]) -> Result<(QueryRequest, ReplyOptions), Error> {
     };
     let mut fusing = None;
     if let Some(raw) = query.rerank_by {
-        // Beside `rerank_by`, turbopuffer ignores `top_k`.
-        query.top_k = None;
         let (limit, None) = query.row_limit()? else {
             refuse!("`limit.per` cannot stand beside `rerank_by`: put it in each query");
         };
         fusing = Some((raw, query.offset.take(), limit));
-        query.limit = None;
+        (query.top_k, query.limit) = (None, None);
     }
     if let Some(field) = query.first_field() {
         refuse!("`{field}` cannot stand beside `queries`: put it in each query");

@@ -1,6 +1,6 @@
 //! The `schema` of a write, and a schema as replies show it.
 
-use freshet_model::request::limits::{MAX_ATTRIBUTES, MAX_FULL_TEXT_SEARCH_BYTES};
+use freshet_model::request::limits::{MAX_ATTRIBUTES, MAX_FULL_TEXT_SEARCH_BYTES, MAX_VECTORS};
 use freshet_model::request::{Declaration, DeclaredType, excerpt, unsupported};
 use freshet_model::{Error, Metric, RecallTarget, Schema, refuse};
 use serde::Deserialize;
@@ -9,8 +9,8 @@ use serde_json::{Map, Value, json};
 
 use crate::json::{Members, Object, as_text, is_object, parse_part};
 
-/// Room for the id and the vector too.
-pub type SchemaBody<'a> = Members<&'a RawValue, { MAX_ATTRIBUTES + 2 }>;
+/// Room for the id and the vectors too.
+pub type SchemaBody<'a> = Members<&'a RawValue, { MAX_ATTRIBUTES + MAX_VECTORS + 1 }>;
 
 /// A metric as the API spells it. [`Metric`] keeps its own names, which stored objects may hold.
 #[derive(Clone, Copy, Deserialize)]

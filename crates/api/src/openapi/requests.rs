@@ -317,12 +317,12 @@ fn multi_query() -> Value {
     let constant = ("rank_constant", unsigned(), "At least 1; 60 by default.");
     let options = object(&[], [constant, ("weights", array(number()), "One for each query.")]);
     let fusion = either(&[tuple(&[one_of(&["RRF"])]), tuple(&[one_of(&["RRF"]), options])]);
-    let [limit, offset] =
-        ["limit", "offset"].map(|name| query_fields().into_iter().find(|it| it.0 == name));
+    let cuts =
+        ["top_k", "limit", "offset"].map(|name| query_fields().into_iter().find(|it| it.0 == name));
     let fusion =
         ("rerank_by", fusion, "Fuses the rows into one list, which `limit` and `offset` then cut.");
     let fields = request_fields().into_iter().chain([queries, fusion]);
-    object(&["queries"], fields.chain(limit).chain(offset))
+    object(&["queries"], fields.chain(cuts.into_iter().flatten()))
 }
 
 #[rustfmt::skip]

@@ -183,3 +183,13 @@ fn list_parameters_are_decoded_and_checked() {
         400 | cursor | cursor=a%2Fb";
     assert_refusals(table, parse_list);
 }
+
+#[test]
+fn top_k_cuts_a_fusion_as_limit_does() {
+    let options = |cut: &str| {
+        let queries = r#""queries": [{"top_k": 5}, {"top_k": 5}], "rerank_by": ["RRF"]"#;
+        freshet_api::parse_query(format!("{{{queries}{cut}}}").as_bytes()).map(|it| it.1)
+    };
+    assert_eq!(options(r#", "top_k": 2"#).unwrap(), options(r#", "limit": 2"#).unwrap());
+    assert_refusals(r#"400 | give only one | , "top_k": 2, "limit": 3"#, options);
+}

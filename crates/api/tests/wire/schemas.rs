@@ -146,3 +146,15 @@ fn a_namespace_holds_1024_attributes_and_no_more() {
     let table = r#"400 | at most 1024 attributes | {"patch_rows": [{"id": 1, "more": 1}]}"#;
     assert_refusals(table, |body| full.bind(body));
 }
+
+#[test]
+fn a_schema_may_be_at_both_its_limits() {
+    let vectors = (0..8).map(|n| format!(r#""v{n}": {{"type": "[2]f32", "ann": true}}"#));
+    let declarations = vectors.chain((0..1024).map(|n| format!(r#""a{n}": "int""#)));
+    let write = format!(
+        r#"{{"create_namespace": true, "distance_metric": "cosine_distance",
+             "schema": {{"id": "uint", {}}}}}"#,
+        Vec::from_iter(declarations).join(",")
+    );
+    Namespace::with(&write).write(&write);
+}
