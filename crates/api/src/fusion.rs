@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use freshet_model::request::limits::MAX_SUBQUERIES;
 use freshet_model::request::{OutputRequest, Subquery, unsupported};
-use freshet_model::{Answer, Error, Row, refuse};
+use freshet_model::{Answer, Error, Measure, Row, refuse};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -87,7 +87,10 @@ impl Fusion {
         let mut scored = Vec::from_iter(found.into_values().map(|(it, score)| (it, score as f32)));
         scored.sort_by(|left, right| right.1.total_cmp(&left.1));
         let page = scored.into_iter().skip(self.offset).take(self.limit);
-        Answer::Rows(page.map(|(row, score)| Row { distance: Some(score), ..row }).collect())
+        Answer::Rows(
+            page.map(|(row, score)| Row { distance: Some(Measure::Single(score)), ..row })
+                .collect(),
+        )
     }
 }
 

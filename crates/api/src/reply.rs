@@ -9,7 +9,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use freshet_model::request::format_datetime;
 use freshet_model::{
-    Aggregated, Answer, Computed, Fragment, MeasuredRecall, Metadata, NamePage, Precision,
+    Aggregated, Answer, Computed, Fragment, Measure, MeasuredRecall, Metadata, NamePage, Precision,
     QueryOutcome, Recall, Row, Scalar, Schema, Value, Vector, WriteOutcome,
 };
 use half::f16;
@@ -291,9 +291,16 @@ impl Buffer {
         self.text("}");
     }
 
+    fn measure(&mut self, measure: Measure) {
+        match measure {
+            Measure::Single(value) => self.json(&value.min(f32::MAX)),
+            Measure::Double(value) => self.json(&value),
+        }
+    }
+
     fn computed(&mut self, computed: &Computed) {
         match computed {
-            Computed::Number(number) => self.json(&number.min(f32::MAX)),
+            Computed::Number(number) => self.measure(*number),
             Computed::Null => self.json(&()),
             Computed::Bool(value) => self.json(value),
             Computed::Fragments(fragments) => self.array(fragments, Self::fragment),
@@ -316,7 +323,7 @@ impl Buffer {
     fn open_row(&mut self, Row { document, distance, .. }: &Row) {
         self.text(r#"{"id":"#).scalar(&document.id.0);
         if let Some(distance) = distance {
-            self.text(r#","$dist":"#).json(&distance.min(f32::MAX));
+            self.text(r#","$dist":"#).measure(*distance);
         }
     }
 

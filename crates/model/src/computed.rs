@@ -76,13 +76,38 @@ pub enum OffsetUnit {
     Codepoints,
 }
 
+/// A distance or a score, with the precision that it is ranked and shown in. All the rows of one
+/// ranking have the same kind.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub enum Measure {
+    /// A distance, or a score that reads no attribute.
+    Single(f32),
+    /// A score that reads an attribute, whose values may differ only in their last digits.
+    Double(f64),
+}
+
+impl Measure {
+    /// Its value, exactly.
+    pub fn to_f64(self) -> f64 {
+        match self {
+            Self::Single(value) => value.into(),
+            Self::Double(value) => value,
+        }
+    }
+
+    /// Its value, which for a distance is exact.
+    pub fn to_f32(self) -> f32 {
+        self.to_f64() as f32
+    }
+}
+
 /// What a [`Computation`] gives for one row.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Computed {
     /// The distance of a vector that the row lacks.
     Null,
     /// A score or a distance.
-    Number(f32),
+    Number(Measure),
     /// Whether a filter matches.
     Bool(bool),
     /// Best first, and then in the order of the text.

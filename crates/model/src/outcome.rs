@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Computed, Document, Id, MeasuredRecall, Name, Scalar, Schema};
+use crate::{Computed, Document, Id, Measure, MeasuredRecall, Name, Scalar, Schema};
 
 /// The rows that one kind of operation touched.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,15 +37,15 @@ pub struct Row {
     /// The document.
     pub document: Document,
     /// Its true distance in a vector ranking, or its score in a ranking by score.
-    pub distance: Option<f32>,
+    pub distance: Option<Measure>,
     /// The attributes that were worked out for it, by name.
     pub computed: Vec<(Arc<str>, Computed)>,
 }
 
 impl Row {
-    /// A row with no computed attributes.
+    /// A row with no computed attributes, and no score.
     pub fn new(document: Document, distance: Option<f32>) -> Self {
-        Self { document, distance, computed: Vec::new() }
+        Self { document, distance: distance.map(Measure::Single), computed: Vec::new() }
     }
 
     /// The size that billing counts.

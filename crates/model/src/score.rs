@@ -111,7 +111,7 @@ impl Score {
     }
 
     /// The score when its [sole attribute](Self::sole_attribute) has `value`. A null stays one
-    /// through products and curves, and then counts as 0.
+    /// through products and curves, and then counts as 0. So does any `Decay` that reads it.
     pub fn given_attribute(&self, value: Option<f64>) -> Option<f64> {
         let or_zero = |part: &Self| part.given_attribute(value).unwrap_or(0.0);
         let score = match self {
@@ -121,6 +121,11 @@ impl Score {
             Self::Sum(parts) => parts.iter().map(or_zero).sum(),
             Self::Max(parts) => parts.iter().map(or_zero).reduce(f64::max).unwrap_or(0.0),
             Self::Product(weight, part) => weight * part.given_attribute(value)?,
+            Self::Curve(curve, part)
+                if curve.decays && value.is_none() && part.sole_attribute().is_some() =>
+            {
+                return None;
+            }
             Self::Curve(curve, part) => curve.at(part.given_attribute(value)?),
             Self::Bm25(_) | Self::Filter(_) => unreachable!("it has a sole attribute"),
         };

@@ -87,7 +87,7 @@ pub(super) fn consider(
 
 fn last_distance(answer: &Answer) -> Option<f32> {
     let Answer::Rows(rows) = answer else { return None };
-    rows.last()?.distance
+    Some(rows.last()?.distance?.to_f32())
 }
 
 fn can_audit(replica: &Replica) -> bool {

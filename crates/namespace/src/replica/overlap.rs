@@ -7,7 +7,7 @@ use freshet_model::Row;
 const TIE_SHARE: f32 = 1e-6;
 
 pub(super) fn distances(rows: &[Row]) -> Vec<f32> {
-    rows.iter().filter_map(|row| row.distance).collect()
+    rows.iter().filter_map(|row| Some(row.distance?.to_f32())).collect()
 }
 
 /// The share of the `exact` distances, which ascend, that are among those `found`. Any row that ties

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader, Round};
 use freshet_governor::{hold, spend};
-use freshet_model::{Computation, Computed, Metric, Projection, Row, Schema, Vector, VectorId};
+use freshet_model::{
+    Computation, Computed, Measure, Metric, Projection, Row, Schema, Vector, VectorId,
+};
 
 use super::highlight::highlight;
 use super::scope::Scope;
@@ -60,8 +62,11 @@ impl Computing {
                 Computation::Score(_) => Computed::Number(scorer().score(document)),
                 Computation::Filter(filter) => Computed::Bool(filter.matches(document)),
                 Computation::Distance(attribute, query) => {
-                    let distance =
-                        |stored| Computed::Number(distance(schema, *attribute, stored, query));
+                    let distance = |stored| {
+                        Computed::Number(Measure::Single(distance(
+                            schema, *attribute, stored, query,
+                        )))
+                    };
                     document.vectors.get(*attribute).map_or(Computed::Null, distance)
                 }
                 Computation::Highlight(it) => {

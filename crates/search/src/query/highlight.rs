@@ -9,7 +9,7 @@ use super::scored::DocumentScorer;
 
 /// A fragment that matches.
 struct Found {
-    score: f32,
+    score: f64,
     element: usize,
     bytes: Range<usize>,
 }
@@ -28,7 +28,7 @@ pub(super) fn highlight(
         for bytes in request.options.fragmenting.divide(text, &request.analysis) {
             let fragment = Value::Scalar(Scalar::String(text[bytes.clone()].into()));
             alone.attributes = vec![(request.attribute, fragment)];
-            let score = scorer.score(&alone);
+            let score = scorer.score(&alone).to_f64();
             if score > 0.0 {
                 found.push(Found { score, element, bytes });
             }

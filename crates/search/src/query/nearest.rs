@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use freshet_format::{Damaged, ReadError, Reader, Tier};
-use freshet_model::{Projection, Schema, Vector, VectorId};
+use freshet_model::{Measure, Projection, Schema, Vector, VectorId};
 use smallvec::SmallVec;
 
 use super::rows::{Place, Ranked, rank};
@@ -65,7 +65,7 @@ impl ByDistance {
         let found = self.with_parts(scope, reader, Nearest::run)?;
         let rows = found.into_iter().map(|Neighbor { part, row, distance }| {
             let part = place_among_all(part, self.attribute, &scope.snapshot);
-            (distance, Place { part, row }, Some((distance as f32).min(f32::MAX)))
+            (distance, Place { part, row }, Some(Measure::Single((distance as f32).min(f32::MAX))))
         });
         Ok(rank(rows).collect())
     }

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Reader, RowRecord};
 use freshet_governor::{hold, spend};
-use freshet_model::{Document, Projection, Row, Schema, VectorId, Vectors};
+use freshet_model::{Document, Measure, Projection, Row, Schema, VectorId, Vectors};
 
 use super::scope::Scope;
 use crate::row::StoredRow;
@@ -163,14 +163,14 @@ impl Documents {
 #[derive(Clone, Copy)]
 pub(super) struct Ranked {
     pub place: Place,
-    pub distance: Option<f32>,
+    pub distance: Option<Measure>,
     /// How many rows rank strictly before it.
     pub rank: usize,
 }
 
 /// Numbers `rows`, which are in order of their first part.
 pub(super) fn rank<T: PartialEq>(
-    rows: impl Iterator<Item = (T, Place, Option<f32>)>,
+    rows: impl Iterator<Item = (T, Place, Option<Measure>)>,
 ) -> impl Iterator<Item = Ranked> {
     let (mut previous, mut rank) = (None, 0);
     rows.enumerate().map(move |(index, (value, place, distance))| {
@@ -237,6 +237,8 @@ impl Reading {
         }
         let page = page.get_or_insert_with(|| Documents::new(ranked, wanted.clone()));
         let documents = page.run(ranked, projection, scope, reader)?.into_iter();
-        Ok(documents.map(|(ranked, document)| Row::new(document, ranked.distance)).collect())
+        let row =
+            |(Ranked { distance, .. }, document)| Row { distance, ..Row::new(document, None) };
+        Ok(documents.map(row).collect())
     }
 }

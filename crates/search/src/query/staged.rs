@@ -102,7 +102,8 @@ impl Staged {
             self.rule
         {
             // A later approximate search may have found a nearer row than an earlier one did.
-            let order = |row: &Row| (row.distance.map(f32::to_bits), row.document.id.clone());
+            let order =
+                |row: &Row| (row.distance.map(|it| it.to_f64().to_bits()), row.document.id.clone());
             self.rows.sort_by_cached_key(order);
         }
         let mut rows = self.rows.split_off(self.page.offset.min(self.rows.len()));

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_model::{
-    Aggregate, Aggregated, Answer, Computation, Computed, Document, Grouping, Id, Metric, Output,
-    Projection, Query, Ranking, Row, Scalar, Schema, Vector, VectorId, Vectors,
+    Aggregate, Aggregated, Answer, Computation, Computed, Document, Grouping, Id, Measure, Metric,
+    Output, Projection, Query, Ranking, Row, Scalar, Schema, Vector, VectorId, Vectors,
 };
 
 /// Checks `answer` to `query`. ANN is given few enough rows to find the nearest, but of many equal
@@ -52,7 +52,9 @@ pub fn check(schema: &Schema, documents: &BTreeMap<Id, Document>, query: &Query,
                         }
                         Computation::Distance(attribute, vector) => (
                             name.clone(),
-                            Computed::Number(distance(schema, *attribute, vector, document)),
+                            Computed::Number(Measure::Single(distance(
+                                schema, *attribute, vector, document,
+                            ))),
                         ),
                         _ => unreachable!("the tests of text have a model of their own"),
                     });

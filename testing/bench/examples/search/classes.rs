@@ -192,7 +192,7 @@ pub fn ids(answer: Answer) -> Result<Vec<Id>> {
 
 pub fn distances(answer: Answer) -> Result<Vec<f32>> {
     let Answer::Rows(rows) = answer else { bail!("not rows") };
-    Ok(rows.into_iter().filter_map(|row| row.distance).collect())
+    Ok(rows.into_iter().filter_map(|row| Some(row.distance?.to_f32())).collect())
 }
 
 pub fn warm(table: &Table, query: &Query) -> Result<Vec<Id>> {

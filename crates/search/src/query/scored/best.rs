@@ -14,17 +14,17 @@ const ROUNDING_SLACK: f64 = 1.0 + 1e-9;
 pub(super) struct Best {
     count: usize,
     /// The bits of the best `count` scores, which order as the scores do.
-    scores: BinaryHeap<Reverse<u32>>,
+    scores: BinaryHeap<Reverse<u64>>,
     /// A row must score this much to be kept.
-    threshold: f32,
+    threshold: f64,
     /// A row whose bound is no more than this cannot, however its score is rounded.
     hopeless: f64,
-    rows: Vec<(f32, Place)>,
+    rows: Vec<(f64, Place)>,
 }
 
 impl Best {
     pub fn new(count: usize, takes_zeros: bool) -> Self {
-        let threshold = if takes_zeros { 0.0 } else { f32::from_bits(1) };
+        let threshold = if takes_zeros { 0.0 } else { f64::from_bits(1) };
         Self {
             count,
             scores: BinaryHeap::new(),
@@ -44,7 +44,7 @@ impl Best {
         self.hopeless - rest * ROUNDING_SLACK
     }
 
-    pub fn offer(&mut self, score: f32, place: Place) {
+    pub fn offer(&mut self, score: f64, place: Place) {
         if score < self.threshold {
             return;
         }
@@ -59,19 +59,20 @@ impl Best {
         }
         if let Some(Reverse(last)) = self.scores.peek().filter(|_| self.scores.len() == self.count)
         {
-            self.threshold = f32::from_bits(*last);
+            self.threshold = f64::from_bits(*last);
             self.hopeless = below(self.threshold);
         }
     }
 
     /// The best `count` and all that tie with the last, best first and then in order of place.
-    pub fn finish(mut self) -> Vec<(f32, Place)> {
+    pub fn finish(mut self) -> Vec<(f64, Place)> {
         self.rows.retain(|(score, _)| *score >= self.threshold);
         self.rows.sort_unstable_by_key(|(score, place)| (Reverse(score.to_bits()), *place));
         self.rows
     }
 }
 
-fn below(threshold: f32) -> f64 {
-    f64::from(threshold.next_down()) / ROUNDING_SLACK
+/// It leaves room for a score, or each part of one, that is rounded up to 32 bits.
+fn below(threshold: f64) -> f64 {
+    f64::from((threshold as f32).next_down().next_down()) / ROUNDING_SLACK
 }

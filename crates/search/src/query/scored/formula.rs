@@ -3,7 +3,9 @@
 //! A leaf is one term of a keyword query, one filter, or one function of a single attribute. Usually
 //! no score exceeds the sum of its leaves, so that sum can rule a row out before its score is known.
 
-use freshet_model::{Bm25, Curve, Field, Filter, MAX_SCORE, Score};
+use std::ops::Range;
+
+use freshet_model::{Bm25, Curve, Field, Filter, MAX_SCORE, Measure, Score};
 
 use crate::index::text::{Ceiling, Terms};
 
@@ -17,7 +19,8 @@ enum Node {
     Function(usize),
     Sum(Vec<Node>),
     Max(Vec<Node>),
-    Curve(Curve, f64, Box<Node>),
+    /// With its weight, and the functions under it.
+    Curve(Curve, f64, Range<usize>, Box<Node>),
 }
 
 /// A part of a score that depends on one attribute and nothing else.
@@ -25,10 +28,16 @@ pub(super) struct Function {
     pub field: Field,
     score: Score,
     weight: f64,
+    is_under_decay: bool,
 }
 
 impl Function {
+    /// Under a `Decay`, a null is worth NaN. That tells it from 0, which the curve would rank first.
+    /// Such a formula is not bounded, so nothing but [`Formula::evaluate`] sees the worth.
     pub fn worth(&self, value: Option<f64>) -> f64 {
+        if self.is_under_decay && value.is_none() {
+            return f64::NAN;
+        }
         let score = self.score.given_attribute(value).unwrap_or(0.0);
         (score * self.weight).clamp(-MAX_SCORE, MAX_SCORE)
     }
@@ -65,7 +74,7 @@ impl Formula {
     fn flatten(&mut self, score: Score, weight: f64, filters: &mut Vec<Filter>) -> Node {
         if let Some(field) = score.sole_attribute() {
             self.is_bounded &= !score.may_be_negative();
-            self.functions.push(Function { field, score, weight });
+            self.functions.push(Function { field, score, weight, is_under_decay: false });
             return Node::Function(self.functions.len() - 1);
         }
         let mut all = |parts: Vec<Score>| {
@@ -83,7 +92,10 @@ impl Formula {
             }
             Score::Curve(curve, part) => {
                 self.is_bounded = false;
-                Node::Curve(curve, weight, Box::new(self.flatten(*part, 1.0, filters)))
+                let first = self.functions.len();
+                let part = Box::new(self.flatten(*part, 1.0, filters));
+                self.functions[first..].iter_mut().for_each(|it| it.is_under_decay |= curve.decays);
+                Node::Curve(curve, weight, first..self.functions.len(), part)
             }
             Score::Bm25(query) => {
                 self.first_leaves.push(self.term_count() + query.terms.len());
@@ -105,22 +117,41 @@ impl Formula {
 
     /// The score of a row whose leaves have these `values`. They are always added in one order, so
     /// equal documents tie exactly, wherever they are stored.
-    pub fn evaluate(&self, values: &[f64]) -> f32 {
+    pub fn evaluate(&self, values: &[f64]) -> f64 {
         // Adding zero turns -0 into +0, so that scores order as their bits do.
-        (self.value_of(&self.root, values) as f32).clamp(0.0, f32::MAX) + 0.0
+        self.measure(self.value_of(&self.root, values).max(0.0) + 0.0).to_f64()
+    }
+
+    /// A score as it is ranked and shown. Only attributes need more than 32 bits.
+    pub fn measure(&self, score: f64) -> Measure {
+        if self.functions.is_empty() {
+            Measure::Single((score as f32).min(f32::MAX))
+        } else {
+            Measure::Double(score)
+        }
     }
 
     fn value_of(&self, node: &Node, values: &[f64]) -> f64 {
         let value = |part| self.value_of(part, values);
+        let functions = &values[self.term_count() + self.filter_weights.len()..];
         match node {
             Node::Query(at) => {
-                values[self.first_leaves[*at]..self.first_leaves[at + 1]].iter().sum()
+                let sum = values[self.first_leaves[*at]..self.first_leaves[at + 1]].iter().sum();
+                let weight = self.queries[*at].1;
+                if functions.is_empty() || weight == 0.0 {
+                    return sum;
+                }
+                // The whole is not rounded, so this part is: its last bits would break true ties.
+                weight * f64::from((sum / weight) as f32)
             }
             Node::Filter(at) => values[self.term_count() + at],
-            Node::Function(at) => values[self.term_count() + self.filter_weights.len() + at],
+            Node::Function(at) => functions[*at],
             Node::Sum(parts) => parts.iter().map(value).sum(),
             Node::Max(parts) => parts.iter().map(value).reduce(f64::max).unwrap_or(0.0),
-            Node::Curve(curve, weight, part) => weight * curve.at(value(part)),
+            Node::Curve(_, _, read, _) if functions[read.clone()].iter().any(|it| it.is_nan()) => {
+                0.0
+            }
+            Node::Curve(curve, weight, _, part) => weight * curve.at(value(part)),
         }
     }
 }

@@ -119,7 +119,8 @@ impl ByScore {
             }
         };
         let rows = ties.run(scope, reader)?.iter();
-        Ok(rank(rows.map(|&(score, place)| (score, place, Some(score)))).collect())
+        Ok(rank(rows.map(|&(score, place)| (score, place, Some(self.formula.measure(score)))))
+            .collect())
     }
 
     /// Gets every segment's lists, matches and values ready, as far as the blocks in memory allow.
@@ -149,7 +150,7 @@ impl ByScore {
         round.finish()
     }
 
-    fn search(&mut self, scope: &Scope) -> Result<Vec<(f32, Place)>, ReadError> {
+    fn search(&mut self, scope: &Scope) -> Result<Vec<(f64, Place)>, ReadError> {
         let Formula { queries, filter_weights, functions, .. } = &self.formula;
         let snapshot = &scope.snapshot;
         let mut terms = Vec::new();

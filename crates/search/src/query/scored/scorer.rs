@@ -1,7 +1,7 @@
 //! Scores single documents that are already in hand, exactly as a ranking would have.
 
 use freshet_format::{ReadError, Reader, Round};
-use freshet_model::{Document, Filter, Scalar, Score};
+use freshet_model::{Document, Filter, Measure, Scalar, Score};
 
 use super::formula::{Formula, TermScorer};
 use super::terms::{Gathering, count_terms};
@@ -42,7 +42,7 @@ impl DocumentScorer {
     }
 
     /// It must have been prepared.
-    pub fn score(&self, document: &Document) -> f32 {
+    pub fn score(&self, document: &Document) -> Measure {
         let Formula { queries, filter_weights, functions, .. } = &self.formula;
         assert_eq!(self.scorers.len(), queries.len(), "statistics come before scores");
         let mut values = Vec::new();
@@ -60,6 +60,6 @@ impl DocumentScorer {
         values.extend(functions.iter().map(|function| {
             function.worth(document.scalar(function.field).and_then(Scalar::to_number))
         }));
-        self.formula.evaluate(&values)
+        self.formula.measure(self.formula.evaluate(&values))
     }
 }

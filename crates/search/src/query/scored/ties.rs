@@ -26,8 +26,8 @@ struct Walk {
 
 pub(super) struct Ties {
     /// Best first. It lacks the tied rows that a walk has yet to find.
-    kept: Vec<(f32, Place)>,
-    last_score: f32,
+    kept: Vec<(f64, Place)>,
+    last_score: f64,
     /// How many of the tied rows the answer has room for.
     needed: usize,
     walks: Vec<Walk>,
@@ -35,7 +35,7 @@ pub(super) struct Ties {
 
 impl Ties {
     /// `rows` are the best `count` and all that tie with the last, best first and then by place.
-    pub fn new(mut rows: Vec<(f32, Place)>, count: usize, scope: &Scope) -> Self {
+    pub fn new(mut rows: Vec<(f64, Place)>, count: usize, scope: &Scope) -> Self {
         let last_score = rows.last().map_or(0.0, |(score, _)| *score);
         let tied = rows.split_off(rows.partition_point(|(score, _)| *score > last_score));
         let (needed, mut walks) = (count - rows.len(), Vec::new());
@@ -60,7 +60,7 @@ impl Ties {
         &mut self,
         scope: &mut Scope,
         reader: &Reader,
-    ) -> Result<&[(f32, Place)], ReadError> {
+    ) -> Result<&[(f64, Place)], ReadError> {
         let mut round = Round::default();
         for Walk { segment: index, tied, scan, found } in &mut self.walks {
             let segment = &scope.snapshot.live_segments()[*index].segment;
