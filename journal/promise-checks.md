@@ -12,6 +12,7 @@ It then searches the bucket and the cache disks for deleted rows, kills and wipe
 | `lease0`, `tight-lease0` | The same with `--lease 0`, stopped clocks, and jumps in the time of day |
 | `storm` | Two faults at all times, on crowded nodes |
 | `long` | Partitions and outages of 20 to 70 s |
+| `keys` | Only the surge of keyed writes, across orderly restarts |
 
 A seed fixes the order of the faults, but not their timing. The check does not try TLS, damaged buckets, proxies, upgrades, imports, real SDKs, overload or large namespaces.
 
@@ -25,6 +26,9 @@ The *first* version of the check expects the protocol of `2dae3d4`, and the *sec
 |---|---|---|--:|--:|--:|--:|--:|--:|--:|---|---|
 | `2dae3d4` | first | tight | 584655 | 52 | 94,954 | 33,815 | 9,376 | 13,778 | 55 | B14, W7, D2 | B6 (2), B7 (41), L10 (567) |
 | `2dae3d4` | first | tight-lease0 | 182231 | 57 | 84,240 | 28,246 | 5,190 | 13,728 | 57 | W7, D2 | B7 (37), L10 (257) |
+| `2dae3d4` | second | default --seconds 60 --lease 1s --faults kill,pause,lossy | 419835 | 10 | 15,214 | 5,668 | 274 | 1,470 | 46 | B1, B11, B14, W7, L7, L8, L9, L10, L11, D1, D3, D4 | B5 (12), B7 (8), N6 (3) |
+| `2dae3d4` | second | default --seconds 30 --faults stop | 116084 | 3 | 12,566 | 5,737 | 91 | 466 | 47 | B1, B10, B11, B14, W7, L9, L10, L11, D1, D3, D4 | B5 (10), B7 (8), N6 (2) |
+| `2dae3d4` | second | keys --seconds 5 --pace 0.25 --faults stop | 411026 | 1 | 0 | 5 | 0 | 0 | 9 | B3, B4, B5, B6, B7, B8, B9, B10, B11, B12, B13, B14, W1, W3, W4, W6, W8, Q1, Q2, Q3, Q4, Q5, Q6, Q7, Q8, Q9, Q10, Q11, Q12, Q13, Q14, N1, N2, N3, N4, N5, N6, N11, F1, L3, L4, L6, L7, L9, L10, L11, D1, D2, D3, D4, T1 | B1 (169) |
 
 <!-- end of runs -->
 
@@ -40,3 +44,6 @@ Before those, 24 runs of `2dae3d4` dealt 1,072 faults and got 1,500,800 answers,
 | B14 | Under a lease, a node whose clock had stood still answered from old state. With `--lease 0` it did not. |
 | L10 | In a long outage of the bucket, many queries waited 5 to 10 s for their 503. |
 | D1 | In one `storm` with `--lease 0`, 22 segments still held deleted rows 110 s after the last fault, against a deadline of 86 s. |
+
+The second version was first run on `2dae3d4`, to show that its new cases can fail. They did: a late resend undid another client's change (B5), and even lifted a hold (N6),
+and another change under a used key got a 200 without being applied (B1).
