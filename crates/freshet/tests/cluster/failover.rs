@@ -72,12 +72,12 @@ fn send_once(client: &Client, table: &Table, id: u64) -> tokio::task::JoinHandle
 
 #[tokio::test]
 async fn a_paused_owner_is_harmless_when_it_wakes_at_once() {
-    a_superseded_owner_is_harmless(Absence::Paused, "--lease=1000", false).await;
+    a_superseded_owner_is_harmless(Absence::Paused, "--lease=1s", false).await;
 }
 
 #[tokio::test]
 async fn a_paused_owner_is_harmless_when_it_wakes_after_collection() {
-    a_superseded_owner_is_harmless(Absence::Paused, "--lease=1000", true).await;
+    a_superseded_owner_is_harmless(Absence::Paused, "--lease=1s", true).await;
 }
 
 #[tokio::test]
@@ -87,12 +87,12 @@ async fn a_paused_owner_is_harmless_without_a_lease() {
 
 #[tokio::test]
 async fn a_cut_off_owner_is_harmless_when_it_returns_at_once() {
-    a_superseded_owner_is_harmless(Absence::CutOff, "--lease=1000", false).await;
+    a_superseded_owner_is_harmless(Absence::CutOff, "--lease=1s", false).await;
 }
 
 #[tokio::test]
 async fn a_cut_off_owner_is_harmless_when_it_returns_after_collection() {
-    a_superseded_owner_is_harmless(Absence::CutOff, "--lease=1000", true).await;
+    a_superseded_owner_is_harmless(Absence::CutOff, "--lease=1s", true).await;
 }
 
 #[tokio::test]

@@ -32,7 +32,7 @@ async fn each_change_is_seen_at_once_through_every_node(flags: &[&str]) {
 
 #[tokio::test]
 async fn each_change_is_seen_at_once_under_a_lease() {
-    each_change_is_seen_at_once_through_every_node(&[]).await;
+    each_change_is_seen_at_once_through_every_node(&["--lease=1s"]).await;
 }
 
 #[tokio::test]
@@ -48,7 +48,7 @@ fn namespace_requests(stats: &Stats) -> u64 {
 #[tokio::test]
 async fn warm_queries_and_idle_namespaces_make_no_bucket_request() {
     // The long lease keeps a busy machine from adding roster reads of its own.
-    let cluster = Cluster::start(2, &["--lease=10000", "--grace=500"]).await;
+    let cluster = Cluster::start(2, &["--lease=10s", "--grace=500"]).await;
     let (clients, mut table) = (cluster.clients(), Table::new("warm", 16));
     table.upsert(&clients[0], 0..5000, 1).await;
     table.until_indexed(&clients[0]).await;
