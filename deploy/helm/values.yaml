@@ -24,7 +24,8 @@ tls:
   # A Secret of type kubernetes.io/tls. With it the port speaks only TLS, to clients and to peers.
   secret: ""
 
-# For nodes and indexers alike: AWS_REGION, AWS_ENDPOINT, FRESHET_LEASE and so on.
+# For nodes and indexers alike: AWS_REGION, AWS_ENDPOINT, and so on. Each query waits for a read of the
+# bucket, unless you set a lease, as with `FRESHET_LEASE: 1s`. That is safe only if no clock ever stands still.
 env: {}
 # Such as `- secretRef: {name: bucket-credentials}`, where the service account gives none.
 envFrom: []

@@ -64,6 +64,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="FreshetQueriesRefused"}', value: 1}
           - {labels: '{alertname="FreshetQueriesSlow"}', value: 1}
+  - name: every query waits for one round trip to a slow bucket
+    interval: 1m
+    input_series:
+      - {series: 'freshet_request_seconds_bucket{job="freshet",instance="a",operation="query",le="0.1"}', values: 0+0x30}
+      - {series: 'freshet_request_seconds_bucket{job="freshet",instance="a",operation="query",le="0.3"}', values: 0+100x30}
+      - {series: 'freshet_request_seconds_bucket{job="freshet",instance="a",operation="query",le="+Inf"}', values: 0+100x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []
   - name: recall stays low on one node, and recovers on another
     interval: 1m
     input_series:

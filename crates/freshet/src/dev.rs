@@ -47,8 +47,8 @@ struct NodeFlags {
     /// Unindexed bytes in a namespace beyond which writes are refused.
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]
     backlog_limit: Option<u64>,
-    /// How long one read of the roster vouches for a node.
-    #[arg(long, value_name = "DURATION", value_parser = units::duration)]
+    /// How long one read of the roster vouches for a node. By default each query waits for a new one.
+    #[arg(long, value_name = "DURATION", value_parser = units::lease)]
     lease: Option<Duration>,
     /// Each node's memory cache. By default the nodes share a quarter of the machine's memory.
     #[arg(long, value_name = "BYTES", value_parser = units::bytes)]

@@ -30,6 +30,15 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     }
 }
 
+/// A [`duration`] that must have a unit unless it is 0. A lease of `1` would be a millisecond: too
+/// short to spare a query its wait, and long enough to make freshness depend on the clock.
+pub fn lease(text: &str) -> Result<Duration, String> {
+    match text.parse::<f64>() {
+        Ok(number) if number != 0.0 => Err(format!("`{text}` needs a unit, as in 500ms or 1s")),
+        _ => duration(text),
+    }
+}
+
 /// A duration as [`duration`] reads it.
 pub fn duration_text(duration: Duration) -> String {
     humantime::format_duration(duration).to_string()
@@ -47,6 +56,16 @@ mod tests {
         assert_eq!(duration(&duration_text(Duration::from_millis(1500))), duration("1.5s"));
         for wrong in ["", "s", "-1", "1.5", "3 parsecs"] {
             assert!(duration(wrong).is_err(), "{wrong}");
+        }
+    }
+
+    #[test]
+    fn a_lease_needs_a_unit_unless_it_is_zero() {
+        assert_eq!(lease("0"), Ok(Duration::ZERO));
+        assert_eq!(lease(&duration_text(Duration::ZERO)), Ok(Duration::ZERO));
+        assert_eq!(lease("1s"), Ok(Duration::from_secs(1)));
+        for wrong in ["1", "1000", "1.0", "+1", ""] {
+            assert!(lease(wrong).is_err(), "{wrong}");
         }
     }
 

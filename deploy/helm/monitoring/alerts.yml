@@ -45,14 +45,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of requests get a 503."
+      # Without a lease each query waits for the bucket. With one, 0.15 suits better.
       - alert: FreshetQueriesSlow
         expr: >-
           histogram_quantile(0.99,
-          sum by (job, le) (rate(freshet_request_seconds_bucket{operation="query"}[5m]))) > 0.15
+          sum by (job, le) (rate(freshet_request_seconds_bucket{operation="query"}[5m]))) > 0.5
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Query p99 is over 150 ms."
+          summary: "Query p99 is over 500 ms."
       - alert: FreshetQueriesRefused
         expr: >-
           sum by (job) (rate(freshet_requests_total{operation="query",status="429"}[5m]))

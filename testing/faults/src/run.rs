@@ -86,7 +86,7 @@ pub async fn run(arguments: Arguments) -> Result<PathBuf> {
 
 fn options(arguments: &Arguments, data: PathBuf) -> Result<Options> {
     let words = |flags: &str| flags.split_whitespace().map(str::to_owned).collect();
-    let lease = arguments.lease.map(|lease| format!("--lease {lease}")).unwrap_or_default();
+    let lease = arguments.lease.map(|lease| format!("--lease {lease}ms")).unwrap_or_default();
     Ok(Options {
         nodes: arguments.nodes,
         indexers: arguments.indexers,

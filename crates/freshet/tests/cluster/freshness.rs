@@ -40,6 +40,25 @@ async fn each_change_is_seen_at_once_without_a_lease() {
     each_change_is_seen_at_once_through_every_node(&["--lease=0"]).await;
 }
 
+/// Only a read that was sent after the query came is safe whatever the node's clock has done.
+#[tokio::test]
+async fn by_default_each_query_waits_for_a_new_read_of_the_roster() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("default", 8));
+    table.upsert(&client, 0..3, 1).await;
+    let proof_waits = async || {
+        let metrics = client.get("/metrics").await.unwrap().body;
+        let metrics = String::from_utf8(metrics.to_vec()).unwrap();
+        let count = metrics.lines().find_map(|it| it.strip_prefix("freshet_proof_waits_total "));
+        count.map_or(0, |count| count.parse::<u64>().unwrap())
+    };
+    let before = proof_waits().await;
+    for _ in 0..20 {
+        table.query(&client, &json!({"top_k": 3})).await;
+    }
+    assert!(proof_waits().await >= before + 20);
+}
+
 /// Roster reads are left out: they go on at a fixed rate for each node, whatever it serves.
 fn namespace_requests(stats: &Stats) -> u64 {
     stats.all.total.requests() - stats.all.of(KeyKind::Roster).requests()
