@@ -21,7 +21,7 @@ pub struct ClusterConfig {
     pub zone: Option<String>,
     /// See [`Member::memory_bytes`](crate::Member::memory_bytes).
     pub memory_bytes: Option<u64>,
-    /// The lease to create the cluster with, and the longest that this process will trust.
+    /// For how long this process trusts a read of the roster. With zero it trusts no clock.
     pub lease: Duration,
     /// The [grace period](crate::Roster::grace) to create the cluster with.
     pub grace: Duration,

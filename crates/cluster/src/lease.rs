@@ -5,6 +5,9 @@
 //! itself there is a *proof*, which lets it answer for one lease. A successor waits for longer than
 //! that, so the two never answer at once.
 //!
+//! That trusts the node's clock to keep running, so by default the lease is zero: a query then needs a
+//! proof that was sent after it came, which all the queries that are waiting share.
+//!
 //! A proof counts from when its read was *sent*. Counted from the reply, it could be renewed by a
 //! reply that was delayed until after the eviction. Reads overlap, so one slow reply costs nothing.
 
@@ -66,9 +69,8 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
-    /// Trusts the shorter of the two: successors wait out the roster's lease, not ours.
-    pub(crate) fn new(ours: Duration, rosters: Duration, now: Instant) -> Self {
-        let trusted = ours.min(rosters);
+    /// Successors wait out the roster's lease, which any roster that shows us has raised to `trusted`.
+    pub(crate) fn new(trusted: Duration, now: Instant) -> Self {
         let period = match trusted {
             Duration::ZERO => IDLE_PERIOD,
             _ => (trusted / READS_PER_LEASE).clamp(MIN_SPACING, MAX_PERIOD),

@@ -123,6 +123,7 @@ impl Membership {
                 zone: self.config.zone.clone(),
                 features: self.feature_names(),
                 memory_bytes,
+                lease: Some(self.config.lease),
                 unknown: Default::default(),
             })),
             Phase::In { me, .. } if self.is_leaving => Some(Change::Evict { member: me, by: me }),

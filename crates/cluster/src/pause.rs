@@ -8,6 +8,10 @@
 //! So a change that was held through a pause is dropped, with an error that invites a resend. A pause
 //! can strike anywhere, which is why every stage that can hold a change asks again before it passes
 //! the change on, from the listener to the sequencer. Reads need no such rule.
+//!
+//! If the clock stood still too, only the process's eviction shows the pause. So a process without a
+//! lease counts an eviction as a pause. Since it may act before it hears of that, owners also refuse
+//! the changes that it passes on under an evicted incarnation.
 
 use freshet_host::Instant;
 use freshet_model::Error;

@@ -68,6 +68,9 @@ pub struct Member {
     /// The memory that an indexer has for its jobs. Owners size merges by the least.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_bytes: Option<u64>,
+    /// The lease that it trusts. A member of an older build does not say, and may trust the roster's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lease: Option<Duration>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -88,7 +91,8 @@ impl Secret {
 pub struct Roster {
     /// Raised by every change.
     pub version: RosterVersion,
-    /// Fixed when the cluster is created.
+    /// What successors wait out. It is at least the lease of every member, and of every evicted one
+    /// whose lease may still be running: the swap that admits a member raises it.
     pub lease: Duration,
     /// No node deletes an object sooner than this after the last head that needed it. Fixed when
     /// the cluster is created.
@@ -136,6 +140,9 @@ pub(crate) enum Change {
     Evict { member: Incarnation, by: Incarnation },
     /// Sets a member's weight.
     Weigh { member: Incarnation, weight: u32 },
+    /// Lowers the roster's lease to what the members of the version `seen` need. Its author has known
+    /// that version for a quarantine. That says nothing of a later one, so only that one is changed.
+    ShortenLease { seen: RosterVersion, lease: Duration },
 }
 
 impl Roster {
@@ -191,12 +198,16 @@ impl Roster {
         self.members.iter().find(|member| member.incarnation.token == token)
     }
 
+    pub(crate) fn longest_lease_of_members(&self) -> Duration {
+        self.members.iter().map(|it| it.lease.unwrap_or(self.lease)).max().unwrap_or_default()
+    }
+
     /// The next version, or `None` if none of the changes has any effect.
     pub(crate) fn after(&self, changes: &[Change], last_writer: u64, nonce: u64) -> Option<Self> {
         let version = RosterVersion(self.version.0.checked_add(1)?);
         let mut next = Self { version, last_writer, nonce, ..self.clone() };
         changes.iter().for_each(|change| next.apply(change));
-        (next.members != self.members).then_some(next)
+        (next.members != self.members || next.lease != self.lease).then_some(next)
     }
 
     fn apply(&mut self, change: &Change) {
@@ -210,6 +221,11 @@ impl Roster {
             Change::Weigh { member, weight } => {
                 if let Some(line) = self.members.iter_mut().find(|it| it.incarnation == member) {
                     line.weight = weight;
+                }
+            }
+            Change::ShortenLease { seen, lease } => {
+                if seen.0.checked_add(1) == Some(self.version.0) {
+                    self.lease = lease.max(self.longest_lease_of_members());
                 }
             }
         }
@@ -227,6 +243,7 @@ impl Roster {
             return;
         }
         self.remove(|member| member.name == applicant.name);
+        self.lease = self.lease.max(applicant.lease.unwrap_or_default());
         let features = &applicant.features - &self.features;
         let incarnation = Incarnation { admitted: self.version, token };
         let place = self.members.partition_point(|member| member.incarnation < incarnation);
@@ -258,6 +275,7 @@ pub(crate) mod tests {
             zone: None,
             features: BTreeSet::new(),
             memory_bytes: None,
+            lease: None,
             unknown: Unknown::NONE,
         })
     }
@@ -310,6 +328,27 @@ pub(crate) mod tests {
         let view = View::new(None, adopted, None, Instant::default());
         for owner in [founder(0), Incarnation { admitted: RosterVersion(1_000_000), token: 7 }] {
             assert!(matches!(view.standing(owner), crate::Standing::Evicted { .. }));
+        }
+    }
+
+    #[test]
+    fn the_lease_is_shortened_only_in_the_version_that_was_seen_and_never_under_a_members() {
+        let with_lease = |name, token, seconds, seen: &Roster| {
+            let Change::Admit(member) = admit(name, token, seen) else { unreachable!() };
+            Change::Admit(Member { lease: Some(Duration::from_secs(seconds)), ..member })
+        };
+        let first = roster_of(1);
+        let shorten =
+            |seen: &Roster| Change::ShortenLease { seen: seen.version, lease: Duration::ZERO };
+        assert!(first.after(&[shorten(&first)], 0, 0).is_none(), "an older build may trust it");
+
+        let second = first.after(&[with_lease("node-0", 7, 0, &first)], 0, 0).unwrap();
+        assert!(second.after(&[shorten(&first)], 0, 0).is_none());
+        assert_eq!(second.after(&[shorten(&second)], 0, 0).unwrap().lease, Duration::ZERO);
+        let mut both = [with_lease("node-1", 8, 5, &second), shorten(&second)];
+        for _order in 0..2 {
+            assert_eq!(second.after(&both, 0, 0).unwrap().lease, Duration::from_secs(5));
+            both.reverse();
         }
     }
 

@@ -11,6 +11,7 @@ use freshet_host::{Instant, planted};
 use freshet_model::Name;
 
 use crate::placement::Placement;
+use crate::roster::Change;
 use crate::{Incarnation, Member, Role, Roster, RosterVersion};
 
 /// The newest roster seen, and our place in it.
@@ -19,7 +20,7 @@ pub struct View {
     pub roster: Roster,
     /// Our incarnation, if this very roster shows it.
     pub me: Option<Incarnation>,
-    /// Our latest incarnation, even if it has been evicted. Only a planted bug acts under it.
+    /// Our latest incarnation, even if it has been evicted. Only a planted bug claims under it.
     pub latest_me: Option<Incarnation>,
     /// Oldest first, ending with this roster's. Only the first can have run out when the view was
     /// made: it stands for all before it, so memory is bounded by the changes in one quarantine.
@@ -71,9 +72,11 @@ impl View {
         sightings.drain(..over.saturating_sub(1));
         let before = previous.iter().flat_map(|view| &view.roster.members);
         let departed = before.map(|it| it.incarnation).filter(|&it| roster.member(it).is_none());
+        // The sightings stay in order even if the roster's lease has been shortened.
+        let earlier_end = sightings.last().map_or(now, |sighting| sighting.quarantine_ends);
         sightings.push(Sighting {
             version: roster.version,
-            quarantine_ends: now + quarantine(&roster),
+            quarantine_ends: earlier_end.max(now + quarantine(&roster)),
             departed: departed.collect(),
         });
         let nodes = Placement::new(&roster.members, Role::Node);
@@ -127,12 +130,21 @@ impl View {
     pub fn quarantine(&self) -> Duration {
         quarantine(&self.roster)
     }
+
+    /// The change that sheds a lease which no member has, once every evicted holder's has run out.
+    /// It is left to the oldest member, so that they do not all try.
+    pub(crate) fn shorter_lease(&self, now: Instant) -> Option<Change> {
+        let is_oldest = Some(self.roster.members.first()?.incarnation) == self.me;
+        let is_due = is_oldest && self.sightings.last()?.quarantine_ends <= now;
+        let lease = is_due.then(|| self.roster.longest_lease_of_members())?;
+        (lease < self.roster.lease)
+            .then_some(Change::ShortenLease { seen: self.roster.version, lease })
+    }
 }
 
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
-    use crate::roster::Change;
     use crate::roster::tests::{evict, founder, roster_of};
 
     pub(crate) fn at(milliseconds: u64) -> Instant {

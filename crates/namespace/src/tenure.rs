@@ -155,6 +155,11 @@ impl Tenure {
         self.overlap.get().map_or(Ok(()), |overlap| self.check_overlap(*overlap))
     }
 
+    /// Whether the swap of a handover may have been sent.
+    pub fn is_in_overlap(&self) -> bool {
+        self.overlap.get().is_some()
+    }
+
     fn check_overlap(&self, Overlap { successor, until }: Overlap) -> Result<(), Failure> {
         let mut is_successor_shown = self.context.cluster.view().member(successor).is_some();
         if planted("overlap-without-successors-proof") {

@@ -27,6 +27,9 @@ use freshet_storage::marker::put_marker;
 use freshet_storage::paths;
 use tokio::sync::oneshot;
 
+/// How long a claimant waits to see itself in the roster. No request waits for longer.
+const PROOF_LIMIT: Duration = Duration::from_secs(25);
+
 /// What a node that holds nothing of a namespace knows after reading its head.
 #[derive(Clone, Copy)]
 pub(crate) struct Facts {
@@ -147,8 +150,13 @@ pub(crate) async fn take(
     let (tag, state) = match time_aside {
         Some(time) => Box::pin(set_aside(context, name, (&found, expected), &head, time)).await?,
         None => {
-            swap_and_load(context, name, (&found, expected), (&head, held), purpose, preview)
-                .await?
+            // A node that was frozen, and has not heard of its eviction, must not apply the writes that
+            // it held. Had it been frozen after this proof, nobody could have written without a claim.
+            let proof = context.cluster.prove(me, context.host.now() + PROOF_LIMIT);
+            let load =
+                swap_and_load(context, name, (&found, expected), (&head, held), purpose, preview);
+            let (loaded, proof) = futures::join!(load, proof);
+            proof.map_err(unavailable).and(loaded)?
         }
     };
     tracing::debug!(namespace = %name, segments = head.segments().len(), entries = state.tail.len(), "claimed");

@@ -53,6 +53,8 @@ const _: () = assert!(2 * 3 * RENEWAL_STEP.as_secs() < HOLD_TIME.as_secs(), "one
 pub(crate) async fn describe(registry: &Arc<Registry>, name: &Name, may_claim: bool) -> Reply {
     let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
     let described = async {
+        // The destination, or the node that its client asked, may trust no clock.
+        registry.prove_without_lease(name, deadline).await?;
         let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
         owned.for_request().describe(deadline).await
     };

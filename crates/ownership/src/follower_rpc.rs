@@ -52,9 +52,17 @@ pub(crate) fn upstream(registry: &Arc<Registry>) -> Arc<dyn Upstream> {
 
 /// The owner's answer to a question, which counts as use of the namespace. A claimant serves only
 /// after its quarantine, and so confirms nothing until then.
-pub(crate) async fn confirm(registry: &Arc<Registry>, name: &Name, may_claim: bool) -> Reply {
+pub(crate) async fn confirm(
+    registry: &Arc<Registry>,
+    name: &Name,
+    may_claim: bool,
+    trusts_clocks: bool,
+) -> Reply {
     let deadline = registry.context.host.now() + CONFIRM_LIMIT;
     let confirmed = async {
+        if !trusts_clocks {
+            registry.prove_without_lease(name, deadline).await?;
+        }
         let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
         owned.for_request().confirm(deadline).await
     };
@@ -82,8 +90,10 @@ impl Upstream for Peers {
     ) -> BoxFuture<'a, Result<(Incarnation, Confirmation), Error>> {
         Box::pin(async move {
             let registry = self.0.upgrade().ok_or_else(no_longer_owner)?;
-            let question = |may_claim| Message::Confirm { name: name.clone(), may_claim };
-            let here = |may_claim| confirm(&registry, name, may_claim);
+            let trusts_clocks = registry.context.cluster.has_lease();
+            let question =
+                |may_claim| Message::Confirm { name: name.clone(), may_claim, trusts_clocks };
+            let here = |may_claim| confirm(&registry, name, may_claim, trusts_clocks);
             match peer::ask_owner(&registry.context, name, guess, question, here).await? {
                 (owner, Reply::Confirmed(confirmation)) => Ok((owner, confirmation)),
                 _ => Err(no_longer_owner()),

@@ -49,7 +49,9 @@ pub(crate) async fn hand_over(
     let end_of_log = leaving.end_of_log();
     let inheritance = inheritance(owned, successor, stays);
 
-    let prepare = Prepare { head: head.clone(), end_of_log, inheritance: inheritance.clone() };
+    let lease = context.cluster.trusted_lease();
+    let prepare =
+        Prepare { head: head.clone(), end_of_log, inheritance: inheritance.clone(), lease };
     let prepare = peer::ask(context, successor, Message::Prepare(name.clone(), prepare));
     let sealed = async { Ok(!needs_seal || seal(&context.bucket, name, end_of_log).await?) };
     let ready = host.timeout(PAUSE_LIMIT, async { futures::try_join!(prepare, sealed) }).await;
@@ -92,11 +94,15 @@ async fn tell_successor(context: &Context, name: &Name, successor: Incarnation, 
 pub(crate) async fn prepare(
     registry: &Registry,
     name: &Name,
-    Prepare { head, end_of_log, inheritance }: Prepare,
+    Prepare { head, end_of_log, inheritance, lease }: Prepare,
 ) -> Result<u64, Error> {
     let (context, host) = (&registry.context, &registry.context.host);
     if head.owner.is_none() || head.owner != context.cluster.view().me {
         return Err(unavailable("the head is for another incarnation"));
+    }
+    // Our roster is older than the owner's admission, so our quarantine might end before its overlap.
+    if context.cluster.view().roster.lease < lease {
+        return Err(unavailable("the roster does not show the owner's lease yet"));
     }
     let follower = registry.follower(name).ok_or_else(|| unavailable("there is no follower"))?;
     let state = host.timeout(PAUSE_LIMIT, follower.state_for_handover(&head, end_of_log)).await;

@@ -8,7 +8,7 @@ use freshet_cache::{Cache, Load, Residency};
 use freshet_cluster::{Cluster, Incarnation};
 use freshet_format::envelope;
 use freshet_governor::Governor;
-use freshet_host::Host;
+use freshet_host::{Host, Instant};
 use freshet_model::request::{QueryRequest, RecallRequest, WriteRequest};
 use freshet_model::{
     CopyRequest, Error, MeasuredRecall, Metadata, MetadataUpdate, Name, NamePage, Pinning,
@@ -109,6 +109,11 @@ impl Namespaces {
             Some(false) => true,
             None => false,
         }
+    }
+
+    /// Makes whatever this node then says of `name` as its owner independent of its lease.
+    pub async fn prove_without_lease(&self, name: &Name, deadline: Instant) -> Result<(), Error> {
+        self.registry.prove_without_lease(name, deadline).await
     }
 
     /// Answers one query or several from one snapshot.
@@ -372,8 +377,8 @@ impl Namespaces {
                 return handover::prepare(registry, &name, prepare).await.map(Reply::Prepared);
             }
             Message::Accept(name, saved) => handover::accept(registry, &name, saved).await?,
-            Message::Confirm { name, may_claim } => {
-                return Ok(follower_rpc::confirm(registry, &name, may_claim).await);
+            Message::Confirm { name, may_claim, trusts_clocks } => {
+                return Ok(follower_rpc::confirm(registry, &name, may_claim, trusts_clocks).await);
             }
             Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,
             Message::Describe { name, may_claim } => {

@@ -1,6 +1,8 @@
 //! What nodes say to one another about namespaces: placement, handover, following, copying and
 //! sweeping.
 
+use std::time::Duration;
+
 use freshet_cluster::{Incarnation, Service, Standing};
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
@@ -28,8 +30,13 @@ pub(crate) enum Message {
     Hold(Name, Vec<Part>),
     /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
     Visit(Name, Vec<Marker>),
-    /// Say, under your lease, how far you have applied the log.
-    Confirm { name: Name, may_claim: bool },
+    /// Say how far you have applied the log. You may rely on your lease only if I trust clocks too.
+    Confirm {
+        name: Name,
+        may_claim: bool,
+        #[serde(default)]
+        trusts_clocks: bool,
+    },
     /// Send what your feed has for me.
     Pull(Name, Pull),
     /// Follow some namespaces for the next few seconds if you have room, and stop following others.
@@ -60,6 +67,9 @@ pub(crate) struct Prepare {
     pub end_of_log: Position,
     /// The replicas as they will be, and what the owner has learned of the namespace's use.
     pub inheritance: Assignment,
+    /// The owner's lease, for which it may answer through the swap.
+    #[serde(default)]
+    pub lease: Duration,
 }
 
 impl Stored for Message {

@@ -144,6 +144,21 @@ impl Registry {
         }
     }
 
+    /// For a caller that trusts no clock: shows, without our lease, that nobody had taken `name` from
+    /// this node when the call began. Whatever its owner here says afterwards is at least that fresh.
+    pub async fn prove_without_lease(&self, name: &Name, deadline: Instant) -> Result<(), Error> {
+        let cluster = &self.context.cluster;
+        if !cluster.has_lease() {
+            return Ok(());
+        }
+        // Only our clock says that the successor is not serving yet.
+        if self.serving(name).is_some_and(|owned| owned.owner.tenure().is_in_overlap()) {
+            return Err(no_longer_owner());
+        }
+        let me = cluster.view().me.ok_or_else(no_longer_owner)?;
+        cluster.prove_without_lease(me, deadline).await.map_err(unavailable)
+    }
+
     pub fn all_serving(&self) -> Vec<Arc<Owned>> {
         let held = self.held.read();
         let serving = held.values().filter_map(|held| match held {

@@ -49,6 +49,13 @@ pub(crate) struct Attempt {
     /// Set if a follower may answer, to the digest of the replica set that the router knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) known_replicas: Option<u64>,
+    /// The router, and the node that passed the attempt on for it, unless their clocks are trusted
+    /// to show a pause.
+    #[serde(default)]
+    pub(crate) holders: [Option<Incarnation>; 2],
+    /// Whether the router has a lease. If not, the answer must rest on nobody else's either.
+    #[serde(default)]
+    pub(crate) trusts_clocks: bool,
     pub(crate) waited: Duration,
     pub(crate) time_left: Duration,
 }

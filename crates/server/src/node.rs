@@ -20,7 +20,7 @@ use http::{HeaderName, Response};
 
 use crate::admission::Admission;
 use crate::endpoint::{Endpoint, Operation};
-use crate::forward::{Message, Outcome, Request, Wire};
+use crate::forward::{Attempt, Message, Outcome, Request, Wire};
 use crate::keys::quotas::{CountedConnection, Usage};
 use crate::keys::{Access, Grant, Keys, Tenant};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
@@ -284,7 +284,7 @@ impl Node {
         self.0.next_warning_ms.fetch_update(Relaxed, Relaxed, claim).is_ok()
     }
 
-    async fn answer_router(&self, body: Bytes) -> Option<Bytes> {
+    async fn answer_router(&self, me: Incarnation, body: Bytes) -> Option<Bytes> {
         let now = self.owner().host.now();
         let message = match Message::decode(&body) {
             Ok(message) => message,
@@ -304,7 +304,15 @@ impl Node {
             return Some(Outcome::from(error).encode());
         }
         let outcome = match onward {
-            Some(to) => Box::pin(self.0.router.relay.send(&request, attempt, to, None)).await,
+            Some(to) => {
+                let is_trusted = attempt.trusts_clocks && self.cluster().has_lease();
+                let holders = [attempt.holders[0], Some(me).filter(|_| !is_trusted)];
+                let attempt = Attempt { holders, ..attempt };
+                Box::pin(self.0.router.relay.send(&request, attempt, to, None)).await
+            }
+            None if !attempt.trusts_clocks && self.cluster().has_lease() => {
+                Box::pin(self.owner().attempt_without_lease(&request, attempt, now)).await
+            }
             None => self.owner().attempt(&request, attempt, now).await,
         };
         Some(outcome.encode())
@@ -337,7 +345,7 @@ impl Callee for Node {
             return None;
         }
         match service {
-            Service::Forward => self.answer_router(body).await,
+            Service::Forward => self.answer_router(to, body).await,
             Service::Cluster => Some(Box::pin(self.cluster().handle(body)).await),
             Service::Namespace => Some(Box::pin(self.namespaces().handle(body)).await),
             Service::Job => None,
@@ -412,7 +420,7 @@ mod tests {
     fn the_futures_that_every_query_passes_through_are_small() {
         let sizes = [
             size_of_result(|| Node::serve(any(), any(), any(), any(), any())),
-            size_of_result(|| Node::answer_router(any(), any())),
+            size_of_result(|| Node::answer_router(any(), any(), any())),
             size_of_result(|| Owner::attempt(any(), any(), any(), any())),
         ];
         assert!(sizes.iter().all(|size| *size <= MAX_FUTURE_BYTES), "{sizes:?}");

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use freshet_api as api;
-use freshet_cluster::Cluster;
+use freshet_cluster::{Cluster, Standing};
 use freshet_governor::{Pool, Reservation, Tenant};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
 use freshet_model::request::QueryRequest;
@@ -98,6 +98,31 @@ impl Owner {
             reply.news = self.news(&work);
         }
         outcome
+    }
+
+    /// The attempt of a router that trusts no clock, at a node that has a lease.
+    pub(crate) async fn attempt_without_lease(
+        &self,
+        request: &Request,
+        attempt: Attempt,
+        arrived: Instant,
+    ) -> Outcome {
+        // Our follower would rely on its owner's lease, or on our clock when it probes.
+        if attempt.known_replicas.is_some() && self.namespaces.is_ready_follower(&request.name) {
+            return Outcome::Elsewhere(self.namespaces.followed_owner(&request.name));
+        }
+        let deadline = arrived + attempt.time_left;
+        if let Err(error) = self.namespaces.prove_without_lease(&request.name, deadline).await {
+            return error.into();
+        }
+        let now = self.host.now();
+        let (waited, time_left) = (attempt.waited + (now - arrived), deadline - now);
+        self.attempt(
+            request,
+            Attempt { known_replicas: None, waited, time_left, ..attempt },
+            arrived,
+        )
+        .await
     }
 
     /// `None` if the namespace has no followers, and the router does not think so either.
@@ -338,6 +363,13 @@ impl Owner {
     /// One let in during an outage would only wait, and end with its outcome unknown.
     fn check_writable(&self, work: &Work<'_>) -> Result<(), Failure> {
         self.cluster.last_pause().check_change_held_since(work.call.arrived)?;
+        // A node whose clock stood still knows of no pause, but it was evicted for its silence.
+        let view = self.cluster.view();
+        let mut holders = work.attempt.holders.into_iter().flatten();
+        if holders.any(|node| matches!(view.standing(node), Standing::Evicted { .. })) {
+            let reason = "the node that held the request is out of the roster; send it again";
+            return Err(Failure::Error(Error::Unavailable(reason.into())));
+        }
         if self.cluster.is_in_outage() {
             return Err(Failure::Error(Error::Unavailable("the bucket is unreachable".into())));
         }

@@ -107,6 +107,9 @@ fn describe_member(member: &Member, load: Option<&Load>) -> Value {
     if let Some(zone) = &member.zone {
         line["zone"] = zone.as_str().into();
     }
+    if let Some(lease) = member.lease {
+        line["lease_ms"] = (lease.as_millis() as u64).into();
+    }
     if let Some(load) = load {
         line["load"] = json!(load.traffic);
         line["load"]["open_namespaces"] = load.open_namespaces.into();

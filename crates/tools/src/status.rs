@@ -34,6 +34,7 @@ const NODE_COLUMNS: &[Column] = &[
     ("BACKLOG", |node| size(&node["load"]["backlog_bytes"])),
     ("QUERIES", |node| traffic(&node["load"]["queries"])),
     ("WRITES", |node| traffic(&node["load"]["writes"])),
+    ("LEASE", |node| node["lease_ms"].as_u64().map_or("-".into(), |it| format!("{it} ms"))),
 ];
 
 const INDEXER_COLUMNS: &[Column] =

@@ -99,6 +99,7 @@ fn start_links(calling: &Runtime, called: &Runtime) -> Result<(Caller, Server)> 
         weight: 1,
         features: Default::default(),
         memory_bytes: None,
+        lease: None,
         zone: None,
         unknown: Default::default(),
     };

@@ -64,6 +64,17 @@ impl Fleet {
 
     /// Starts a process at `address`, unless one runs there.
     pub fn start(self: &Arc<Self>, address: usize) {
+        self.start_with(address, None);
+    }
+
+    /// Stops the process at `address` in good order, and starts it again with `lease`.
+    pub async fn restart_with_lease(self: &Arc<Self>, address: usize, lease: Duration) {
+        self.stop(address).await;
+        self.start_with(address, Some(Setup { lease, ..self.plan.setup() }));
+        self.settle().await;
+    }
+
+    fn start_with(self: &Arc<Self>, address: usize, setup: Option<Setup>) {
         if self.computer(address).is_some() {
             return;
         }
@@ -72,11 +83,11 @@ impl Fleet {
         let computer = Computer::new(&self.world, &address.to_string(), temper);
         let (fleet, host) = (self.clone(), computer.host());
         self.sites.lock()[address].computer = Some(computer);
-        let other_setup = self.choose_other_setup(address);
+        let other_setup = setup.or_else(|| self.choose_other_setup(address));
         self.sites.lock()[address].lease =
             other_setup.as_ref().map_or(self.plan.lease, |it| it.lease);
         host.clone().detach(async move {
-            // Whoever creates the cluster fixes its lease, and faults are timed by the plan's.
+            // Whoever creates the cluster fixes its grace period, which is to be the plan's.
             while other_setup.is_some() && fleet.world.storage.roster().is_none() {
                 host.sleep(ms(10)).await;
             }
@@ -111,7 +122,7 @@ impl Fleet {
 
     /// Whether the process at `address` relies on its clock to keep running.
     pub(crate) fn trusts_clock(&self, address: usize) -> bool {
-        !self.plan.lease.min(self.sites.lock()[address].lease).is_zero()
+        !self.sites.lock()[address].lease.is_zero()
     }
 
     async fn boot(&self, address: usize, host: &Host, setup: Setup) -> Result<Program, JoinError> {

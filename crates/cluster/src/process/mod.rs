@@ -99,9 +99,28 @@ impl Cluster {
     }
 
     /// The freshness rule: call it *after* loading the snapshot. Returns once a roster read sent
-    /// less than one lease before the call shows `incarnation`. Normally it waits for nothing.
+    /// less than one lease before the call shows `incarnation`. With a lease it rarely waits.
     pub async fn prove(&self, incarnation: Incarnation, deadline: Instant) -> Result<(), NoProof> {
-        let asked = self.shared.host.now();
+        self.prove_at(self.shared.host.now(), incarnation, deadline).await
+    }
+
+    /// As [`Self::prove`], but with a read that was sent after the call, whatever our lease.
+    pub async fn prove_without_lease(
+        &self,
+        incarnation: Incarnation,
+        deadline: Instant,
+    ) -> Result<(), NoProof> {
+        // Only such a read gives a proof that lasts for more than a whole lease from now.
+        self.prove_at(self.shared.host.now() + self.trusted_lease(), incarnation, deadline).await
+    }
+
+    /// Waits for a proof that has not expired at the time `asked`.
+    async fn prove_at(
+        &self,
+        asked: Instant,
+        incarnation: Incarnation,
+        deadline: Instant,
+    ) -> Result<(), NoProof> {
         if self.shared.is_proved(incarnation, asked) {
             return Ok(());
         }
@@ -117,12 +136,12 @@ impl Cluster {
         Err(NoProof::TimedOut)
     }
 
-    /// Whether this process trusts its clock: neither its own lease nor the roster's is zero.
+    /// Whether this process trusts its clock.
     pub fn has_lease(&self) -> bool {
         !self.trusted_lease().is_zero()
     }
 
-    /// The shorter of this process's lease and the roster's. Every quarantine outlasts it.
+    /// This process's lease. Every quarantine for it outlasts that.
     pub fn trusted_lease(&self) -> Duration {
         self.shared.trusted_lease
     }

@@ -57,7 +57,8 @@ fn wanted_changes(shared: &Shared) -> (Arc<View>, Vec<Change>) {
     let view = shared.view.load_full();
     let failed = state.detector.failed_peers(state.health(now)).into_iter();
     let evictions = failed.filter_map(|member| Some(Change::Evict { member, by: view.me? }));
-    let wanted = evictions.chain(state.membership.wanted_change(&view.roster)).collect();
+    let own = state.membership.wanted_change(&view.roster);
+    let wanted = evictions.chain(own).chain(view.shorter_lease(now)).collect();
     (view, wanted)
 }
 

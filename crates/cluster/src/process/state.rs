@@ -18,7 +18,8 @@ use crate::roster::Change;
 use crate::self_check::SelfCheck;
 use crate::stall::StallDetector;
 use crate::{
-    CallError, Incarnation, Member, Role, Roster, RosterVersion, Service, Transport, View,
+    CallError, Incarnation, LastPause, Member, Role, Roster, RosterVersion, Service, Transport,
+    View,
 };
 
 /// Timers fire a little late even on an idle machine.
@@ -100,7 +101,7 @@ impl Shared {
             heard_of: view.roster.version,
             delegated: Vec::new(),
             unconfirmed: others.collect(),
-            lease: Lease::new(lease, view.roster.lease, now),
+            lease: Lease::new(lease, now),
             membership,
             stalls: StallDetector::new(now),
             detector: Detector::default(),
@@ -169,6 +170,11 @@ impl Shared {
         let me = state.membership.on_roster(&roster, now);
         if me != previous.me {
             self.proof.store(None);
+            // A process that stood still with its clock learns of that only by being evicted. While
+            // it is out, not even that would tell it.
+            if self.trusted_lease.is_zero() && previous.latest_me.is_some() {
+                state.stalls.last_pause = LastPause { ended: now };
+            }
             match me {
                 Some(me) => tracing::info!(version = me.admitted.0, "joined the roster"),
                 None => tracing::info!(version = roster.version.0, "no longer in the roster"),

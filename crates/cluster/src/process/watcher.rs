@@ -37,7 +37,8 @@ pub(super) async fn run(shared: Arc<Shared>) {
             let (mut state, now) = shared.lock();
             check_self(&shared, &mut state, now);
             let health = state.health(now);
-            if !state.detector.failed_peers(health).is_empty() {
+            let may_shorten_lease = shared.view.load().shorter_lease(now).is_some();
+            if may_shorten_lease || !state.detector.failed_peers(health).is_empty() {
                 shared.write_wanted.notify_one();
             }
             state.detector.tick(health, host.random())

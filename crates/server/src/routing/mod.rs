@@ -101,6 +101,8 @@ impl Router {
         let mut progress = Progress::new(request, arrival.received);
         let mut may_spread = is_query;
         let reply = loop {
+            // Before the check, so that a change never goes out under an incarnation newer than it.
+            let view = cluster.view();
             let mut is_change = request.operation.changes_state();
             if planted("route-after-pause") {
                 is_change = false;
@@ -110,7 +112,6 @@ impl Router {
             {
                 return progress.give_up(error.to_string());
             }
-            let view = cluster.view();
             let route = self.routes.get(&request.name);
             // Only once, since a follower that could not answer has already waited for its proof.
             if let Some(route) =
@@ -256,11 +257,13 @@ impl Router {
         view: &View,
     ) -> Outcome {
         let host = &self.owner.host;
-        let now = host.now();
+        let (now, trusts_clocks) = (host.now(), self.owner.cluster.has_lease());
         let attempt = Attempt {
             may_claim: target.may_claim,
             known_replicas: target.known_replicas,
             from_memory: progress.told.is_none(),
+            holders: [view.latest_me.filter(|_| !trusts_clocks), None],
+            trusts_clocks,
             waited: now - progress.received,
             time_left: progress.deadline - now,
         };

@@ -16,7 +16,6 @@ const VARIATION_CHANCE: f64 = 0.35;
 /// One process's flags.
 #[derive(Clone, Debug)]
 pub(crate) struct Setup {
-    /// The longest that it will trust. The cluster's may be shorter.
     pub(crate) lease: Duration,
     pub(crate) settings: Settings,
     pub(crate) cache_bytes: u64,
@@ -43,7 +42,13 @@ impl Setup {
             }
         }
         let other = Self::draw(dice);
-        vary(dice, &mut self.lease, dice.pick(&[Duration::ZERO, other.lease, ms(10_000)]));
+        // Takeovers wait for the longest lease of any member, and faults are timed by the plan's.
+        let longest = self.lease.max(ms(1_000));
+        vary(
+            dice,
+            &mut self.lease,
+            dice.pick(&[Duration::ZERO, other.lease.min(longest), longest]),
+        );
         vary(dice, &mut self.cache_bytes, other.cache_bytes);
         vary(dice, &mut self.has_disk, other.has_disk);
         vary(dice, &mut self.indexer_memory_bytes, other.indexer_memory_bytes);

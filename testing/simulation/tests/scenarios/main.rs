@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used, reason = "these are tests")]
 
 mod caches;
+mod clocks;
 mod containment;
 mod copies;
 mod followers;

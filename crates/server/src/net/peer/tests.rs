@@ -91,6 +91,7 @@ impl Fixture {
             zone: None,
             features: Default::default(),
             memory_bytes: None,
+            lease: None,
             unknown: Default::default(),
         };
         Self {

@@ -1,0 +1,159 @@
+//! Machines that are frozen with their clocks, and clusters whose nodes have different leases.
+
+use super::*;
+
+const LEASE: Duration = ms(1_000);
+/// Long enough to be evicted, and for the quarantine to end.
+const FROZEN_FOR: Duration = ms(8_000);
+
+fn without_lease(plan: &mut Plan) {
+    plan.lease = Duration::ZERO;
+}
+
+/// The client of `node` gives up on a write while that node is frozen, and then deletes its row
+/// through `other`. The node wakes with the write in hand, and hears of its eviction only later.
+async fn hold_a_write_through_a_freeze(client: &Client, node: usize, other: usize) {
+    let (fleet, world) = (&client.fleet, &client.fleet.world);
+    let frozen = fleet.computer(node).unwrap().freeze();
+    let _unaware = world.cut(Place::Process(node), Place::Roster);
+    // It is not recorded, so any effect that it has is a violation.
+    let held = upsert(client, [1], 7);
+    let meanwhile = async {
+        sleep(FROZEN_FOR).await;
+        succeed(client, other, remove(1)).await;
+        sleep(ms(5_000)).await;
+        drop(frozen);
+    };
+    let (attempt, ()) =
+        tokio::join!(client.attempt(node, NAME, &held, None, ms(60_000)), meanwhile);
+    assert!(!matches!(attempt, Attempt::Answered(_)), "the held write was applied");
+    succeed(client, other, READ).await;
+}
+
+#[test]
+fn a_write_that_a_frozen_router_held_is_dropped() {
+    tell(without_lease, async |client| {
+        let (owner, router) = create(client).await;
+        succeed(client, router, READ).await;
+        hold_a_write_through_a_freeze(client, router, owner).await;
+    });
+}
+
+#[test]
+fn a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace() {
+    let release_soon = |plan: &mut Plan| {
+        without_lease(plan);
+        plan.settings.idle_release = ms(1_000);
+    };
+    tell(release_soon, async |client| {
+        let (preferred, other) = create(client).await;
+        let is_released = || client.fleet.holders(NAME).is_empty();
+        client.fleet.world.wait_for(ms(60_000), is_released).await.unwrap();
+        hold_a_write_through_a_freeze(client, preferred, other).await;
+    });
+}
+
+#[test]
+fn a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped() {
+    tell(without_lease, async |client| {
+        let (fleet, world) = (&client.fleet, &client.fleet.world);
+        let (owner, router) = create(client).await;
+        let relay = (router + 1) % 3;
+        let _bad_link = world.sever(Place::Process(router), Place::Process(owner));
+        for _ in 0..10 {
+            client.try_once(router, NAME, READ, ms(1_000)).await;
+        }
+        succeed(client, router, READ).await;
+
+        // The relay has passed nothing on when it is frozen, and the router's hang-up never reaches it.
+        let frozen = fleet.computer(relay).unwrap().freeze();
+        let _unaware = world.cut(Place::Process(relay), Place::Roster);
+        let held = upsert(client, [1], 7);
+        let meanwhile = async {
+            sleep(ms(50)).await;
+            let _router_is_deaf = world.cut(Place::Process(router), Place::Roster);
+            world.evict(relay);
+            sleep(ms(500)).await;
+            succeed(client, owner, remove(1)).await;
+            drop(frozen);
+            sleep(ms(1_000)).await;
+        };
+        let (attempt, ()) =
+            tokio::join!(client.attempt(router, NAME, &held, None, ms(1_500)), meanwhile);
+        assert!(!matches!(attempt, Attempt::Answered(_)), "the held write was applied");
+    });
+}
+
+/// Gives an owner that has a lease, and two nodes that have none.
+async fn create_under_the_only_lease(client: &Client) -> (usize, usize, usize) {
+    let (owner, _) = create(client).await;
+    client.fleet.restart_with_lease(owner, LEASE).await;
+    while client.fleet.holders(NAME) != [owner] {
+        client.perform(NAME, READ).await;
+    }
+    sleep(ms(3_000)).await;
+    (owner, (owner + 1) % 3, (owner + 2) % 3)
+}
+
+/// Freezes the nodes of one machine, deletes a row through `other`, and wakes them unaware of it.
+async fn delete_behind_their_backs(client: &Client, nodes: [usize; 2], other: usize) -> impl Sized {
+    let (fleet, world) = (&client.fleet, &client.fleet.world);
+    let frozen = nodes.map(|node| fleet.computer(node).unwrap().freeze());
+    let unaware = nodes.map(|node| world.cut(Place::Process(node), Place::Bucket));
+    sleep(FROZEN_FOR).await;
+    succeed(client, other, remove(1)).await;
+    drop(frozen);
+    unaware
+}
+
+#[test]
+fn a_router_without_a_lease_passes_on_no_answer_that_rests_on_the_owners() {
+    tell(without_lease, async |client| {
+        let (owner, router, other) = create_under_the_only_lease(client).await;
+        succeed(client, router, READ).await;
+        let _unaware = delete_behind_their_backs(client, [owner, router], other).await;
+        let attempt = client.try_once(router, NAME, READ, ms(5_000)).await;
+        assert!(!matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+    });
+}
+
+#[test]
+fn a_follower_without_a_lease_takes_no_confirmation_that_rests_on_the_owners() {
+    tell(without_lease, async |client| {
+        let (owner, follower, other) = create_under_the_only_lease(client).await;
+        client.fleet.follow(follower, NAME, owner);
+        sleep(ms(3_000)).await;
+        let attempt = client.try_follower(follower, NAME, READ, CALM_PATIENCE).await;
+        assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+        let _unaware = delete_behind_their_backs(client, [owner, follower], other).await;
+        let attempt = client.try_follower(follower, NAME, READ, ms(5_000)).await;
+        assert!(!matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+    });
+}
+
+#[test]
+fn a_rolling_restart_turns_the_lease_on_and_off_and_the_status_shows_it() {
+    tell(without_lease, async |client| {
+        let fleet = &client.fleet;
+        create(client).await;
+        for (lease, waits_for_bucket) in [(ms(3_000), false), (ms(0), true)] {
+            let lease_ms = lease.as_millis() as u64;
+            for address in fleet.addresses() {
+                fleet.restart_with_lease(address, lease).await;
+                let status = client.manage("GET", "/admin/status".into(), ().into()).await;
+                let members =
+                    ["nodes", "indexers"].map(|it| status[it].as_array().unwrap().clone());
+                let restarted = members.iter().flatten().filter(|it| it["lease_ms"] == lease_ms);
+                assert_eq!(restarted.count(), address + 1, "{status}");
+                assert_eq!(status["lease_ms"], 3_000, "an evicted lease may still be running");
+                succeed(client, address % 3, upsert(client, [1], 0)).await;
+            }
+            sleep(ms(10_000)).await;
+            assert_eq!(fleet.world.storage.roster().unwrap().lease, lease);
+            succeed(client, 0, READ).await;
+            let began = fleet.world.now();
+            succeed(client, 0, READ).await;
+            assert_eq!(fleet.world.now() - began >= ms(100), waits_for_bucket);
+        }
+    });
+}
