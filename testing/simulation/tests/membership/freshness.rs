@@ -135,14 +135,23 @@ fn under_lease_zero_waiting_queries_share_reads() {
 }
 
 #[test]
-fn a_process_trusts_no_longer_a_lease_than_the_rosters() {
+fn a_longer_lease_than_the_rosters_is_waited_out_before_it_is_shed() {
     tell(3, async |members| {
         members.start(0..1).await;
         members.lease = ms(60_000);
         members.start(1..2).await;
-        let (me, _cut) = (members.me(1), members.world.sever(Place::Process(1), Place::Bucket));
-        sleep(ms(1_000)).await;
-        assert_eq!(members.prove(1, me, ms(0)).await, Err(NoProof::TimedOut));
+        let (old, _cut) = (members.me(1), members.world.sever(Place::Process(1), Place::Bucket));
+        members.world.evict(1);
+        while members.prove(1, old, ms(0)).await.is_ok() {
+            assert_eq!(members.world.storage.roster().unwrap().lease, ms(60_000));
+            sleep(ms(100)).await;
+        }
+        let Standing::Evicted { quarantine_ends } = members.cluster(0).view().standing(old) else {
+            panic!("it was evicted");
+        };
+        assert!(members.processes[&0].computer.host().now() < quarantine_ends);
+        let is_shed = || members.world.storage.roster().unwrap().lease == ms(1_000);
+        members.world.wait_for(ms(30_000), is_shed).await.expect("nobody has that lease any more");
     });
 }
 
