@@ -62,6 +62,7 @@ pub(crate) struct Attempt {
 
 /// The body of a `Service::Forward` call.
 #[derive(Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are requests, which a box would slow")]
 pub(crate) enum Message {
     /// Answered with an [`Outcome`]: the receiver's own, or that of `onward`.
     Request { request: Request, attempt: Attempt, onward: Option<Incarnation> },
