@@ -10,6 +10,8 @@ use serde_json::{Value, json};
 use crate::fixture::{Cluster, until_true};
 use crate::table::Table;
 
+/// These tests send thousands of queries one after another, which must not each wait for the bucket.
+const LEASE: &str = "--lease=1s";
 const ROWS: u64 = 20_000;
 const TOP_K: usize = 10;
 const MEASURED_QUERIES: u64 = 300;
@@ -65,7 +67,7 @@ async fn true_recall(table: &Table, client: &Client, target: Value) -> f64 {
 
 #[tokio::test]
 async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
-    let cluster = Cluster::start(1, &[]).await;
+    let cluster = Cluster::start(1, &[LEASE]).await;
     let (table, client) = (noise(&cluster).await, &cluster.client(0));
     let unaudited = json!({"target": 0.95, "measured": null, "audits": 0});
     assert_eq!(reported(&table, client).await, unaudited);
@@ -86,7 +88,7 @@ async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
 
 #[tokio::test]
 async fn evidence_outlives_a_stop_and_a_crash_but_not_the_rows() {
-    let cluster = Cluster::start(1, &[]).await;
+    let cluster = Cluster::start(1, &[LEASE]).await;
     let (mut table, client) = (noise(&cluster).await, &cluster.client(0));
     let audits = async |table: &Table| reported(table, client).await["audits"].as_u64().unwrap();
 
@@ -109,7 +111,7 @@ async fn evidence_outlives_a_stop_and_a_crash_but_not_the_rows() {
 
 #[tokio::test]
 async fn a_follower_is_given_what_the_owner_has_learned() {
-    let cluster = Cluster::start(2, &[]).await;
+    let cluster = Cluster::start(2, &[LEASE]).await;
     let table = noise(&cluster).await;
     let cast = cluster.cast(&table.name).await;
     query_until_audited(&table, &cast.through_owner, 20).await;
