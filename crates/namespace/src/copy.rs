@@ -36,7 +36,7 @@ use crate::write::Replacement;
 const CONCURRENT_COPIES: usize = 32;
 
 /// A namespace at one instant.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Description {
     schema: Arc<Schema>,
     properties: Properties,

@@ -10,7 +10,8 @@
 //! A snapshot must have every write that was acknowledged before its request was first sent. Only an
 //! idempotency key shows that an attempt is a resend, which may use the snapshot of an earlier one.
 //! Any other attempt may be a new request. It takes a snapshot of its own, and copies only the
-//! segments that are new in it.
+//! segments that are new in it. If it finds the source deleted, the earlier snapshot may be the last
+//! of that data, so a request that is like the earlier one in every way finishes that.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -28,10 +29,11 @@ use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::paths::Part;
+use freshet_storage::receipts::RequestHash;
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
-use crate::incoming_copy::{Progress, Turn};
+use crate::incoming_copy::{HeldSnapshot, Progress, Turn};
 use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
 use crate::peer::{self, Message, Reply};
@@ -48,6 +50,11 @@ const SWAP_LIMIT: Duration = Duration::from_secs(8);
 /// The pause between renewals of a hold, and the limit for each of a renewal's two steps.
 const RENEWAL_STEP: Duration = Duration::from_secs(2);
 const _: () = assert!(2 * 3 * RENEWAL_STEP.as_secs() < HOLD_TIME.as_secs(), "one renewal may fail");
+
+/// A fold does not say whether its indexer died or its input is gone. So after this many failures of one
+/// snapshot a resend asks for a new one, and after the second number the old one is given up.
+const FAILURES_BEFORE_NEW_SNAPSHOT: u32 = 3;
+const MAX_FAILURES: u32 = 20;
 
 /// The source's side.
 pub(crate) async fn describe(registry: &Arc<Registry>, name: &Name, may_claim: bool) -> Reply {
@@ -74,6 +81,10 @@ pub(crate) async fn copy(
     request: &CopyRequest,
     identity: Identity,
 ) -> Result<WriteOutcome, Failure> {
+    // Its snapshot would be taken before the destination is found empty, and undo what came between.
+    if request.source == call.name {
+        return Err(Error::Invalid("a namespace cannot be copied onto itself".into()).into());
+    }
     let host = &registry.context.host;
     let intent =
         Intent { may_claim: call.may_claim, creation: Creation::Always, ..Intent::default() };
@@ -112,38 +123,61 @@ impl Attempt<'_> {
         if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), &self.identity).await? {
             return Ok(Staging::Repeat(outcome));
         }
-        let keyed = match self.identity {
-            Identity::Keyed(key) => Some((self.request.clone(), key)),
-            Identity::Anonymous | Identity::Numbered(_) => None,
-        };
-        let mut is_resend = keyed.is_some() && turn.taken_for == keyed;
-        if planted("copy-joins-any-snapshot") && keyed.is_none() {
-            is_resend = true;
-        }
-        if is_resend && turn.staged.is_complete() {
+        let new = self.choose_snapshot(&turn).await?;
+        if new.is_none() && turn.staged.is_complete() {
             return Ok(Staging::Complete(turn));
         }
-
-        let host = &self.registry.context.host;
-        let asked =
-            host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &self.request.source)).await;
-        let (describer, description) =
-            asked.map_err(|_| unavailable("the source is not open"))??;
         // The swap checks this too, but by then the work would be wasted.
         let look =
             |state: &State| state.properties.check_writable().map(|()| state.documents.clone());
         let deadline = self.renewed_call().deadline;
         self.check_empty(&owner.tenure().read(owner.replica(), deadline, look).await??)?;
-        turn.taken_for = keyed;
+        if new.is_some() {
+            (turn.taken_for, turn.unstaged) = (Some(self.signature()), new);
+        }
         // In its own task, which keeps the turn until it is done even if this attempt has gone.
         let (done, finished) = oneshot::channel();
         let (owned, local) = (self.owned.clone(), self.local.clone());
         let request = self.request.clone();
-        host.detach(async move {
-            let staged = stage(&owned, &mut turn, &request, describer, description, &local).await;
+        self.registry.context.host.detach(async move {
+            let staged = stage(&owned, &mut turn, &request, &local).await;
             let _ = done.send(staged.map(|()| turn));
         });
         Ok(Staging::Complete(finished.await.map_err(|_| no_longer_owner())??))
+    }
+
+    /// What this attempt has in common with the others at its request.
+    fn signature(&self) -> (CopyRequest, Option<RequestHash>) {
+        let key = match self.identity {
+            Identity::Keyed(key) => Some(key),
+            Identity::Anonymous | Identity::Numbered(_) => None,
+        };
+        (self.request.clone(), key)
+    }
+
+    /// A new snapshot, or `None` if this attempt is to finish the one in `progress`.
+    async fn choose_snapshot(&self, progress: &Progress) -> Result<Option<HeldSnapshot>, Error> {
+        let signature = self.signature();
+        let is_alike = progress.has_snapshot() && progress.taken_for.as_ref() == Some(&signature);
+        let mut is_resend = is_alike && signature.1.is_some();
+        if planted("copy-joins-any-snapshot") && signature.1.is_none() {
+            is_resend = progress.has_snapshot();
+        }
+        let failures = progress.unstaged.as_ref().map_or(0, |snapshot| snapshot.failures);
+        if is_resend && failures < FAILURES_BEFORE_NEW_SNAPSHOT {
+            return Ok(None);
+        }
+        let (context, source) = (self.registry.context.clone(), self.request.source.clone());
+        let host = &self.registry.context.host;
+        let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source)).await;
+        let (describer, description) =
+            match asked.map_err(|_| unavailable("the source is not open"))? {
+                Err(Error::NotFound(_)) if is_alike => return Ok(None),
+                asked => asked?,
+            };
+        let parts = description.parts();
+        let renewals = async move { renew_holds(&context, &source, describer, parts).await };
+        Ok(Some(HeldSnapshot { description, failures: 0, _renewals: host.spawn(renewals) }))
     }
 
     async fn swap_in(&self, mut turn: Turn) -> Result<WriteOutcome, Failure> {
@@ -177,26 +211,29 @@ impl Attempt<'_> {
     }
 }
 
-/// Stages a snapshot, and keeps the source's objects held for as long as that takes.
+/// Stages the snapshot in `progress`, and keeps it for another try if that may succeed.
 async fn stage(
     owned: &Owned,
     progress: &mut Progress,
     request: &CopyRequest,
-    describer: Incarnation,
-    description: Description,
     local: &Indexer,
 ) -> Result<(), Error> {
-    let (owner, source) = (&owned.owner, &request.source);
-    let parts = description.parts();
+    let owner = &owned.owner;
+    let mut snapshot = progress.unstaged.take().expect("a snapshot was chosen");
+    let description = snapshot.description.clone();
     let staged = tokio::select! {
         biased;
         // A later owner could publish none of it, since the names are of this epoch.
         _ = owner.tenure().ended() => Err(no_longer_owner()),
         staged = owner.stage_copy(&mut progress.staged, request, description, local) => staged,
-        never = renew_holds(owner.replica().context(), source, describer, parts) => match never {},
     };
     let outcome = if staged.is_ok() { "done" } else { "failed" };
     metrics::counter!("freshet_copy_stagings_total", "outcome" => outcome).increment(1);
+    snapshot.failures += 1;
+    let may_succeed_later = !matches!(staged, Ok(()) | Err(Error::Damaged(_)));
+    if may_succeed_later && snapshot.failures < MAX_FAILURES {
+        progress.unstaged = Some(snapshot);
+    }
     match staged {
         // A hold was lost, or a successor has swept our output. Neither is damage. The next attempt
         // takes a new snapshot.

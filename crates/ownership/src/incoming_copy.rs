@@ -3,12 +3,13 @@
 //! Requests and the work that they start take turns at it. So a resend waits for the work that its
 //! earlier attempt left running, and then finds the results.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_host::Instant;
+use freshet_host::{Instant, Task};
 use freshet_model::CopyRequest;
-use freshet_namespace::StagedCopy;
+use freshet_namespace::{Description, StagedCopy};
 use freshet_storage::receipts::RequestHash;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
@@ -25,10 +26,29 @@ pub(crate) type Turn = OwnedMutexGuard<Progress>;
 #[derive(Default)]
 pub(crate) struct Progress {
     pub staged: StagedCopy,
-    /// The request that its snapshot was taken for, if that has an idempotency key.
-    pub taken_for: Option<(CopyRequest, RequestHash)>,
+    /// The request that its snapshot was taken for, with its idempotency key if it has one.
+    pub taken_for: Option<(CopyRequest, Option<RequestHash>)>,
+    /// That snapshot, until all of it is staged.
+    pub unstaged: Option<HeldSnapshot>,
     /// When it was first found with nobody at work on it.
     idle_since: Option<Instant>,
+}
+
+/// A snapshot whose objects are held between attempts too. If the source is deleted, they are all that
+/// is left of it.
+pub(crate) struct HeldSnapshot {
+    pub description: Description,
+    /// How often staging it has failed.
+    pub failures: u32,
+    /// Renews the holds until it is dropped.
+    pub _renewals: Task<Infallible>,
+}
+
+impl Progress {
+    /// Whether it has a whole snapshot, or can still get one without the source's owner.
+    pub fn has_snapshot(&self) -> bool {
+        self.staged.is_complete() || self.unstaged.is_some()
+    }
 }
 
 impl IncomingCopy {
@@ -44,6 +64,6 @@ impl IncomingCopy {
         if *progress.idle_since.get_or_insert(now) + MAX_RESEND_WAIT <= now {
             *progress = Progress::default();
         }
-        !progress.staged.is_empty()
+        progress.has_snapshot() || !progress.staged.is_empty()
     }
 }

@@ -195,6 +195,16 @@ impl Client {
         }
     }
 
+    /// The status of one request, which is not recorded. It must be answered for certain.
+    pub async fn status_of(&self, node: usize, method: &str, path: String, body: Value) -> u16 {
+        let method = method.parse().expect("the method is valid");
+        let call = Call { method, path, body: (!body.is_null()).then_some(body) };
+        match self.send(node, call, None, CALM_PATIENCE).await {
+            Attempt::Answered((status, _)) | Attempt::Refused(status) => status,
+            Attempt::Unknown => panic!("a request got no certain answer"),
+        }
+    }
+
     /// Waits until `namespace` says that its index is up to date, or does not exist.
     pub async fn await_index(&self, namespace: &str) {
         let give_up = self.fleet.world.now() + INDEXING_LIMIT;

@@ -9,30 +9,30 @@ use serde_json::{Value, json};
 
 use super::*;
 
-const KEY: u64 = 1_001;
+pub(super) const KEY: u64 = 1_001;
 /// Longer than a request waits, and than several holds.
-const STALL: Duration = ms(70_000);
+pub(super) const STALL: Duration = ms(70_000);
 
 /// A copy of `NAME` whose segments are being held back.
-struct Stalled<'a> {
+pub(super) struct Stalled<'a> {
     client: &'a Client,
     /// The destination, and its owner, which is not the source's.
-    name: String,
-    node: usize,
+    pub name: String,
+    pub node: usize,
     /// What the source held when the copy began.
-    rows: Answer,
+    pub rows: Answer,
 }
 
-fn adjust(plan: &mut Plan) {
+pub(super) fn adjust(plan: &mut Plan) {
     // The grace period is long enough for a copy to find the source's next owner.
     (plan.settings.grace, plan.settings.purge_within) = (ms(5_000), ms(8_000));
 }
 
-fn copy() -> Operation {
+pub(super) fn copy() -> Operation {
     Operation::Copy(NAME.into(), Default::default())
 }
 
-fn segments(client: &Client, name: &str) -> Vec<String> {
+pub(super) fn segments(client: &Client, name: &str) -> Vec<String> {
     let keys = client.fleet.world.storage.objects.contents().into_keys();
     keys.filter(|key| key.starts_with(&format!("namespaces/{name}/segments/"))).collect()
 }
@@ -45,7 +45,7 @@ fn count_copied(client: &Client, node: usize) -> usize {
 }
 
 /// A destination that the source's last choice of node owns, and that node.
-fn choose_destination(client: &Client) -> (String, usize) {
+pub(super) fn choose_destination(client: &Client) -> (String, usize) {
     let view = client.fleet.cluster(0).unwrap().view();
     let ranked = |name: &str| -> Vec<usize> {
         let members = view.ranked(&name.to_owned().try_into().unwrap(), Role::Node);
@@ -58,7 +58,7 @@ fn choose_destination(client: &Client) -> (String, usize) {
 
 impl<'a> Stalled<'a> {
     /// Sends one attempt, and hangs up. The source has a segment, and a tail that hides some of it.
-    async fn begin(client: &'a Client, key: Option<u64>) -> (Self, impl Sized + use<>) {
+    pub async fn begin(client: &'a Client, key: Option<u64>) -> (Self, impl Sized + use<>) {
         create(client).await;
         client.await_index(NAME).await;
         client.perform(NAME, remove(3)).await;
@@ -71,19 +71,19 @@ impl<'a> Stalled<'a> {
         (stalled, stall)
     }
 
-    async fn attempt(&self, key: Option<u64>, patience: Duration) -> Attempt<Answer> {
+    pub async fn attempt(&self, key: Option<u64>, patience: Duration) -> Attempt<Answer> {
         self.client.attempt(self.node, &self.name, &copy(), key, patience).await
     }
 
     /// Gives the copy a few seconds to end with no request waiting, and then sends it again.
-    async fn finish(&self, key: Option<u64>) -> Answer {
+    pub async fn finish(&self, key: Option<u64>) -> Answer {
         sleep(ms(5_000)).await;
         assert_eq!(self.read().await, Answer::Absent, "it was swapped in for nobody");
         assert_eq!(self.attempt(key, CALM_PATIENCE).await, Attempt::Answered(Answer::Yes));
         self.read().await
     }
 
-    async fn read(&self) -> Answer {
+    pub async fn read(&self) -> Answer {
         self.client.insist(0, &self.name, &READ).await.0
     }
 
@@ -97,7 +97,7 @@ impl<'a> Stalled<'a> {
     }
 
     /// Deletes both namespaces. Nothing of either may then outlast the deadline.
-    async fn leave_nothing(&self) {
+    pub async fn leave_nothing(&self) {
         self.client.perform(NAME, Operation::Delete).await;
         self.client.insist(KEY + 1, &self.name, &Operation::Delete).await;
         sleep(purge_deadline(&self.client.fleet.plan.settings)).await;

@@ -5,6 +5,7 @@ mod caches;
 mod clocks;
 mod containment;
 mod copies;
+mod copy_sources;
 mod followers;
 mod health;
 mod links;

@@ -1,0 +1,69 @@
+//! Copies whose source is deleted while they run, is damaged, or is their own destination.
+
+use super::copies::{KEY, STALL, Stalled, adjust, choose_destination, copy};
+use super::*;
+
+#[test]
+fn a_resend_without_a_key_finishes_the_copy_of_a_source_that_was_deleted() {
+    tell(adjust, async |client| {
+        let (copy, stall) = Stalled::begin(client, None).await;
+        client.perform(NAME, Operation::Delete).await;
+        sleep(STALL).await;
+        drop(stall);
+        // Another key shows another request, which came too late. It must not cost the first its copy.
+        let late = copy.attempt(Some(KEY), CALM_PATIENCE).await;
+        assert_eq!(late, Attempt::Answered(Answer::Absent));
+        assert_eq!(copy.finish(None).await, copy.rows);
+        copy.leave_nothing().await;
+    });
+}
+
+#[test]
+fn a_copy_whose_fold_fails_keeps_its_snapshot_of_a_source_that_was_deleted() {
+    for (key, is_created_again) in [(None, false), (Some(KEY), false), (Some(KEY), true)] {
+        tell(adjust, async |client| {
+            create(client).await;
+            client.await_index(NAME).await;
+            client.perform(NAME, upsert(client, 15..25, 1)).await;
+            let rows = client.perform(NAME, READ).await;
+            let (name, node) = choose_destination(client);
+            let attempt =
+                async |patience| client.attempt(node, &name, &copy(), key, patience).await;
+            let stall = client.fleet.world.hold_uploads(INDEXER);
+            assert_eq!(attempt(ms(2_000)).await, Attempt::Unknown);
+            client.perform(NAME, Operation::Delete).await;
+            client.fleet.kill(INDEXER);
+            drop(stall);
+            client.fleet.start(INDEXER);
+            if is_created_again {
+                client.perform(NAME, upsert(client, [99], 0)).await;
+            }
+            // Longer than a hold that nobody renews.
+            sleep(ms(25_000)).await;
+            assert_eq!(attempt(CALM_PATIENCE).await, Attempt::Answered(Answer::Yes));
+            assert_eq!(client.insist(0, &name, &READ).await.0, rows);
+        });
+    }
+}
+
+#[test]
+fn a_namespace_that_is_copied_onto_itself_gets_no_deleted_row_back() {
+    tell(
+        |plan| plan.lease = Duration::ZERO,
+        async |client| {
+            for delay_ms in (0..200).step_by(10) {
+                client.perform(NAME, upsert(client, [1], 0)).await;
+                let owner = client.fleet.holders(NAME)[0];
+                let path = format!("/v2/namespaces/{NAME}");
+                let body = serde_json::json!({"copy_from_namespace": NAME});
+                let deletion = async {
+                    sleep(ms(delay_ms)).await;
+                    client.perform(NAME, remove(1)).await
+                };
+                let (status, _) =
+                    tokio::join!(client.status_of(owner, "POST", path, body), deletion);
+                assert_eq!((client.perform(NAME, READ).await, status), (Answer::Rows(vec![]), 400));
+            }
+        },
+    );
+}
