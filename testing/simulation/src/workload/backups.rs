@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use freshet_format::envelope;
+use freshet_storage::head::{Generation, Head};
 use tokio::time::sleep;
 
 use super::Workload;
@@ -42,6 +44,7 @@ impl Workload {
 
     /// Gives the answer, and when the attempt that it stands for was sent. Any of these attempts could
     /// be a new request, so one that succeeds must have the writes that came after the others.
+    /// If the source was deleted meanwhile, it finishes the copy that one of them began.
     async fn copy_without_key(
         &self,
         source: &str,
@@ -51,6 +54,7 @@ impl Workload {
         let (client, dice) = (&self.client, self.dice());
         let world = &client.fleet.world;
         let (first_began, mut had_doubt) = (client.moment(), false);
+        let generation = self.generation_of(source);
         // So impatient at first that attempts are abandoned at every step of a copy.
         let mut patience = dice.span(ms(1_000));
         for retry_count in 0..=MAX_RETRY_COUNT {
@@ -58,6 +62,12 @@ impl Workload {
             match client.send_numbered(node, backup, copy, retry_count, patience).await {
                 // An earlier attempt got there first.
                 Attempt::Answered(Answer::Occupied | Answer::ReadOnly) if had_doubt => {
+                    return (Answer::Yes, first_began);
+                }
+                Attempt::Answered(Answer::Yes)
+                    if self.plan().deletes_namespaces()
+                        && self.generation_of(source) != generation =>
+                {
                     return (Answer::Yes, first_began);
                 }
                 Attempt::Answered(answer) => return (answer, began),
@@ -74,5 +84,11 @@ impl Workload {
             sleep(dice.millis(250..=750)).await;
         }
         panic!("stuck: `{backup}` never answered {copy:?}");
+    }
+
+    /// Every deletion of the namespace raises it.
+    fn generation_of(&self, name: &str) -> Option<Generation> {
+        let stored = self.client.fleet.world.storage.read(&format!("heads/{name}"))?;
+        Some(envelope::decode::<Head>(&stored).ok()?.generation)
     }
 }
