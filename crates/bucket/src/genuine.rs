@@ -6,9 +6,12 @@
 //! settle anything must also have the form that the store gives it. Any other reply becomes a
 //! failed request, whose outcome is unknown and which is retried.
 //!
+//! A saved PUT needs [more](crate::digest) than its form, since that is so little.
+//!
 //! This guards against accidents. A proxy that imitates the store on purpose cannot be detected.
 
 use async_trait::async_trait;
+use http::Method;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     ReqwestConnector,
@@ -17,6 +20,8 @@ use object_store::{ClientOptions, Extensions};
 use quick_xml::events::Event;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+
+use crate::digest::{Expected, Signer};
 
 /// How much of a foreign reply is quoted in the error.
 const MAX_QUOTED_BYTES: usize = 300;
@@ -82,12 +87,12 @@ impl Call {
 
 /// Makes HTTP clients that let only genuine replies through.
 #[derive(Debug)]
-pub(crate) struct Connector(pub &'static Dialect);
+pub(crate) struct Connector(pub &'static Dialect, pub Signer);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(CheckedClient { client, dialect: self.0 }))
+        Ok(HttpClient::new(CheckedClient { client, dialect: self.0, signer: self.1.clone() }))
     }
 }
 
@@ -95,13 +100,21 @@ impl HttpConnector for Connector {
 struct CheckedClient {
     client: HttpClient,
     dialect: &'static Dialect,
+    signer: Signer,
 }
 
 #[async_trait]
 impl HttpService for CheckedClient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let call = Call::of(&request);
+        // The parts of an upload carry no mark. The only PUT for credentials has no body.
+        let is_part = request.method() == Method::PUT && request.body().content_length() > 0;
+        let mut expected = None;
+        if call == Some(Call::Put) || is_part {
+            expected = Some(Expected::add_to(&mut request, &self.signer).await.map_err(failure)?);
+        }
         let response = self.client.execute(request).await?;
+        expected.inspect(|expected| expected.note(response.headers()));
         let Some(call) = call else { return Ok(response) };
         let status = response.status();
         if call == Call::Get && is_object(&response) {
@@ -114,9 +127,12 @@ impl HttpService for CheckedClient {
             return Ok(HttpResponse::from_parts(head, body.into()));
         }
         let quoted = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BYTES)]);
-        let reason = format!("not the store's answer about this key: {status} {quoted:?}");
-        Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(reason)))
+        Err(failure(format!("not the store's answer about this key: {status} {quoted:?}")))
     }
+}
+
+fn failure(reason: impl ToString) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(reason.to_string()))
 }
 
 #[derive(Deserialize)]

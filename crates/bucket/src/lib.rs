@@ -7,6 +7,7 @@
 mod attempts;
 mod bucket;
 mod cloud;
+mod digest;
 pub mod doctor;
 mod doubt;
 mod genuine;

@@ -119,11 +119,16 @@ pub trait Store: Send + Sync + 'static {
     ) -> Result<Option<Object>, StoreError> {
         self.get(key, range).await
     }
-    /// Stores an object atomically.
+    /// Stores an object atomically. It succeeds only on evidence that the store has these very bytes.
     async fn put(&self, key: &str, body: Bytes, when: Precondition) -> Result<Tag, StoreError>;
     /// What the store says, if it does not accept our credentials for writing `key`. Stores nothing.
     async fn denies_writing(&self, _key: &str) -> Option<String> {
         None
+    }
+    /// Sends a PUT to a fresh key as if it had been damaged on its way, and says whether the store
+    /// refused it for that. A store in this process has no way on which that could happen.
+    async fn refuses_damage(&self, _key: &str, _body: Bytes) -> Result<bool, StoreError> {
+        Ok(true)
     }
     /// Stores a large object unconditionally, in parallel parts where the store has them, and
     /// reports each part that is saved.

@@ -9,11 +9,12 @@ use freshet_host::Host;
 
 use crate::process;
 
-const CHECKS: [(Check, &str); 5] = [
+const CHECKS: [(Check, &str); 6] = [
     (Check::Conditions, "conditional writes"),
     (Check::Races, "racing writes"),
     (Check::Freshness, "reads after writes"),
     (Check::Listings, "listings"),
+    (Check::Digests, "damaged writes"),
     (Check::LargeObjects, "large objects"),
 ];
 

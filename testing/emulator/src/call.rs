@@ -54,6 +54,11 @@ impl Call {
         self.fate.defect == Some(defect)
     }
 
+    /// Whether a bit of its body is flipped on the way.
+    pub fn is_damaged(&self) -> bool {
+        self.fate.mishap == Some(Mishap::DamagedPut)
+    }
+
     pub fn count(&self, add: impl Fn(&mut Counts)) {
         self.shared.counters.lock().count(&self.client.0, &self.key, add);
     }

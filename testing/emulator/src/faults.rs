@@ -121,6 +121,8 @@ pub struct Profile {
     pub late_put_share: f64,
     /// 200-3000 by default.
     pub late_put_ms: Option<Latency>,
+    /// PUTs in whose body a bit is flipped on the way.
+    pub damaged_put_share: f64,
     /// A defect, and the share of requests that meet it.
     pub defect: Option<(Defect, f64)>,
 }
@@ -134,6 +136,8 @@ pub enum Defect {
     IgnoresCondition,
     /// A PUT's condition is checked when it arrives, and not again when it is applied.
     ChecksThenWrites,
+    /// A PUT is applied although its body does not match its digest.
+    IgnoresDigest,
     /// A PUT is acknowledged, but not applied.
     LosesWrite,
     /// A GET finds no object, as if from before the key was written.
@@ -158,6 +162,7 @@ pub(crate) enum Mishap {
     Conflict,
     DroppedReply,
     LatePut,
+    DamagedPut,
 }
 
 /// All that is left to chance about one request.
@@ -228,6 +233,7 @@ impl Profile {
             (is_conditional, self.conflict_share, Mishap::Conflict),
             (is_put, self.dropped_reply_share, Mishap::DroppedReply),
             (is_put, self.late_put_share, Mishap::LatePut),
+            (is_put, self.damaged_put_share, Mishap::DamagedPut),
         ]
         .into_iter()
         .find_map(|(applies, share, mishap)| (applies && happens(share)).then_some(mishap))

@@ -18,6 +18,7 @@
 #![allow(clippy::disallowed_methods, reason = "the emulator never runs under simulation")]
 
 mod access;
+mod bodies;
 mod call;
 mod control;
 mod faults;

@@ -3,16 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use bytes::Bytes;
-use futures::StreamExt;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use tokio::time::Instant;
 
+use crate::bodies::{receive, send};
 use crate::call::{Call, Client, Shared, internal};
 use crate::faults::{Defect, Operation};
-use crate::links::Direction;
-use crate::store::{Change, Condition, Intake, Piece, Reading, Record, Store, Verdict};
+use crate::store::{Change, Condition, Reading, Record, Store, Verdict};
 use crate::uploads::Uploads;
 
 /// The most keys in a page of a listing, or in one delete.
@@ -98,7 +96,8 @@ impl S3 for Operations {
         let key = full_key(&input.bucket, &input.key);
         let (condition, operation) = write_condition(input.if_match, input.if_none_match)?;
         let call = self.admit(&request.extensions, operation, &key).await;
-        let part = receive(&call, self.shared.store.intake(false), input.body).await?.finish();
+        let intake = self.shared.store.intake(false);
+        let part = receive(&call, intake, input.body, input.content_md5).await?.finish();
         let is_unchecked = call.meets(Defect::IgnoresCondition)
             || call.meets(Defect::ChecksThenWrites) && holds(&self.shared.store, &key, &condition);
         let condition = if is_unchecked { Condition::None } else { condition };
@@ -201,9 +200,11 @@ impl S3 for Operations {
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {
-        let UploadPartInput { bucket, key, body, upload_id, part_number, .. } = request.input;
+        let UploadPartInput { bucket, key, body, upload_id, part_number, content_md5, .. } =
+            request.input;
         let call = self.admit(&request.extensions, PLAIN_PUT, &full_key(&bucket, &key)).await;
-        let part = receive(&call, self.shared.store.intake(true), body).await?.finish();
+        let part =
+            receive(&call, self.shared.store.intake(true), body, content_md5).await?.finish();
         let uploads = Arc::clone(&self.uploads);
         let adding = async move {
             let part = part.await.map_err(internal)?;
@@ -313,51 +314,6 @@ async fn save(store: &Store, put: Change) -> S3Result<ETag> {
         Verdict::PreconditionFailed => Err(s3_error!(PreconditionFailed)),
         Verdict::NoSuchKey | Verdict::Deleted => Err(s3_error!(NoSuchKey)),
     }
-}
-
-async fn receive(call: &Call, mut intake: Intake, body: Option<StreamingBlob>) -> S3Result<Intake> {
-    let (start, mut chunks) = (Instant::now(), futures::stream::iter(body).flatten());
-    while let Some(chunk) = chunks.next().await {
-        let chunk = chunk.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
-        let mut left = chunk.len();
-        while left > 0 {
-            left -= call.carry(Direction::ToStore, left).await;
-        }
-        intake = intake.push(chunk).await.map_err(internal)?;
-        call.pace(start, intake.received_bytes()).await;
-    }
-    call.count(|counts| counts.put_bytes += intake.received_bytes());
-    Ok(intake)
-}
-
-/// The body of a reply, on its way.
-struct Sending {
-    call: Call,
-    start: Instant,
-    pieces: std::vec::IntoIter<Piece>,
-    /// Loaded, but not yet sent.
-    chunk: Bytes,
-    sent_bytes: u64,
-}
-
-impl Sending {
-    async fn next(mut self) -> std::io::Result<Option<(Bytes, Self)>> {
-        if self.chunk.is_empty() {
-            let Some(piece) = self.pieces.next() else { return Ok(None) };
-            self.chunk = piece.load().await?;
-        }
-        let bytes = self.call.carry(Direction::ToClient, self.chunk.len()).await;
-        self.sent_bytes += bytes as u64;
-        self.call.pace(self.start, self.sent_bytes).await;
-        self.call.wait_to_send().await;
-        Ok(Some((self.chunk.split_to(bytes), self)))
-    }
-}
-
-fn send(call: Call, pieces: Vec<Piece>) -> StreamingBlob {
-    let (start, pieces) = (Instant::now(), pieces.into_iter());
-    let sending = Sending { call, start, pieces, chunk: Bytes::new(), sent_bytes: 0 };
-    StreamingBlob::wrap(futures::stream::try_unfold(sending, Sending::next))
 }
 
 /// One page of a listing. Its continuation token is the last key that the page covers.

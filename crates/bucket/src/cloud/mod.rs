@@ -21,6 +21,7 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetRange, GetResult, PutMode, PutOptions, UpdateVersion,
 };
 
+use crate::digest::{Evidence, WrongDigest};
 use crate::genuine::Call;
 use crate::{
     Listed, Object, Precondition, Progress, Store, StoreError, Tag, parse_upload_note, upload_note,
@@ -131,10 +132,34 @@ impl CloudStore {
         Ok(Some(Object { body: body.into(), tag }))
     }
 
+    /// The tag of `key`, if it holds `body`. This settles a PUT whose reply proved nothing.
+    async fn read_back(&self, key: &str, body: &[u8]) -> Result<Tag, StoreError> {
+        metrics::counter!("freshet_bucket_requests_total", "kind" => "get", "cause" => "read_back")
+            .increment(1);
+        let differs = || failed("a write was acknowledged with no digest, and did not read back");
+        let reply = self.open(key, None).await?.ok_or_else(differs)?;
+        let tag = self.tag(reply.meta.e_tag.clone(), reply.meta.version.clone())?;
+        let (mut chunks, mut rest) = (reply.into_stream(), body);
+        while let Some(chunk) = chunks.try_next().await.map_err(failed)? {
+            rest = rest.strip_prefix(&chunk[..]).ok_or_else(differs)?;
+        }
+        if rest.is_empty() { Ok(tag) } else { Err(differs()) }
+    }
+
+    /// Makes sure that an upload to a fresh name was joined. The store has checked each part by its
+    /// digest, and that it has them all, but the reply to their joining depends on none of that.
+    async fn confirm_upload(&self, key: &str, bytes: u64) -> Result<(), StoreError> {
+        match self.open(key, Some(GetRange::Bounded(0..1))).await? {
+            Some(found) if found.meta.size == bytes => Ok(()),
+            _ => Err(failed("an upload was acknowledged, and did not read back")),
+        }
+    }
+
     /// Copies an object through this process, holding one part of it at a time.
     async fn relay(&self, from: &str, to: &str) -> Result<bool, StoreError> {
         let Some(original) = self.open(from, None).await? else { return Ok(false) };
-        if original.meta.size <= upload::PART_BYTES as u64 {
+        let bytes = original.meta.size;
+        if bytes <= upload::PART_BYTES as u64 {
             let body = original.bytes().await.map_err(failed)?;
             return self.put(to, body, Precondition::None).await.map(|_| true);
         }
@@ -149,7 +174,8 @@ impl CloudStore {
         });
         let parts = parts.boxed();
         let upload = Upload::begin(&self.client, self.path(to)?).await?;
-        upload.finish(parts, 1, &Progress::default()).await.map(|()| true)
+        upload.finish(parts, 1, &Progress::default()).await?;
+        self.confirm_upload(to, bytes).await.map(|()| true)
     }
 
     /// The key that is `prefix` itself, which the library leaves out of Azure's listings.
@@ -204,9 +230,12 @@ impl Store for CloudStore {
             }
         };
         let is_swap = matches!(mode, PutMode::Update(_));
-        let options = PutOptions { mode, extensions: Call::Put.mark(), ..PutOptions::default() };
-        match self.client.put_opts(&self.path(key)?, body.into(), options).await {
-            Ok(reply) => self.tag(reply.e_tag, reply.version),
+        let (mut extensions, evidence) = (Call::Put.mark(), Evidence::default());
+        extensions.insert(evidence.clone());
+        let options = PutOptions { mode, extensions, ..PutOptions::default() };
+        match self.client.put_opts(&self.path(key)?, body.clone().into(), options).await {
+            Ok(reply) if evidence.was_given() => self.tag(reply.e_tag, reply.version),
+            Ok(_) => self.read_back(key, &body).await,
             Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => {
                 Err(StoreError::Refused)
             }
@@ -227,6 +256,18 @@ impl Store for CloudStore {
         }
     }
 
+    async fn refuses_damage(&self, key: &str, body: Bytes) -> Result<bool, StoreError> {
+        let mut extensions = Call::Put.mark();
+        extensions.insert(WrongDigest);
+        let options = PutOptions { mode: PutMode::Create, extensions, ..PutOptions::default() };
+        match self.client.put_opts(&self.path(key)?, body.into(), options).await {
+            Ok(_) => Ok(false),
+            // Stores word this refusal in many ways, but with one status.
+            Err(error) if error.to_string().contains("400 Bad Request") => Ok(true),
+            Err(error) => Err(failed(error)),
+        }
+    }
+
     async fn put_large(
         &self,
         key: &str,
@@ -238,11 +279,13 @@ impl Store for CloudStore {
         let upload = Upload::begin(&self.client, self.path(key)?).await?;
         // A note lets others abort the upload, which Azure has no way to do.
         if self.provider == Provider::Azure {
-            return upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT, progress).await;
+            upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT, progress).await?;
+            return self.confirm_upload(key, body.len() as u64).await;
         }
         let note = upload_note::key(key, &upload.id);
         self.put(&note, Bytes::new(), Precondition::None).await?;
         upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT, progress).await?;
+        self.confirm_upload(key, body.len() as u64).await?;
         self.delete_objects(&[note]).await
     }
 

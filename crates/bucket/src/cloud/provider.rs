@@ -15,6 +15,7 @@ use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
 use super::credentials::{Renewed, unavailable};
 use crate::StoreError;
+use crate::digest::Signer;
 use crate::genuine::{self, Connector};
 
 /// S3 closes a connection idle for about 20 s. A PUT that meets that close is of unknown outcome.
@@ -119,7 +120,8 @@ fn s3(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>
         .find_map(|key| builder.get_config_value(key));
     let plain_host = endpoint.as_deref().and_then(|endpoint| endpoint.strip_prefix("http://"));
     if !signing_chosen {
-        // Hashing every body is worth its CPU only where nothing else protects it on the way.
+        // The signature covers the body's MD5. A strong hash too is worth its CPU only where others
+        // could change the body on purpose.
         builder = builder.with_unsigned_payload(plain_host.is_none_or(is_loopback));
     }
     if plain_host.is_some() {
@@ -129,10 +131,11 @@ fn s3(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>
         .with_bucket_name(bucket)
         // The reply to a bulk delete names the keys. That to a single one is a bare status.
         .with_disable_bulk_delete(false)
-        .with_http_connector(Connector(&genuine::S3))
+        .with_http_connector(Connector(&genuine::S3, Signer::None))
         .with_retry(no_retries());
     let credentials = Renewed::from(builder.clone().build()?.credentials());
-    Ok(Arc::new(builder.with_credentials(credentials).build()?))
+    let connector = Connector(&genuine::S3, Signer::S3(credentials.clone()));
+    Ok(Arc::new(builder.with_http_connector(connector).with_credentials(credentials).build()?))
 }
 
 fn azure(container: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>> {
@@ -149,10 +152,11 @@ fn azure(container: &str, settings: &Settings) -> object_store::Result<Arc<dyn C
     }
     let builder = builder
         .with_container_name(container)
-        .with_http_connector(Connector(&genuine::AZURE))
+        .with_http_connector(Connector(&genuine::AZURE, Signer::None))
         .with_retry(no_retries());
     let credentials = Renewed::from(builder.clone().build()?.credentials());
-    Ok(Arc::new(builder.with_credentials(credentials).build()?))
+    let connector = Connector(&genuine::AZURE, Signer::Azure(credentials.clone()));
+    Ok(Arc::new(builder.with_http_connector(connector).with_credentials(credentials).build()?))
 }
 
 fn google(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Client>> {
@@ -166,7 +170,7 @@ fn google(bucket: &str, settings: &Settings) -> object_store::Result<Arc<dyn Cli
     }
     let builder = builder
         .with_bucket_name(bucket)
-        .with_http_connector(Connector(&genuine::GOOGLE))
+        .with_http_connector(Connector(&genuine::GOOGLE, Signer::None))
         .with_retry(no_retries());
     let credentials = Renewed::from(builder.clone().build()?.credentials());
     Ok(Arc::new(builder.with_credentials(credentials).build()?))

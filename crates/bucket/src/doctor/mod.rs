@@ -6,6 +6,7 @@
 //! A store is called unsafe only for a reply that no sound store could give, so one that is merely
 //! slow or unreliable never is. The converse does not hold: a rare fault can go unseen.
 
+mod digests;
 mod freshness;
 mod latency;
 mod listings;
@@ -35,6 +36,8 @@ pub enum Check {
     Freshness,
     /// Paging through a listing gives every key once, and those of one folder in order.
     Listings,
+    /// A write that does not match its digest is refused, and a large one keeps its condition.
+    Digests,
     /// An object that is uploaded in parts, and then copied, reads back the same.
     LargeObjects,
 }
@@ -65,6 +68,7 @@ impl Doctor {
                 self.repeat("freshness", async |key| freshness::round(subject, key).await).await
             }
             Check::Listings => listings::check(subject).await.map(|()| 1),
+            Check::Digests => digests::check(subject).await.map(|()| 1),
             Check::LargeObjects => self.store_large_object().await.map(|()| 1),
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_bucket::doctor::{Check, Doctor};
 use freshet_bucket::{
     Bucket, CloudStore, Created, MemoryStore, Precondition, Progress, Store, StoreError, Swapped,
     parse_upload_note,
@@ -19,11 +20,11 @@ use tempfile::TempDir;
 const RACERS: usize = 2;
 const RACES: usize = 30;
 
-fn connect(bucket: &ExternalBucket, prefix: &str) -> Arc<dyn Store> {
+pub fn connect(bucket: &ExternalBucket, prefix: &str) -> Arc<dyn Store> {
     CloudStore::with_settings(&format!("{}{prefix}", bucket.location), bucket.variables()).unwrap()
 }
 
-async fn emulator(data: &TempDir) -> (Emulator, ExternalBucket) {
+pub async fn emulator(data: &TempDir) -> (Emulator, ExternalBucket) {
     let emulator = Emulator::start(Config::new(data.path())).await.unwrap();
     let [location, access_key, secret_key] = ["s3://bucket", "tests", "any"].map(String::from);
     let bucket = ExternalBucket { location, endpoint: emulator.url(), access_key, secret_key };
@@ -164,6 +165,7 @@ async fn an_unfinished_upload_is_listed_and_can_be_aborted(store: &dyn Store) {
 async fn keeps_the_contract(store: Arc<dyn Store>) {
     let bucket = Bucket::new(Host::system(2), store.clone());
     bucket.probe().await.unwrap();
+    Doctor::new(bucket.clone(), 1, 2).check(Check::Digests).await.unwrap();
     conditions_are_honoured(&*store).await;
     a_tag_repeats_only_if_the_body_does(&*store).await;
     a_race_has_one_winner(&bucket).await;

@@ -4,6 +4,7 @@
 
 mod contract;
 mod credentials;
+mod evidence;
 mod health;
 mod hedging;
 mod settling;

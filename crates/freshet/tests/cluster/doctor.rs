@@ -104,3 +104,13 @@ async fn a_store_whose_reads_or_listings_lag_is_unsafe() {
     assert_line(&ran, "listings", "UNSAFE");
     assert_line(&ran, "reads after writes", "a listing of a key was wrong");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_ignores_digests_or_the_condition_of_a_large_write_is_unsafe() {
+    let ran = examine_with(Defect::IgnoresDigest, 1.0, "").await;
+    assert_line(&ran, "damaged writes", "with a wrong digest");
+    // The key of the large write ends with its size.
+    let ran = examine_with(Defect::IgnoresCondition, 1.0, "/digests/33555432").await;
+    assert_line(&ran, "conditional writes", "ok");
+    assert_line(&ran, "damaged writes", "overwrite an object");
+}

@@ -16,6 +16,9 @@ const MAINTENANCE_PAGE: Forgery = Forgery {
     body: "<html><body>Back soon</body></html>",
 };
 
+/// What a web server answers for an empty file, which has the very form of a saved PUT.
+const EMPTY_FILE: Forgery = Forgery { status: 200, headers: "etag: \"5f3c1a2b-0\"\r\n", body: "" };
+
 async fn behind_proxy(server: &Server) -> (Proxy, ExternalBucket) {
     let direct = server.at("s3://freshet/live");
     let proxy = Proxy::start(&direct.endpoint).await;
@@ -129,4 +132,21 @@ async fn a_gateways_404_is_not_a_missing_namespace() {
 #[tokio::test]
 async fn a_maintenance_page_is_not_a_saved_write() {
     delete_during("/log/", MAINTENANCE_PAGE, true).await;
+}
+
+#[tokio::test]
+async fn a_bare_200_with_a_tag_is_not_a_saved_write() {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    let store = store(&bucket);
+    let tag = store.put("saved", "body".into(), Precondition::None).await.unwrap();
+    proxy.forge("PUT ", EMPTY_FILE);
+    for (key, body) in [("absent", "body"), ("saved", "bod"), ("saved", "body2"), ("saved", "ydob")]
+    {
+        let outcome = store.put(key, body.into(), Precondition::None).await;
+        assert!(matches!(outcome, Err(StoreError::Failed(_))), "{key} {body}: {outcome:?}");
+    }
+    // So a store whose tags are no digests can still be used.
+    assert_eq!(store.put("saved", "body".into(), Precondition::None).await.unwrap(), tag);
+    delete_during("/log/", EMPTY_FILE, true).await;
 }

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use md5::{Digest, Md5};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3Default;
 
 /// Bodies up to this size live in the database, where many share one fsync.
 const INLINE_BYTES: u64 = 60 << 10;
@@ -130,7 +130,7 @@ impl Part {
 pub(crate) struct Intake {
     folder: Arc<Folder>,
     force_file: bool,
-    hasher: Box<Xxh3Default>,
+    hasher: Md5,
     pending: Vec<Bytes>,
     received_bytes: u64,
     written_bytes: u64,
@@ -139,7 +139,7 @@ pub(crate) struct Intake {
 
 impl Intake {
     pub(super) fn new(folder: Arc<Folder>, force_file: bool) -> Self {
-        let (hasher, pending) = (Box::default(), Vec::new());
+        let (hasher, pending) = (Md5::new(), Vec::new());
         Self {
             folder,
             force_file,
@@ -153,6 +153,11 @@ impl Intake {
 
     pub fn received_bytes(&self) -> u64 {
         self.received_bytes
+    }
+
+    /// The digest of what has come so far. As on S3, it becomes the ETag.
+    pub fn md5(&self) -> [u8; 16] {
+        self.hasher.clone().finalize().into()
     }
 
     pub async fn push(mut self, chunk: Bytes) -> io::Result<Self> {
@@ -171,7 +176,7 @@ impl Intake {
 
     /// Starts at once to make the body durable, so that the fsync overlaps the injected delay.
     pub fn finish(mut self) -> impl Future<Output = io::Result<Part>> + Send + 'static {
-        let (hash, bytes) = (self.hasher.digest128(), self.received_bytes);
+        let (hash, bytes) = (u128::from_be_bytes(self.md5()), self.received_bytes);
         if bytes <= INLINE_BYTES && !self.force_file {
             let part = Part { hash, bytes, inline: self.pending.concat(), draft: None };
             return futures::future::Either::Left(std::future::ready(Ok(part)));

@@ -1,0 +1,173 @@
+//! Evidence that the store has the very bytes of a PUT.
+//!
+//! TLS ends before the store's disks, and TCP's checksum is weak. So each PUT carries the MD5 of its
+//! body, by which the store refuses one that was damaged on its way. And its reply counts only if it
+//! names a digest of that body, which no gateway's page does. Without one, the object is read back.
+//!
+//! MD5 is the one digest that S3, its likes, Azure and Google all check and return. It guards against
+//! accidents, for which it is strong enough.
+#![allow(clippy::disallowed_methods, reason = "real sockets never run under simulation")]
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use futures::FutureExt;
+use http::header::{AUTHORIZATION, ETAG};
+use http::{HeaderMap, HeaderValue};
+use http_body_util::BodyExt;
+use md5::{Digest, Md5};
+use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
+use object_store::azure::{AzureAuthorizer, AzureCredentialProvider};
+use object_store::client::{HttpRequest, HttpRequestBody};
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+const CONTENT_MD5: &str = "content-md5";
+/// An operator can have S3 check and return one of these, where encryption hides the MD5.
+const OTHER_CHECKSUMS: [&str; 2] = ["x-amz-checksum-crc64nvme", "x-amz-checksum-sha256"];
+/// Hashing more than this would hold up the tasks that share the thread.
+const MAX_INLINE_BYTES: usize = 128 << 10;
+
+/// Goes with a PUT, and says afterwards whether its reply named the digest of its body.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Evidence(Arc<AtomicBool>);
+
+impl Evidence {
+    pub(crate) fn was_given(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
+/// Marks a PUT that is to carry a wrong digest, as if its body had been damaged.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WrongDigest;
+
+/// Signs a request again. The library has no way to add a header first, and a signature must cover it.
+#[derive(Clone, Debug)]
+pub(crate) enum Signer {
+    /// For a token, which covers no header.
+    None,
+    S3(AwsCredentialProvider),
+    Azure(AzureCredentialProvider),
+}
+
+impl Signer {
+    async fn sign_again(&self, request: &mut HttpRequest) -> Result<(), Failure> {
+        let Some(old) = text(request.headers(), AUTHORIZATION.as_str()).map(str::to_owned) else {
+            return Ok(());
+        };
+        match self {
+            Self::None => {}
+            Self::S3(credentials) => {
+                // `Credential=KEY/DATE/REGION/SERVICE/aws4_request, SignedHeaders=...`
+                let (scope, _) = old.split_once("/aws4_request").ok_or("an unknown signature")?;
+                let mut words = scope.rsplit('/');
+                let (service, region) = words.next().zip(words.next()).ok_or("it has no scope")?;
+                let payload = text(request.headers(), "x-amz-content-sha256");
+                let payload = payload.and_then(|digest| hex::decode(digest).ok());
+                AwsAuthorizer::new(&*credentials.get_credential().await?, service, region)
+                    .with_sign_payload(payload.is_some())
+                    .try_authorize(request, payload.as_deref())?;
+            }
+            Self::Azure(credentials) => {
+                let signed = old.strip_prefix("SharedKey ").and_then(|it| it.split_once(':'));
+                let Some((account, _)) = signed else { return Ok(()) };
+                request.headers_mut().remove(AUTHORIZATION);
+                AzureAuthorizer::new(&*credentials.get_credential().await?, account)
+                    .try_authorize(request)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What the reply to one PUT must name.
+pub(crate) struct Expected {
+    md5: [u8; 16],
+    other_checksum: Option<(&'static str, HeaderValue)>,
+    evidence: Option<Evidence>,
+}
+
+impl Expected {
+    /// Adds the digest of its body to a PUT.
+    pub(crate) async fn add_to(
+        request: &mut HttpRequest,
+        signer: &Signer,
+    ) -> Result<Self, Failure> {
+        let mut md5 = md5_of(request.body().clone()).await?;
+        if request.extensions().get::<WrongDigest>().is_some() {
+            md5[0] ^= 1;
+        }
+        request.headers_mut().insert(CONTENT_MD5, STANDARD.encode(md5).try_into()?);
+        signer.sign_again(request).await?;
+        let sent = |name| Some((name, request.headers().get(name)?.clone()));
+        let other_checksum = OTHER_CHECKSUMS.into_iter().find_map(sent);
+        Ok(Self { md5, other_checksum, evidence: request.extensions().get().cloned() })
+    }
+
+    /// Tells the PUT's [`Evidence`] what its reply shows.
+    pub(crate) fn note(&self, reply: &HeaderMap) {
+        if let Some(Evidence(was_given)) = &self.evidence {
+            was_given.store(self.is_named_by(reply), Relaxed);
+        }
+    }
+
+    fn is_named_by(&self, reply: &HeaderMap) -> bool {
+        let (hex, base64) = (hex::encode(self.md5), STANDARD.encode(self.md5));
+        let tag = text(reply, ETAG.as_str()).unwrap_or_default().trim_matches('"');
+        let googles = reply.get_all("x-goog-hash").iter().filter_map(|it| it.to_str().ok());
+        let mut googles = googles.flat_map(|hashes| hashes.split(','));
+        tag.eq_ignore_ascii_case(&hex)
+            || text(reply, CONTENT_MD5) == Some(&base64)
+            || googles.any(|hash| hash.trim().strip_prefix("md5=") == Some(&base64))
+            || self
+                .other_checksum
+                .as_ref()
+                .is_some_and(|(name, sent)| reply.get(*name) == Some(sent))
+    }
+}
+
+async fn md5_of(mut body: HttpRequestBody) -> Result<[u8; 16], Failure> {
+    let is_small = body.content_length() <= MAX_INLINE_BYTES;
+    let mut hash = move || {
+        let mut hasher = Md5::new();
+        // The body is in memory, so this neither waits nor fails.
+        while let Some(Some(Ok(frame))) = body.frame().now_or_never() {
+            frame.data_ref().inspect(|part| hasher.update(part));
+        }
+        hasher.finalize().into()
+    };
+    Ok(if is_small { hash() } else { tokio::task::spawn_blocking(hash).await? })
+}
+
+fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name)?.to_str().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reply_is_evidence_only_if_it_names_a_digest_of_the_body() {
+        let mut request = HttpRequest::new(String::from("body").into());
+        request.headers_mut().insert("x-amz-checksum-crc64nvme", HeaderValue::from_static("sum"));
+        let expected = Expected::add_to(&mut request, &Signer::None).await.unwrap();
+        assert_eq!(request.headers()[CONTENT_MD5], "hBotaJrYa9FhFEdFPCLG/A==");
+        for (name, value, is_evidence) in [
+            ("etag", "\"841a2d689ad86bd1611447453c22c6fc\"", true),
+            ("etag", "\"841a2d689ad86bd1611447453c22c6fd\"", false),
+            ("content-md5", "hBotaJrYa9FhFEdFPCLG/A==", true),
+            ("content-md5", "1B2M2Y8AsgTpgAmY7PhCfg==", false),
+            ("x-goog-hash", "crc32c=n03x6A==, md5=hBotaJrYa9FhFEdFPCLG/A==", true),
+            ("x-goog-hash", "crc32c=n03x6A==", false),
+            ("x-amz-checksum-crc64nvme", "sum", true),
+            ("x-amz-checksum-crc64nvme", "another", false),
+        ] {
+            let reply = HeaderMap::from_iter([(name.parse().unwrap(), value.parse().unwrap())]);
+            assert_eq!(expected.is_named_by(&reply), is_evidence, "{name}: {value}");
+        }
+    }
+}
