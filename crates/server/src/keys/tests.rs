@@ -18,13 +18,13 @@ fn access(keys: &Keys, header: &str) -> Option<Access> {
 fn a_new_key_file_replaces_the_last_and_spares_the_keys_given_as_settings() {
     let keys = Keys::new(Some("root"), Some("scraper")).unwrap();
     let reader = Grant::new("acme", Access::Read, prefixes(&["acme-"])).unwrap();
-    keys.load(&reader.entry_for("old")).unwrap();
+    assert!(keys.load(&reader.entry_for("old")).is_empty());
     assert_eq!(access(&keys, "bearer old"), Some(Access::Read));
     assert_eq!(access(&keys, "Digest old"), None);
-    keys.load(&reader.entry_for("new")).unwrap();
+    assert!(keys.load(&reader.entry_for("new")).is_empty());
     assert_eq!(access(&keys, "Bearer old"), None);
     assert_eq!(access(&keys, "Bearer new"), Some(Access::Read));
-    keys.load("").unwrap();
+    assert!(keys.load("").is_empty());
     assert_eq!(access(&keys, "Bearer new"), None);
     assert_eq!(access(&keys, "Bearer root"), Some(Access::Admin));
     assert_eq!(access(&keys, "Bearer scraper"), Some(Access::Metrics));
@@ -36,14 +36,14 @@ fn the_admin_key_cannot_double_as_the_metrics_key() {
 }
 
 #[test]
-fn a_file_that_is_not_toml_changes_nothing_and_no_mistake_is_quoted() {
+fn a_file_that_is_not_toml_admits_no_key_and_no_mistake_is_quoted() {
     let keys = Keys::new(None, None).unwrap();
     let writer = Grant::new("a", Access::Write, Scope::AllNamespaces).unwrap();
-    keys.load(&writer.entry_for("kept")).unwrap();
-    assert!(!keys.load("hunter2").unwrap_err().to_string().contains("hunter2"));
-    assert_eq!(access(&keys, "Bearer kept"), Some(Access::Write));
+    assert!(keys.load(&writer.entry_for("kept")).is_empty());
+    assert!(!keys.load("hunter2")[0].to_string().contains("hunter2"));
+    assert_eq!(access(&keys, "Bearer kept"), None);
     for text in ["hunter2 = 1", "[[key]]\nhunter2 = 1", "[[key]]\naccess = 'hunter2'"] {
-        assert!(!keys.load(text).unwrap()[0].to_string().contains("hunter2"));
+        assert!(!keys.load(text)[0].to_string().contains("hunter2"));
     }
 }
 
@@ -58,12 +58,12 @@ fn an_unsound_entry_loses_its_key_and_holds_up_no_other_edit() {
         entry("root"),
     ] {
         let keys = Keys::new(Some("root"), None).unwrap();
-        keys.load(&["edited", "leaked", "kept"].map(entry).concat()).unwrap();
+        assert!(keys.load(&["edited", "leaked", "kept"].map(entry).concat()).is_empty());
         let problems = keys.load(&[unsound, entry("kept")].concat());
         let accesses =
             ["edited", "leaked", "kept", "root"].map(|key| access(&keys, &format!("Bearer {key}")));
         assert_eq!(accesses, [None, None, Some(Access::Read), Some(Access::Admin)]);
-        assert_eq!(problems.unwrap().len(), 1);
+        assert_eq!(problems.len(), 1);
     }
 }
 
@@ -113,7 +113,7 @@ impl Sample {
     /// Asserts that `damaged` gives each key either nothing or exactly the rights that it had.
     fn keys_that_survive(&self, damaged: &str) -> usize {
         let keys = Keys::new(None, None).unwrap();
-        let _ = keys.load(damaged);
+        keys.load(damaged);
         let survives = |meant: &&Grant| {
             let Some(got) = grant(&keys, &format!("Bearer {}", meant.name)) else { return false };
             assert_eq!((got.access, &got.prefixes), (meant.access, &meant.prefixes), "{damaged}");
