@@ -29,13 +29,13 @@ const ENDPOINTS: [(&str, &str, &str, bool); 9] = [
 ];
 
 /// Two nodes, with a key file.
-struct Tenants {
-    cluster: Cluster,
+pub struct Tenants {
+    pub cluster: Cluster,
     folder: Folder,
 }
 
 impl Tenants {
-    async fn start() -> Self {
+    pub async fn start() -> Self {
         let folder = Folder::new();
         let file = folder.0.path().join("keys.toml");
         std::fs::write(&file, "").unwrap();
@@ -44,7 +44,7 @@ impl Tenants {
     }
 
     /// Makes a key as an operator would, and waits until both nodes know it.
-    async fn mint(&self, flags: &str) -> String {
+    pub async fn mint(&self, flags: &str) -> String {
         let mut command = Command::new(BINARY);
         command.arg("key").args(flags.split(' ')).arg("--keys-file").arg(self.file());
         let key = String::from_utf8(command.output().unwrap().stdout).unwrap().trim().to_owned();
@@ -52,7 +52,7 @@ impl Tenants {
         key
     }
 
-    async fn until_status(&self, key: &str, status: u16) {
+    pub async fn until_status(&self, key: &str, status: u16) {
         for node in 0..2 {
             let client = self.client(node, key);
             until_true("the key file is read", async || {
@@ -62,7 +62,7 @@ impl Tenants {
         }
     }
 
-    fn file(&self) -> std::path::PathBuf {
+    pub fn file(&self) -> std::path::PathBuf {
         self.folder.0.path().join("keys.toml")
     }
 
@@ -71,7 +71,7 @@ impl Tenants {
             .with_header("authorization", &format!("Bearer {key}"))
     }
 
-    async fn create(&self, names: &[&str]) {
+    pub async fn create(&self, names: &[&str]) {
         let admin = self.cluster.client(0);
         let create =
             async |name| send(&admin, "POST", &format!("/v2/namespaces/{name}"), ROWS).await;

@@ -24,6 +24,7 @@ mod neighbours;
 mod other_stores;
 mod proxy;
 mod recall;
+mod revocation;
 mod server;
 mod serving;
 mod status_command;

@@ -90,23 +90,50 @@ impl Entry {
 
 type ParsedEntry = Result<(KeyDigest, Grant), KeyError>;
 
-/// Each entry of a file, or what is wrong with it. The whole fails only if it is not TOML.
-pub(super) fn parse(text: &str) -> Result<Vec<ParsedEntry>, KeyError> {
-    // Someone may have pasted a real key into the file, and the parser's messages quote it.
-    let file: toml::Table = toml::from_str(text).map_err(|error| {
-        let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or("");
-        KeyError(format!("line {}: {EXPECTED}", before.matches('\n').count() + 1))
-    })?;
+/// Each entry of a file, or what is wrong with it.
+pub(super) fn parse(text: &str) -> Vec<ParsedEntry> {
     let mut parsed = Vec::new();
-    for (name, value) in file {
+    if parse_into(text, &mut parsed).is_ok() {
+        return parsed;
+    }
+    let mut lines_before = 0;
+    for piece in pieces(text) {
+        // Someone may have pasted a real key into the file, and the parser's messages quote it.
+        if let Err(error) = parse_into(piece, &mut parsed) {
+            let before = piece.get(..error.span().map_or(0, |span| span.start)).unwrap_or("");
+            let line = lines_before + before.matches('\n').count() + 1;
+            parsed.push(Err(KeyError(format!("line {line}: {EXPECTED}"))));
+        }
+        lines_before += piece.matches('\n').count();
+    }
+    parsed
+}
+
+/// Cuts a file that is not TOML before each line that is, or was meant to be, `[[key]]`. Any other
+/// stray line stays in its entry and spoils it, since a cut there could take the entry's limits off.
+fn pieces(text: &str) -> Vec<&str> {
+    let (mut pieces, mut start, mut end) = (Vec::new(), 0, 0);
+    for line in text.split_inclusive('\n') {
+        if line.trim_start().starts_with('[') && line.contains("key") {
+            pieces.push(&text[std::mem::replace(&mut start, end)..end]);
+        }
+        end += line.len();
+    }
+    pieces.push(&text[start..]);
+    pieces
+}
+
+/// Adds nothing if `text` is not TOML.
+fn parse_into(text: &str, parsed: &mut Vec<ParsedEntry>) -> Result<(), toml::de::Error> {
+    for (name, value) in toml::from_str::<toml::Table>(text)? {
         match value {
             toml::Value::Array(entries) if name == "key" => {
-                parsed.extend(entries.into_iter().zip(1..).map(parse_entry));
+                parsed.extend(entries.into_iter().zip(parsed.len() + 1..).map(parse_entry));
             }
             _ => parsed.push(Err(KeyError(EXPECTED.into()))),
         }
     }
-    Ok(parsed)
+    Ok(())
 }
 
 fn parse_entry((entry, number): (toml::Value, usize)) -> ParsedEntry {

@@ -66,12 +66,12 @@ impl Keys {
     }
 
     /// Replaces the keys of the last key file with the sound entries of this one, and says what is
-    /// wrong with the others. If the text is not TOML, that is an error, and the last keys stay.
-    pub fn load(&self, text: &str) -> Result<Vec<KeyError>, KeyError> {
+    /// wrong with the others. Whatever the text, no key of an earlier file stays.
+    pub fn load(&self, text: &str) -> Vec<KeyError> {
         let mut table = Table::clone(&self.fixed);
         let mut problems = Vec::new();
         let mut repeated = Vec::new();
-        for entry in file::parse(text)? {
+        for entry in file::parse(text) {
             match entry {
                 Ok((digest, grant)) => {
                     if let Err(problem) = insert(&mut table, digest, Arc::new(grant)) {
@@ -86,7 +86,7 @@ impl Keys {
         table.retain(|word, _| !repeated.contains(word));
         table.extend(Table::clone(&self.fixed));
         self.table.store(Arc::new(table));
-        Ok(problems)
+        problems
     }
 
     /// What the request may do, or its refusal.

@@ -68,6 +68,25 @@ fn an_unsound_entry_loses_its_key_and_holds_up_no_other_edit() {
 }
 
 #[test]
+fn a_mistake_of_syntax_costs_only_its_own_entry_and_keeps_no_revoked_key() {
+    let entry = |key| Grant::new(key, Access::Read, prefixes(&["a-"])).unwrap().entry_for(key);
+    for unsound in [
+        entry("edited") + "[\n",
+        entry("edited").replace("[[key]]", "[[key]"),
+        entry("edited").replace("\"edited\"", "\"edited"),
+        entry("edited").replace("\"a-\"]", "\"a-\""),
+        entry("edited") + "name = '''\n",
+    ] {
+        let keys = Keys::new(None, None).unwrap();
+        keys.load(&["before", "edited", "leaked", "after"].map(entry).concat());
+        let problems = keys.load(&[entry("before"), unsound, entry("after")].concat());
+        let works = ["before", "edited", "leaked", "after"]
+            .map(|key| access(&keys, &format!("Bearer {key}")).is_some());
+        assert_eq!((works, problems.len()), ([true, false, false, true], 1));
+    }
+}
+
+#[test]
 fn an_empty_list_of_prefixes_covers_nothing() {
     let grant = Grant::new("a", Access::Write, prefixes(&[])).unwrap();
     assert!(!grant.covers(&Name::new("a").unwrap()));

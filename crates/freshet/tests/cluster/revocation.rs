@@ -1,0 +1,37 @@
+//! A key that is no longer in the key file stops working, whatever else is wrong.
+
+use std::process::Command;
+
+use crate::access::Tenants;
+
+#[tokio::test]
+async fn a_key_is_revoked_by_a_file_that_is_unsound_missing_or_hanging() {
+    let tenants = Tenants::start().await;
+    let kept = tenants.mint("kept --access read --all-namespaces").await;
+    let (file, draft) = (tenants.file(), tenants.file().with_extension("new"));
+    let without = std::fs::read(&file).unwrap();
+    let leaked = tenants.mint("leaked --access read --all-namespaces").await;
+    let whole = std::fs::read(&file).unwrap();
+    let replace = |text: &[u8]| {
+        std::fs::write(&draft, text).unwrap();
+        std::fs::rename(&draft, &file).unwrap();
+    };
+    let restore = async || {
+        replace(&whole);
+        tenants.until_status(&leaked, 404).await;
+    };
+    for mistake in [&b"[[key]\n"[..], b"# r\xe9voqu\xe9e\n"] {
+        replace(&[&without, mistake].concat());
+        tenants.until_status(&leaked, 401).await;
+        tenants.until_status(&kept, 404).await;
+        restore().await;
+    }
+    std::fs::remove_file(&file).unwrap();
+    tenants.until_status(&leaked, 401).await;
+    restore().await;
+
+    // Opening a pipe that nobody writes to never returns.
+    assert!(Command::new("mkfifo").arg(&draft).status().unwrap().success());
+    std::fs::rename(&draft, &file).unwrap();
+    tenants.until_status(&leaked, 401).await;
+}
