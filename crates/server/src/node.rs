@@ -170,14 +170,21 @@ impl Node {
 
     /// Checks all that can be checked before the body is read, the key first.
     pub(crate) fn authorize(&self, head: &Head) -> Result<Authorized, Reply> {
+        let authorized = self.check_key(head)?;
+        let grant = &authorized.grant;
+        if let Some(rate) = grant.quotas.max_requests_per_second {
+            self.0.usage.count_request(grant.tenant, rate, self.owner().host.now())?;
+        }
+        Ok(authorized)
+    }
+
+    /// Whether the request's key allows it now. This does not count against the key's rate.
+    pub(crate) fn check_key(&self, head: &Head) -> Result<Authorized, Reply> {
         let grant = self.0.keys.authenticate(&head.headers)?;
         let endpoint = Endpoint::parse(&head.method, head.uri.path())?;
         let foreign = matches!(&endpoint, Endpoint::Namespace(name, _) if !grant.covers(name));
         if foreign || !grant.access.includes(endpoint.access()) {
             return Err(Reply::forbidden());
-        }
-        if let Some(rate) = grant.quotas.max_requests_per_second {
-            self.0.usage.count_request(grant.tenant, rate, self.owner().host.now())?;
         }
         Ok(Authorized { endpoint, grant })
     }

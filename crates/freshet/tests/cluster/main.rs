@@ -23,6 +23,7 @@ mod monitoring;
 mod neighbours;
 mod other_stores;
 mod proxy;
+mod raw;
 mod recall;
 mod revocation;
 mod server;

@@ -3,6 +3,7 @@
 use std::process::Command;
 
 use crate::access::Tenants;
+use crate::raw::Raw;
 
 #[tokio::test]
 async fn a_key_is_revoked_by_a_file_that_is_unsound_missing_or_hanging() {
@@ -34,4 +35,26 @@ async fn a_key_is_revoked_by_a_file_that_is_unsound_missing_or_hanging() {
     assert!(Command::new("mkfifo").arg(&draft).status().unwrap().success());
     std::fs::rename(&draft, &file).unwrap();
     tenants.until_status(&leaked, 401).await;
+}
+
+#[tokio::test]
+async fn a_request_whose_key_is_revoked_while_its_body_arrives_is_refused() {
+    // Enough of it at once to have earned far more time than the test takes.
+    const PADDING_BYTES: usize = 16 << 20;
+    let tenants = Tenants::start().await;
+    tenants.create(&["acme-a"]).await;
+    let key = tenants.mint("leaked --access write --all-namespaces").await;
+    let mut requests = Vec::new();
+    for line in ["POST /v2/namespaces/acme-a/query", "DELETE /v2/namespaces/acme-a"] {
+        let body_bytes = PADDING_BYTES + r#"{"top_k":1}"#.len();
+        let mut request = Raw::begin(&tenants.cluster.urls()[0], line, &key, body_bytes).await;
+        request.send(vec![b' '; PADDING_BYTES]).await;
+        requests.push(request);
+    }
+    std::fs::write(tenants.file(), "").unwrap();
+    tenants.until_status(&key, 401).await;
+    for mut request in requests {
+        request.send(r#"{"top_k":1}"#).await;
+        assert_eq!(request.status().await, Some(401));
+    }
 }

@@ -156,6 +156,8 @@ impl Site {
         connection.trust(authorized.tenant(), count)?;
         let mut memory = node.reserve_body(&authorized);
         let body = body::read(body, &mut memory).await?;
+        // A body can take hours, in which its key may have been revoked or narrowed.
+        let authorized = node.check_key(head)?;
         if authorized.changes_state() {
             connection.notice_hang_up().await;
         }
