@@ -22,6 +22,12 @@ pub fn default_cache_bytes(memory_bytes: u64) -> u64 {
     memory_bytes / 4
 }
 
+/// A caller with no key can make a connection hold 80 KB, and a little more with TLS. This many then
+/// take about a sixth of the memory, which the slack has room for.
+pub fn max_connections(memory_bytes: u64) -> u32 {
+    (memory_bytes / (512 << 10)).clamp(256, 16_384) as u32
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
     pub request_bytes: u64,
@@ -68,6 +74,14 @@ mod tests {
     use super::*;
 
     const GIB: u64 = 1 << 30;
+
+    #[test]
+    fn a_port_full_of_unfinished_headers_takes_a_small_share_of_the_memory() {
+        for memory_bytes in [GIB / 4, GIB, 4 * GIB, 128 * GIB] {
+            assert!(u64::from(max_connections(memory_bytes)) * 80_000 < memory_bytes / 6);
+        }
+        assert_eq!(max_connections(8 * GIB), 16_384);
+    }
 
     #[test]
     fn a_small_node_gets_small_pools_and_a_large_one_no_longer_takeovers() {

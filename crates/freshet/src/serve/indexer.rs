@@ -48,9 +48,11 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
 
 impl IndexerArguments {
     async fn start(&self) -> Result<(Server, IndexerNode)> {
-        let Member { host, bucket, server, threads, config, .. } =
-            self.member.prepare(Role::Indexer, WEIGHT, NetworkThreads::start(2)?).await?;
         let memory_bytes = self.memory.unwrap_or_else(|| process::memory_bytes() / 4);
+        let Member { host, bucket, server, threads, config, .. } = self
+            .member
+            .prepare(Role::Indexer, WEIGHT, memory_bytes, NetworkThreads::start(2)?)
+            .await?;
         let transport = Arc::new(Peers::new(host.clone(), threads));
         Ok((server, IndexerNode::start(host, bucket, transport, config, memory_bytes).await?))
     }

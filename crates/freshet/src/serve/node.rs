@@ -120,10 +120,10 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
 impl NodeArguments {
     async fn start(&self) -> Result<(Server, Node, Cache)> {
         let threads = NetworkThreads::start(self.network_threads())?;
-        let Member { host, bucket, server, threads, keys, config } =
-            self.member.prepare(Role::Node, self.weight, threads).await?;
-        let nodes = self.nodes_on_machine.map_or(1, u64::from);
         let memory_bytes = self.memory.unwrap_or_else(process::memory_bytes);
+        let Member { host, bucket, server, threads, keys, config } =
+            self.member.prepare(Role::Node, self.weight, memory_bytes, threads).await?;
+        let nodes = self.nodes_on_machine.map_or(1, u64::from);
         let cache_bytes = self.cache_memory.unwrap_or(default_cache_bytes(memory_bytes) / nodes);
         let budget = Budget::new(memory_bytes, cache_bytes, self.backlog_limit);
         allocator::suit(cache_bytes);

@@ -36,30 +36,46 @@ pub(super) async fn serve(
     site: Arc<Site>,
     socket: TcpStream,
     opened: Instant,
-    sweeps: watch::Receiver<Sweep>,
+    mut sweeps: watch::Receiver<Sweep>,
     place: OwnedSemaphorePermit,
 ) -> Option<()> {
     tune(&socket).ok()?;
     let (socket, recheck) = site.settings.threads.adopt(socket).ok()?;
+    let accepted = site.host.now();
     let Stream { io, binding } = match &site.settings.tls {
         Some(tls) => {
-            timeout(TLS_HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await.ok()?.ok()?
+            let handshake = timeout(TLS_HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket)));
+            unless_swept(handshake, accepted, &mut sweeps).await?.ok()?.ok()?
         }
         None => Stream::plain(socket),
     };
     let connection = Connection::new(opened, binding, recheck, site.host.now());
-    serve_http(&site, &connection, io, sweeps).await;
-    let link = connection.into_peer_link().await?;
+    serve_http(&site, &connection, io, &mut sweeps).await;
+    let link = unless_swept(connection.into_peer_link(), site.host.now(), &mut sweeps).await??;
     drop(place);
     link.await;
     Some(())
+}
+
+/// Whoever is in a handshake has shown no key, so it makes room in a full port as other strangers do.
+async fn unless_swept<T>(
+    handshake: impl Future<Output = T>,
+    began: Instant,
+    sweeps: &mut watch::Receiver<Sweep>,
+) -> Option<T> {
+    let swept = sweeps.wait_for(|sweep| began < sweep.idle_before).map(|it| it.is_ok());
+    tokio::select! {
+        biased;
+        outcome = handshake => Some(outcome),
+        true = swept => None,
+    }
 }
 
 async fn serve_http(
     site: &Site,
     connection: &Connection,
     io: Box<dyn super::Io>,
-    mut sweeps: watch::Receiver<Sweep>,
+    sweeps: &mut watch::Receiver<Sweep>,
 ) {
     let service = service_fn(|request| answer(site, connection, request));
     let http = http1::Builder::new()

@@ -2,8 +2,8 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpStream};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_cluster::{Callee, Cluster, LastPause, Secret};
@@ -59,13 +59,7 @@ impl Server {
             found_empty: host.now(),
         };
         let places = Arc::new(Semaphore::new(settings.max_connections as usize));
-        let site = Arc::new(Site {
-            host: host.clone(),
-            settings,
-            process: OnceLock::new(),
-            closing: AtomicBool::new(false),
-            has_late_request: AtomicBool::new(false),
-        });
+        let site = Arc::new(Site::new(host.clone(), settings));
         let port = Arc::new(Port { site, places, sweeps: watch::Sender::default() });
         Ok(Self { address, accepting: host.spawn(port.clone().accept(listener)), port })
     }

@@ -7,6 +7,8 @@ mod connection_state;
 mod listener;
 mod peer;
 mod site;
+#[cfg(test)]
+mod tests;
 mod threads;
 mod tls;
 

@@ -1,7 +1,7 @@
 //! What the port answers: probes and metrics in every process, the API and the console in a node.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,6 +40,9 @@ pub struct ServerSettings {
 const MAX_WAIT_FOR_JOINING: Duration = Duration::from_secs(3);
 const JOINING_POLL: Duration = Duration::from_millis(10);
 
+/// Built once, since that takes milliseconds and anyone may ask for it.
+static OPENAPI: LazyLock<Vec<u8>> = LazyLock::new(freshet_api::openapi);
+
 /// What all of a port's connections share.
 pub(super) struct Site {
     pub(super) host: Host,
@@ -60,6 +63,11 @@ pub(super) struct Process {
 }
 
 impl Site {
+    pub(super) fn new(host: Host, settings: ServerSettings) -> Self {
+        let (closing, has_late_request) = Default::default();
+        Self { host, settings, process: OnceLock::new(), closing, has_late_request }
+    }
+
     pub(super) fn last_pause(&self) -> LastPause {
         self.process.get().map(|process| (process.called.last_pause)()).unwrap_or_default()
     }
@@ -89,7 +97,7 @@ impl Site {
         response
     }
 
-    fn answer_at_once(&self, head: &Head) -> Option<Response<Bytes>> {
+    pub(super) fn answer_at_once(&self, head: &Head) -> Option<Response<Bytes>> {
         if head.method != Method::GET && head.method != Method::HEAD {
             return None;
         }
@@ -98,7 +106,7 @@ impl Site {
             "/livez" => ok,
             "/readyz" if self.is_ready() => ok,
             "/readyz" => not_ready(),
-            "/openapi.json" => Reply::ok(freshet_api::openapi()),
+            "/openapi.json" => Reply::ok(&OPENAPI[..]),
             console::PATH if self.process.get()?.node.is_some() => return Some(console::page()),
             "/metrics" => return Some(self.metrics(head).unwrap_or_else(refuse)),
             _ => return None,

@@ -29,7 +29,7 @@ use crate::reply::Reply;
 pub(in crate::net) const PATH: &str = "/_peer";
 /// Frames and messages can grow without changing this. A version that does need another protocol
 /// lists both in its request, and any further fields go in HTTP headers.
-const PROTOCOL: &str = "freshet-peer/2";
+pub(in crate::net) const PROTOCOL: &str = "freshet-peer/2";
 
 type Token = [u8; 32];
 

@@ -12,8 +12,10 @@ mod caller;
 mod frame;
 mod handshake;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 pub(super) use callee::{Called, accept};
 pub use caller::Peers;
+#[cfg(test)]
+pub(super) use handshake::PROTOCOL;
 pub(super) use handshake::{PATH, switch_protocols};

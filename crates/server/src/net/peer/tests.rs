@@ -177,7 +177,7 @@ impl Wire {
     }
 }
 
-fn certificate() -> Tls {
+pub(in crate::net) fn certificate() -> Tls {
     let made = rcgen::generate_simple_self_signed(["elsewhere.example".into()]).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let (certificate, key) = (folder.path().join("certificate"), folder.path().join("key"));
