@@ -18,6 +18,10 @@ use crate::state::TailEntry;
 /// Each entry costs a takeover one read and each query a little time, however small it is.
 const MAX_ENTRIES: usize = 4096;
 
+/// An entry's rows are stored as one string of bytes, whose length has 32 bits. Stored, a row takes
+/// less than twice what it counts for here.
+const MAX_BATCH_BYTES: u64 = 1 << 30;
+
 /// Every query filters every row of the tail, however short, so rows are bounded as well as bytes:
 /// one for each of so many bytes of the limit, but never fewer than queries can scan with ease.
 const LIMIT_BYTES_PER_ROW: u64 = 1280;
@@ -65,6 +69,11 @@ impl Backlog {
         self.limit_bytes
     }
 
+    /// The most that one batch may add.
+    pub fn batch_limit_bytes(&self) -> u64 {
+        self.limit_bytes.min(MAX_BATCH_BYTES)
+    }
+
     /// Whether nothing is unindexed or in flight.
     pub fn is_empty(&self) -> bool {
         self.entries == 0
@@ -94,8 +103,8 @@ impl Backlog {
     }
 
     fn check_namespace(&self, bytes: u64, now: Instant) -> Result<(), Error> {
-        if bytes > self.limit_bytes {
-            return Err(too_large(bytes, self.limit_bytes));
+        if bytes > self.batch_limit_bytes() {
+            return Err(too_large(bytes, self.batch_limit_bytes()));
         }
         let row_limit = (self.limit_bytes / LIMIT_BYTES_PER_ROW).max(MIN_ROW_LIMIT);
         let is_crowded = self.entries >= MAX_ENTRIES || self.upserts as u64 >= row_limit;
@@ -151,7 +160,22 @@ impl Backlog {
 }
 
 pub(crate) fn too_large(bytes: u64, limit_bytes: u64) -> Error {
+    let limit = if limit_bytes == MAX_BATCH_BYTES { "one write's" } else { "the backlog" };
     Error::TooLarge(format!(
-        "the batch writes at least {bytes} bytes, more than the backlog limit of {limit_bytes}: split it"
+        "the batch writes at least {bytes} bytes, more than {limit} limit of {limit_bytes}: split it"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_backlog_limit_lets_a_batch_outgrow_a_log_entry() {
+        let settings = Settings { backlog_limit_bytes: 64 << 30, ..Settings::default() };
+        let (governor, now) = (Governor::new(0, 1 << 40), Instant::default());
+        let mut backlog = Backlog::new(&settings, &governor, &VecDeque::new(), now);
+        assert!(matches!(backlog.reserve(4 << 30, now), Err(Error::TooLarge(_))));
+        (0..8).for_each(|_| backlog.reserve(1 << 30, now).unwrap());
+    }
 }

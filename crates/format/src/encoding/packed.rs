@@ -7,7 +7,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 /// Writes `value` as one string of bytes.
 pub fn serialize<T: Serialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(&postcard::to_stdvec(value).map_err(ser::Error::custom)?)
+    let bytes = postcard::to_stdvec(value).map_err(ser::Error::custom)?;
+    // MessagePack would cut the length to 32 bits without a word, and nothing could read the result.
+    u32::try_from(bytes.len()).map_err(|_| ser::Error::custom("a packed field is over 4 GiB"))?;
+    serializer.serialize_bytes(&bytes)
 }
 
 /// Reads what [`serialize`] wrote, without copying the string first.

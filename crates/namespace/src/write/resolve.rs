@@ -71,7 +71,7 @@ pub(super) struct Resolution {
     /// The request's empty outcome.
     outcome: WriteOutcome,
     before: Sequenced,
-    /// The backlog's limit, past which a batch is refused.
+    /// The size in the backlog past which a batch is refused.
     limit_bytes: u64,
     governor: Governor,
     tenant: Tenant,
@@ -88,7 +88,7 @@ impl Resolution {
         outcome: WriteOutcome,
         before: Sequenced,
     ) -> Self {
-        let limit_bytes = tenure.backlog.lock().limit_bytes();
+        let limit_bytes = tenure.backlog.lock().batch_limit_bytes();
         let governor = tenure.context.memory.clone();
         Self { batch, outcome, before, limit_bytes, governor, tenant: Share::current().tenant }
     }
