@@ -15,4 +15,4 @@ mod meter;
 mod tests;
 
 pub use memory::{Governor, Pool, Refusal, Reservation, Tenant};
-pub use meter::{catch_panic, hold, spend, supervise, within};
+pub use meter::{Scratch, catch_panic, hold, release, spend, supervise, supervise_steps, within};

@@ -53,12 +53,60 @@ fn ask_for_room(bytes: u64) {
     ROOM_BYTES.set(if GRANT.is_set() { GRANT.with(|grant| grant(lacking)) } else { u64::MAX });
 }
 
+/// Takes back `bytes` that the same work has [held](hold), and turns out not to need.
+#[inline]
+pub fn release(bytes: u64) {
+    ROOM_BYTES.set(ROOM_BYTES.get().saturating_add(bytes));
+}
+
+/// Counts memory that one step of the work frees again, so that a million such steps count as the
+/// largest of them. It must be dropped by the work that made it.
+#[derive(Default)]
+pub struct Scratch {
+    bytes: u64,
+}
+
+impl Scratch {
+    /// [Holds](hold) `bytes` until this is dropped.
+    #[inline]
+    pub fn of(bytes: u64) -> Self {
+        hold(bytes);
+        Self { bytes }
+    }
+
+    /// [Holds](hold) `more` too.
+    #[inline]
+    pub fn grow(&mut self, more: u64) {
+        hold(more);
+        self.bytes += more;
+    }
+}
+
+impl Drop for Scratch {
+    #[inline]
+    fn drop(&mut self) {
+        release(self.bytes);
+    }
+}
+
 /// Runs `work`, and interrupts it if `must_stop` says so. Any outer supervisor is asked too.
 pub fn supervise<T>(must_stop: impl Fn() -> bool, work: impl FnOnce() -> T) -> Option<T> {
+    supervise_steps(|_| must_stop(), work)
+}
+
+/// As [`supervise`], but `must_stop` is told the time that was counted since it was last asked. That
+/// includes the step that is about to begin, which nothing can interrupt once it has.
+pub fn supervise_steps<T>(
+    must_stop: impl Fn(Duration) -> bool,
+    work: impl FnOnce() -> T,
+) -> Option<T> {
     let interrupter = Interrupter::default();
     let mut work = Some(work);
     let mut run_under = |outer: &dyn Fn(u64)| {
-        let check = |nanos| if must_stop() { interrupter.interrupt() } else { outer(nanos) };
+        let check = |nanos| match must_stop(Duration::from_nanos(nanos)) {
+            true => interrupter.interrupt(),
+            false => outer(nanos),
+        };
         interrupter.catch(|| CHECK.set(&check, work.take().expect("it runs once")))
     };
     if CHECK.is_set() {

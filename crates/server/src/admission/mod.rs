@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use freshet_governor::{Refusal, Tenant, supervise};
+use freshet_governor::{Refusal, Tenant, supervise_steps};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
 use freshet_model::Error;
 use futures::future::BoxFuture;
@@ -225,9 +225,12 @@ impl FairLane {
         };
         let is_brief = self.lane == Lane::Brief;
         // Memory that nobody was charged for has most likely been taken by the long queries.
-        let must_stop = || (is_brief || query.memory.governor().is_short()) && is_long();
+        let must_stop = |counted: Duration| {
+            (is_brief || query.memory.governor().is_short())
+                && (counted > MAX_BRIEF_SEARCH || is_long())
+        };
         let stop = if is_brief { Stop::TooLong } else { Stop::Memory(Refusal::NotNow) };
-        query.memory.cover(|| supervise(must_stop, work)).map_err(Stop::Memory)?.ok_or(stop)
+        query.memory.cover(|| supervise_steps(must_stop, work)).map_err(Stop::Memory)?.ok_or(stop)
     }
 }
 
