@@ -4,6 +4,8 @@
 //! it. So no query can compare tokens that were made in different ways.
 
 mod analysis;
+mod automaton;
+mod compiling;
 mod fragments;
 mod initials;
 mod legal;
@@ -14,6 +16,7 @@ mod proximity;
 
 pub use self::analysis::{Analysis, Language, Position, Tokenizer};
 pub use self::fragments::Fragmenting;
+pub(crate) use self::legal::grows_by_more_than;
 pub use self::matching::{TokenRule, TokenTest};
 pub use self::options::{Bm25Parameters, TextOptions};
 pub use self::pattern::{Fuzzy, Pattern};

@@ -1,30 +1,34 @@
 //! Tests of a string's characters: globs, regular expressions and fuzzy substrings.
 //!
 //! Each takes time in proportion to the string, since patterns cannot backtrack and are limited in size.
+//! Each counts its steps as it goes, so it can be stopped in the middle of a string.
 
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
-use freshet_governor::spend;
+use freshet_governor::{Scratch, spend};
 use globset::GlobBuilder;
-use regex::bytes::{Regex, RegexBuilder};
 
-/// The memory that one compiled pattern may take. Compiling that much takes a few milliseconds.
-const MAX_COMPILED_BYTES: usize = 1 << 20;
-/// Rough costs. Most patterns take far less, but one cannot be stopped once it has begun.
-const COMPILING_NANOS: u64 = 1_000_000;
-const MATCHED_BYTE_NANOS: u64 = 10;
+use super::automaton::{Automaton, MAX_CACHE_BYTES};
+use super::compiling::{MAX_COMPILED_BYTES, compile};
 
 /// A compiled glob or regular expression.
 #[derive(Clone, Debug)]
-pub struct Pattern(Regex);
+pub struct Pattern {
+    regex: Arc<str>,
+    automaton: Arc<Automaton>,
+}
 
 impl PartialEq for Pattern {
     fn eq(&self, other: &Self) -> bool {
-        self.0.as_str() == other.0.as_str()
+        self.regex == other.regex
     }
 }
 
 impl Pattern {
+    /// The most memory that one takes, once it has been compiled and used.
+    pub const MAX_RESIDENT_BYTES: u64 = (MAX_COMPILED_BYTES + MAX_CACHE_BYTES) as u64;
+
     /// One that must match a whole string, or else what is wrong with it.
     pub fn glob(glob: &str, ignore_case: bool) -> Result<Self, String> {
         let mut builder = GlobBuilder::new(glob);
@@ -36,17 +40,12 @@ impl Pattern {
 
     /// One that may match anywhere in a string, or else what is wrong with it.
     pub fn regex(regex: &str) -> Result<Self, String> {
-        spend(COMPILING_NANOS);
-        let compiled = RegexBuilder::new(regex).size_limit(MAX_COMPILED_BYTES).build();
-        // The lines before the last only quote the pattern.
-        let last_line = |error: regex::Error| error.to_string().lines().last().map(String::from);
-        compiled.map(Self).map_err(|error| last_line(error).unwrap_or_default())
+        Ok(Self { regex: regex.into(), automaton: Arc::new(Automaton::new(compile(regex)?)) })
     }
 
     /// Whether `text` matches.
     pub fn matches(&self, text: &str) -> bool {
-        spend(text.len() as u64 * MATCHED_BYTE_NANOS);
-        self.0.is_match(text.as_bytes())
+        self.automaton.matches(text.as_bytes())
     }
 }
 
@@ -95,7 +94,9 @@ impl Fuzzy {
     /// is the one with the fewest edits.
     pub fn locate(&self, text: &str) -> Vec<Range<usize>> {
         let mut found: Vec<(Range<usize>, u64)> = Vec::new();
+        let mut memory = Scratch::default();
         let _ = self.search(text, |bytes, edits| {
+            memory.grow(2 * size_of_val(&bytes) as u64);
             match found.last_mut().filter(|(last, _)| bytes.start < last.end) {
                 None => found.push((bytes, edits)),
                 Some(last) if (edits, bytes.start) <= (last.1, last.0.start) => {

@@ -77,12 +77,17 @@ pub(super) fn consider(
     let subject = Subject { generation: replica.tuning.generation(), attribute, class };
     let running = Running { replica, snapshot, payer, began, cost: Duration::ZERO };
     // The search has consumed the bound query. Binding again spares all other queries a copy.
-    if let Ok(query) = query.bind(running.snapshot.schema()) {
-        // Audits have a line of their own within the key's share, under a name that no namespace has.
-        // Behind a namespace's queries they would be slowest when an effort most needs changing.
-        let share = Share::new(payer, "");
-        host.detach(share.scope(running.run(subject, only_distances(query), efforts[class])));
-    }
+    let (query, schema) = (query.clone(), running.snapshot.schema().clone());
+    let audit = async move {
+        // A long filter or a pattern would hold up an async thread.
+        let bound = running.replica.context.host.compute(Lane::Query, move || query.bind(&schema));
+        if let Ok(query) = bound.await {
+            running.run(subject, only_distances(query), efforts[class]).await;
+        }
+    };
+    // Audits have a line of their own within the key's share, under a name that no namespace has.
+    // Behind a namespace's queries they would be slowest when an effort most needs changing.
+    host.detach(Share::new(payer, "").scope(audit));
 }
 
 fn last_distance(answer: &Answer) -> Option<f32> {

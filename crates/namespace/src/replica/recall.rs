@@ -14,6 +14,7 @@ use freshet_model::{
     Vector, VectorId,
 };
 use freshet_search::Snapshot;
+use futures::future::OptionFuture;
 
 use super::Replica;
 use super::overlap::{distances, share_found};
@@ -36,7 +37,15 @@ pub(crate) async fn measure_recall(
     request: &RecallRequest,
 ) -> Result<Recall, Failure> {
     let snapshot = replica.fresh(freshness, deadline).await?.snapshot;
-    let RecallQuery { filter, own_query } = request.bind(snapshot.schema())?;
+    // Binding a filter, and copying one, can take too long for an async thread.
+    let (host, asked, schema) = (&replica.context.host, request.clone(), snapshot.schema().clone());
+    let RecallQuery { filter, own_query } =
+        host.compute(Lane::Query, move || asked.bind(&schema)).await?;
+    let filter = filter.map(Arc::new);
+    let copy_filter = || {
+        let copy = |filter: Arc<Filter>| host.compute(Lane::Query, move || Filter::clone(&filter));
+        OptionFuture::from(filter.clone().map(copy))
+    };
     let mut loader = Loader::for_query(&replica.context, &replica.name, replica.cache.clone());
     let max_copies = if own_query.is_some() { 0 } else { MAX_COPIES };
     let vectors = match own_query {
@@ -46,12 +55,13 @@ pub(crate) async fn measure_recall(
     let (mut recall, mut ann_rows, mut exact_rows) = (0.0, 0, 0);
     let mut ground_truth = request.include_ground_truth.then(Vec::new);
     for (attribute, vector) in &vectors {
-        let query = nearest(*attribute, vector, true, max_copies + request.top_k, filter.clone());
+        let query =
+            nearest(*attribute, vector, true, max_copies + request.top_k, copy_filter().await);
         let (exact, _) =
             replica.search(freshness, deadline, &mut loader, &snapshot, query, None).await?;
         let mut exact = exact.into_rows();
         let copies = count_copies(&distances(&exact), request.top_k);
-        let others = without(filter.clone(), exact.drain(..copies));
+        let others = without(copy_filter().await, exact.drain(..copies));
         exact.truncate(request.top_k);
 
         let query = nearest(*attribute, vector, false, request.top_k, others);

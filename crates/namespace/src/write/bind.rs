@@ -4,7 +4,9 @@
 //! a write is bound a second time only if the schema changes while it waits.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use freshet_governor::within;
 use freshet_host::{Host, Lane};
 use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, Name, Schema};
@@ -13,6 +15,8 @@ use futures::future::{BoxFuture, Shared};
 
 /// Binding less than this takes less time than handing it to another thread.
 const INLINE_BIND_BYTES: u64 = 256 << 10;
+/// It is less than any pattern counts for.
+const INLINE_BIND_TIME: Duration = Duration::from_micros(800);
 
 /// `None` if the namespace does not exist, and the write would not create it.
 type Bound = Result<Option<Arc<Batch>>, Error>;
@@ -23,8 +27,11 @@ pub(super) async fn bind(
     request: &Arc<WriteRequest>,
     schema: &Option<Arc<Schema>>,
 ) -> Bound {
-    let batch = if request.logical_bytes() < INLINE_BIND_BYTES {
-        request.bind(name, schema.as_ref())
+    // The size leaves out filters, and a short one can take long to compile.
+    let inline = || within(INLINE_BIND_TIME, u64::MAX, || request.bind(name, schema.as_ref()));
+    let inline = (request.logical_bytes() < INLINE_BIND_BYTES).then(inline).flatten();
+    let batch = if let Some(batch) = inline {
+        batch
     } else {
         let (request, name, schema) = (request.clone(), name.clone(), schema.clone());
         host.compute(Lane::Write, move || request.bind(&name, schema.as_ref())).await
