@@ -45,7 +45,7 @@ pub use segment::{
     share_count,
 };
 pub use snapshot::Snapshot;
-pub use tail::{Chunk, make_hashes_repeatable};
+pub use tail::Chunk;
 
 /// Sorts `ranges`, and joins those that overlap or touch.
 fn coalesce<T: Ord>(ranges: &mut Vec<Range<T>>) {

@@ -47,7 +47,6 @@ struct Arguments {
 
 fn main() -> Result<ExitCode> {
     let arguments = Arguments::parse();
-    freshet_search::make_hashes_repeatable();
     let buckets = cases::Buckets::load();
     let counted = cases::count_all(&buckets);
     if arguments.print {

@@ -4,14 +4,11 @@
 //! proportion to its own rows, plus one pointer for each chunk.
 
 mod chunk;
-mod hashing;
 
 use freshet_format::Damaged;
 use freshet_model::{Document, Id, Size};
 
 pub use self::chunk::Chunk;
-use self::hashing::IdHashes;
-pub use self::hashing::make_hashes_repeatable;
 use crate::predicate::Prepared;
 use crate::{Hidden, bitmap};
 
@@ -35,8 +32,9 @@ struct Latest {
 pub(crate) struct Tail {
     chunks: Vec<LiveChunk>,
     first_sequence: u64,
-    /// Shares its nodes with earlier snapshots. Never iterated, so its order cannot matter.
-    latest: imbl::GenericHashMap<Id, Latest, IdHashes, imbl::shared_ptr::DefaultSharedPtr>,
+    /// Shares its nodes with earlier snapshots. The nodes of a hash trie would be mostly empty, and
+    /// take several times what the backlog charges for a delete or a small row.
+    latest: imbl::OrdMap<Id, Latest>,
 }
 
 impl Tail {
