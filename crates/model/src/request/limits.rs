@@ -63,8 +63,13 @@ pub const MAX_FUZZY_CHARS: usize = 256;
 pub const MAX_NEAR_WITHIN: u32 = 1_000_000;
 /// The JSON text of a query request, or of one filter in a write.
 pub const MAX_QUERY_BYTES: usize = 16 << 20;
+/// Parsed, bound and planned, each byte of a long filter comes to about this many.
+pub const RESIDENT_PER_QUERY_BYTE: u64 = 32;
 /// The JSON text of one string: the 8 MiB that a value may hold, with every byte escaped.
 pub const MAX_STRING_TEXT_BYTES: usize = 48 << 20;
+/// What Unicode's NFKC may add to one string. Any string can be given the `legal` tokenizer later,
+/// which holds two copies of the result, and a few characters grow elevenfold.
+pub const MAX_NORMALIZED_GROWTH_BYTES: usize = 8 << 20;
 /// Elements in an array: as many of the shortest strings as fit the 8 MiB that a value may hold.
 pub const MAX_ARRAY_ELEMENTS: usize = 2 << 20;
 /// Rows in one list of upserts, patches or deletes.

@@ -8,9 +8,13 @@ use std::sync::{Arc, OnceLock};
 
 use freshet_governor::{hold, spend};
 
-use super::limits::{MAX_ATTRIBUTES, MAX_ID_BYTES, MAX_VECTORS, MAX_WRITE_ROWS, MAX_WRITE_VALUES};
+use super::limits::{
+    MAX_ATTRIBUTES, MAX_ID_BYTES, MAX_NORMALIZED_GROWTH_BYTES, MAX_VECTORS, MAX_WRITE_ROWS,
+    MAX_WRITE_VALUES,
+};
 use super::vector::{vector_from_base64, vector_from_numbers};
 use super::{Literal, check_attribute_name};
+use crate::text::grows_by_more_than;
 use crate::{AttributeId, Document, Error, Id, Scalar, ScalarType, Value, Vector, refuse};
 
 /// A column whose first cell is at least this long may be a vector under a name of its own.
@@ -106,6 +110,13 @@ impl Table {
         if column.cells.last().is_some_and(|(last, _)| *last >= row) {
             refuse!("attribute `{}` is given twice", column.name);
         }
+        if grows_too_much(&value) {
+            refuse!(
+                "a string in `{}` may grow by at most {MAX_NORMALIZED_GROWTH_BYTES} bytes under \
+                 Unicode's normalization NFKC",
+                column.name
+            );
+        }
         let values = 1 + if let Literal::List(elements) = &value { elements.len() } else { 0 };
         self.values += values;
         check_value_count(self.values)?;
@@ -176,6 +187,14 @@ impl Column {
 fn count(logical_bytes: u64, overhead_bytes: u64) {
     spend(VALUE_NANOS + logical_bytes);
     hold(logical_bytes + overhead_bytes);
+}
+
+fn grows_too_much(value: &Literal) -> bool {
+    match value {
+        Literal::String(text) => grows_by_more_than(text, MAX_NORMALIZED_GROWTH_BYTES),
+        Literal::List(elements) => elements.iter().any(grows_too_much),
+        _ => false,
+    }
 }
 
 fn vector_from_literal(name: &str, literal: &Literal) -> Result<Vector, Error> {

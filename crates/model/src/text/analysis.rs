@@ -19,6 +19,7 @@ use super::legal::LegalText;
 pub type Position = u64;
 
 const ELEMENT_SHIFT: u32 = 32;
+const GREEK_WORD_NANOS: u64 = 500;
 
 /// How text is split into words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +108,8 @@ thread_local! {
     /// The buffer remembers stems but not their language, so it is replaced when that changes.
     static BUFFER: RefCell<(Option<Language>, ReusableBuffer)> =
         RefCell::new((None, ReusableBuffer::new()));
+    /// For folding a Greek stem, while the other is in use.
+    static FOLDING_BUFFER: RefCell<ReusableBuffer> = RefCell::new(ReusableBuffer::new());
 }
 
 impl Analysis {
@@ -145,7 +148,7 @@ impl Analysis {
         elements: impl IntoIterator<Item = &'a str>,
         mut found: impl FnMut(&str, Position),
     ) {
-        self.analyze(elements, |token, position, _, _| found(token, position));
+        self.analyze(elements, false, |token, position, _, _| found(token, position));
     }
 
     /// As [`Self::tokenize`], and also gives the bytes of its element that each token came from.
@@ -154,7 +157,7 @@ impl Analysis {
         elements: impl IntoIterator<Item = &'a str>,
         mut found: impl FnMut(&str, Position, Range<usize>),
     ) {
-        self.analyze(elements, |token, position, bytes, rewritten| match rewritten {
+        self.analyze(elements, true, |token, position, bytes, rewritten| match rewritten {
             Some(rewritten) => found(token, position, rewritten.source_of(bytes)),
             None => found(token, position, bytes),
         });
@@ -164,6 +167,7 @@ impl Analysis {
     fn analyze<'a>(
         &self,
         elements: impl IntoIterator<Item = &'a str>,
+        with_sources: bool,
         mut found: impl FnMut(&str, Position, Range<usize>, Option<&LegalText>),
     ) {
         // Analysis takes about ten nanoseconds for each byte.
@@ -179,36 +183,37 @@ impl Analysis {
                 (*language, *buffer) = (self.stemming, ReusableBuffer::new());
             }
             for (text, element) in elements {
-                let (first, mut greek) = (element << ELEMENT_SHIFT, Vec::new());
-                let legal = (self.tokenizer == Tokenizer::Legal).then(|| LegalText::new(text));
+                let first = element << ELEMENT_SHIFT;
+                let legal = (self.tokenizer == Tokenizer::Legal)
+                    .then(|| LegalText::new(text, with_sources));
                 let legal = legal.as_ref();
                 analyzer.analyze(legal.map_or(text, LegalText::as_str), buffer, |token| {
                     let position = first + token.position as u64;
                     if is_greek {
-                        greek.push((token.text.to_owned(), position, token.byte_range));
+                        found(&self.stem_greek(token.text), position, token.byte_range, legal);
                     } else {
                         found(token.text, position, token.byte_range, legal);
                     }
                     true
                 });
-                for (word, position, bytes) in greek {
-                    found(&self.stem_greek(&word, buffer), position, bytes, legal);
-                }
             }
         });
     }
 
     /// Stems a lowered word, and then folds it if that is asked for.
-    fn stem_greek(&self, word: &str, buffer: &mut ReusableBuffer) -> String {
+    fn stem_greek(&self, word: &str) -> String {
+        freshet_governor::spend(GREEK_WORD_NANOS);
         let stem = frostem::Stemmer::new(frostem::Algorithm::Greek).stem(word);
         if !self.ascii_folding {
             return stem.into_owned();
         }
         let only_folding = Self { tokenizer: Tokenizer::Whitespace, ..self.for_prefix() };
         let mut folded = String::new();
-        Analyzer::new(only_folding.in_alyze(true)).analyze(&stem, buffer, |token| {
-            folded.push_str(token.text);
-            true
+        FOLDING_BUFFER.with_borrow_mut(|buffer| {
+            Analyzer::new(only_folding.in_alyze(true)).analyze(&stem, buffer, |token| {
+                folded.push_str(token.text);
+                true
+            });
         });
         folded
     }

@@ -6,13 +6,33 @@
 
 use std::ops::Range;
 
-use unicode_normalization::UnicodeNormalization;
+use freshet_governor::{Scratch, spend};
 use unicode_normalization::char::is_combining_mark;
+use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfkc_quick};
 
 use super::initials::{ends_word, leading_initials};
 
 /// The series of a law report, which some styles print with nothing before it, as in `NY2d`.
 const SERIES: [&str; 4] = ["2d", "3d", "4th", "5th"];
+
+const NORMALIZED_BYTE_NANOS: u64 = 20;
+/// NFKC makes 33 bytes of the three of U+FDFA, and less of every other character.
+const MAX_GROWTH_PER_BYTE: usize = 10;
+
+/// Whether NFKC would add more than `limit_bytes` to `text`.
+pub(crate) fn grows_by_more_than(text: &str, limit_bytes: usize) -> bool {
+    if text.len() * MAX_GROWTH_PER_BYTE <= limit_bytes || text.is_ascii() {
+        return false;
+    }
+    let changes = |it: &char| is_nfkc_quick([*it].into_iter()) == IsNormalized::No;
+    let mut added = 0;
+    text.chars().filter(changes).any(|character| {
+        spend(NORMALIZED_BYTE_NANOS);
+        let written: usize = character.nfkc().map(char::len_utf8).sum();
+        added += written.saturating_sub(character.len_utf8());
+        added > limit_bytes
+    })
+}
 
 /// A text after both steps of rewriting.
 pub(super) struct LegalText {
@@ -21,9 +41,15 @@ pub(super) struct LegalText {
 }
 
 impl LegalText {
-    pub fn new(text: &str) -> Self {
-        let characters = normalize_characters(text);
-        let citations = normalize_citations(&characters.text);
+    /// [`Self::source_of`] works only `with_sources`, which can take ten times the text's memory.
+    pub fn new(text: &str, with_sources: bool) -> Self {
+        let blank = |bytes: usize| Rewritten {
+            with_sources,
+            memory: Scratch::of(bytes as u64),
+            ..Rewritten::default()
+        };
+        let characters = normalize_characters(text, blank(text.len()));
+        let citations = normalize_citations(&characters.text, blank(characters.text.len()));
         Self { characters, citations }
     }
 
@@ -42,6 +68,8 @@ struct Rewritten {
     text: String,
     /// Ascending. Between two of them, the text is as long as its source.
     edits: Vec<Edit>,
+    with_sources: bool,
+    memory: Scratch,
 }
 
 struct Edit {
@@ -53,7 +81,12 @@ impl Rewritten {
     fn replace(&mut self, source: Range<usize>, with: impl IntoIterator<Item = char>) {
         let start = self.text.len();
         self.text.extend(with);
-        self.edits.push(Edit { written: start..self.text.len(), source });
+        self.memory.grow((self.text.len() - start).saturating_sub(source.len()) as u64);
+        if self.with_sources {
+            // A list that grows is copied.
+            self.memory.grow(2 * size_of::<Edit>() as u64);
+            self.edits.push(Edit { written: start..self.text.len(), source });
+        }
     }
 
     /// A range that starts or ends inside an edit takes in all that the edit replaced.
@@ -75,8 +108,7 @@ impl Rewritten {
 }
 
 /// Applies Unicode's NFKC to one letter and its accents at a time, so that each edit is small.
-fn normalize_characters(text: &str) -> Rewritten {
-    let mut out = Rewritten::default();
+fn normalize_characters(text: &str, mut out: Rewritten) -> Rewritten {
     if text.is_ascii() {
         out.text.push_str(text);
         return out;
@@ -86,6 +118,7 @@ fn normalize_characters(text: &str) -> Rewritten {
         while characters.next_if(|(_, next)| joins_previous(*next)).is_some() {}
         let source = start..characters.peek().map_or(text.len(), |(end, _)| *end);
         let cluster = &text[source.clone()];
+        spend(cluster.len() as u64 * NORMALIZED_BYTE_NANOS);
         match first {
             _ if cluster.is_ascii() => out.text.push(first),
             '\u{ad}' => out.replace(source, []),
@@ -108,8 +141,7 @@ fn joins_previous(character: char) -> bool {
 }
 
 /// Joins initials into one word, makes every other period a break, and sets a series apart.
-fn normalize_citations(text: &str) -> Rewritten {
-    let mut out = Rewritten::default();
+fn normalize_citations(text: &str, mut out: Rewritten) -> Rewritten {
     let mut offset = 0;
     let mut previous = ' ';
     while let Some(character) = text[offset..].chars().next() {

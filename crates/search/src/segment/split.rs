@@ -69,7 +69,12 @@ impl Segment {
         if searchable(schema).any(|(id, _)| self.holds(id) && !self.indexes.texts.has_any(id)) {
             all += self.info.index_offset * NEW_TEXT_INDEX_FACTOR;
         }
-        let each = LIST_BYTES_PER_ENTRY + self.indexes.vectors.merge_bytes_lacking(schema);
+        // A column of arrays has a bit for every row, whichever input the arrays come from.
+        let arrays = schema.attributes.iter().filter(|it| it.array && it.filterable).count() as u64;
+        let each = LIST_BYTES_PER_ENTRY
+            + self.indexes.vectors.merge_bytes_lacking(schema)
+            + self.indexes.texts.merge_bytes_lacking(schema)
+            + arrays / 4;
         prorate(all, rows, self.rows()) + u64::from(rows) * each
     }
 }

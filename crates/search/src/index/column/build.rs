@@ -67,12 +67,18 @@ fn write_column(
     writer: &mut BlockWriter,
 ) -> Result<Column, Damaged> {
     let (mut pairs, mut arrays) = (Vec::with_capacity(cells.len()), Vec::new());
+    let mut keys = Vec::new();
     for (cell, row) in cells {
         if declared.array {
             arrays.push(row);
+            // A merge is forecast by each row's distinct values, so repeats must not pile up.
+            keys.clear();
             for element in cell.elements() {
-                pairs.push((element?.key(declared.element)?, row));
+                keys.push(element?.key(declared.element)?);
             }
+            keys.sort_unstable();
+            keys.dedup();
+            pairs.extend(keys.iter().map(|key| (*key, row)));
         } else {
             pairs.push((cell.scalar()?.key(declared.element)?, row));
         }

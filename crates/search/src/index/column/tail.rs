@@ -23,6 +23,8 @@ type RefineOtherwise<'a> = &'a dyn Fn(&Predicate, &mut [u64]) -> Result<(), Dama
 /// A column has up to this many steps, so a test reads about one posting in 32 at most.
 const STEPS: usize = 16;
 const MIN_STRIDE: usize = 32;
+/// A field that fewer than one row in this many have gets no bitmaps.
+const RARE_ONE_IN: usize = 16;
 /// Roughly what it takes to find a key.
 const LOOKUP_NANOS: u64 = 50;
 
@@ -36,12 +38,18 @@ pub(crate) struct TailColumns {
 
 struct Column {
     postings: Postings,
-    /// The rows in which the field is not null.
-    present: Vec<u64>,
+    present: Present,
     /// For each multiple of `stride`, the rows of the postings below it, end to end. Empty if some
-    /// row has several postings.
+    /// row has several postings, or few rows have any.
     steps: Vec<u64>,
     stride: usize,
+}
+
+/// The rows in which a field is not null. Bitmaps for each of a thousand rare attributes would take
+/// many times what their values do.
+enum Present {
+    Bitmap(Vec<u64>),
+    Few(Vec<u32>),
 }
 
 impl TailColumns {
@@ -63,10 +71,16 @@ impl TailColumns {
         });
         cells.sort_by_key(|(field, ..)| *field);
         let columns = cells.chunk_by(|left, right| left.0 == right.0).map(|cells| {
-            let mut present = vec![0; bitmap::words_for(documents.len() as u32)];
+            let rows = cells.iter().map(|(_, row, _)| *row);
+            let present = if cells.len() < documents.len() / RARE_ONE_IN {
+                Present::Few(rows.collect())
+            } else {
+                let mut words = vec![0; bitmap::words_for(documents.len() as u32)];
+                rows.for_each(|row| bitmap::set(&mut words, row));
+                Present::Bitmap(words)
+            };
             let mut pairs = Vec::with_capacity(cells.len());
             for (_, row, elements) in cells {
-                bitmap::set(&mut present, *row);
                 pairs.extend(elements.iter().map(|element| (Key::of(element), *row)));
             }
             (cells[0].0, Column::new(Postings::new(pairs), present))
@@ -126,9 +140,12 @@ impl TailColumns {
 }
 
 impl Column {
-    fn new(postings: Postings, present: Vec<u64>) -> Self {
+    fn new(postings: Postings, present: Present) -> Self {
         let stride = postings.rows.len().div_ceil(STEPS).max(MIN_STRIDE);
-        let mut below = vec![0; present.len()];
+        let Present::Bitmap(words) = &present else {
+            return Self { postings, present, steps: Vec::new(), stride };
+        };
+        let mut below = vec![0; words.len()];
         let mut steps = below.clone();
         for rows in postings.rows.chunks(stride) {
             bitmap::set_each(&mut below, rows);
@@ -160,8 +177,13 @@ impl Column {
         freshet_governor::spend(lookups as u64 * LOOKUP_NANOS + mask.len() as u64);
         let mut matched: Mask = smallvec![0; mask.len()];
         let matched = matched.as_mut_slice();
-        if test.null {
-            matched.iter_mut().zip(&self.present).for_each(|(word, present)| *word = !present);
+        match &self.present {
+            _ if !test.null => {}
+            Present::Bitmap(words) => matched.iter_mut().zip(words).for_each(|(to, it)| *to = !it),
+            Present::Few(rows) => {
+                matched.fill(u64::MAX);
+                bitmap::flip_each(matched, rows);
+            }
         }
         let keys = self.postings.keys.view();
         let mut mark = |ordinals| self.mark(ordinals, matched);

@@ -22,6 +22,10 @@ use crate::key::{Key, KeyList};
 /// The most terms in the hash table. Few texts of a million paragraphs have more.
 pub(super) const MAX_TABLE_TERMS: usize = if cfg!(test) { 100 } else { 200_000 };
 
+/// A term's place in a finished index, and how much of that a node can spare whatever the text's size.
+const FINISHED_TERM_BYTES: usize = 40;
+const SPARE_BYTES: usize = 16 << 20;
+
 /// The index of one attribute's texts.
 pub(crate) struct Inverted {
     pub analysis: Analysis,
@@ -55,6 +59,7 @@ pub(super) struct Inverter {
     lengths: Vec<u32>,
     /// Oldest first. The table has what came after them.
     runs: Vec<Run>,
+    text_bytes: usize,
     table: HashMap<Box<str>, Sightings>,
 }
 
@@ -72,12 +77,14 @@ impl Inverter {
             analysis,
             lengths: vec![0; rows as usize],
             runs: Vec::new(),
+            text_bytes: 0,
             table: HashMap::default(),
         }
     }
 
     pub fn add<'a>(&mut self, row: u32, elements: impl IntoIterator<Item = &'a str>) {
         let mut length = 0;
+        let elements = elements.into_iter().inspect(|text| self.text_bytes += text.len());
         self.analysis.tokenize(elements, |token, position| {
             length += 1;
             if let Some(sightings) = self.table.get_mut(token) {
@@ -91,8 +98,13 @@ impl Inverter {
         self.lengths[row as usize] = length.max(1);
     }
 
+    /// Whether so few of its words repeat that the finished index would be several times the text.
+    pub fn outgrows_its_text(&self) -> bool {
+        self.runs.len() * MAX_TABLE_TERMS * FINISHED_TERM_BYTES > SPARE_BYTES + self.text_bytes
+    }
+
     pub fn finish(self) -> Result<Inverted, Damaged> {
-        let Self { analysis, lengths, mut runs, mut table } = self;
+        let Self { analysis, lengths, mut runs, mut table, .. } = self;
         runs.push(to_run(&mut table));
         let mut unread = Vec::from_iter(runs.iter().map(Vec::as_slice));
         let mut next = BinaryHeap::new();

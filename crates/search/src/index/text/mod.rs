@@ -3,6 +3,7 @@
 //! An attribute has one if it had `full_text_search` when its segment or chunk was made, and the
 //! index records how the text was analysed. That setting can change at any time, so a query that
 //! finds no index of the analysis that it needs reads the rows instead, until a merge builds one.
+//! Chunks and folds rely on that: they leave out an index that would take far more memory than its text.
 
 mod cursor;
 mod extent;
@@ -35,6 +36,15 @@ pub(crate) use self::view::{Terms, TextView};
 use super::kind::{Benefit, Builder, Kind, NewRows, Prefetch, Source, cover};
 use crate::blocks::{Blocks, ensure};
 
+/// An index has a length for every row, even if only one has any text. The backlog's charge for a row
+/// covers this many. A chunk indexes further attributes only if they have a byte of text for each row,
+/// and otherwise their few words are soon read.
+const ALWAYS_INDEXED: usize = 16;
+/// About half of what an index takes that has no terms and no rows.
+const EMPTY_INDEX_BYTES: usize = 256;
+/// Rows times text indexes in a fold, which cannot be split. It leaves further indexes to a merge, which can.
+const MAX_FOLDED_LENGTHS: usize = 16 << 20;
+
 /// The text indexes of a segment's attributes, in ascending order of attribute.
 pub(crate) struct Texts {
     object: ObjectId,
@@ -44,7 +54,11 @@ pub(crate) struct Texts {
 /// The text indexes of a chunk.
 pub(crate) struct TailTexts(Vec<(AttributeId, TailText)>);
 
-pub(crate) struct TextsBuilder<'a>(NewRows<'a>);
+pub(crate) struct TextsBuilder<'a> {
+    rows: NewRows<'a>,
+    /// The indexes to build at most.
+    limit: usize,
+}
 
 /// Each attribute that has `full_text_search`, with its analysis.
 pub(crate) fn searchable(schema: &Schema) -> impl Iterator<Item = (AttributeId, Analysis)> {
@@ -56,6 +70,15 @@ impl Texts {
     /// Whether `attribute` has an index, of whatever analysis.
     pub fn has_any(&self, attribute: AttributeId) -> bool {
         self.indexes.iter().any(|(id, _)| *id == attribute)
+    }
+
+    /// What a merge under `schema` takes for each row, for the indexes that only other inputs may have.
+    pub fn merge_bytes_lacking(&self, schema: &Schema) -> u64 {
+        let wanted = schema.attributes.iter().filter(|it| it.full_text_search.is_some()).count();
+        let kept = self.indexes.iter().filter(|(id, _)| {
+            schema.attributes.get(usize::from(id.0)).is_some_and(|it| it.full_text_search.is_some())
+        });
+        ((wanted - kept.count()) * size_of::<u32>()) as u64
     }
 
     pub fn get(&self, attribute: AttributeId, analysis: &Analysis) -> Option<&StoredText> {
@@ -83,8 +106,13 @@ impl Kind for Texts {
     type Builder<'a> = TextsBuilder<'a>;
     type Tail = TailTexts;
 
-    fn builder<'a>(rows: NewRows<'a>, _: &[Source<'a, ()>]) -> Result<TextsBuilder<'a>, Damaged> {
-        Ok(TextsBuilder(rows))
+    fn builder<'a>(
+        rows: NewRows<'a>,
+        sources: &[Source<'a, ()>],
+    ) -> Result<TextsBuilder<'a>, Damaged> {
+        let is_fold = sources.iter().any(|source| matches!(source, Source::Log(_)));
+        let in_a_fold = (MAX_FOLDED_LENGTHS / rows.stored.len().max(1)).max(ALWAYS_INDEXED);
+        Ok(TextsBuilder { rows, limit: if is_fold { in_a_fold } else { usize::MAX } })
     }
 
     fn open(
@@ -116,17 +144,35 @@ impl Kind for Texts {
     }
 
     fn tail(schema: &Schema, documents: &[Document]) -> Result<TailTexts, Damaged> {
-        let invert = |(attribute, analysis)| {
+        let (mut indexes, mut sizes) = (Vec::new(), None);
+        for (place, (attribute, analysis)) in searchable(schema).enumerate() {
+            if place >= ALWAYS_INDEXED {
+                let sizes = sizes.get_or_insert_with(|| text_sizes(schema, documents));
+                if sizes[usize::from(attribute.0)] < documents.len() + EMPTY_INDEX_BYTES {
+                    continue;
+                }
+            }
             let mut inverter = Inverter::new(analysis, documents.len() as u32);
             for (document, row) in documents.iter().zip(0..) {
                 if let Some(value) = document.get(attribute) {
                     inverter.add(row, value.texts());
                 }
             }
-            Ok((attribute, TailText::new(inverter.finish()?)))
-        };
-        searchable(schema).map(invert).collect::<Result<_, _>>().map(TailTexts)
+            if !inverter.outgrows_its_text() {
+                indexes.push((attribute, TailText::new(inverter.finish()?)));
+            }
+        }
+        Ok(TailTexts(indexes))
     }
+}
+
+/// The bytes of text that `documents` have in each attribute.
+fn text_sizes(schema: &Schema, documents: &[Document]) -> Vec<usize> {
+    let mut sizes = vec![0; schema.attributes.len()];
+    for (attribute, value) in documents.iter().flat_map(|document| &document.attributes) {
+        sizes[usize::from(attribute.0)] += value.texts().map(str::len).sum::<usize>();
+    }
+    sizes
 }
 
 impl Builder for TextsBuilder<'_> {
@@ -138,13 +184,16 @@ impl Builder for TextsBuilder<'_> {
         writer: &mut BlockWriter,
         prefetches: &mut Vec<Prefetch>,
     ) -> Result<Self::Layout, Damaged> {
-        let NewRows { schema, stored, populated, .. } = self.0;
-        let mut indexes = Vec::new();
-        for (attribute, analysis) in searchable(schema).filter(|(id, _)| populated.contains(id)) {
-            let mut rows = Vec::from_iter(row_numbers.iter().copied().zip(stored));
-            rows.sort_unstable_by_key(|(row, _)| *row);
+        let NewRows { schema, stored, populated, .. } = self.rows;
+        let (mut indexes, mut rows) = (Vec::new(), Vec::new());
+        let wanted = searchable(schema).filter(|(id, _)| populated.contains(id));
+        for (attribute, analysis) in wanted.take(self.limit) {
+            if rows.is_empty() {
+                rows.extend(row_numbers.iter().copied().zip(stored));
+                rows.sort_unstable_by_key(|(row, _)| *row);
+            }
             let mut inverter = Inverter::new(analysis, rows.len() as u32);
-            for (row, stored) in rows {
+            for &(row, stored) in &rows {
                 if let Some(cell) = stored.cell(attribute)? {
                     inverter.add(row, cell.texts()?);
                 }
