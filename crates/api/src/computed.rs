@@ -44,7 +44,7 @@ fn parse_computation(raw: &RawValue) -> Result<ComputeRequest, Error> {
     let text = |index: usize| parts.get(index).and_then(|part| as_text(part));
     match (text(0).as_deref(), text(1).as_deref(), &parts[..]) {
         (Some(name), Some("VectorDist"), [_, _, vector]) => {
-            Ok(ComputeRequest::Distance(name.into(), json::vector(name, vector)?))
+            Ok(ComputeRequest::Distance(name.into(), json::query_vector(name, vector)?))
         }
         (Some("Highlight"), Some(name), [_, _]) => highlight(name, HighlightBody::default()),
         (Some("Highlight"), Some(name), [_, _, options]) if is_object(options) => {

@@ -7,7 +7,10 @@ use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
 
-use freshet_model::request::limits::{MAX_ARRAY_ELEMENTS, MAX_STRING_TEXT_BYTES};
+use freshet_governor::{Scratch, release};
+use freshet_model::request::limits::{
+    MAX_ARRAY_ELEMENTS, MAX_STRING_TEXT_BYTES, RESIDENT_PER_QUERY_BYTE,
+};
 use freshet_model::request::{
     Literal, excerpt, unsupported, vector_from_base64, vector_from_numbers,
 };
@@ -20,6 +23,9 @@ use serde_json::value::RawValue;
 const BROKEN_RULE: &str = "broken rule: ";
 /// serde quotes what it did not expect, which may be most of the body.
 const MAX_MESSAGE_BYTES: usize = 1024;
+
+/// An element's place in two lists, and the allocation for its text.
+const PARSED_ELEMENT_BYTES: u64 = 64;
 
 /// Parses a request's body, which must be an object.
 pub fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Error> {
@@ -256,6 +262,9 @@ pub fn literal(name: &str, raw: &RawValue) -> Result<Literal, Error> {
         }
         return Ok(Literal::Numbers(inside.into()));
     }
+    // The caller charges for the list, but only once it has been made.
+    let commas = memchr::memchr_iter(b',', inside.as_bytes()).count().min(MAX_ARRAY_ELEMENTS);
+    let _memory = Scratch::of(commas as u64 * PARSED_ELEMENT_BYTES + inside.len() as u64);
     let Elements::<&RawValue, MAX_ARRAY_ELEMENTS>(elements) = parse_part(name, raw)?;
     let elements = elements.into_iter().map(|element| scalar(name, element));
     Ok(Literal::List(elements.collect::<Result<_, _>>()?))
@@ -292,6 +301,17 @@ pub fn vector(name: &str, raw: &RawValue) -> Result<Vector, Error> {
         Some(base64) => vector_from_base64(name, &base64),
         None => refuse!("vector `{name}` must be an array of numbers or a base64 string"),
     }
+}
+
+/// As [`vector`], in a query. All of a query's text is charged as if it were a filter, and this gives
+/// back what a vector does not need, which is most of the usual query's charge.
+pub fn query_vector(name: &str, raw: &RawValue) -> Result<Vector, Error> {
+    /// As parsed, as bound, and as prepared for searching.
+    const COPIES: u64 = 4;
+    let vector = vector(name, raw)?;
+    let charged_bytes = raw.get().len() as u64 * RESIDENT_PER_QUERY_BYTE;
+    release(charged_bytes.saturating_sub(COPIES * size_of_val(&*vector.0) as u64));
+    Ok(vector)
 }
 
 /// A number from 1 to `most`.

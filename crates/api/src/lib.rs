@@ -16,6 +16,7 @@ mod pattern;
 mod purge;
 mod query;
 mod reply;
+mod reply_size;
 mod rows;
 mod schema;
 mod score;
@@ -36,5 +37,6 @@ pub use reply::{
     render_metadata, render_purged_cache, render_query, render_recall, render_schema, render_warm,
     render_write,
 };
+pub use reply_size::is_brief_reply;
 pub use status::{retry_after, status};
 pub use write::{Write, parse_schema_update, parse_write};

@@ -320,7 +320,7 @@ fn parse_rank_by(raw: &RawValue) -> Result<RankBy, Error> {
         }
         (Some(_), Some("ANN" | "kNN"), [_, _, vector]) if is_embed(vector) => "`Embed`",
         (Some(name), Some(method @ ("ANN" | "kNN")), [_, _, vector]) => {
-            let vector = json::vector(name, vector)?;
+            let vector = json::query_vector(name, vector)?;
             return Ok(RankBy::Nearest { name: name.into(), vector, exact: method == "kNN" });
         }
         (None, _, [key, ..]) if inside_array(key).is_some() => return parse_sort_keys(raw),

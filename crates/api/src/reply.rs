@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use freshet_governor::{hold, spend};
 use freshet_model::request::format_datetime;
 use freshet_model::{
     Aggregated, Answer, Computed, Fragment, Measure, MeasuredRecall, Metadata, NamePage, Precision,
@@ -53,7 +54,7 @@ fn render_change(message: &str, outcome: &WriteOutcome, total: Duration) -> Vec<
         ("rows_patched", "patched_ids", &outcome.patched),
         ("rows_deleted", "deleted_ids", &outcome.deleted),
     ];
-    let mut out = Buffer(Vec::with_capacity(FIXED_BYTES));
+    let mut out = Buffer::new(FIXED_BYTES);
     out.text(r#"{"status":"OK","message":"#).json(message);
     let mut rows_affected = 0;
     for (count_name, ids_name, affected) in kinds {
@@ -71,7 +72,7 @@ fn render_change(message: &str, outcome: &WriteOutcome, total: Duration) -> Vec<
     out.text(r#","billing":{"billable_logical_bytes_written":"#).json(&outcome.logical_bytes);
     out.text(r#"},"performance":{"server_total_ms":"#).json(&whole_ms(total));
     out.text("}}");
-    out.0
+    out.bytes
 }
 
 /// The reply to a query.
@@ -81,7 +82,7 @@ pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timin
     let rows = answers.iter().flat_map(Answer::rows);
     let returned_bytes: u64 = rows.clone().map(Row::logical_bytes).sum();
     let capacity = FIXED_BYTES + rows.count() * ROW_BYTES + returned_bytes as usize * 3 / 2;
-    let mut out = Buffer(Vec::with_capacity(capacity));
+    let mut out = Buffer::new(capacity);
     out.text("{");
     if options.multi {
         out.text(r#""results":"#).array(answers, |out, answer| {
@@ -102,7 +103,7 @@ pub fn render_query(outcome: &QueryOutcome, options: ReplyOptions, timing: Timin
     out.text(r#","cache_temperature":"#).json(temperature(ratio));
     out.text(r#","last_included_write_at":"#).quoted(format_datetime(outcome.updated_at));
     out.text("}}");
-    out.0
+    out.bytes
 }
 
 /// The reply to a request for metadata.
@@ -180,7 +181,7 @@ pub fn render_purged_cache() -> Vec<u8> {
 
 /// The reply to a request to measure recall.
 pub fn render_recall(recall: &Recall) -> Vec<u8> {
-    let mut out = Buffer(Vec::with_capacity(FIXED_BYTES));
+    let mut out = Buffer::new(FIXED_BYTES);
     out.text(r#"{"avg_recall":"#).json(&recall.recall);
     out.member("avg_ann_count").json(&recall.ann_rows);
     out.member("avg_exhaustive_count").json(&recall.exact_rows);
@@ -195,7 +196,7 @@ pub fn render_recall(recall: &Recall) -> Vec<u8> {
         });
     }
     out.text("}");
-    out.0
+    out.bytes
 }
 
 /// The reply to deleting a namespace.
@@ -205,10 +206,10 @@ pub fn render_delete() -> Vec<u8> {
 
 /// The body of every reply that is not a success.
 pub fn render_error(message: &dyn Display) -> Vec<u8> {
-    let mut out = Buffer(Vec::new());
+    let mut out = Buffer::new(0);
     out.text(r#"{"status":"error","error":"#).json(&message.to_string());
     out.text("}");
-    out.0
+    out.bytes
 }
 
 fn render(reply: &serde_json::Value) -> Vec<u8> {
@@ -227,21 +228,41 @@ fn temperature(cache_hit_ratio: f64) -> &'static str {
     }
 }
 
-struct Buffer(Vec<u8>);
+/// A reply's text, which is charged as it grows. Names and escapes can make it many times its values.
+struct Buffer {
+    bytes: Vec<u8>,
+    /// How many of them have been charged for.
+    counted: usize,
+}
 
 impl Buffer {
+    fn new(capacity: usize) -> Self {
+        Self { bytes: Vec::with_capacity(capacity), counted: 0 }
+    }
+
+    fn count(&mut self) {
+        let more = (self.bytes.len() - self.counted) as u64;
+        self.counted = self.bytes.len();
+        spend(more);
+        // Growing copies it.
+        hold(2 * more);
+    }
+
     fn text(&mut self, json: &str) -> &mut Self {
-        self.0.extend_from_slice(json.as_bytes());
+        self.bytes.extend_from_slice(json.as_bytes());
         self
     }
 
     fn json<T: Serialize + ?Sized>(&mut self, value: &T) {
-        serde_json::to_writer(&mut self.0, value).expect("numbers and strings always serialise");
+        serde_json::to_writer(&mut self.bytes, value)
+            .expect("numbers and strings always serialise");
+        self.count();
     }
 
     /// For text that has nothing to escape.
     fn quoted(&mut self, value: impl Display) {
-        write!(self.0, "\"{value}\"").expect("a vector takes every write");
+        write!(self.bytes, "\"{value}\"").expect("a vector takes every write");
+        self.count();
     }
 
     /// Starts a member that is not its object's first.
@@ -328,7 +349,7 @@ impl Buffer {
     }
 
     fn row(&mut self, row: &Row, schema: &Schema, options: ReplyOptions) {
-        freshet_governor::spend(ROW_NANOS);
+        spend(ROW_NANOS);
         self.open_row(row);
         let document = &row.document;
         for (name, computed) in &row.computed {

@@ -73,8 +73,7 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
     };
     entry.refuse_later_options()?;
     if let Some(drop) = entry.drop {
-        let members: Map<String, Value> = parse_part(&field, raw)?;
-        if !drop || members.values().filter(|value| !value.is_null()).count() > 1 {
+        if !drop || entry.has_options_beside_drop() {
             refuse!("{field}: `drop` must be true, with no other option beside it");
         }
         return Ok(Declaration { name, drop, ..Declaration::default() });
@@ -113,6 +112,14 @@ fn declaration(name: String, raw: &RawValue) -> Result<Declaration, Error> {
 }
 
 impl AttributeSchema<'_> {
+    fn has_options_beside_drop(&self) -> bool {
+        let Self { type_name, filterable, nullable, regex, glob, fuzzy, .. } = self;
+        let Self { ann, full_text_search, embed, sparse_knn, .. } = self;
+        type_name.is_some()
+            || [filterable, nullable, regex, glob, fuzzy].iter().any(|it| it.is_some())
+            || [ann, full_text_search, embed, sparse_knn].iter().any(|it| it.is_some())
+    }
+
     fn refuse_later_options(&self) -> Result<(), Error> {
         let options = [("embed", self.embed), ("sparse_knn", self.sparse_knn)];
         match options.iter().find(|(_, value)| value.is_some_and(|value| value.get() != "false")) {

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use freshet_model::request::{ByFilter, Operations, Table, WriteRequest, unsupported};
+use freshet_governor::hold;
+use freshet_model::request::limits::{MAX_PATTERNS, MAX_QUERY_BYTES, RESIDENT_PER_QUERY_BYTE};
+use freshet_model::request::{ByFilter, Expression, Operations, Table, WriteRequest, unsupported};
+use freshet_model::text::Pattern;
 use freshet_model::{CopyRequest, Error, Metric, Name, refuse};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
-use crate::filter::{optional_filter, parse_filter};
+use crate::filter::parse_filter;
 use crate::json::{Later, Members, Object, as_text, parse_body, parse_part, refuse_later};
 use crate::rows::{Columns, Ids, Patch, Rows};
 use crate::schema::{DistanceMetric, SchemaBody, declarations};
@@ -168,8 +171,10 @@ impl WriteBody<'_> {
     fn into_operations(self) -> Result<Operations, Error> {
         let by_filter = |field, raw, allow_partial: Option<bool>| -> Result<_, Error> {
             let allow_partial = allow_partial.unwrap_or(false);
-            Ok(ByFilter { filter: parse_filter(field, raw)?, allow_partial })
+            Ok(ByFilter { filter: charged_filter(field, raw)?, allow_partial })
         };
+        let optional_filter =
+            |field, raw: Option<_>| raw.map(|raw| charged_filter(field, raw)).transpose();
         let delete_by_filter = self
             .delete_by_filter
             .map(|raw| by_filter("delete_by_filter", raw, self.delete_by_filter_allow_partial));
@@ -193,6 +198,27 @@ impl WriteBody<'_> {
             delete_condition: optional_filter("delete_condition", self.delete_condition)?,
             return_affected_ids: self.return_affected_ids.unwrap_or(false),
         })
+    }
+}
+
+/// Parses a filter, and charges for all that it will become. A write may be bound several times, and
+/// by other tasks than its own, so nothing is charged then.
+fn charged_filter(field: &str, raw: &RawValue) -> Result<Expression, Error> {
+    // A longer one is refused unread.
+    if raw.get().len() <= MAX_QUERY_BYTES {
+        hold(raw.get().len() as u64 * RESIDENT_PER_QUERY_BYTE);
+    }
+    let filter = parse_filter(field, raw)?;
+    hold(count_patterns(&filter).min(MAX_PATTERNS) as u64 * Pattern::MAX_RESIDENT_BYTES);
+    Ok(filter)
+}
+
+fn count_patterns(filter: &Expression) -> usize {
+    match filter {
+        Expression::And(parts) | Expression::Or(parts) => parts.iter().map(count_patterns).sum(),
+        Expression::Not(inner) => count_patterns(inner),
+        Expression::Pattern(..) => 1,
+        _ => 0,
     }
 }
 

@@ -5,7 +5,7 @@
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
-use freshet_governor::spend;
+use freshet_governor::{Scratch, spend};
 
 use crate::text::{Fragmenting, Fuzzy, Pattern, TokenTest};
 use crate::{AttributeId, Document, Field, Scalar};
@@ -61,7 +61,9 @@ impl ValueTest {
             Self::Fuzzy(fuzzy) => texts.any(|text| fuzzy.matches(text)),
             Self::Phrases(test) => test.matches(texts),
             Self::InFragment(fragmenting, test) => texts.any(|text| {
-                let mut fragments = fragmenting.divide(text, &test.analysis).into_iter();
+                let mut memory = Scratch::default();
+                let mut fragments =
+                    fragmenting.divide(text, &test.analysis, &mut memory).into_iter();
                 fragments.any(|bytes| test.matches([&text[bytes]]))
             }),
         }
@@ -97,7 +99,10 @@ impl Filter {
             Self::Value(_, test) if let ValueTest::Fuzzy(fuzzy) = &**test => fuzzy.locate(text),
             _ => Vec::new(),
         };
-        self.sought().into_iter().flat_map(locate).collect()
+        // Thousands of tests may each find every word.
+        let mut memory = Scratch::default();
+        let count = |found: &Vec<_>| memory.grow(2 * size_of_val(&found[..]) as u64);
+        self.sought().into_iter().map(locate).inspect(count).flatten().collect()
     }
 
     /// The filter that a scalar `field` has just this value, or is null.

@@ -16,6 +16,11 @@ pub(crate) enum Key<'a> {
 }
 
 impl<'a> Key<'a> {
+    /// What a copy of it allocates.
+    pub fn heap_bytes(self) -> u64 {
+        if let Self::Bytes(bytes) = self { bytes.len() as u64 } else { 0 }
+    }
+
     pub fn of(scalar: &'a Scalar) -> Self {
         match scalar {
             Scalar::Bool(value) => Self::Number(u64::from(*value)),

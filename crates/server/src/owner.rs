@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use freshet_api as api;
 use freshet_cluster::{Cluster, Standing};
-use freshet_governor::{Pool, Reservation, Tenant};
+use freshet_governor::{Pool, Reservation, Tenant, hold};
 use freshet_host::{Account, Host, Instant, Lane, Machine, Share, Stop, planted_cost};
 use freshet_model::request::QueryRequest;
-use freshet_model::request::limits::MAX_QUERY_BYTES;
-use freshet_model::{Answer, CopyRequest, Error, Name, PurgeChange, QueryOutcome};
+use freshet_model::request::limits::{MAX_QUERY_BYTES, RESIDENT_PER_QUERY_BYTE};
+use freshet_model::{CopyRequest, Error, Name, PurgeChange};
 use freshet_namespace::{Call, Failure, Identity};
 use freshet_ownership::{Namespaces, ReplicaSet};
 use futures::FutureExt;
@@ -22,10 +22,6 @@ use crate::keys::{Access, Quotas};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered, sized};
 use crate::reply::{News, Reply};
 use crate::{gzip, identity, listing};
-
-/// Parsed, bound and planned, each byte of a long filter comes to about this many. The rows of a write
-/// are counted as they are parsed instead.
-const RESIDENT_PER_QUERY_BYTE: u64 = 32;
 
 /// The replicas that one key may pin, over the namespaces of one owner. That leaves most of each node's
 /// places for followers, and for open namespaces, to other keys.
@@ -179,12 +175,11 @@ impl Owner {
         let outcome = if planted_cost("copy-each-row") { outcome.clone() } else { outcome };
         let execution = self.host.now() - work.began;
         let timing = api::Timing { execution, total: work.attempt.waited + execution };
-        let size = rendered_bytes(&outcome);
-        if size <= SMALL_BODY_BYTES {
+        if api::is_brief_reply(&outcome, SMALL_BODY_BYTES) {
             return Ok(Reply::ok(api::render_query(&outcome, *options, timing)));
         }
-        account.memory.grow(size as u64).map_err(Error::from)?;
         let options = *options;
+        // The text is charged to the account as it is written.
         let render = move || api::render_query(&outcome, options, timing);
         let body = Box::pin(self.host.compute(Lane::Query, render)).await;
         // The rows are gone by now, and only their text is left.
@@ -311,41 +306,58 @@ impl Owner {
                 let ((request, _), _memory) = self.parse(work, api::parse_query).await?;
                 let metadata = namespaces.metadata(call).await?;
                 let explain = move || api::render_explanation(&request, &metadata);
-                sized(&self.host, Lane::Query, work.request.body.len(), explain).await?
+                // A few bytes of patterns can take long to compile, so the body's size says nothing.
+                let account = Account::new(self.reserve(work), true);
+                let explained = self.host.compute(Lane::Query, explain).boxed();
+                account.run(work.share, explained).await.map_err(refusal)??
             }
             Operation::Recall => {
                 self.admission.admit(work.share, work.began)?;
                 let (request, _memory) = self.parse(work, api::parse_recall).await?;
                 let account = Account::new(self.reserve(work), true);
-                let measured = account.run(work.share, namespaces.recall(call, &request).boxed());
-                api::render_recall(&measured.await.map_err(refusal)??)
+                let measure = async {
+                    let recall = namespaces.recall(call, &request).await?;
+                    let render = move || api::render_recall(&recall);
+                    Ok::<_, Failure>(self.host.compute(Lane::Query, render).await)
+                };
+                account.run(work.share, measure.boxed()).await.map_err(refusal)??
             }
             Operation::Query | Operation::Write => unreachable!("`attempt` does these itself"),
         };
         Ok(Reply::ok(body))
     }
 
-    /// The parsed body, and the memory that stands for it while it is in use, unless it is small.
+    /// The parsed body, and the memory that stands for it while it is in use.
     async fn parse<T: Send + 'static>(
         &self,
         work: &Work<'_>,
         parser: fn(&[u8]) -> Result<T, Error>,
-    ) -> Result<(T, Option<Reservation>), Error> {
+    ) -> Result<(T, Reservation), Error> {
         let Request { body, gzipped, operation, tenant, .. } = work.request;
+        let (memory, is_write) = (self.reserve(work), *operation == Operation::Write);
+        // Even a small body is charged, since thousands may be waiting for a proof or a thread.
+        let metered = move |body: &[u8]| {
+            let parse = || {
+                // A write's parser counts for itself. That of a query refuses a longer one, and says why.
+                match body.len() {
+                    _ if is_write => {}
+                    length @ ..=MAX_QUERY_BYTES => hold(length as u64 * RESIDENT_PER_QUERY_BYTE),
+                    length => hold(length as u64),
+                }
+                parser(body)
+            };
+            Ok((memory.cover(parse)??, memory))
+        };
         // A small gzipped body can inflate a thousandfold.
         if body.len() <= SMALL_BODY_BYTES && !gzipped {
-            return Ok((parser(body)?, None));
+            return metered(body);
         }
-        let (body, gzipped, is_write) = (body.clone(), *gzipped, *operation == Operation::Write);
-        let (memory, mut inflated_memory) = (self.reserve(work), self.body_memory(*tenant));
+        let (body, gzipped) = (body.clone(), *gzipped);
+        let mut inflated_memory = self.body_memory(*tenant);
         let parse = move || {
             let body =
                 if gzipped { gzip::inflate(&body, &mut inflated_memory)?.into() } else { body };
-            // The parser refuses a longer query, and says why.
-            if !is_write && body.len() <= MAX_QUERY_BYTES {
-                memory.grow(body.len() as u64 * RESIDENT_PER_QUERY_BYTE)?;
-            }
-            Ok((memory.cover(|| parser(&body))??, Some(memory)))
+            metered(&body)
         };
         let lane = if is_write { Lane::Write } else { Lane::Query };
         Box::pin(work.share.scope(self.host.compute(lane, parse))).await
@@ -398,16 +410,3 @@ fn refusal(stop: Stop) -> Error {
 
 /// About what an id or a number takes in JSON.
 const VALUE_BYTES: usize = 12;
-
-fn rendered_bytes(outcome: &QueryOutcome) -> usize {
-    let bytes = |answer: &Answer| match answer {
-        Answer::Groups(groups) => groups.iter().map(|group| 2 * VALUE_BYTES * group.len()).sum(),
-        // A number's text is about three times as long as its four bytes.
-        _ => answer
-            .rows()
-            .iter()
-            .map(|row| VALUE_BYTES + 3 * row.logical_bytes() as usize)
-            .sum::<usize>(),
-    };
-    outcome.answers.iter().map(bytes).sum()
-}

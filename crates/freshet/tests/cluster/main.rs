@@ -17,6 +17,7 @@ mod fixture;
 mod followers;
 mod freshness;
 mod gateway;
+mod greedy;
 mod import_export;
 mod location;
 mod monitoring;

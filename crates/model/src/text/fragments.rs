@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use alyze::uax29;
+use freshet_governor::{Scratch, spend};
 use serde::Deserialize;
 
 use super::analysis::{Analysis, Tokenizer};
@@ -14,6 +15,8 @@ const ABBREVIATIONS: [&str; 44] = [
     "ms", "no", "nos", "para", "pp", "pub", "reg", "rep", "rev", "sec", "sess", "st", "stat",
     "subd", "sup", "supp", "vs",
 ];
+const DIVIDED_BYTE_NANOS: u64 = 5;
+
 const LINE_BREAKS: [char; 7] = ['\n', '\u{b}', '\u{c}', '\r', '\u{85}', '\u{2028}', '\u{2029}'];
 
 /// What a text is divided into.
@@ -32,20 +35,32 @@ pub enum Fragmenting {
 
 impl Fragmenting {
     /// The bytes of each fragment of `text` in order, trimmed of white space. None is empty.
-    pub fn divide(self, text: &str, analysis: &Analysis) -> Vec<Range<usize>> {
+    /// They are charged to `memory`.
+    pub fn divide(
+        self,
+        text: &str,
+        analysis: &Analysis,
+        memory: &mut Scratch,
+    ) -> Vec<Range<usize>> {
+        spend(text.len() as u64 * DIVIDED_BYTE_NANOS);
         let mut fragments: Vec<Range<usize>> = Vec::new();
+        let mut push = |bytes: Range<usize>| {
+            // A list that grows is copied.
+            memory.grow(2 * size_of_val(&bytes) as u64);
+            fragments.push(bytes);
+        };
         let mut start = 0;
         let mut cut_at = |end: usize| {
             let trimmed = text[start..end].trim_start();
             let first = end - trimmed.len();
             if !trimmed.is_empty() {
-                fragments.push(first..first + trimmed.trim_end().len());
+                push(first..first + trimmed.trim_end().len());
             }
             start = end;
         };
         match self {
             Self::Word => {
-                analysis.locate_tokens([text], |_, _, bytes| fragments.push(bytes));
+                analysis.locate_tokens([text], |_, _, bytes| push(bytes));
                 // One character, such as `½`, can be rewritten into several tokens.
                 fragments.dedup_by(|next, kept| next.start < kept.end);
                 return fragments;

@@ -4,8 +4,13 @@
 
 use std::ops::Range;
 
+use freshet_governor::{Scratch, spend};
+
 use super::analysis::{Analysis, Position};
 use super::proximity::Proximity;
+
+/// A token's position and its bytes, in lists that are copied as they grow.
+const FOUND_TOKEN_BYTES: u64 = 48;
 
 /// A test of one text's tokens.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,11 +45,14 @@ impl TokenTest {
 
     /// Whether the text made of `elements` passes.
     pub fn matches<'a>(&self, elements: impl IntoIterator<Item = &'a str>) -> bool {
-        let elements = Vec::from_iter(elements);
-        let mut positions = self.positions(elements.iter().copied(), |_, _| {});
+        let (elements, mut memory) = (Vec::from_iter(elements), Scratch::default());
+        let mut positions = self.positions(elements.iter().copied(), &mut memory, |_, _| {});
         if self.has_any_word() {
             let mut words = Vec::new();
-            self.analysis.for_prefix().tokenize(elements, |_, position| words.push(position));
+            self.analysis.for_prefix().tokenize(elements, |_, position| {
+                memory.grow(2 * size_of::<Position>() as u64);
+                words.push(position);
+            });
             positions.push(words);
         }
         let mut found = positions.iter().map(|positions| !positions.is_empty());
@@ -63,13 +71,14 @@ impl TokenTest {
 
     /// The bytes of `text` that hold any of its terms, or any of its phrases if it has those.
     pub fn locate(&self, text: &str) -> Vec<Range<usize>> {
-        let mut tokens = Vec::new();
-        let positions = self.positions([text], |position, bytes| tokens.push((position, bytes)));
+        let (mut tokens, mut memory) = (Vec::new(), Scratch::default());
+        let found = |position, bytes| tokens.push((position, bytes));
+        let positions = self.positions([text], &mut memory, found);
         let TokenRule::Near(proximity) = &self.rule else {
             return tokens.into_iter().map(|(_, bytes)| bytes).collect();
         };
         let bytes_at = |position| &tokens[tokens.partition_point(|it| it.0 < position)].1;
-        let occurrences = proximity.occurrences(&positions).into_iter();
+        let occurrences = proximity.occurrences(&positions, &mut memory).into_iter();
         occurrences.map(|it| bytes_at(it.start).start..bytes_at(it.end - 1).end).collect()
     }
 
@@ -77,14 +86,17 @@ impl TokenTest {
     fn positions<'a>(
         &self,
         elements: impl IntoIterator<Item = &'a str>,
+        memory: &mut Scratch,
         mut found: impl FnMut(Position, Range<usize>),
     ) -> Vec<Vec<Position>> {
         let mut positions = vec![Vec::new(); self.terms.len() + self.prefixes.len()];
         self.analysis.locate_tokens(elements, |token, position, bytes| {
+            spend(self.prefixes.len() as u64);
             let whole = self.terms.binary_search_by(|term| term.as_str().cmp(token));
             let prefixes = self.prefixes.iter().zip(self.terms.len()..);
             let begun = prefixes.filter(|(prefix, _)| token.starts_with(*prefix));
             for term in whole.into_iter().chain(begun.map(|(_, term)| term)) {
+                memory.grow(FOUND_TOKEN_BYTES);
                 positions[term].push(position);
                 found(position, bytes.clone());
             }

@@ -8,7 +8,12 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use freshet_governor::{Scratch, spend};
+
 use super::analysis::Position;
+
+/// Roughly what it takes to look a position up, or to advance one placement.
+const STEP_NANOS: u64 = 20;
 
 /// The most operands, so that a set of them fits a byte.
 pub const MAX_OPERANDS: usize = u8::BITS as usize;
@@ -41,6 +46,7 @@ impl Phrase {
     /// Where it starts, ascending.
     fn starts(&self, positions: &[Vec<Position>]) -> impl Iterator<Item = Position> {
         positions[self.0[0].0].iter().copied().filter(|start| {
+            spend(self.0.len() as u64 * STEP_NANOS);
             let is_at = |term: usize, position| positions[term].binary_search(&position).is_ok();
             self.0[1..].iter().all(|&(term, offset)| is_at(term, start.saturating_add(offset)))
         })
@@ -53,7 +59,8 @@ impl Proximity {
         if let [only] = &self.operands[..] {
             return only.iter().any(|phrase| phrase.starts(positions).next().is_some());
         }
-        let occurrences = self.occurrences(positions);
+        let mut memory = Scratch::default();
+        let occurrences = self.occurrences(positions, &mut memory);
         let mut lengths = [None; MAX_OPERANDS];
         let are_alike = occurrences
             .iter()
@@ -66,16 +73,25 @@ impl Proximity {
         }
     }
 
-    /// Every place where any operand is satisfied, ascending.
-    pub(super) fn occurrences(&self, positions: &[Vec<Position>]) -> Vec<Occurrence> {
+    /// Every place where any operand is satisfied, ascending. They are charged to `memory`.
+    pub(super) fn occurrences(
+        &self,
+        positions: &[Vec<Position>],
+        memory: &mut Scratch,
+    ) -> Vec<Occurrence> {
         let mut found = Vec::new();
         for operand in (0..self.operands.len()).filter(|it| self.first_equal(*it) == *it) {
-            for phrase in &self.operands[operand] {
+            let phrases = &self.operands[operand];
+            let is_new = |(place, phrase): &(usize, _)| !phrases[..*place].contains(*phrase);
+            for (_, phrase) in phrases.iter().enumerate().filter(is_new) {
                 let length = phrase.0.last().map_or(0, |(_, offset)| offset + 1);
                 let at = |start| Occurrence { start, end: length.saturating_add(start), operand };
-                found.extend(phrase.starts(positions).map(at));
+                // A list that grows is copied.
+                let count = |_: &Position| memory.grow(2 * size_of::<Occurrence>() as u64);
+                found.extend(phrase.starts(positions).inspect(count).map(at));
             }
         }
+        spend(found.len() as u64 * STEP_NANOS);
         found.sort_unstable();
         found.dedup();
         found
@@ -120,7 +136,11 @@ impl Proximity {
         (0..self.operands.len()).for_each(|it| equal_to[self.first_equal(it)] |= 1 << it);
         let mut ended: Vec<(u8, Position)> = Vec::new();
         let mut unended: BinaryHeap<Reverse<(Position, u8, Position)>> = BinaryHeap::new();
+        let (mut memory, mut held) = (Scratch::default(), 0);
         for &Occurrence { start, end, operand } in occurrences {
+            spend((ended.len() as u64 + 1) * STEP_NANOS);
+            let more = unended.capacity() - std::mem::replace(&mut held, unended.capacity());
+            memory.grow((more * size_of::<(Position, u8, Position)>()) as u64);
             while let Some(&Reverse((last_end, set, packed_end))) = unended.peek()
                 && last_end <= start
             {

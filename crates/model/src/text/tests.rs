@@ -154,7 +154,7 @@ fn a_legal_token_points_into_the_text_that_it_came_from() {
         let text = String::from_iter((0..below(10)).map(|_| pieces[below(pieces.len())]));
         analysis.locate_tokens([&*text], |_, _, bytes| assert!(!text[bytes].is_empty(), "{text}"));
         for fragmenting in [Fragmenting::Word, Fragmenting::Sentence, Fragmenting::Paragraph] {
-            let fragments = fragmenting.divide(&text, &analysis);
+            let fragments = fragmenting.divide(&text, &analysis, &mut Default::default());
             assert!(fragments.is_sorted_by(|left, right| left.end <= right.start), "{text}");
             assert!(fragments.into_iter().all(|bytes| !text[bytes].is_empty()), "{text}");
         }
@@ -166,8 +166,13 @@ fn only_the_legal_tokenizer_keeps_a_citation_in_its_sentence() {
     let text = "See Roe v. Wade, 93 S. Ct. 705.  It held so.\n\nNext";
     let divide = |setting, fragmenting: Fragmenting| {
         let analysis = TextOptions::parse(setting, None).unwrap().analysis();
-        Vec::from_iter(fragmenting.divide(text, &analysis).into_iter().map(|it| &text[it]))
-            .join("|")
+        Vec::from_iter(
+            fragmenting
+                .divide(text, &analysis, &mut Default::default())
+                .into_iter()
+                .map(|it| &text[it]),
+        )
+        .join("|")
     };
     assert_eq!(
         divide(LEGAL, Fragmenting::Sentence),

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use freshet_format::{Damaged, ReadError, Reader, Round};
+use freshet_governor::{hold, spend};
 use freshet_model::{Aggregate, Aggregated, Answer, Document, Field, Grouping, Schema};
 
 use super::scope::{Scope, SegmentScope, type_of_field};
@@ -16,6 +17,8 @@ use crate::{Snapshot, bitmap};
 
 /// Roughly what it takes to find a row's group.
 const GROUP_NANOS: u64 = 100;
+/// What a key or an aggregate of a group takes, in the table and in the answer, beside its texts.
+const LABELLED_BYTES: u64 = (size_of::<Total>() + size_of::<(String, Aggregated)>()) as u64;
 
 pub(super) struct Groups {
     grouping: Grouping,
@@ -40,8 +43,10 @@ impl Cells {
         self.scan.run(field, scope, |key, row| {
             // A column gives the rows of one value together.
             if self.values.last().is_none_or(|last| last.as_key() != key) {
+                hold(2 * size_of::<OwnedKey>() as u64 + key.heap_bytes());
                 self.values.push(key.to_owned());
             }
+            hold(2 * size_of::<(u32, u32)>() as u64);
             self.cells.push((row, self.values.len() as u32 - 1));
         })
     }
@@ -180,9 +185,10 @@ impl<'a> Table<'a> {
     fn add_row(&mut self, add: impl Fn(usize, &mut Total)) {
         // At most one key has other than one choice.
         for choice in 0..self.choices.iter().map(Vec::len).product() {
-            freshet_governor::spend(GROUP_NANOS);
             self.key.clear();
             self.key.extend(self.choices.iter().map(|choices| choices[choice % choices.len()]));
+            // Equal keys are compared to their ends.
+            spend(GROUP_NANOS + self.key.iter().flatten().map(|it| it.heap_bytes()).sum::<u64>());
             let add_to_all = |totals: &mut Vec<Total>| {
                 totals.iter_mut().enumerate().for_each(|(index, total)| add(index, total));
             };
@@ -193,9 +199,11 @@ impl<'a> Table<'a> {
             // A group that makes way can never return, since the greatest key only falls.
             if self.groups.len() == self.grouping.limit {
                 match self.groups.last_entry() {
-                    Some(last) if *last.key() > self.key => last.remove(),
+                    Some(last) if *last.key() > self.key => {
+                        last.remove().into_iter().for_each(Total::discard)
+                    }
                     _ => continue,
-                };
+                }
             }
             let totals =
                 self.grouping.aggregates.iter().map(|(_, it)| Total::new(*it, self.schema));
@@ -206,6 +214,10 @@ impl<'a> Table<'a> {
     fn finish(self) -> Result<Answer, Damaged> {
         let mut groups = Vec::new();
         for (key, totals) in &self.groups {
+            let keys = self.grouping.keys.iter().map(|(label, _)| label);
+            let labels = keys.chain(self.grouping.aggregates.iter().map(|(label, _)| label));
+            let bytes = labels.map(|label| LABELLED_BYTES + label.len() as u64);
+            hold(bytes.chain(key.iter().flatten().map(|key| key.heap_bytes())).sum());
             let mut group = Vec::new();
             for ((label, field), key) in self.grouping.keys.iter().zip(key) {
                 let typed = key.zip(type_of_field(self.schema, *field));

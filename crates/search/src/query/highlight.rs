@@ -3,9 +3,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use freshet_governor::{Scratch, hold, spend};
 use freshet_model::{Document, Fragment, Highlight, OffsetUnit, Scalar, Score, Value, Vectors};
 
 use super::scored::DocumentScorer;
+
+/// What the two ends of a match take in the map that converts them.
+const RECOUNTED_MATCH_BYTES: u64 = 256;
+const RECOUNTED_MATCH_NANOS: u64 = 200;
 
 /// A fragment that matches.
 struct Found {
@@ -23,13 +28,14 @@ pub(super) fn highlight(
     let texts = Vec::from_iter(value.texts());
     let mut alone =
         Document { id: document.id.clone(), vectors: Vectors::NONE, attributes: Vec::new() };
-    let mut found = Vec::new();
+    let (mut found, mut memory) = (Vec::new(), Scratch::default());
     for (element, text) in texts.iter().enumerate() {
-        for bytes in request.options.fragmenting.divide(text, &request.analysis) {
+        for bytes in request.options.fragmenting.divide(text, &request.analysis, &mut memory) {
             let fragment = Value::Scalar(Scalar::String(text[bytes.clone()].into()));
             alone.attributes = vec![(request.attribute, fragment)];
             let score = scorer.score(&alone).to_f64();
             if score > 0.0 {
+                memory.grow(2 * size_of::<Found>() as u64);
                 found.push(Found { score, element, bytes });
             }
         }
@@ -37,6 +43,7 @@ pub(super) fn highlight(
     // The sort is stable, so equal scores stay in the order of the text.
     found.sort_by(|left, right| right.score.total_cmp(&left.score));
     found.truncate(request.options.limit);
+    hold((found.len() * size_of::<Fragment>()) as u64);
 
     let describe = |Found { element, bytes, .. }: &Found| {
         let text = &texts[*element][bytes.clone()];
@@ -58,8 +65,9 @@ pub(super) fn highlight(
 
 /// The bytes of `fragment` that `score` looks for, ascending and without overlap.
 fn matches(score: &Score, fragment: &str) -> Vec<Range<usize>> {
-    let mut found = Vec::new();
+    let (mut found, mut memory) = (Vec::new(), Scratch::default());
     for leaf in score.leaves() {
+        let before = found.len();
         match leaf {
             Score::Bm25(query) => query.analysis.locate_tokens([fragment], |token, _, bytes| {
                 if query.terms.binary_search_by(|(term, _)| term.as_str().cmp(token)).is_ok() {
@@ -69,6 +77,8 @@ fn matches(score: &Score, fragment: &str) -> Vec<Range<usize>> {
             Score::Filter(filter) => found.extend(filter.locate(fragment)),
             _ => {}
         }
+        // Hundreds of leaves may each find every word, and a list that grows is copied.
+        memory.grow(2 * size_of_val(&found[before..]) as u64);
     }
     found.sort_unstable_by_key(|bytes| bytes.start);
     found.dedup_by(|next, kept| {
@@ -78,14 +88,19 @@ fn matches(score: &Score, fragment: &str) -> Vec<Range<usize>> {
         }
         overlaps
     });
+    hold(size_of_val(&found[..]) as u64);
+    found.shrink_to_fit();
     found
 }
 
 /// Turns offsets in bytes into the units that `count` counts, in one pass over each text.
 fn recount(fragments: &mut [Fragment], texts: &[&str], count: fn(&str) -> usize) {
     let mut offsets: BTreeMap<(usize, usize), Vec<&mut usize>> = BTreeMap::new();
+    let mut memory = Scratch::default();
     for Fragment { array_index, offsets: ranges, .. } in fragments {
         let Some((whole, matches)) = ranges else { continue };
+        memory.grow(matches.len() as u64 * RECOUNTED_MATCH_BYTES);
+        spend(matches.len() as u64 * RECOUNTED_MATCH_NANOS);
         for offset in matches.iter_mut().chain([whole]).flat_map(|it| [&mut it.start, &mut it.end])
         {
             offsets.entry((array_index.unwrap_or(0), *offset)).or_default().push(offset);

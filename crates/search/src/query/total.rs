@@ -1,6 +1,7 @@
 //! One aggregate in progress. Integers add exactly; floats with compensation, so the order hardly shows.
 
 use freshet_format::Damaged;
+use freshet_governor::{hold, release, spend};
 use freshet_model::{Aggregate, Aggregated, Document, ScalarType, Schema};
 
 use super::scope::type_of_field;
@@ -21,6 +22,8 @@ pub(super) struct Total {
     huge: FloatSum,
     /// The least or greatest value so far.
     extreme: Option<OwnedKey>,
+    /// The size of the longest that it has been.
+    held_bytes: u64,
 }
 
 impl Total {
@@ -32,11 +35,17 @@ impl Total {
             ordinary: FloatSum::default(),
             huge: FloatSum::default(),
             extreme: None,
+            held_bytes: 0,
         }
     }
 
     pub fn aggregate(&self) -> Aggregate {
         self.aggregate
+    }
+
+    /// Gives back the memory that it was charged, as far as this computation may use it again.
+    pub fn discard(self) {
+        release(2 * self.held_bytes);
     }
 
     /// For a count.
@@ -51,7 +60,14 @@ impl Total {
             (Aggregate::Count | Aggregate::Present(_), _) => self.integer += 1,
             (Aggregate::Min(_), _) if extreme.is_some_and(|least| least <= key) => {}
             (Aggregate::Max(_), _) if extreme.is_some_and(|greatest| greatest >= key) => {}
-            (Aggregate::Min(_) | Aggregate::Max(_), _) => self.extreme = Some(key.to_owned()),
+            (Aggregate::Min(_) | Aggregate::Max(_), _) => {
+                // Each of thousands of groups may keep a copy of one long value, and then answer with another.
+                let bytes = key.heap_bytes();
+                hold(2 * bytes.saturating_sub(self.held_bytes));
+                spend(bytes);
+                self.held_bytes = self.held_bytes.max(bytes);
+                self.extreme = Some(key.to_owned());
+            }
             (Aggregate::Sum(_), Key::Number(number)) => match self.scalar_type {
                 Some(ScalarType::Int) => self.integer += i128::from(signed_of(number)),
                 Some(ScalarType::Float) => self.add_float(float_of(number)),

@@ -4,6 +4,7 @@
 //! have left candidates. Positions are decoded only for the rows that have all the words.
 
 use freshet_format::{Damaged, ReadError, Round};
+use freshet_governor::{Scratch, spend};
 use freshet_model::text::{Phrase, Position, Proximity, TokenRule, TokenTest};
 
 use super::cursor::Cursor;
@@ -12,6 +13,10 @@ use super::list::List;
 use super::positions::ListPositions;
 use super::view::TextView;
 use crate::bitmap;
+
+/// Roughly what it takes to decode a position, and to sort one among those of other lists.
+const POSITION_NANOS: u64 = 3;
+const GATHERED_NANOS: u64 = 40;
 
 /// The set of rows, hidden or not, that pass `test`.
 pub(crate) fn matching(index: TextView<'_>, test: &TokenTest) -> Result<Vec<u64>, ReadError> {
@@ -74,6 +79,7 @@ fn holding_phrase(
             }
             starts.clear();
             rarest.visit((group, posting), |at| starts.extend(at.checked_sub(*offset)))?;
+            spend((starts.len() * (others.len() + 1)) as u64 * POSITION_NANOS);
             if narrow_starts(&mut starts, others, row)? {
                 bitmap::set(&mut matched, row);
             }
@@ -174,18 +180,22 @@ fn near(
         });
     }
     let stored = index.all_positions(needed.iter().flatten().copied())?;
+    let mut gathered = Scratch::default();
     let (mut readers, mut rest) = (Vec::new(), &stored[..]);
     for lists in &needed {
         let own;
         (own, rest) = rest.split_at(lists.len());
-        readers.push(TermPositions::new(lists, own, candidates)?);
+        readers.push(TermPositions::new(lists, own, candidates, &mut gathered)?);
     }
     let mut positions = vec![Vec::new(); terms.len()];
     let mut matched = vec![0; candidates.len()];
     for row in bitmap::ones(candidates) {
+        let mut memory = Scratch::default();
         for (reader, positions) in readers.iter_mut().zip(&mut positions) {
             positions.clear();
             reader.read(row, positions)?;
+            spend((positions.len() as u64 + 1) * POSITION_NANOS);
+            memory.grow(size_of_val(&positions[..]) as u64);
         }
         if proximity.holds(&positions) {
             bitmap::set(&mut matched, row);
@@ -216,7 +226,12 @@ enum TermPositions<'a> {
 }
 
 impl<'a> TermPositions<'a> {
-    fn new(lists: &[&'a List], stored: &'a [Extent], candidates: &[u64]) -> Result<Self, Damaged> {
+    fn new(
+        lists: &[&'a List],
+        stored: &'a [Extent],
+        candidates: &[u64],
+        memory: &mut Scratch,
+    ) -> Result<Self, Damaged> {
         if let ([list], [stored]) = (lists, stored) {
             return Ok(Self::OfList(Box::new(ListPositions::new(list, stored))));
         }
@@ -227,7 +242,11 @@ impl<'a> TermPositions<'a> {
                 reader.cursor.rows(group)?.clone_into(&mut rows);
                 for (posting, &row) in rows.iter().enumerate() {
                     if bitmap::contains(candidates, row) {
-                        reader.visit((group, posting), |at| gathered.push((row, at)))?;
+                        reader.visit((group, posting), |at| {
+                            spend(GATHERED_NANOS);
+                            memory.grow(2 * size_of::<(u32, Position)>() as u64);
+                            gathered.push((row, at));
+                        })?;
                     }
                 }
             }

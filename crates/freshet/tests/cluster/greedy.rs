@@ -1,0 +1,257 @@
+//! Requests that are small, or just within the limits, and that would take far more memory or time than
+//! their size suggests. Each may be refused. None may take a process past its `--memory`, or keep
+//! another namespace from being answered. Memory is read from `/proc`.
+#![cfg(target_os = "linux")]
+
+use std::time::Duration;
+
+use freshet_local::{Client, Process, Reply};
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::fixture::{Cluster, pause, settled, until_true};
+
+const MEMORY_BYTES: u64 = 1 << 30;
+const MIB: usize = 1 << 20;
+const NAME: &str = "greedy";
+
+/// Each of these tests keeps a few cores and up to two gigabytes busy.
+static TURNS: Semaphore = Semaphore::const_new(2);
+
+/// One node and one indexer of 1 GiB each, and a bystander's namespace.
+struct Site {
+    cluster: Cluster,
+    client: Client,
+    _turn: SemaphorePermit<'static>,
+}
+
+impl Site {
+    async fn start(node_flags: &[&str]) -> Self {
+        let turn = TURNS.acquire().await.unwrap();
+        let flags = [&["--memory=1GiB", "--cache-memory=256MiB"], node_flags].concat();
+        let cluster = Cluster::start(1, &flags).await;
+        cluster.indexer(0).set_variable("FRESHET_MEMORY", "1GiB");
+        cluster.indexer(0).restart().await.unwrap();
+        let client = cluster.client(0).with_timeout(Duration::from_secs(120));
+        let site = Self { cluster, client, _turn: turn };
+        site.load("bystander", &json!({"upsert_rows": [{"id": 7}]})).await;
+        site
+    }
+
+    /// A write that has to succeed for the test to mean anything.
+    async fn load(&self, name: &str, body: &Value) {
+        let written = settled(async || self.client.write(name, body).await);
+        self.watched(written).await.ok().unwrap();
+    }
+
+    async fn send(&self, path: &str, body: &str) -> Reply {
+        let path = format!("/v2/namespaces/{NAME}{path}");
+        self.client.send("POST", &path, body.to_owned()).await.unwrap()
+    }
+
+    /// Sends `body` from several clients at once.
+    async fn attack(&self, path: &str, body: impl ToString, clients: usize) -> Vec<u16> {
+        let body = body.to_string();
+        let replies = self.watched(join_all((0..clients).map(|_| self.send(path, &body)))).await;
+        Vec::from_iter(replies.iter().map(|reply| reply.status))
+    }
+
+    async fn await_index(&self, name: &str) {
+        let is_indexed = async || {
+            let metadata = self.client.metadata(name).await.and_then(|reply| reply.ok());
+            metadata.is_ok_and(|metadata| metadata["index"]["status"] == "up-to-date")
+        };
+        // It is the indexer's memory that is on trial, so a slow machine gets as long as it needs.
+        let indexed = async {
+            while !is_indexed().await {
+                pause(100).await;
+            }
+        };
+        self.watched(tokio::time::timeout(Duration::from_secs(600), indexed)).await.unwrap();
+    }
+
+    /// Runs `work`, and fails as soon as a process has passed its memory. The bystander is asked afterwards.
+    async fn watched<T>(&self, work: impl Future<Output = T>) -> T {
+        let watch = async {
+            loop {
+                self.check_memory();
+                pause(5).await;
+            }
+        };
+        let output = tokio::select! {
+            biased;
+            output = work => output,
+            () = watch => unreachable!(),
+        };
+        self.check_memory();
+        output
+    }
+
+    fn check_memory(&self) {
+        let check = |process: &Process| {
+            let peak = process.usage().unwrap().peak_resident_bytes;
+            assert!(peak <= MEMORY_BYTES, "{} has taken {} MiB", process.name(), peak >> 20);
+        };
+        check(&self.cluster.node(0));
+        check(&self.cluster.indexer(0));
+    }
+
+    async fn check_bystander(&self) {
+        let client = self.client.clone().with_timeout(Duration::from_secs(10));
+        let answer = settled(async || client.query("bystander", &json!({"top_k": 1})).await);
+        assert_eq!(self.watched(answer).await.ok().unwrap()["rows"], json!([{"id": 7}]));
+    }
+}
+
+fn searchable(names: impl Iterator<Item = String>) -> Value {
+    let text = json!({"type": "string", "filterable": true, "full_text_search": true});
+    Value::from_iter(names.map(|name| (name, text.clone())))
+}
+
+#[tokio::test]
+async fn no_body_is_parsed_into_more_than_the_node_has() {
+    let site = Site::start(&[]).await;
+    site.load(NAME, &json!({"upsert_rows": [{"id": 1, "text": "x"}]})).await;
+    let trees = r#"{"":0},"#.repeat(3_000_000);
+    let beside_drop = format!(r#"{{"schema":{{"text":{{"drop":true,"ann":[{trees}0]}}}}}}"#);
+    assert_eq!(site.attack("", beside_drop, 1).await, [400]);
+
+    let values = format!(r#"["text","In",[{}""]]"#, r#""","#.repeat(1_350_000));
+    let filter = format!(r#"["Or",[{}]]"#, [values.as_str(); 4].join(","));
+    let conditions =
+        ["upsert", "patch", "delete"].map(|it| format!(r#""{it}_condition":{filter}"#));
+    let rows = r#""upsert_rows":[{"id":1}],"patch_rows":[{"id":2}],"deletes":[3]"#;
+    site.attack("", format!("{{{rows},{}}}", conditions.join(",")), 2).await;
+    site.check_bystander().await;
+}
+
+#[tokio::test]
+async fn small_queries_are_charged_while_they_wait() {
+    let site = Site::start(&["--lease=0"]).await;
+    site.load(NAME, &json!({"upsert_rows": [{"id": 1, "kind": "a"}]})).await;
+    let charged_bytes = async || {
+        let metrics = site.client.get("/metrics").await.unwrap();
+        let metrics = String::from_utf8_lossy(&metrics.body).into_owned();
+        let name = r#"freshet_reserved_memory_bytes{pool="requests"} "#;
+        metrics.lines().find_map(|line| line.strip_prefix(name)?.parse::<f64>().ok())
+    };
+    // Each waits for a read of the bucket, with its 8,000 values parsed.
+    let query = json!({"top_k": 1, "filters": ["kind", "In", vec!["a"; 8000]]});
+    let queries = async {
+        loop {
+            site.attack("/query", &query, 32).await;
+        }
+    };
+    let is_charged = async || charged_bytes().await.is_some_and(|bytes| bytes > 900_000.0);
+    tokio::select! {
+        biased;
+        () = until_true("a waiting query is charged", is_charged) => {}
+        () = queries => {}
+    }
+}
+
+#[tokio::test]
+async fn no_query_copies_one_value_until_the_node_is_full() {
+    let site = Site::start(&[]).await;
+    let row = json!({"id": 1, "long": "x".repeat(MIB), "pages": Vec::from_iter(0..10_000), "text": "a ".repeat(2 * MIB)});
+    let schema = json!({"text": {"type": "string", "full_text_search": true}});
+    site.load(NAME, &json!({"schema": schema, "upsert_rows": [row]})).await;
+    let page = json!({"page": ["ForEachUnique", "pages"]});
+    let alternatives = |it| json!({"any": ["a", "a a", "a a a", "a a a a", format!("b{it}")]});
+    let every_word = vec![json!(["$fragment", "ContainsAnyToken", "a"]); 200];
+    let highlight = json!({"fragment_by": "none", "include_offsets": "utf-16", "rank_fragments_by": ["Or", every_word]});
+    let queries = [
+        json!({"aggregate_by": {"count": ["Count"]}, "group_by": ["long", page]}),
+        json!({"aggregate_by": {"most": ["Max", "long"]}, "group_by": [page]}),
+        json!({"top_k": 1, "filters": ["text", "ContainsNear", Vec::from_iter((0..8).map(alternatives)), {"within": 1}]}),
+        json!({"top_k": 1, "compute_attributes": {"why": ["Highlight", "text", highlight]}}),
+    ];
+    for query in queries {
+        assert!(matches!(site.attack("/query", &query, 1).await[..], [413 | 429]));
+    }
+    site.check_bystander().await;
+}
+
+#[tokio::test]
+async fn a_reply_is_charged_for_the_names_in_its_rows() {
+    let site = Site::start(&[]).await;
+    site.load(NAME, &json!({"upsert_columns": {"id": Vec::from_iter(0..10_000)}})).await;
+    let names = (0..128).map(|number| (format!("{}{number:03}", "\u{1}".repeat(125)), 1));
+    let query = json!({"top_k": 10_000, "compute_attributes": Value::from_iter(names)});
+    assert!(matches!(site.attack("/query", query, 1).await[..], [413 | 429]));
+}
+
+#[tokio::test]
+async fn no_pattern_keeps_a_thread_from_other_requests() {
+    let site = Site::start(&[]).await;
+    let letter = |at: u64| if (at * at % 1_000_003).is_multiple_of(2) { 'a' } else { 'b' };
+    let row = json!({"id": 1, "vector": [1], "text": String::from_iter((0..2 << 20).map(letter))});
+    let schema = json!({"text": {"type": "string", "regex": true, "glob": true}});
+    let metric = "cosine_distance";
+    site.load(NAME, &json!({"schema": schema, "distance_metric": metric, "upsert_rows": [row]}))
+        .await;
+
+    let slow_to_match = json!(["text", "Regex", "a[ab]{20000}c"]);
+    let (query, write) =
+        (json!({"top_k": 1, "filters": slow_to_match}), json!({"delete_by_filter": slow_to_match}));
+    let impatient = site.client.clone().with_timeout(Duration::from_secs(1));
+    let replies = join_all((0..4).map(|_| impatient.query(NAME, &query))).await;
+    assert!(replies.iter().flatten().all(|reply| reply.status != 400));
+    let _ = impatient.write(NAME, &write).await;
+    site.check_bystander().await;
+    // Their clients have gone, and each would take minutes.
+    until_true("the node is idle", async || {
+        let before = site.cluster.node(0).usage().unwrap().cpu;
+        pause(2000).await;
+        site.cluster.node(0).usage().unwrap().cpu - before < Duration::from_millis(200)
+    })
+    .await;
+
+    let slow_to_compile = format!("(?i)(?:{}){{0}}x", "[\0-\u{10ffff}]".repeat(1600));
+    let filter = json!(["Or", vec![json!(["text", "Regex", slow_to_compile]); 32]]);
+    assert_eq!(site.attack("", json!({"delete_by_filter": filter}), 1).await, [400]);
+    let query = json!({"top_k": 1, "filters": filter});
+    assert_eq!(site.attack("/explain_query", query, 1).await, [400]);
+}
+
+#[tokio::test]
+async fn many_rows_beside_many_rare_attributes_are_written_replayed_and_indexed() {
+    const ROWS: usize = 300_000;
+    let site = Site::start(&[]).await;
+    site.cluster.indexer(0).pause();
+    let name = |number: usize| format!("a{}", number % 1000);
+    let rows = Vec::from_iter((0..ROWS).map(|id| json!({"id": id, name(id): "x"})));
+    site.load(NAME, &json!({"schema": searchable((0..1000).map(name)), "upsert_rows": rows})).await;
+    let check = async || {
+        for (filter, count) in [
+            (json!(["a999", "ContainsAllTokens", "x"]), ROWS / 1000),
+            (json!(["a999", "Eq", "x"]), ROWS / 1000),
+            (json!(["a999", "Eq", null]), ROWS - ROWS / 1000),
+        ] {
+            let query = json!({"aggregate_by": {"rows": ["Count"]}, "filters": filter});
+            let answer =
+                site.watched(settled(async || site.client.query(NAME, &query).await)).await;
+            assert_eq!(answer.ok().unwrap()["aggregations"]["rows"], count, "{filter}");
+        }
+    };
+    check().await;
+    site.cluster.node(0).kill().await;
+    site.cluster.node(0).start().await.unwrap();
+    check().await;
+    site.cluster.indexer(0).resume();
+    site.await_index(NAME).await;
+    check().await;
+}
+
+#[tokio::test]
+async fn no_text_is_analysed_into_more_than_the_node_has() {
+    let site = Site::start(&[]).await;
+    let options = json!({"tokenizer": "legal", "language": "greek", "stemming": true});
+    let schema = json!({"text": {"type": "string", "full_text_search": options}});
+    let write = |text: String| json!({"schema": schema, "upsert_rows": [{"id": 1, "text": text}]});
+    assert_eq!(site.attack("", write("\u{fdfa}".repeat(8_000_000)), 1).await, [400]);
+    // Greek words were all listed before the first was stemmed.
+    assert_eq!(site.attack("", write("α ".repeat(10_000_000)), 1).await, [200]);
+    site.check_bystander().await;
+}

@@ -1,0 +1,24 @@
+# One query of about 100 bytes from a read-only key killed a node
+
+- **Status:** fixed
+- **Harm:** crash or hang
+- **Test:** `no_query_copies_one_value_until_the_node_is_full`, `a_reply_is_charged_for_the_names_in_its_rows` in `crates/freshet/tests/cluster/greedy.rs`
+
+## How it showed
+
+With one stored row, a `group_by` or a `ContainsNear` took a node of 4 GiB past 8 GiB. Highlights and long names reached 2.2 and 3.7 GiB. All four are
+now refused, at a peak of 0.8 GiB.
+
+## Cause
+
+A long key was copied into each of 10,000 groups, and each position was listed once for every phrase. Neither was counted. Nor were `Min` and `Max`,
+the lists that highlights make, or the names and escapes in a reply.
+
+## Fix
+
+All of these now count their time and their memory. Memory that one row's test frees again is counted by a `Scratch`, so a scan of a million rows is
+charged for its largest. A reply is charged as its text is written.
+
+## Cost
+
+`group_by` is now charged 16 bytes for each matching row and field, so one over tens of millions of rows needs a node with that memory, or gets a 413.
