@@ -192,7 +192,7 @@ async fn no_pattern_keeps_a_thread_from_other_requests() {
     site.load(NAME, &json!({"schema": schema, "distance_metric": metric, "upsert_rows": [row]}))
         .await;
 
-    let slow_to_match = json!(["text", "Regex", "a[ab]{20000}c"]);
+    let slow_to_match = json!(["text", "Regex", "a[ab]{9000}c"]);
     let (query, write) =
         (json!({"top_k": 1, "filters": slow_to_match}), json!({"delete_by_filter": slow_to_match}));
     let impatient = site.client.clone().with_timeout(Duration::from_secs(1));

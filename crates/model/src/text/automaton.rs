@@ -173,7 +173,8 @@ mod tests {
 
     #[test]
     fn a_match_can_be_stopped_in_the_middle_of_a_text() {
-        let letter = |at: u32| if at.wrapping_pow(5) % 1009 % 2 == 0 { 'a' } else { 'b' };
+        let letter =
+            |at: u32| if (at.wrapping_pow(5) % 1009).is_multiple_of(2) { 'a' } else { 'b' };
         let text = String::from_iter(['é'].into_iter().chain((0..20_000).map(letter)));
         for pattern in ["a[ab]{4000}c", r"a[ab]{4000}\bc"] {
             let (automaton, checks) = (Automaton::new(compile(pattern).unwrap()), Cell::new(0));
