@@ -38,7 +38,7 @@ pub use doubt::{Doubt, Widened};
 use freshet_format::Round;
 pub use freshet_vector::{Effort, Efforts, QueryClass};
 pub use hidden::{Checkpoint, Hidden};
-pub use query::Search;
+pub use query::{Search, TestedRows};
 pub use readiness::check_text_is_indexed;
 pub use segment::{
     Built, Front, Purpose, Segment, SegmentInfo, Share, Split, check, fold, merge, ranges_to_open,

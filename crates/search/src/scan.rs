@@ -16,10 +16,10 @@ use crate::row::StoredRow;
 use crate::segment::Segment;
 
 /// The least that one segment's scan asks for, however many segments share the window.
-const MIN_SHARE_BYTES: u64 = 1 << 20;
+pub(crate) const MIN_SHARE_BYTES: u64 = 1 << 20;
 const _: () = assert!(MIN_SHARE_BYTES <= Window::MAX_BYTES);
 /// What a posting and its key take in a column, roughly.
-const POSTING_BYTES: u64 = 16;
+pub(crate) const POSTING_BYTES: u64 = 16;
 
 /// Bounds what a query's scans keep pinned.
 pub(crate) struct Window {
@@ -39,6 +39,11 @@ impl Window {
     pub fn shared_by(segments: usize) -> Self {
         let share_bytes = MIN_SHARE_BYTES.max(Self::MAX_BYTES / segments.max(1) as u64);
         Self { share_bytes, consumed_bytes: 0, has_read_rows: false }
+    }
+
+    /// Whether what it has read is ever let go of.
+    pub fn is_bounded(&self) -> bool {
+        self.share_bytes != Self::UNBOUNDED.share_bytes
     }
 
     pub fn consume(&mut self, bytes: u64) {

@@ -13,6 +13,7 @@ use freshet_format::{Block, BlockKey};
 use freshet_governor::Reservation;
 use freshet_host::Instant;
 use freshet_model::Error;
+use freshet_search::TestedRows;
 use parking_lot::Mutex;
 
 /// Look-ups take a few round trips. When this many have been unfinished for this long, they are
@@ -26,6 +27,14 @@ pub(super) struct Fetched {
     pub blocks: Vec<(BlockKey, Block)>,
     /// Covers the blocks.
     pub memory: Arc<Reservation>,
+    pub tested: Arc<Tested>,
+}
+
+/// The rows that a write's filters have tested, which may be far more than it could keep.
+#[derive(Default)]
+pub(super) struct Tested {
+    pub for_delete: Mutex<TestedRows>,
+    pub for_patch: Mutex<TestedRows>,
 }
 
 /// The writes to one namespace that read rows, from their arrival until they are sequenced.

@@ -9,11 +9,12 @@ use freshet_format::{ReadError, Reader};
 use freshet_governor::{Governor, Pool, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
 use freshet_model::{Affected, Batch, Condition, Document, Error, Id, Selection, WriteOutcome};
-use freshet_search::Snapshot;
+use freshet_search::{Snapshot, TestedRows};
 use freshet_storage::errors::{unavailable, unreadable};
 use freshet_storage::paths;
+use parking_lot::Mutex;
 
-use super::lookups::Fetched;
+use super::lookups::{Fetched, Tested};
 use crate::backlog::too_large;
 use crate::loader::Loader;
 use crate::state::backlog_bytes;
@@ -75,6 +76,8 @@ pub(super) struct Resolution {
     limit_bytes: u64,
     governor: Governor,
     tenant: Tenant,
+    /// `None` for a write that reads no rows.
+    tested: Option<Arc<Tested>>,
 }
 
 /// An error outside is about reading, and one inside is the batch's own refusal.
@@ -90,17 +93,26 @@ impl Resolution {
     ) -> Self {
         let limit_bytes = tenure.backlog.lock().batch_limit_bytes();
         let governor = tenure.context.memory.clone();
-        Self { batch, outcome, before, limit_bytes, governor, tenant: Share::current().tenant }
+        Self {
+            batch,
+            outcome,
+            before,
+            limit_bytes,
+            governor,
+            tenant: Share::current().tenant,
+            tested: None,
+        }
     }
 
     /// Resolves the batch from what is in memory or was `fetched`. `None` if that is not enough.
     pub async fn without_fetching(
-        self,
+        mut self,
         tenure: &Tenure,
         fetched: Option<&Fetched>,
     ) -> Result<Option<Resolved>, Error> {
         let reader = Loader::new(&tenure.context, &tenure.name).reader();
         reader.pin(fetched.into_iter().flat_map(|fetched| fetched.blocks.iter().cloned()));
+        self.tested = fetched.map(|fetched| fetched.tested.clone());
         let Batch { upserts, patches, deletes, .. } = &*self.batch;
         let is_small = upserts.len() + patches.len() + deletes.len() <= INLINE_ROWS
             && self.batch.delete_by_filter.is_none()
@@ -120,7 +132,7 @@ impl Resolution {
     /// Resolves the batch, and adds the blocks that it needs to `fetched`. `keep` makes of the
     /// result whatever the caller wants, so that the rest is freed off the async threads.
     pub async fn fetching<T: Send + 'static>(
-        self,
+        mut self,
         tenure: &Tenure,
         fetched: &mut Fetched,
         keep: fn(Result<Resolved, Error>) -> T,
@@ -128,6 +140,7 @@ impl Resolution {
         let mut loader = Loader::for_write(&tenure.context, &tenure.name, fetched.memory.clone());
         let (reader, committed) = (loader.reader(), self.before.committed.clone());
         reader.pin(std::mem::take(&mut fetched.blocks));
+        self.tested = Some(fetched.tested.clone());
         let step = move |reader: &Reader| Ok((keep(self.metered(reader)?), reader.pinned()));
         match (loader.run_with(reader, Some(Lane::Write), step).await, committed) {
             (Err(Error::Damaged(_)), Some(old))
@@ -160,7 +173,10 @@ impl Resolution {
             limit_bytes: self.limit_bytes,
             outcome: self.outcome.clone(),
         };
-        match resolver.by_filter().and_then(|()| resolver.by_id()) {
+        match resolver
+            .by_filter(self.tested.as_deref().unwrap_or(&Tested::default()))
+            .and_then(|()| resolver.by_id())
+        {
             Ok(()) => {}
             Err(Unresolved::Refused(error)) => return Ok(Err(error)),
             Err(Unresolved::Read(error)) => return Err(error),
@@ -194,9 +210,9 @@ enum Kind {
 }
 
 impl Resolver<'_> {
-    fn by_filter(&mut self) -> Result<(), Unresolved> {
+    fn by_filter(&mut self, tested: &Tested) -> Result<(), Unresolved> {
         if let Some(selection) = &self.batch.delete_by_filter {
-            for id in self.select(selection, "delete_by_filter")? {
+            for id in self.select(selection, &tested.for_delete, "delete_by_filter")? {
                 if !self.fits(selection, backlog_bytes(&id, None)) {
                     break;
                 }
@@ -204,7 +220,7 @@ impl Resolver<'_> {
             }
         }
         if let Some((selection, patch)) = &self.batch.patch_by_filter {
-            let mut ids = self.select(selection, "patch_by_filter")?;
+            let mut ids = self.select(selection, &tested.for_patch, "patch_by_filter")?;
             if selection.allow_partial && ids.len() > self.rows_worth_reading() {
                 ids.truncate(self.rows_worth_reading());
                 self.outcome.rows_remaining = true;
@@ -324,14 +340,20 @@ impl Resolver<'_> {
     }
 
     /// The ids that match, up to the selection's limit.
-    fn select(&mut self, selection: &Selection, field: &str) -> Result<Vec<Id>, Unresolved> {
+    fn select(
+        &mut self,
+        selection: &Selection,
+        tested: &Mutex<TestedRows>,
+        field: &str,
+    ) -> Result<Vec<Id>, Unresolved> {
         let Selection { filter, row_limit, allow_partial } = selection;
         let mut ids = Vec::new();
         if let Some(snapshot) = &self.before.committed {
             // The filter may name attributes that this batch or a pending one adds.
             let snapshot = snapshot.append(self.batch.schema.clone(), &[], self.reader)?;
             let superseded: usize = self.layers().map(Writes::len).sum();
-            ids = snapshot.matching_ids(filter, row_limit + superseded + 1, self.reader)?;
+            let limit = row_limit + superseded + 1;
+            ids = snapshot.matching_ids(filter, limit, &mut tested.lock(), self.reader)?;
             ids.retain(|id| self.uncommitted(id).is_none());
         }
         let newest =

@@ -133,7 +133,7 @@ impl Writer {
 
         let place = Arc::new(self.lookups.join(host.now())?);
         let memory = Arc::new(tenure.context.memory.reserve(Pool::Requests, share.tenant));
-        let mut fetched = Fetched { blocks: Vec::new(), memory };
+        let mut fetched = Fetched { blocks: Vec::new(), memory, tested: Arc::default() };
         for hand_backs in 0..=MAX_HAND_BACKS {
             let is_fetched = Box::pin(self.look_up(call, &batch, &mut fetched)).await?;
             let reading = Reading {

@@ -78,6 +78,16 @@ impl SegmentFilter {
         Ok(())
     }
 
+    /// Whether getting ready tests rows, because `segment` lacks an index that `filter` needs.
+    pub fn tests_rows(filter: &Prepared, segment: &Segment) -> bool {
+        needs_rows(filter, segment)
+    }
+
+    /// One that is ready with the same rows, if this is ready.
+    pub fn copy(&self, live: &LiveSegment) -> Result<Self, ReadError> {
+        Ok(Self::Ready(Plan::marked(self.matches(live)?.to_bitmap(), live.segment.rows())))
+    }
+
     /// The rows of `segment`, hidden or not, in which `field` is null. The field must
     /// have a column, or be null throughout.
     pub fn nulls(field: Field, segment: &Segment, reader: &Reader) -> Result<Vec<u64>, ReadError> {

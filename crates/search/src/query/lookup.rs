@@ -1,5 +1,7 @@
 //! The reads that a write makes before it is logged: for conditions, patches and filters.
 
+use std::sync::Arc;
+
 use freshet_format::{ReadError, Reader, Round};
 use freshet_model::{Document, Field, Filter, Id, Projection};
 
@@ -7,8 +9,28 @@ use super::ordered::ByField;
 use super::rows::{Place, count_kept};
 use super::scope::Scope;
 use crate::Snapshot;
+use crate::filter::SegmentFilter;
 use crate::key::Key;
+use crate::predicate::Prepared;
 use crate::scan::Window;
+use crate::segment::{LiveSegment, Segment};
+
+/// How far one filter has got in the segments whose rows it has to test, as a pattern does.
+///
+/// A write is resolved afresh in every round, and again on a later snapshot. With this it tests each
+/// row once, a window at a time. Segments never change and their hidden rows only grow, so what it
+/// knows of one holds for every later snapshot.
+#[derive(Default)]
+pub struct TestedRows {
+    filter: Option<Filter>,
+    segments: Vec<(Arc<Segment>, SegmentFilter)>,
+}
+
+impl TestedRows {
+    fn place_of(&self, live: &LiveSegment) -> Option<usize> {
+        self.segments.iter().position(|(segment, _)| Arc::ptr_eq(segment, &live.segment))
+    }
+}
 
 impl Snapshot {
     /// The whole live document of each id.
@@ -48,15 +70,62 @@ impl Snapshot {
         round.finish().map(|()| documents)
     }
 
-    /// The ids of up to `limit` live documents that match: the lowest, in ascending order.
+    /// Tests the rows that no index can judge, and notes the results in `tested`. It lets go of what
+    /// `reader` has pinned, but only after progress that is kept, so the caller's work still ends.
+    fn test_rows(
+        &self,
+        prepared: &Prepared,
+        filter: &Filter,
+        tested: &mut TestedRows,
+        reader: &Reader,
+    ) -> Result<(), ReadError> {
+        // A change of schema can bind the same request to another filter.
+        if tested.filter.as_ref() != Some(filter) {
+            *tested = TestedRows { filter: Some(filter.clone()), segments: Vec::new() };
+        }
+        let (mut round, mut window) =
+            (Round::default(), Window::shared_by(self.live_segments().len()));
+        for live in self.live_segments() {
+            if SegmentFilter::tests_rows(prepared, &live.segment) {
+                let place = tested.place_of(live).unwrap_or_else(|| {
+                    tested.segments.push((live.segment.clone(), SegmentFilter::NEW));
+                    tested.segments.len() - 1
+                });
+                let selection = &mut tested.segments[place].1;
+                round.attempt(selection.prepare(
+                    Some(prepared),
+                    self.schema(),
+                    live,
+                    reader,
+                    &mut window,
+                ))?;
+            }
+        }
+        let ended = round.finish();
+        // Also at the end, or the last window of one filter would stay beside the first of the next.
+        window.slide(reader);
+        ended
+    }
+
+    /// The ids of up to `limit` live documents that match: the lowest, in ascending order. The caller
+    /// keeps `tested` from one round to the next.
     pub fn matching_ids(
         &self,
         filter: &Filter,
         limit: usize,
+        tested: &mut TestedRows,
         reader: &Reader,
     ) -> Result<Vec<Id>, ReadError> {
-        // The caller keeps no place between rounds, so no block may be let go of.
         let mut scope = Scope::new(self.clone(), Some(filter.clone()));
+        if let Some(prepared) = &scope.filter {
+            self.test_rows(prepared, filter, tested, reader)?;
+        }
+        for (selection, live) in scope.selections.iter_mut().zip(self.live_segments()) {
+            if let Some(place) = tested.place_of(live) {
+                *selection = tested.segments[place].1.copy(live)?;
+            }
+        }
+        // From here on it keeps no place between rounds, so no block may be let go of.
         scope.window = Window::UNBOUNDED;
         let mut search = ByField::new(Field::Id, false, limit.max(1), scope.selections.len());
         let mut ids = search.ids(&mut scope, reader)?;

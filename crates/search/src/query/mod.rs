@@ -28,6 +28,7 @@ use freshet_vector::{Efforts, QueryClass};
 use self::aggregate::Aggregates;
 use self::computed::Computing;
 use self::groups::Groups;
+pub use self::lookup::TestedRows;
 use self::nearest::ByDistance;
 use self::ordered::ByField;
 use self::rows::{Reading, ResultPage};

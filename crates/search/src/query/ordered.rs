@@ -17,7 +17,7 @@ use crate::filter::SegmentFilter;
 use crate::index::column::Column;
 use crate::key::{Cut, Key, OwnedKey};
 use crate::predicate::Predicate;
-use crate::scan::{ColumnScan, RowScan};
+use crate::scan::{ColumnScan, MIN_SHARE_BYTES, POSTING_BYTES, RowScan};
 use crate::segment::Access;
 use crate::{Round, bitmap};
 use freshet_vector::{Candidates, Part};
@@ -225,6 +225,7 @@ fn plan(order: Order, scope: &mut SegmentScope<'_>) -> Result<Vec<Pass>, ReadErr
         |filter| matches!(&filter.predicate, Predicate::Test(only) if only.field == order.field && only.intervals.len() <= 1),
     );
     scope.filter = filter.filter(|_| !implied);
+    let is_bounded = scope.window.is_bounded();
     let matches = scope.matches()?;
     let (span, estimate) = (span?, u64::from(matches.estimate()));
 
@@ -234,7 +235,11 @@ fn plan(order: Order, scope: &mut SegmentScope<'_>) -> Result<Vec<Pass>, ReadErr
     let walkable = span.map_or(0, |span| span.postings().len() as u64) + u64::from(null_rows);
     let per_match = if implied { u64::from(rows) } else { walkable } / estimate.max(1);
     let expected = (order.count as u64).saturating_mul(per_match.max(1)).min(walkable);
-    if estimate == 0 || (!implied && estimate * POSTINGS_PER_ROW_READ < expected) {
+    // Without a window all that is read stays in memory, and a few long rows can outweigh a column.
+    let row_bytes =
+        estimate.saturating_mul(live.segment.info().row_part().end / u64::from(rows.max(1)));
+    let rows_fit = is_bounded || row_bytes <= MIN_SHARE_BYTES.max(expected * POSTING_BYTES);
+    if estimate == 0 || (!implied && rows_fit && estimate * POSTINGS_PER_ROW_READ < expected) {
         return Ok(vec![Pass::Rows(RowScan::new(matches.to_list()))]);
     }
     let values = span.map(|span| Pass::Values(ColumnScan::new(span, order.descending, expected)));

@@ -266,3 +266,35 @@ fn a_long_page_of_whole_documents_goes_window_by_window() {
     assert!(fetches.bytes > 50 << 20 && fetches.largest_round_bytes < 40 << 20, "{fetches:?}");
     assert!(fetches.rounds <= 4, "{fetches:?}");
 }
+
+#[test]
+fn a_write_tests_each_row_once_and_keeps_only_a_window_of_them() {
+    let attributes = vec![attribute(ScalarType::String, false, false)];
+    let mut table = Table::new(Schema::new(ScalarType::Uint, Vec::new(), attributes));
+    let id = |number| Id(Scalar::Uint(number));
+    let document = |number: u64| {
+        let text = Scalar::String(format!("{number} {}", "x".repeat(50_000)).into());
+        let attributes = vec![(AttributeId(0), Value::Scalar(text))];
+        Document { id: id(number), vectors: Vectors::NONE, attributes }
+    };
+    table.write((0..2000).map(document).collect(), Vec::new());
+    table.fold_all();
+    let mut tested = freshet_search::TestedRows::default();
+    let mut find = |table: &Table, regex| {
+        let pattern = freshet_model::text::Pattern::regex(regex).unwrap();
+        let filter = Filter::Value(field(0), Arc::new(freshet_model::ValueTest::Pattern(pattern)));
+        let step = |reader: &freshet_format::Reader| {
+            assert!(reader.pinned_bytes() < 50 << 20);
+            table.snapshot.matching_ids(&filter, 10, &mut tested, reader)
+        };
+        table.objects.try_read_from(Arc::new(Memory::default()), step).unwrap()
+    };
+    assert_eq!(find(&table, "^7+ ").0, [7, 77, 777].map(id));
+
+    // What it knows of a segment holds on a later snapshot, but not for another filter.
+    table.write(vec![document(7777)], vec![id(77)]);
+    table.fold_all();
+    let (ids, fetches) = find(&table, "^7+ ");
+    assert!(ids == [7, 777, 7777].map(id) && fetches.bytes < 5 << 20, "{ids:?} {fetches:?}");
+    assert_eq!(find(&table, "^8+ ").0, [8, 88, 888].map(id));
+}

@@ -55,7 +55,8 @@ fn check_lookups(table: &Table, generator: &mut Generator) {
     let (filter, limit) = (generator.filter(2, Field::Id), generator.pick(&[0, 5, usize::MAX]));
     let matches = documents.values().filter(|document| filter.matches(document));
     let expected: Vec<_> = matches.map(|document| document.id.clone()).take(limit).collect();
-    assert_eq!(objects.read(|reader| snapshot.matching_ids(&filter, limit, reader)), expected);
+    let tested = &mut freshet_search::TestedRows::default();
+    assert_eq!(objects.read(|it| snapshot.matching_ids(&filter, limit, tested, it)), expected);
 
     for id in table.schema.vector_ids() {
         let sample = objects.read(|reader| snapshot.sample_vectors(id, 5, 1, reader));
