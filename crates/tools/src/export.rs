@@ -19,13 +19,15 @@ use serde_json::{Value, json};
 
 use crate::progress;
 use crate::remote::{Connection, Remote, accepted};
-use crate::source::SCHEMA_KEY;
+use crate::source::{EXPORT_FAILED, SCHEMA_KEY};
 
 /// Pages start small, and then take as many rows as come to about this size.
 const PAGE_BYTES: usize = 16 << 20;
 const FIRST_PAGE_ROWS: usize = 100;
 /// The API's limit.
 const MAX_PAGE_ROWS: usize = 10_000;
+/// A page is read again each time that the schema changes, up to this many times.
+const MAX_CHANGES_PER_PAGE: usize = 1000;
 
 /// The flags of `freshet export`.
 #[derive(clap::Args)]
@@ -53,7 +55,10 @@ struct Page<'a> {
 pub fn run(arguments: Arguments) -> Result<()> {
     arguments.connection.run(async |remote| {
         let (started, mut output) = (Instant::now(), BufWriter::new(std::io::stdout()));
-        let rows = export(&remote, &arguments, &mut output).await?;
+        let rows = export(&remote, &arguments, &mut output).await.inspect_err(|_| {
+            // A pipeline can hide the status, so the file itself says that it is not whole.
+            let _ = writeln!(output, "\n{EXPORT_FAILED}");
+        })?;
         output.flush()?;
         eprintln!("exported {} rows in {:.1?}", HumanCount(rows), started.elapsed());
         Ok(())
@@ -67,38 +72,81 @@ async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write)
     let first = metadata().await?;
     let bar = progress::bar("exporting");
     bar.set_length(first["approx_row_count"].as_u64().unwrap_or_default());
-    // A reply packs a vector's own element type, but an import reads base64 as `f32`. So narrower
-    // vectors are asked for as numbers, and packed here.
-    let packs_here = arguments.base64 && has_narrow_vector(&first["schema"]);
-    let encoding = if arguments.base64 && !packs_here { "base64" } else { "float" };
-    let mut query =
-        json!({"rank_by": ["id", "asc"], "include_attributes": true, "vector_encoding": encoding});
-    let (mut page_rows, mut schema) = (FIRST_PAGE_ROWS, Value::Null);
+    let mut query = json!({"rank_by": ["id", "asc"], "include_attributes": true});
+    let (mut page_rows, mut schemas) = (FIRST_PAGE_ROWS, Schemas::default());
+    schemas.update(&first["schema"], output)?;
     loop {
+        // A reply packs a vector's own element type, but an import reads base64 as `f32`. So narrower
+        // vectors are asked for as numbers, and packed here.
+        let packs_here = arguments.base64 && has_narrow_vector(&schemas.latest);
+        query["vector_encoding"] =
+            if arguments.base64 && !packs_here { "base64" } else { "float" }.into();
         query["top_k"] = page_rows.into();
-        let body = accepted(remote.query(name, &query).await?)?;
-        let Page { rows } = serde_json::from_slice(&body)?;
-        // A schema only grows, so one read after the page describes all of it.
-        let mut latest = metadata().await?;
+        let reply = remote.query(name, &query).await?;
+        if reply.status == 413 && page_rows > 1 {
+            page_rows /= 2;
+            continue;
+        }
+        let body = accepted(reply)?;
+        let latest = metadata().await?;
         ensure!(latest["created_at"] == first["created_at"], "{name} was replaced meanwhile");
-        if latest["schema"] != schema {
-            schema = latest["schema"].take();
-            writeln!(output, "{}", json!({SCHEMA_KEY: schema}))?;
+        // Attributes come and go, so only a schema that is the same before and after describes a page.
+        if schemas.update(&latest["schema"], output)? {
+            continue;
         }
-        for row in &rows {
-            if packs_here {
-                serde_json::to_writer(&mut *output, &with_packed_vectors(row, &schema)?)?;
-            } else {
-                serde_json::to_writer(&mut *output, row)?;
-            }
-            writeln!(output)?;
-        }
+        let Page { rows } = serde_json::from_slice(&body)?;
+        write_rows(&rows, packs_here.then_some(&schemas.latest), output)?;
+        schemas.changes_since_page = 0;
         bar.inc(rows.len() as u64);
         bar.set_message(format!("{} rows", HumanCount(bar.position())));
         let Some(last) = rows.get(page_rows - 1) else { return Ok(bar.position()) };
         query["filters"] = json!(["id", "Gt", last.get("id").context("a row has no id")?]);
-        page_rows = (page_rows * PAGE_BYTES / body.len()).clamp(1, MAX_PAGE_ROWS);
+        // Short rows say little of those that follow.
+        page_rows =
+            (page_rows * PAGE_BYTES / body.len()).clamp(1, MAX_PAGE_ROWS.min(2 * page_rows));
     }
+}
+
+/// The schema lines so far.
+#[derive(Default)]
+struct Schemas {
+    latest: Value,
+    /// Of every attribute that any of them had.
+    types: BTreeMap<String, Value>,
+    changes_since_page: usize,
+}
+
+impl Schemas {
+    /// Writes a line for `schema` if it differs from the latest, and says whether it did.
+    fn update(&mut self, schema: &Value, output: &mut impl Write) -> Result<bool> {
+        if *schema == self.latest {
+            return Ok(false);
+        }
+        self.changes_since_page += 1;
+        ensure!(self.changes_since_page <= MAX_CHANGES_PER_PAGE, "the schema keeps changing");
+        for (name, declaration) in schema.as_object().into_iter().flatten() {
+            // An import could not give one name both types.
+            let earlier = self.types.entry(name.clone()).or_insert(declaration["type"].clone());
+            ensure!(*earlier == declaration["type"], "`{name}` got another type meanwhile");
+        }
+        self.latest = schema.clone();
+        writeln!(output, "{}", json!({SCHEMA_KEY: schema}))?;
+        Ok(true)
+    }
+}
+
+/// Given a schema, it packs the vectors that this names.
+fn write_rows(rows: &[Row], packing: Option<&Value>, output: &mut impl Write) -> Result<()> {
+    for row in rows {
+        match packing {
+            Some(schema) => {
+                serde_json::to_writer(&mut *output, &with_packed_vectors(row, schema)?)?
+            }
+            None => serde_json::to_writer(&mut *output, row)?,
+        }
+        writeln!(output)?;
+    }
+    Ok(())
 }
 
 fn has_narrow_vector(schema: &Value) -> bool {

@@ -18,13 +18,13 @@ fn lines(table: &mut Table, ids: impl IntoIterator<Item = u64> + Clone, version:
 }
 
 /// The schema and the rows.
-async fn exported(cluster: &Cluster, namespace: &str) -> (Value, Vec<Value>) {
+pub async fn exported(cluster: &Cluster, namespace: &str) -> (Value, Vec<Value>) {
     let text = tool(cluster, &format!("export {namespace}")).await.ok().stdout;
     let mut lines = text.lines().map(|line| line.parse::<Value>().unwrap());
     (lines.next().unwrap()["$schema"].take(), lines.collect())
 }
 
-fn save(folder: &Folder, name: &str, bytes: impl AsRef<[u8]>) -> String {
+pub fn save(folder: &Folder, name: &str, bytes: impl AsRef<[u8]>) -> String {
     let path = folder.0.path().join(name);
     std::fs::write(&path, bytes).unwrap();
     path.display().to_string()

@@ -19,6 +19,8 @@ mod freshness;
 mod gateway;
 mod greedy;
 mod import_export;
+mod import_refusals;
+mod large_rows;
 mod location;
 mod monitoring;
 mod neighbours;

@@ -9,7 +9,7 @@ use crate::fixture::{BINARY, Cluster};
 
 #[derive(Debug)]
 pub struct Ran {
-    succeeded: bool,
+    pub succeeded: bool,
     pub stdout: String,
     pub stderr: String,
 }

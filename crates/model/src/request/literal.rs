@@ -22,7 +22,7 @@ const CONVERSION_NANOS: u64 = 50;
 
 const UNIX_EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 /// The years 0000 to 9999 in UTC, which are those that the reply's format can hold.
-const DATETIME_RANGE_MS: std::ops::Range<i64> = -62_167_219_200_000..253_402_300_800_000;
+pub const DATETIME_RANGE_MS: std::ops::Range<i64> = -62_167_219_200_000..253_402_300_800_000;
 
 /// A JSON value other than an object.
 #[derive(Clone, Debug, PartialEq)]

@@ -6,7 +6,9 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use serde_json::value::to_raw_value;
+use uuid::Uuid;
 
+use super::types::Types;
 use crate::source::{Declarations, Record, SCHEMA_KEY};
 
 /// Bounds the node's work for one request when rows are tiny.
@@ -19,6 +21,8 @@ pub(super) struct Batch {
     pub span: Range<u64>,
     /// The schema line that came just before them.
     pub schema: Option<Declarations>,
+    /// Whether some column gets its type from them.
+    pub gives_type: bool,
     /// Each as a JSON object.
     pub rows: Vec<String>,
     /// Each id as JSON, and the place of its row.
@@ -31,10 +35,12 @@ impl Batch {
         self.places.keys().any(|id| other.places.contains_key(id))
     }
 
-    fn push(&mut self, record: &Record) -> Result<()> {
+    fn push(&mut self, record: &Record, has_uuid_ids: bool) -> Result<()> {
         let id = record.get("id").context("it has no id: give --id-column or --first-id")?;
-        // Parsed, because one string can be escaped in several ways.
-        let id = serde_json::from_str::<Value>(id.get())?.to_string();
+        // Parsed, because one string can be escaped in several ways, and one UUID spelled in several.
+        let id = serde_json::from_str::<Value>(id.get())?;
+        let uuid = id.as_str().filter(|_| has_uuid_ids).and_then(|it| Uuid::try_parse(it).ok());
+        let id = uuid.map_or_else(|| id.to_string(), |uuid| uuid.to_string());
         let row = serde_json::to_string(record)?;
         self.bytes += row.len() as u64;
         let place = *self.places.entry(id).or_insert(self.rows.len());
@@ -62,20 +68,21 @@ pub(super) struct Batcher {
     most_bytes: u64,
     skipped_rows: u64,
     open: Batch,
+    pub types: Types,
 }
 
 impl Batcher {
     pub fn new(ids: Ids, most_bytes: u64, skipped_rows: u64) -> Self {
-        Self { ids, most_bytes, skipped_rows, open: Batch::default() }
+        Self { ids, most_bytes, skipped_rows, open: Batch::default(), types: Types::default() }
     }
 
     /// Takes the file's next record. Gives the batch that it closes, if any.
     pub fn add(&mut self, mut record: Record) -> Result<Option<Batch>> {
         if let Some(schema) = record.remove(SCHEMA_KEY) {
             ensure!(record.is_empty(), "a line with `{SCHEMA_KEY}` may hold nothing else");
-            let closed = self.close();
-            self.open.schema =
-                Some(serde_json::from_str(schema.get()).context("in a schema line")?);
+            let closed = self.close()?;
+            let schema = serde_json::from_str(schema.get()).context("in a schema line")?;
+            self.types.declare(self.open.schema.insert(schema));
             return Ok(closed);
         }
         let number = self.open.span.end;
@@ -84,16 +91,20 @@ impl Batcher {
             self.open.span.start += 1;
             return Ok(None);
         }
-        let pushed = self.identify(&mut record, number).and_then(|()| self.open.push(&record));
+        let pushed = self
+            .identify(&mut record, number)
+            .and_then(|()| self.open.push(&record, self.types.has_uuid_ids));
         pushed.with_context(|| format!("row {}", number + 1))?;
+        self.open.gives_type |= self.types.note(&record, number + 1);
         let full = self.open.bytes >= self.most_bytes || self.open.rows.len() >= MAX_BATCH_ROWS;
-        Ok(if full { self.close() } else { None })
+        if full { self.close() } else { Ok(None) }
     }
 
     /// What has been gathered, if anything.
-    pub fn close(&mut self) -> Option<Batch> {
+    pub fn close(&mut self) -> Result<Option<Batch>> {
+        self.types.check()?;
         let next = Batch { span: self.open.span.end..self.open.span.end, ..Batch::default() };
-        Some(std::mem::replace(&mut self.open, next)).filter(|batch| !batch.is_blank())
+        Ok(Some(std::mem::replace(&mut self.open, next)).filter(|batch| !batch.is_blank()))
     }
 
     fn identify(&self, record: &mut Record, number: u64) -> Result<()> {
@@ -121,7 +132,7 @@ mod tests {
         for line in lines {
             batches.extend(batcher.add(serde_json::from_str(line)?)?);
         }
-        batches.extend(batcher.close());
+        batches.extend(batcher.close()?);
         Ok(batches)
     }
 
@@ -131,6 +142,16 @@ mod tests {
         let made = batches(Batcher::new(Ids::Column("id".into()), 30, 0), &lines).unwrap();
         assert_eq!((&made[0].rows, &made[0].span), (&vec![lines[1].to_owned()], &(0..2)));
         assert!(made[1].shares_an_id_with(&made[0]));
+    }
+
+    #[test]
+    fn two_spellings_are_one_id_only_if_ids_are_uuids() {
+        let [lower, upper] = ["a", "A"].map(|it| format!(r#"{{"id":"{}"}}"#, it.repeat(32)));
+        for (id_type, is_shared) in [("uuid", true), ("string", false)] {
+            let lines = [&format!(r#"{{"$schema":{{"id":"{id_type}"}}}}"#), &*lower, &*upper];
+            let made = batches(Batcher::new(Ids::Column("id".into()), 1, 0), &lines).unwrap();
+            assert_eq!(made[1].shares_an_id_with(&made[0]), is_shared);
+        }
     }
 
     #[test]

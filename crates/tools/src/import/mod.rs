@@ -6,6 +6,7 @@
 
 mod batch;
 mod preamble;
+mod types;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -112,6 +113,9 @@ fn start_reading(
     let first_id = arguments.first_id.or(counts.then_some(0));
     let ids = first_id.map_or_else(|| Ids::Column(id_column.clone()), Ids::CountedFrom);
     let mut batcher = Batcher::new(ids, arguments.batch_bytes, arguments.skip);
+    let mut settled = implied.clone();
+    settled.extend(declared.into_iter().filter(|(_, it)| it["type"].is_string()));
+    batcher.types.declare(&settled);
 
     let (sender, batches) = mpsc::channel(1);
     std::thread::spawn(move || {
@@ -119,7 +123,7 @@ fn start_reading(
             let mut closed =
                 records.filter_map(|record| record.and_then(|it| batcher.add(it)).transpose());
             closed.try_for_each(|batch| sender.blocking_send(batch).ok())?;
-            sender.blocking_send(Ok(batcher.close()?)).ok()
+            sender.blocking_send(batcher.close().transpose()?).ok()
         };
         // The Parquet library panics on some damaged files, which must not pass for their end.
         if std::panic::catch_unwind(std::panic::AssertUnwindSafe(read)).is_err() {
@@ -152,7 +156,7 @@ impl Sender<'_> {
                 Err(error) => return self.wait_until_at_most(0).await.and(Err(error)),
             };
             // A write that settles types goes alone, so that they do not depend on a race.
-            let alone = std::mem::take(&mut is_first) || batch.schema.is_some();
+            let alone = std::mem::take(&mut is_first) || batch.schema.is_some() || batch.gives_type;
             if let Some(schema) = &batch.schema {
                 overlay(&mut preamble.of_file, schema)?;
             }

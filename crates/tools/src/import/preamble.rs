@@ -28,6 +28,8 @@ pub(super) fn overlay(base: &mut Declarations, over: &Declarations) -> Result<()
             if declaration.is_string() { &json!({"type": declaration}) } else { declaration };
         let options =
             options.as_object().with_context(|| format!("`{name}` needs a type or an object"))?;
+        // Every batch repeats the schema, and would drop what those before it wrote.
+        ensure!(options.get("drop") != Some(&json!(true)), "drop `{name}` before the import");
         let target = base.entry(name).or_insert_with(|| json!({}));
         ensure!(target.is_object(), "`{name}` is not declared by an object");
         options.iter().for_each(|(option, value)| target[option] = value.clone());

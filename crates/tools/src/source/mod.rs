@@ -8,13 +8,15 @@ mod record;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use freshet_model::request::VECTOR;
 use indicatif::ProgressBar;
 
 pub use self::npy::Npy;
-pub(crate) use self::record::{Declarations, Record, SCHEMA_KEY, Source};
-use self::record::{encode_vector, vector_declaration};
+pub(crate) use self::record::{Declarations, EXPORT_FAILED, Record, SCHEMA_KEY, Source};
+use self::record::{
+    check_columns, check_is_plain_file, encode_vector, repeated_column, vector_declaration,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum Format {
@@ -87,11 +89,15 @@ impl Input {
         let may_guess = self.vector_column.is_empty() && self.format()? != Format::Npy;
         let vectors = self.vector_names();
         let opened = match format {
-            Format::Ndjson => ndjson::open(path, bar),
-            Format::Parquet => {
-                parquet::open(path, (!may_guess).then_some(vectors), &self.drop_column, bar)
-            }
-            Format::Csv => csv::open(path, declared, &vectors, bar),
+            Format::Ndjson => ndjson::open(path, &self.drop_column, bar),
+            Format::Parquet => parquet::open(
+                path,
+                declared,
+                (!may_guess).then_some(vectors),
+                &self.drop_column,
+                bar,
+            ),
+            Format::Csv => csv::open(path, declared, &vectors, &self.drop_column, bar),
             Format::Npy => bail!("attributes cannot come from a .npy file"),
         };
         let Source { mut implied, records } =
@@ -109,28 +115,42 @@ impl Input {
     fn open_vectors(&self, declared: &Declarations, bar: &ProgressBar) -> Result<Source> {
         let (vectors, name) = (Npy::open(&self.file)?, self.vector_names().swap_remove(0));
         bar.set_length(vectors.rows());
-        let Source { implied, records } = match &self.attributes {
-            Some(path) => {
-                let open =
-                    || self.open_table(path, Format::of(path)?, declared, &ProgressBar::hidden());
-                // Files of unequal length are out of step, so no row of theirs should be written.
-                let rows = open()?.records.try_fold(0, |rows, record| record.map(|_| rows + 1))?;
-                if rows != vectors.rows() {
-                    bail!("there are {rows} rows of attributes for {} vectors", vectors.rows());
-                }
-                open()?
+        let Source { implied, mut records } = self.open_attributes(vectors.rows(), declared)?;
+        let mut vectors = bar.wrap_iter(vectors);
+        let mut next = move || -> Result<Option<Record>> {
+            let record = records.next().transpose()?;
+            if record.as_ref().is_some_and(|it| it.contains_key(SCHEMA_KEY)) {
+                return Ok(record);
             }
-            None => {
-                let records = Box::new(std::iter::repeat_with(|| Ok(Record::new())));
-                Source { implied: Declarations::new(), records }
+            match (record, vectors.next()) {
+                (Some(mut record), Some(vector)) => {
+                    let earlier = record.insert(name.clone(), encode_vector(&vector?)?);
+                    ensure!(earlier.is_none(), repeated_column(&name));
+                    Ok(Some(record))
+                }
+                (None, None) => Ok(None),
+                _ => bail!("the file of attributes changed meanwhile"),
             }
         };
-        let records = bar.wrap_iter(vectors).zip(records).map(move |(vector, record)| {
-            let mut record = record?;
-            record.insert(name.clone(), encode_vector(&vector?)?);
-            Ok(record)
-        });
-        Ok(Source { implied, records: Box::new(records) })
+        Ok(Source { implied, records: Box::new(std::iter::from_fn(move || next().transpose())) })
+    }
+
+    /// One row for each of so many `vectors`, and any schema lines.
+    fn open_attributes(&self, vectors: u64, declared: &Declarations) -> Result<Source> {
+        let Some(path) = &self.attributes else {
+            check_columns([], &self.drop_column)?;
+            let records = Box::new((0..vectors).map(|_| Ok(Record::new())));
+            return Ok(Source { implied: Declarations::new(), records });
+        };
+        check_is_plain_file(path)?;
+        let open = || self.open_table(path, Format::of(path)?, declared, &ProgressBar::hidden());
+        // Files of unequal length are out of step, so no row of theirs should be written.
+        let mut rows = 0;
+        for record in open()?.records {
+            rows += u64::from(!record?.contains_key(SCHEMA_KEY));
+        }
+        ensure!(rows == vectors, "there are {rows} rows of attributes for {vectors} vectors");
+        open()
     }
 
     /// At least one.

@@ -6,8 +6,8 @@
 use std::fs::File;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
-use freshet_model::request::format_datetime;
+use anyhow::{Context, Result, bail, ensure};
+use freshet_model::request::{DATETIME_RANGE_MS, format_datetime};
 use indicatif::ProgressBar;
 use parquet::basic::{ConvertedType, LogicalType, Repetition, TimeUnit, Type as Physical};
 use parquet::file::reader::{FileReader, SerializedFileReader};
@@ -17,7 +17,7 @@ use parquet::schema::types::{Type, TypePtr};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
-use super::record::{Declarations, Source, encode_vector, vector_declaration};
+use super::record::{Declarations, Source, check_columns, encode_vector, vector_declaration};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -31,6 +31,7 @@ struct Column {
 
 pub(super) fn open(
     path: &Path,
+    declared: &Declarations,
     vectors: Option<Vec<String>>,
     dropped: &[String],
     bar: &ProgressBar,
@@ -39,9 +40,10 @@ pub(super) fn open(
     let metadata = file.metadata().file_metadata();
     bar.set_length(metadata.num_rows().try_into()?);
     let mut fields = metadata.schema().get_fields().to_vec();
+    check_columns(fields.iter().map(|field| field.name()), dropped)?;
     fields.retain(|field| dropped.iter().all(|name| name != field.name()));
     let columns = fields.iter().map(Column::of).collect::<Result<Vec<_>>>()?;
-    let vectors = vectors.unwrap_or_else(|| vec![guess_vector(&columns).into()]);
+    let vectors = vectors.unwrap_or_else(|| vec![guess_vector(&columns, declared).into()]);
 
     let declare = |column: &Column| {
         let prefix = if column.array { "[]" } else { "" };
@@ -55,19 +57,21 @@ pub(super) fn open(
     let projection =
         Type::group_type_builder(metadata.schema().name()).with_fields(fields).build()?;
     let rows = RowIter::from_file_into(Box::new(file)).project(Some(projection))?;
-    let records = bar.wrap_iter(rows).map(move |row| {
+    let records = bar.wrap_iter(rows).zip(1u64..).map(move |(row, number)| {
         let convert = |((name, field), column): ((String, Field), &Column)| {
             let value = column.convert(&field, vectors.contains(&name));
-            Ok((name, value.with_context(|| format!("column `{}`", column.name))?))
+            Ok((name, value.with_context(|| format!("row {number}: column `{}`", column.name))?))
         };
         row?.into_columns().into_iter().zip(&columns).map(convert).collect()
     });
     Ok(Source { implied, records: Box::new(records) })
 }
 
-fn guess_vector(columns: &[Column]) -> &str {
+fn guess_vector<'a>(columns: &'a [Column], declared: &Declarations) -> &'a str {
+    let type_of = |column: &Column| declared.get(&column.name).and_then(|it| it["type"].as_str());
     let is_float_list = |column: &&Column| column.array && column.element == Some("float");
     match columns.iter().filter(is_float_list).collect::<Vec<_>>()[..] {
+        [only] if type_of(only).is_some_and(|name| name.starts_with("[]")) => "vector",
         [only] if columns.iter().all(|column| column.name != "vector") => &only.name,
         _ => "vector",
     }
@@ -106,9 +110,8 @@ impl Column {
         }
     }
 
-    /// NaN and the infinities become null, as they do in pandas' JSON.
+    /// NaN becomes null, since that is how pandas writes a missing number.
     fn value(&self, field: &Field) -> Result<Value> {
-        let datetime = |milliseconds| format_datetime(milliseconds).to_string().into();
         Ok(match *field {
             Field::Null => Value::Null,
             Field::Bool(value) => value.into(),
@@ -116,19 +119,37 @@ impl Column {
             Field::Bytes(ref bytes) => {
                 uuid::Uuid::from_slice(bytes.data()).ok().context("not a UUID")?.to_string().into()
             }
-            Field::Date(days) => datetime(i64::from(days) * DAY_MS),
-            Field::TimestampMillis(milliseconds) => datetime(milliseconds),
-            Field::TimestampMicros(microseconds) => datetime(microseconds.div_euclid(1_000)),
+            Field::Date(days) => datetime(i64::from(days) * DAY_MS)?,
+            Field::TimestampMillis(milliseconds) => datetime(milliseconds)?,
+            Field::TimestampMicros(microseconds) => datetime(microseconds.div_euclid(1_000))?,
             Field::Long(nanoseconds) if self.element == Some("datetime") => {
-                datetime(nanoseconds.div_euclid(1_000_000))
+                datetime(nanoseconds.div_euclid(1_000_000))?
             }
             Field::ListInternal(ref list) => {
-                list.elements().iter().map(|field| self.value(field)).collect::<Result<_>>()?
+                let elements = list.elements().iter().map(|field| self.value(field));
+                let elements = elements.collect::<Result<Vec<_>>>()?;
+                ensure!(!elements.contains(&Value::Null), "an array cannot hold a null or a NaN");
+                elements.into()
             }
             Field::ULong(value) => value.into(),
+            Field::Decimal(_) => decimal(&field.to_string())?,
+            _ if number(field).is_some_and(f64::is_infinite) => bail!("a float must be finite"),
             _ => integer(field).map_or_else(|| number(field).into(), Value::from),
         })
     }
+}
+
+fn datetime(milliseconds: i64) -> Result<Value> {
+    ensure!(DATETIME_RANGE_MS.contains(&milliseconds), "a time must be in the years 0000 to 9999");
+    Ok(format_datetime(milliseconds).to_string().into())
+}
+
+/// The float that reads back as the same number as `text`, which has a point and no exponent.
+fn decimal(text: &str) -> Result<Value> {
+    let digits = |text: &str| text.replace(['-', '.'], "").trim_matches('0').to_owned();
+    let number: f64 = text.parse()?;
+    ensure!(digits(&number.to_string()) == digits(text), "a float would round {text}");
+    Ok(number.into())
 }
 
 fn is_repeated(field: &Type) -> bool {

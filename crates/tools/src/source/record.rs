@@ -1,8 +1,9 @@
 //! The common form into which every format of file is read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde_json::value::{RawValue, to_raw_value};
@@ -10,6 +11,9 @@ use serde_json::{Map, Value};
 
 /// A record with this key is a schema. No attribute's name may start with `$`.
 pub(crate) const SCHEMA_KEY: &str = "$schema";
+
+/// The last line of an export that failed. It is not JSON, so nothing takes that file for a whole one.
+pub(crate) const EXPORT_FAILED: &str = "The export failed here, and this file is incomplete.";
 
 /// One row's values as JSON text, which keeps every number as it was written.
 pub(crate) type Record = BTreeMap<String, Box<RawValue>>;
@@ -32,4 +36,35 @@ pub(super) fn vector_declaration() -> Value {
 pub(super) fn encode_vector(elements: &[f32]) -> Result<Box<RawValue>> {
     let bytes: Vec<u8> = elements.iter().flat_map(|element| element.to_le_bytes()).collect();
     Ok(to_raw_value(&STANDARD.encode(bytes))?)
+}
+
+/// Checks a file's columns: each that is to be `dropped` is there, and no other would hide another.
+pub(super) fn check_columns<'a>(
+    names: impl IntoIterator<Item = &'a str>,
+    dropped: &[String],
+) -> Result<()> {
+    let mut seen = BTreeSet::new();
+    for name in names {
+        ensure!(seen.insert(name) || dropped.iter().any(|it| it == name), repeated_column(name));
+    }
+    dropped
+        .iter()
+        .find(|name| !seen.contains(name.as_str()))
+        .map_or(Ok(()), |it| Err(no_column(it)))
+}
+
+pub(super) fn repeated_column(name: &str) -> anyhow::Error {
+    anyhow!("two columns are named `{name}`")
+}
+
+/// A misspelt name would let in the very column that was to stay out.
+pub(super) fn no_column(name: &str) -> anyhow::Error {
+    anyhow!("there is no column `{name}` to drop")
+}
+
+/// For a file that is read twice. The second reading of a pipe would find no rows, and no error.
+pub(super) fn check_is_plain_file(path: &Path) -> Result<()> {
+    let is_file = path != "-" && path.metadata()?.is_file();
+    ensure!(is_file, "{} is read twice, so it cannot be a pipe", path.display());
+    Ok(())
 }

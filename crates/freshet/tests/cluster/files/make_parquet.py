@@ -1,4 +1,4 @@
-"""Makes types.parquet with pyarrow, so that the import is tested on another library's output."""
+"""Makes the Parquet files with pyarrow, so that the import is tested on another library's output."""
 import datetime as dt, decimal, pathlib, uuid
 import pyarrow as pa, pyarrow.parquet as pq
 
@@ -23,3 +23,14 @@ codecs = ["snappy", "zstd", "gzip", "lz4"]
 compression = {name: codecs[place % 4] for place, name in enumerate(columns)}
 pq.write_table(pa.table(columns), pathlib.Path(__file__).with_name("types.parquet"), row_group_size=2,
                compression=compression, store_schema=False, write_statistics=False, write_page_checksum=True)
+
+# Files that an import must refuse, or take only with flags.
+twins = pa.Table.from_arrays([pa.array([1]), pa.array(["x"]), pa.array(["y"]), pa.array([[0.5]])], ["id", "a", "a", "list"])
+lossy = pa.table({
+    "id": [1, 2],
+    "late": pa.array([0, 253402300800000], pa.timestamp("ms")),
+    "long": pa.array([None, decimal.Decimal("90071992547409.931")], pa.decimal128(20, 3)),
+    "inf": [0.0, float("inf")],
+})
+for name, table in ("twins", twins), ("lossy", lossy):
+    pq.write_table(table, pathlib.Path(__file__).with_name(f"{name}.parquet"), store_schema=False, write_statistics=False)

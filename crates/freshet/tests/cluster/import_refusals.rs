@@ -1,0 +1,132 @@
+//! An import or an export that succeeds has lost and changed nothing. One that cannot do that fails.
+
+use std::process::Stdio;
+
+use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+
+use crate::fixture::{BINARY, Cluster, Folder};
+use crate::import_export::{exported, save};
+use crate::table::Table;
+use crate::tool::{tool, tool_with_input};
+
+const FILES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/files");
+
+/// Each line is the file's extension, the flags, a part of the message, and the file.
+const REFUSED: &str = r#"
+    csv    |                   | line 3, column 2: the quote is never closed | id,a¶1,Lease¶2,"Merger¶3,Will¶
+    csv    |                   | line 3, column 2: text follows              | id,a¶1,"Merger¶2,"Will¶
+    csv    |                   | two columns are named `party`               | id,party,party¶1,Smith,Jones¶
+    csv    |                   | row 1: `n` has 9007199254740993             | id,n¶1,9007199254740993¶2,0.5¶
+    csv    |                   | line 3: `n` has 1.10                        | id,n¶1,1.1¶2,1.10¶
+    csv    |                   | line 2: `n` has 12E3                        | id,n¶1,12E3¶
+    csv    | --drop-column SSN | no column `SSN`                             | id,ssn¶1,078-05-1120¶
+    ndjson | --drop-column SSN | no column `SSN`                             | {"id":1,"ssn":"078-05-1120"}
+    ndjson | --drop-column sn  | no column `sn`                              | {"id":1,"ssn":"078-05-1120"}
+    ndjson |                   | two columns are named `a`                   | {"id":1,"a":1,"a":2}
+    ndjson |                   | row 2: `n` has -9007199254740993            | {"id":1,"n":[0.5]}¶{"id":2,"n":[1, -9007199254740993]}
+    ndjson | --schema {"n":"float"}       | row 1: `n` has 9007199254740993  | {"id":1,"n":9007199254740993}
+    ndjson |                   | row 1: `tags` has an empty array            | {"id":1,"tags":[]}
+    ndjson | --schema {"n":{"drop":true}} | drop `n` before                  | {"id":1,"n":1}
+    ndjson |                   | drop `n` before                             | {"$schema":{"n":{"drop":true}}}¶{"id":1,"n":1}"#;
+
+/// A `.npy` file of two vectors.
+fn vectors(folder: &Folder) -> String {
+    let header = "{'descr': '<f4', 'fortran_order': False, 'shape': (2, 1), }\n";
+    let start = [b"\x93NUMPY\x01\x00", &[header.len() as u8, 0][..], header.as_bytes()].concat();
+    let path = save(folder, "v.npy", [start, vec![0; 8]].concat());
+    format!("{path} --metric euclidean_squared")
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_kept_as_it_is_is_refused() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let mut cases = Vec::new();
+    for (index, line) in REFUSED.lines().skip(1).enumerate() {
+        let cells = Vec::from_iter(line.split('|').map(str::trim));
+        let path = save(&folder, &format!("{index}.{}", cells[0]), cells[3].replace('¶', "\n"));
+        cases.push((format!("{path} {}", cells[1]), cells[2]));
+    }
+    let twin = save(&folder, "twin.csv", "vector\n[1]\n[2]\n");
+    let others = [
+        ("/dev/stdin --format csv".into(), "cannot be a pipe"),
+        (format!("{} --attributes -", vectors(&folder)), "cannot be a pipe"),
+        (format!("{} --attributes {twin}", vectors(&folder)), "two columns are named `vector`"),
+        (format!("{} --drop-column a", vectors(&folder)), "no column `a`"),
+        (format!("{FILES}/twins.parquet"), "two columns are named `a`"),
+        (format!("{FILES}/twins.parquet --drop-column a --drop-column A"), "no column `A`"),
+    ];
+    let lossy =
+        [("late", "row 2: column `late`"), ("long", "column `long`"), ("inf", "column `inf`")];
+    for (kept, reason) in lossy {
+        let dropped =
+            lossy.iter().filter(|it| it.0 != kept).map(|it| format!(" --drop-column {}", it.0));
+        cases.push((format!("{FILES}/lossy.parquet{}", String::from_iter(dropped)), reason));
+    }
+    let mut wrong = Vec::new();
+    for (index, (arguments, reason)) in cases.into_iter().chain(others).enumerate() {
+        let input = if arguments.contains("csv") { "id\n1\n" } else { "{}\n{}\n" };
+        let line = format!("import n{index} {}", arguments.trim());
+        let ran = tool_with_input(&cluster, &line, input).await;
+        let status = cluster.client(0).metadata(&format!("n{index}")).await.unwrap().status;
+        if ran.succeeded || !ran.stderr.replace("\n", " ").contains(reason) || status != 404 {
+            wrong.push(format!("{line}: {status} {ran:?}"));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[tokio::test]
+async fn what_is_declared_is_imported_as_declared() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let csv = save(&folder, "a.csv", "\u{feff}\"id\",fee,code,seal\r\n1,1.10,\"1.10\",AAE=\r\n");
+    let schema = r#"{"fee":"float","code":"string","seal":"bytes"}"#;
+    tool(&cluster, &format!("import csv {csv} --schema {schema}")).await.ok();
+    let expected = json!({"id": 1, "fee": 1.1, "code": "1.10", "seal": "AAE="});
+    assert_eq!(exported(&cluster, "csv").await.1, [expected]);
+
+    let line = format!(
+        r#"import list {FILES}/twins.parquet --drop-column a --schema {{"list":"[]float"}}"#
+    );
+    tool(&cluster, &line).await.ok();
+    assert_eq!(exported(&cluster, "list").await.1, [json!({"id": 1, "list": [0.5]})]);
+
+    let rows = save(&folder, "a.ndjson", "{\"$schema\":{\"n\":\"[]uint\"}}\n{\"n\":[]}\n{}\n");
+    tool(&cluster, &format!("import npy {} --attributes {rows}", vectors(&folder))).await.ok();
+    let expected = [json!({"id": 0, "n": [], "vector": [0.0]}), json!({"id": 1, "vector": [0.0]})];
+    assert_eq!(exported(&cluster, "npy").await.1, expected);
+}
+
+#[tokio::test]
+async fn the_last_row_of_a_uuid_wins_however_it_is_spelled() {
+    let cluster = Cluster::start(1, &[]).await;
+    let id = "abcdef00-0000-0000-0000-00000000000a";
+    let rows = [id.to_owned(), id.to_uppercase(), id.replace('-', "")].into_iter().zip(1..);
+    let text = String::from_iter(rows.map(|(id, n)| format!("{}\n", json!({"id": id, "n": n}))));
+    tool_with_input(&cluster, r#"import ids - --schema {"id":"uuid"}"#, &text).await.ok();
+    assert_eq!(exported(&cluster, "ids").await.1, [json!({"id": id, "n": 3})]);
+}
+
+#[tokio::test]
+async fn an_export_fails_if_an_attribute_gets_a_new_type_and_its_file_is_then_refused() {
+    let cluster = Cluster::start(1, &[]).await;
+    let (client, table) = (cluster.client(0), Table::new("retyped", 0));
+    let row = |id| json!({"id": id, "signed": "2020-01-01", "text": "x".repeat(30_000)});
+    let rows = Vec::from_iter((0..110).map(row));
+    table.write(&client, &json!({"upsert_rows": rows, "schema": {"signed": "datetime"}})).await;
+
+    // The first page is more than a pipe holds, so the export waits until it is read.
+    let mut export = tokio::process::Command::new(BINARY);
+    export.args(["export", "retyped", "--url", &cluster.node(0).url()]).kill_on_drop(true);
+    export.env("FRESHET_API_KEY", cluster.api_key()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut export = export.spawn().unwrap();
+    let (mut output, mut text) = (BufReader::new(export.stdout.take().unwrap()), String::new());
+    output.read_line(&mut text).await.unwrap();
+    table.write(&client, &json!({"schema": {"signed": {"drop": true}}})).await;
+    table.write(&client, &json!({"patch_rows": [{"id": 109, "signed": true}]})).await;
+    output.read_to_string(&mut text).await.unwrap();
+    let ended = export.wait_with_output().await.unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(!ended.status.success() && said.contains("`signed` got another type"), "{said}");
+    tool_with_input(&cluster, "import copy -", &text).await.failed("export failed");
+}

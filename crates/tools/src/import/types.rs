@@ -1,0 +1,90 @@
+//! What the node will take each column for, as far as it decides whether a value is kept.
+//!
+//! A write rounds a long integer that goes into a `float`, and stores an empty array as null until
+//! its attribute has a type. An import must not, so it follows the types and stops first.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, bail};
+
+use crate::source::{Declarations, Record};
+
+/// A float holds every integer that is shorter than this.
+const ROUNDED_DIGITS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Types {
+    pub has_uuid_ids: bool,
+    /// The columns that are declared, or have had a value that gives them a type.
+    typed: BTreeSet<String>,
+    floats: BTreeSet<String>,
+    /// For each column, the first integer that a float would round, and its row.
+    long_integers: BTreeMap<String, (String, u64)>,
+    /// For each column without a type, the first row with an empty array.
+    empty_arrays: BTreeMap<String, u64>,
+}
+
+impl Types {
+    /// Takes in declarations, each of which is a type or an object.
+    pub fn declare(&mut self, declarations: &Declarations) {
+        for (name, declaration) in declarations {
+            let Some(declared) = declaration.as_str().or(declaration["type"].as_str()) else {
+                continue;
+            };
+            self.has_uuid_ids |= name == "id" && declared == "uuid";
+            self.floats.extend(declared.ends_with("float").then(|| name.clone()));
+            self.typed.insert(name.clone());
+        }
+    }
+
+    /// Takes in the row with this `number`, and says whether it gives some column its type.
+    pub fn note(&mut self, record: &Record, number: u64) -> bool {
+        let mut gives_type = false;
+        for (name, value) in record {
+            let value = value.get();
+            let elements = value.trim_start_matches('[').trim_end_matches(']').trim();
+            if elements.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
+                self.note_numbers(name, elements, number);
+            }
+            if self.typed.contains(name) || value == "null" {
+                continue;
+            }
+            if elements.is_empty() {
+                self.empty_arrays.entry(name.clone()).or_insert(number);
+            } else {
+                self.empty_arrays.remove(name);
+                gives_type |= self.typed.insert(name.clone());
+            }
+        }
+        gives_type
+    }
+
+    fn note_numbers(&mut self, name: &str, numbers: &str, row: u64) {
+        for number in numbers.split(',').map(str::trim) {
+            if number.contains(['.', 'e', 'E']) {
+                if !self.floats.contains(name) {
+                    self.floats.insert(name.into());
+                }
+            } else if number.len() >= ROUNDED_DIGITS
+                && !self.long_integers.contains_key(name)
+                && number.parse::<f64>().is_ok_and(|float| format!("{float:.0}") != number)
+            {
+                self.long_integers.insert(name.into(), (number.into(), row));
+            }
+        }
+    }
+
+    /// Fails unless the node would keep every value so far, once it has been sent them all.
+    pub fn check(&self) -> Result<()> {
+        let mut long_integers = self.long_integers.iter();
+        if let Some((name, (number, row))) = long_integers.find(|it| self.floats.contains(it.0)) {
+            bail!("row {row}: `{name}` has {number}, which a column of floats would round");
+        }
+        if let Some((name, row)) = self.empty_arrays.first_key_value() {
+            bail!(
+                "row {row}: `{name}` has an empty array, and no type yet: declare it with --schema"
+            );
+        }
+        Ok(())
+    }
+}
