@@ -101,11 +101,17 @@ def test_the_parts_of_a_write_run_in_order(namespace):
         patch_by_filter={"filters": ["And", [["n", "Lte", 5], ["new", "Eq", None]]], "patch": {"new": "set"}},
         upsert_rows=[{"id": 1, "n": 0}, {"id": 7, "n": 0}],
         upsert_condition=["id", "Eq", None],
-        patch_rows=[{"id": 2, "n": 20}, {"id": 3, "n": 30}, {"id": 6, "n": 60}],
-        patch_condition=["new", "Eq", "set"],
+        patch_rows=[{"id": 2, "n": 20}, {"id": 3, "n": 30}],
         deletes=[4],
     )
     assert counts(reply) == {"upserted": 2, "patched": 4, "deleted": 3}
+    # A condition sees what the filter before it did.
+    mark = {"filters": ["id", "Eq", 8], "patch": {"new": "set"}}
+    namespace.write(upsert_rows=[{"id": 8}])
+    assert counts(namespace.write(patch_by_filter=mark, deletes=[6, 8], delete_condition=["new", "Eq", "set"])) == {
+        "patched": 1,
+        "deleted": 1,
+    }
     assert namespace.rows() == [
         {"id": 1, "n": 0},
         {"id": 3, "n": 30, "new": "set"},
