@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_condition_that_only_a_filter_could_obey_is_refused` in `crates/api/tests/wire/writes.rs`
+- **Test:** `a_condition_that_a_filter_beside_it_would_ignore_is_refused` in `crates/api/tests/wire/writes.rs`
 
 ## How it showed
 
@@ -14,11 +14,14 @@ Conditions are tested only on rows that a write lists by id, as in turbopuffer. 
 
 ## Fix
 
-Beside either by-filter operation, `WriteRequest::new` refuses any of the three conditions whose own list is missing or empty. The message says to join it to the filter with `And`.
-
-A write that has a list, its condition and a by-filter operation is still accepted. The condition is obeyed for the list, and the filter selects by itself. That is what the same request
-means to turbopuffer, and what `test_the_parts_of_a_write_run_in_order` and the fault run's workload rely on. docs/api.md and the OpenAPI description now say so.
+`WriteRequest::new` refuses `delete_condition` beside `delete_by_filter`, and `patch_condition` beside `patch_by_filter`, whatever else the write lists. Beside either operation it also refuses
+any condition whose own list is missing or empty. The message says to join the condition to the filter with `And`, or to send two writes.
 
 ## Cost
 
-None at run time. A request that turbopuffer accepts is refused.
+None at run time. Requests that turbopuffer accepts are refused. One write can no longer hold both a conditional list and a by-filter operation of the same kind, so the fault run and one
+conformance test, which sent such writes, had to change.
+
+## What failed
+
+The first fix refused only a condition with no list. With one id in `deletes`, the filter still removed the rows on hold.

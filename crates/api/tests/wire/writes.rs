@@ -149,11 +149,13 @@ fn by_filter_operations_carry_their_limits() {
 }
 
 #[test]
-fn a_condition_that_only_a_filter_could_obey_is_refused() {
+fn a_condition_that_a_filter_beside_it_would_ignore_is_refused() {
     let table = r#"
         400 | `delete_condition` | "delete_by_filter": F, "delete_condition": F
         400 | `delete_condition` | "delete_by_filter": F, "delete_condition": F, "deletes": []
         400 | `delete_condition` | "delete_by_filter": F, "delete_condition": F, "patch_rows": [{"id": 1}]
+        400 | `delete_condition` | "delete_by_filter": F, "delete_condition": F, "deletes": [9]
+        400 | `patch_condition` | "patch_by_filter": P, "patch_condition": F, "patch_rows": [{"id": 9}]
         400 | `delete_condition` | "patch_by_filter": P, "delete_condition": F
         400 | `patch_condition` | "patch_by_filter": P, "patch_condition": F
         400 | `patch_condition` | "patch_by_filter": P, "patch_condition": F, "patch_columns": {"id": []}

@@ -140,21 +140,20 @@ impl Operations {
         self.upserts.iter().chain(&self.patches).chain(by_filter).chain(&self.deletes)
     }
 
-    /// A condition governs only its own list of rows. If it has none, its author meant it for the
-    /// by-filter operation, which would then change the very rows that it was to protect.
+    /// A condition governs only its own list of rows. Beside a by-filter operation of its kind, or with
+    /// no such list, it would seem to protect rows that the filter then changes.
     fn check_conditions(&self) -> Result<(), Error> {
-        if self.delete_by_filter.is_none() && self.patch_by_filter.is_none() {
-            return Ok(());
-        }
-        for (name, condition, list) in [
-            ("upsert_condition", &self.upsert_condition, &self.upserts),
-            ("patch_condition", &self.patch_condition, &self.patches),
-            ("delete_condition", &self.delete_condition, &self.deletes),
+        let (deletes, patches) = (self.delete_by_filter.is_some(), self.patch_by_filter.is_some());
+        for (name, condition, list, has_own_filter) in [
+            ("upsert_condition", &self.upsert_condition, &self.upserts, false),
+            ("patch_condition", &self.patch_condition, &self.patches, patches),
+            ("delete_condition", &self.delete_condition, &self.deletes, deletes),
         ] {
-            if condition.is_some() && list.as_ref().is_none_or(|list| list.rows() == 0) {
+            let is_idle = list.as_ref().is_none_or(|list| list.rows() == 0);
+            if condition.is_some() && (has_own_filter || is_idle && (deletes || patches)) {
                 refuse!(
-                    "`{name}` applies only to rows that are listed by id, and there are none: to \
-                     narrow a by-filter operation, join the condition to its filter with `And`"
+                    "`{name}` applies only to rows that are listed by id, not to this by-filter \
+                     operation: join it to the filter with `And`, or send two writes"
                 );
             }
         }
