@@ -1,11 +1,13 @@
 //! One namespace's entry in the cache: its holdings behind a lock, and the view of them that is the
 //! source of readers' blocks.
 
+use std::hash::BuildHasher;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use arc_swap::{ArcSwap, Guard};
+use foldhash::fast::FixedState;
 use freshet_format::{Block, BlockKey, BlockMap, BlockSource, ObjectId, Tier};
 use freshet_model::Name;
 use metrics::counter;
@@ -20,6 +22,7 @@ use crate::view::View;
 
 pub(crate) struct Entry {
     pub name: Name,
+    name_hash: u64,
     pub tiers: Arc<Tiers>,
     holdings: RwLock<Holdings>,
     view: ArcSwap<View>,
@@ -40,6 +43,7 @@ pub(crate) struct HoldingsMut<'a> {
 impl Entry {
     pub(crate) fn new(name: Name, tiers: Arc<Tiers>) -> Self {
         Self {
+            name_hash: FixedState::default().hash_one(name.as_str()),
             name,
             tiers,
             holdings: RwLock::default(),
@@ -69,7 +73,17 @@ impl Entry {
 
     /// The block if it is in memory, without counting this as a use of it.
     pub(crate) fn peek(&self, key: BlockKey) -> Option<Block> {
-        self.mapped_block(key).or_else(|| self.tiers.memory.blocks.peek(&key))
+        self.mapped_block(key).or_else(|| self.peek_loose(key))
+    }
+
+    /// The same, but only from the block cache.
+    pub(crate) fn peek_loose(&self, key: BlockKey) -> Option<Block> {
+        self.tiers.memory.blocks.peek(&(self.name_hash, key))
+    }
+
+    /// Takes blocks out of the block cache.
+    pub(crate) fn remove_loose(&self, keys: &[BlockKey]) {
+        keys.iter().for_each(|key| drop(self.tiers.memory.blocks.remove(&(self.name_hash, *key))));
     }
 
     /// Puts blocks in the block cache, evicting others if need be.
@@ -78,7 +92,7 @@ impl Entry {
             return;
         }
         for (key, block) in blocks {
-            self.tiers.memory.blocks.insert(*key, block.clone());
+            self.tiers.memory.blocks.insert((self.name_hash, *key), block.clone());
         }
         let mut holdings = self.holdings_mut();
         for (key, _) in blocks {
@@ -136,7 +150,7 @@ impl Drop for HoldingsMut<'_> {
 
 impl BlockSource for Entry {
     fn get(&self, key: BlockKey) -> Option<Block> {
-        self.mapped_block(key).or_else(|| self.tiers.memory.blocks.get(&key))
+        self.mapped_block(key).or_else(|| self.tiers.memory.blocks.get(&(self.name_hash, key)))
     }
 
     fn block_map(&self, object: ObjectId) -> Option<Arc<BlockMap>> {

@@ -289,7 +289,7 @@ fn locate(
     for (object, block, record) in blocks.chain(records) {
         let (key, segment) = (block.key(object), view.segments.get(&object));
         let mapped = segment.and_then(|segment| segment.mapped_block(block.offset));
-        if let Some(found) = mapped.or_else(|| entry.tiers.memory.blocks.peek(&key)) {
+        if let Some(found) = mapped.or_else(|| entry.peek_loose(key)) {
             at_hand.push((key, found));
             continue;
         }
@@ -302,9 +302,7 @@ fn locate(
         // and can be kept for the next query.
         let record = record.filter(|_| part == Part::Rows || file.is_some());
         let prefetched = record.filter(|_| file.is_none()).map(|record| record.key(object));
-        if let Some(found) =
-            prefetched.and_then(|key| Some((key, entry.tiers.memory.blocks.peek(&key)?)))
-        {
+        if let Some(found) = prefetched.and_then(|key| Some((key, entry.peek_loose(key)?))) {
             at_hand.push(found);
             continue;
         }

@@ -180,7 +180,7 @@ impl Job {
         let loose = cached.take_loose(segment, self.name.range());
         // Queries must see the whole part before its blocks leave the block cache.
         drop(holdings);
-        loose.iter().for_each(|key| drop(tiers.memory.blocks.remove(key)));
+        self.entry.remove_loose(&loose);
         Ok(())
     }
 }

@@ -128,7 +128,7 @@ fn survey(entry: &Entry, decay: f64) -> (Candidate, Candidate) {
     drop(holdings);
     for (id, mut segment) in dead {
         let loose = segment.take_loose(id, 0..u64::MAX);
-        loose.iter().for_each(|key| drop(entry.tiers.memory.blocks.remove(key)));
+        entry.remove_loose(&loose);
     }
     candidates
 }

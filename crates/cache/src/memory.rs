@@ -32,11 +32,15 @@ const YOUNG_SHARE: f64 = 0.04;
 /// The allocator rounds sizes up, by a sixteenth on average.
 const ROUNDING: f64 = 17.0 / 16.0;
 
+/// A hash of a namespace's name, and one of its blocks. A head that names another namespace's segment
+/// by mistake must not find that one's blocks.
+pub(crate) type OwnedKey = (u64, BlockKey);
+
 #[derive(Clone)]
 pub(crate) struct Footprint;
 
-impl Weighter<BlockKey, Block> for Footprint {
-    fn weight(&self, _: &BlockKey, block: &Block) -> u64 {
+impl Weighter<OwnedKey, Block> for Footprint {
+    fn weight(&self, _: &OwnedKey, block: &Block) -> u64 {
         (block.len() as f64 * ROUNDING) as u64 + OVERHEAD_BYTES
     }
 }
@@ -46,7 +50,7 @@ pub(crate) struct Memory {
     pub resident: Space,
     /// For new segments of other namespaces, while it is too early to write them to disk.
     pub young: Space,
-    pub blocks: Cache<BlockKey, Block, Footprint, FixedState>,
+    pub blocks: Cache<OwnedKey, Block, Footprint, FixedState>,
     limit_bytes: u64,
     resizing: Mutex<()>,
     /// Block maps that only queries under way can still be reading.

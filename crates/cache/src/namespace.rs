@@ -103,7 +103,7 @@ impl NamespaceCache {
         let segments = holdings.segments.iter_mut();
         let loose = Vec::from_iter(segments.flat_map(|(id, it)| it.take_loose(*id, 0..u64::MAX)));
         drop(holdings);
-        loose.iter().for_each(|key| drop(tiers.memory.blocks.remove(key)));
+        self.0.remove_loose(&loose);
     }
 
     /// Ranks the namespace as if it had at least this [heat](Residency::heat), and at least enough
