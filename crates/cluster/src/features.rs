@@ -71,6 +71,7 @@ impl Roster {
         let version = RosterVersion(self.version.0.checked_add(1).ok_or(FeatureError::Unsettled)?);
         let mut next = Self { version, nonce, ..self.clone() };
         next.features.insert(feature.name.into());
+        next.was_upgraded |= feature == CORRECTIONS;
         for member in &mut next.members {
             member.features.remove(feature.name);
         }

@@ -114,6 +114,9 @@ pub struct Roster {
     /// The names of the features that are on. None is ever turned off.
     #[serde(default)]
     pub features: BTreeSet<String>,
+    /// Whether a build without [`CORRECTIONS`] created the cluster. Its namespaces may have no floor.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_upgraded: bool,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -160,6 +163,7 @@ impl Roster {
             last_writer: 0,
             nonce: 0,
             features: BTreeSet::new(),
+            was_upgraded: false,
             unknown: Unknown::NONE,
         }
     }

@@ -4,6 +4,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
 use freshet_bucket::{Bucket, CloudStore, Listed};
+use freshet_cluster::read_roster;
 use freshet_host::Host;
 use freshet_model::Name;
 use freshet_storage::verify::{Verification, Verifier};
@@ -30,7 +31,7 @@ pub struct Arguments {
     concurrency: u16,
 }
 
-/// Prints a report. It is an error if a namespace is damaged, or cannot be checked.
+/// Prints a report. It is an error if the roster or a namespace is damaged, or cannot be checked.
 pub fn run(arguments: Arguments) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(verify(arguments))
 }
@@ -48,6 +49,10 @@ async fn verify(arguments: Arguments) -> Result<()> {
         }
     };
     let verifier = Verifier { host: &host, bucket: &bucket, progress: &progress };
+    let roster = read_roster(&bucket).await;
+    if let Err(error) = &roster {
+        writeln!(std::io::stdout(), "roster: NOT SOUND: {error}")?;
+    }
     let names = match namespaces[..] {
         [] => verifier.names().await.with_context(|| format!("listing {url}"))?,
         _ => namespaces,
@@ -73,6 +78,7 @@ async fn verify(arguments: Arguments) -> Result<()> {
         damaged + unchecked == 0,
         "of {all} namespaces, {damaged} damaged and {unchecked} not checked"
     );
+    ensure!(roster.is_ok(), "no node can start without the roster");
     Ok(())
 }
 

@@ -18,6 +18,7 @@ mod copy;
 mod effort;
 mod failure;
 mod feed;
+mod floor_keeper;
 mod follow;
 mod head_change;
 mod holds;

@@ -17,6 +17,7 @@
 
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use freshet_bucket::Swapped;
 use freshet_cluster::Incarnation;
@@ -35,8 +36,12 @@ use crate::backlog::Backlog;
 use crate::context::Context;
 use crate::failure::{Failure, no_longer_owner, unsettled};
 use crate::feed::Feed;
+use crate::floor_keeper::FloorKeeper;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State};
+
+/// Ample for a read and a write of a bucket that is well.
+const MAX_WAIT_FOR_FLOOR: Duration = Duration::from_secs(3);
 
 /// How a tenure ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +86,9 @@ pub struct Tenure {
     pub(crate) head: AsyncMutex<SavedHead>,
     pub(crate) backlog: Mutex<Backlog>,
     pub(crate) feed: Feed,
+    pub(crate) floor: FloorKeeper,
+    /// That of the head which began the tenure.
+    pub(crate) first_revision: u64,
     /// The generation of the last head that was sent to the bucket.
     sent_generation: AtomicU64,
     pub(crate) overlap: OnceLock<Overlap>,
@@ -102,7 +110,14 @@ impl Tenure {
         let context = replica.context().clone();
         let now = context.host.now();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
+        let floor = FloorKeeper::start(context.clone(), replica.name().clone());
+        // The head may be what is damaged, and a floor would then refuse the one that repairs it.
+        if state.documents.existing().is_ok() {
+            floor.note_head(&saved.head);
+        }
         Self {
+            floor,
+            first_revision: saved.head.revision,
             name: replica.name().clone(),
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
             epoch: saved.head.epoch,
@@ -276,8 +291,18 @@ impl Tenure {
             return Err(unsettled());
         };
         self.pinned_replicas.store(head.pinned_replicas, Ordering::SeqCst);
+        if self.floor.is_active() || head.generation != saved.head.generation {
+            self.floor.note_head(&head);
+        }
         *saved = SavedHead { head, tag };
         Ok(())
+    }
+
+    /// Call it before acknowledging a change that only the head records, so that an older head is
+    /// refused from then on. The change stands in any case, so the wait is bounded and cannot fail.
+    pub(crate) async fn await_floor(&self, deadline: Instant) {
+        let until = deadline.min(self.context.host.now() + MAX_WAIT_FOR_FLOOR);
+        let _ = self.context.host.until(until, self.floor.catch_up()).await;
     }
 
     /// When a purge is next due, as a time of day. The caller holds the head's lock.

@@ -136,6 +136,7 @@ pub(crate) async fn take(
     let (found, expected) =
         found.map_or((Head::unwritten(), None), |saved| (saved.head, Some(saved.tag)));
     let mut head = found.revised(context.host.random()).claimed_by(me);
+    head.name = Some(name.clone());
     let now = context.host.wall_time();
     // A follower has opened the namespace already, and we have outlived any attempt of our own.
     // One whose creation is not in the head may not exist, and only its log can say.

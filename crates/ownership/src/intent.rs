@@ -11,6 +11,8 @@ pub(crate) struct Intent {
     /// Placement chose this node.
     pub may_claim: bool,
     pub creation: Creation,
+    /// A sweep has found some trace of the namespace, so a missing head is suspect.
+    pub has_traces: bool,
     /// What is worth reading beside the claim.
     pub purpose: Purpose,
 }
@@ -43,6 +45,7 @@ impl Intent {
     /// to ask again if it turns out that only it would create the namespace.
     pub fn join(&mut self, other: &Self) {
         self.may_claim |= other.may_claim;
+        self.has_traces |= other.has_traces;
         self.purpose = self.purpose.max(other.purpose);
         if matches!(self.creation, Creation::Never) || matches!(other.creation, Creation::Always) {
             self.creation = other.creation.clone();

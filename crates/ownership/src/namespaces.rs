@@ -226,7 +226,7 @@ impl Namespaces {
         let first = FirstBinding::new(host, call.name.clone(), request.clone());
         let purpose = if request.reads_rows() { Purpose::Query } else { Purpose::Write };
         let creation = Creation::ByWrite(first.clone());
-        let intent = Intent { may_claim: call.may_claim, creation, purpose };
+        let intent = Intent { may_claim: call.may_claim, creation, purpose, has_traces: false };
         match self.registry.open(&call.name, intent, call.deadline).await {
             Ok(owned) => owned.for_request().write(call, request, identity, Some(first)).await,
             Err(Failure::Error(Error::NotFound(_))) => {

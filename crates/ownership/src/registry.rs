@@ -14,7 +14,9 @@ use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
 use freshet_namespace::{Context, Ending, Failure, Follower, Owner, Replica, no_longer_owner};
-use freshet_storage::errors::unavailable;
+use freshet_storage::current_head::{look_for_head, read_current_head};
+use freshet_storage::errors::{report_damage, unavailable};
+use freshet_storage::floor::{Floor, SavedFloor};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::position::Position;
 use futures::FutureExt;
@@ -302,7 +304,7 @@ impl Registry {
         if let Some(owned) = self.promote_prepared(name, None) {
             return Ok(owned);
         }
-        let found = tokio::select! {
+        let mut found = tokio::select! {
             biased;
             () = self.prepared.accepted(name) => {
                 return self.promote_prepared(name, None).ok_or_else(|| no_longer_owner().into());
@@ -311,6 +313,10 @@ impl Registry {
         };
         if let Some(owned) = self.promote_prepared(name, found.as_ref()) {
             return Ok(owned);
+        }
+        let may_lack_floor = intent.lock().has_traces || context.cluster.view().roster.was_upgraded;
+        if found.is_none() && may_lack_floor {
+            found = self.look_for_head(name).await?;
         }
         let unwritten = Head::unwritten();
         let head = found.as_ref().map_or(&unwritten, |saved| &saved.head);
@@ -336,7 +342,9 @@ impl Registry {
     /// gives such a head only after a quarantine, and the caller hopes for that owner's word sooner.
     async fn read_head(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
         let context = &self.context;
-        let found = SavedHead::read(&context.bucket, name).await?;
+        let found = read_current_head(&context.bucket, name)
+            .await
+            .inspect_err(|error| report_damage(name, error))?;
         if planted("adopt-without-quarantine") {
             return Ok(found);
         }
@@ -344,6 +352,18 @@ impl Registry {
             context.host.sleep(context.cluster.view().quarantine()).await;
         }
         Ok(found)
+    }
+
+    /// Makes sure that a name with no head and no floor is unused. If its head is lost, this leaves a
+    /// floor, so that requests, which list nothing, get the error too.
+    async fn look_for_head(&self, name: &Name) -> Result<Option<SavedHead>, Error> {
+        let bucket = &self.context.bucket;
+        let found =
+            look_for_head(bucket, name).await.inspect_err(|error| report_damage(name, error));
+        if let Err(Error::Damaged(_)) = found {
+            SavedFloor::raise(None, bucket, name, Floor::LOWEST).await?;
+        }
+        found
     }
 
     /// Completes a handover, if the last owner or the head that was `found` confirms its swap.

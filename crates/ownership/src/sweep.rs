@@ -143,7 +143,8 @@ impl Sweeper {
         // Skipping it instead would let those before it take the room in every sweep.
         registry.wait_for_room_to_sweep(name).await;
         let deadline = host.now() + OPEN_LIMIT;
-        let intent = Intent { may_claim, creation: Creation::Always, ..Intent::default() };
+        let intent =
+            Intent { may_claim, creation: Creation::Always, has_traces: true, ..Intent::default() };
         let owned = registry.open(name, intent, deadline).await?;
         let _visiting = owned.begin_visit();
         let (tenure, collector) = (owned.owner.tenure(), owned.owner.collector());

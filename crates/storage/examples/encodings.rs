@@ -194,6 +194,7 @@ fn entries(title: &str, changes: Changes) {
         changes,
         receipts,
         null_bytes: None,
+        namespace: None,
     };
     let record = Record::Entry(entry);
     let mut roster: Roster =

@@ -10,7 +10,7 @@ use freshet_model::{Error, Name};
 use freshet_search::Checkpoint;
 use serde::{Deserialize, Serialize};
 
-use crate::errors::{missing, unreachable, unreadable};
+use crate::errors::{damaged, missing, unreachable, unreadable};
 use crate::paths::Part;
 
 /// What a head says of its checkpoint.
@@ -25,6 +25,9 @@ pub struct CheckpointInfo {
 #[derive(Serialize, Deserialize)]
 struct CheckpointFile {
     checkpoint: Checkpoint,
+    /// Its own id, which no other namespace has. Earlier builds did not say.
+    #[serde(default)]
+    object: Option<ObjectId>,
 }
 
 impl Stored for CheckpointFile {
@@ -32,8 +35,8 @@ impl Stored for CheckpointFile {
 }
 
 /// The stored form of `checkpoint`. For a large namespace this takes milliseconds.
-pub fn encode_checkpoint(checkpoint: Checkpoint) -> bytes::Bytes {
-    envelope::encode(&CheckpointFile { checkpoint })
+pub fn encode_checkpoint(id: ObjectId, checkpoint: Checkpoint) -> bytes::Bytes {
+    envelope::encode(&CheckpointFile { checkpoint, object: Some(id) })
 }
 
 /// Reads the checkpoint that a head names.
@@ -44,7 +47,10 @@ pub async fn read_checkpoint(
 ) -> Result<Checkpoint, Error> {
     let key = Part::Checkpoint(id).key(name);
     let object = bucket.get(&key).await.map_err(unreachable)?.ok_or_else(|| missing(&key))?;
-    let CheckpointFile { checkpoint } =
+    let CheckpointFile { checkpoint, object } =
         envelope::decode(&object.body).map_err(|error| unreadable(&key, error))?;
+    if object.is_some_and(|its| its != id) {
+        return Err(damaged(&key, "it holds another checkpoint"));
+    }
     Ok(checkpoint)
 }

@@ -39,3 +39,21 @@ pub fn unreadable(key: &str, error: impl Into<ReadError>) -> Error {
 pub fn missing(key: &str) -> Error {
     damaged(key, "the object is missing")
 }
+
+/// Bytes can be damaged on their way too, so one bad reply is no evidence against an object.
+pub async fn read_twice_if_damaged<T, Read: Future<Output = Result<T, Error>>>(
+    read: impl Fn() -> Read,
+) -> Result<T, Error> {
+    match read().await {
+        Err(Error::Damaged(_)) => Box::pin(read()).await,
+        first => first,
+    }
+}
+
+/// Raises the operator's alert, if `error` is damage.
+pub fn report_damage(name: &Name, error: &Error) {
+    if let Error::Damaged(_) = error {
+        tracing::error!(namespace = %name, %error, "a namespace is damaged");
+        metrics::counter!("freshet_damaged_namespaces_total").increment(1);
+    }
+}

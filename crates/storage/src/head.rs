@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshet_bucket::{Bucket, Tag};
 use freshet_cluster::Incarnation;
 use freshet_format::envelope::{self, Stored};
-use freshet_format::{Damaged, DecodeError, ObjectId, Unknown, lossless};
+use freshet_format::{Damaged, DecodeError, Feature, ObjectId, Unknown, lossless};
 use freshet_host::planted;
 use freshet_model::{Error, MetadataUpdate, Name, Properties, Schema};
 use freshet_search::SegmentInfo;
@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::checkpoint::CheckpointInfo;
-use crate::errors::{unreachable, unreadable};
+use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
 use crate::failed_opens::FailedOpens;
+use crate::features::CORRECTIONS;
 use crate::paths::{self, Part};
 use crate::position::{Epoch, Position};
 use crate::purging::Purging;
@@ -72,6 +73,9 @@ pub struct Head {
     /// The takeovers in a row that no node is known to have survived.
     #[serde(default, skip_serializing_if = "FailedOpens::is_none")]
     pub failed_opens: FailedOpens,
+    /// Whose head it is. Every claim sets it, but earlier builds did not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<Name>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -142,6 +146,12 @@ impl HeadSummary {
 impl Stored for Head {
     const MAGIC: [u8; 4] = *b"FRHD";
     const IS_REWRITTEN: bool = true;
+    const FEATURES: &[Feature] = &[CORRECTIONS];
+
+    /// An older build's tools do not read the roster, and would misread what this head names.
+    fn required_features(&self) -> Vec<Feature> {
+        Vec::from_iter(self.name.as_ref().map(|_| CORRECTIONS))
+    }
 }
 
 impl Head {
@@ -165,6 +175,7 @@ impl Head {
             effort_hint: None,
             properties: Properties::default(),
             failed_opens: FailedOpens::default(),
+            name: None,
             unknown: Unknown::NONE,
         }
     }
@@ -296,11 +307,19 @@ impl Head {
 }
 
 impl SavedHead {
-    /// `None` if the name has never been claimed.
+    /// Whatever head the bucket holds, which may be none or an old one if it has gone wrong. To act
+    /// on it, use [`read_current_head`](crate::current_head::read_current_head).
     pub async fn read(bucket: &Bucket, name: &Name) -> Result<Option<Self>, Error> {
+        read_twice_if_damaged(|| Self::read_once(bucket, name)).await
+    }
+
+    async fn read_once(bucket: &Bucket, name: &Name) -> Result<Option<Self>, Error> {
         let key = paths::head(name);
         let Some(object) = bucket.get(&key).await.map_err(unreachable)? else { return Ok(None) };
         let head = Head::decode(&object.body).map_err(|error| unreadable(&key, error))?;
+        if head.name.as_ref().is_some_and(|its| its != name) {
+            return Err(damaged(&key, "it is the head of another namespace"));
+        }
         Ok(Some(Self { head, tag: object.tag }))
     }
 }

@@ -6,9 +6,11 @@
 
 pub mod age;
 pub mod checkpoint;
+pub mod current_head;
 pub mod errors;
 pub mod failed_opens;
 pub mod features;
+pub mod floor;
 pub mod head;
 pub mod indexer;
 pub mod job;

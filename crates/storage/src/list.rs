@@ -1,18 +1,27 @@
 //! Listing namespaces. A head's size says whether its namespace exists, and creation and deletion
 //! swap the head before they are acknowledged, so the bucket's listing alone is the answer.
+//!
+//! A damaged head may have any size, or be missing. So a name is left out only if its floor's size
+//! agrees, or else once the head has been read.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_bucket::{Bucket, Listed};
 use freshet_host::Host;
 use freshet_model::{Error, Name, NamePage};
+use futures::{StreamExt, TryStreamExt, future, stream};
 
+use crate::current_head::read_current_head;
 use crate::errors::{unavailable, unreachable};
 use crate::head::Head;
 use crate::paths;
 
 /// The most that a bucket lists in one request.
 const PAGE_KEYS: usize = 1000;
+
+/// Heads that a listing reads at once.
+const CONCURRENT_READS: usize = 128;
 
 /// Clients give up after a minute. A page with no names would pass for the last, so this is an error.
 const MAX_LISTING_TIME: Duration = Duration::from_secs(45);
@@ -28,29 +37,76 @@ pub async fn list(
     after: Option<&str>,
     limit: usize,
 ) -> Result<NamePage, Error> {
-    let prefix = format!("{}{prefix}", paths::HEADS);
-    let mut after = after.map(|name| format!("{}{name}", paths::HEADS));
-    let mut names = Vec::new();
     let deadline = host.now() + MAX_LISTING_TIME;
+    let too_slow = |_| unavailable("too many deleted namespaces to list: give a longer prefix");
+    let (mut names, mut after) = (Vec::new(), after.map(String::from));
     // Deleted namespaces keep their heads, so a page of keys may hold few names.
     while names.len() <= limit {
-        if host.now() >= deadline {
-            return Err(unavailable("too many deleted namespaces to list: give a longer prefix"));
-        }
-        let mut page =
-            bucket.list(&prefix, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)?;
-        let existing = page.iter().filter(|listed| Head::exists_by_size(listed.bytes));
-        names.extend(
-            existing.filter_map(|listed| Name::new(listed.key.strip_prefix(paths::HEADS)?).ok()),
-        );
-        if page.len() < PAGE_KEYS {
+        let page = read_page(bucket, prefix, after.as_deref(), limit + 1 - names.len());
+        let (existing, last) = host.until(deadline, page).await.map_err(too_slow)??;
+        names.extend(existing);
+        after = last;
+        if after.is_none() {
             break;
         }
-        after = page.pop().map(|last| last.key);
     }
     let more = names.len() > limit;
     names.truncate(limit);
     Ok(NamePage { names, more })
+}
+
+/// Up to `limit` of the namespaces in one page of keys, and the page's last name if more may follow.
+async fn read_page(
+    bucket: &Bucket,
+    prefix: &str,
+    after: Option<&str>,
+    limit: usize,
+) -> Result<(Vec<Name>, Option<String>), Error> {
+    let list = |folder| list_sizes(bucket, folder, prefix, after);
+    let (heads, floors) = futures::try_join!(list(paths::HEADS), list(paths::FLOORS))?;
+    let full_pages = [&heads, &floors].into_iter().filter(|page| page.len() == PAGE_KEYS);
+    let last = full_pages.filter_map(|page| page.keys().next_back()).min().cloned();
+    let listed = BTreeSet::from_iter(heads.keys().chain(floors.keys()));
+    let listed = listed.into_iter().filter(|name| last.as_ref().is_none_or(|last| *name <= last));
+    let says =
+        |sizes: &Sizes, name: &Name| sizes.get(name.as_str()).map(|it| Head::exists_by_size(*it));
+    let mut candidates = Vec::new();
+    for name in listed.filter_map(|name| Name::new(name).ok()) {
+        match (says(&heads, &name), says(&floors, &name)) {
+            (Some(false), Some(false)) => {}
+            (head, _) => candidates.push((name, head == Some(true))),
+        }
+    }
+    let judge = |(name, is_certain): (Name, bool)| async move {
+        Ok((is_certain || may_exist(bucket, &name).await?).then_some(name))
+    };
+    let judged = stream::iter(candidates).map(judge).buffered(CONCURRENT_READS);
+    let existing = judged.try_filter_map(|name| future::ready(Ok::<_, Error>(name)));
+    Ok((existing.take(limit).try_collect().await?, last))
+}
+
+/// The sizes of one page of the objects in `folder`, by name.
+type Sizes = BTreeMap<String, u64>;
+
+async fn list_sizes(
+    bucket: &Bucket,
+    folder: &str,
+    prefix: &str,
+    after: Option<&str>,
+) -> Result<Sizes, Error> {
+    let (prefix, after) = (format!("{folder}{prefix}"), after.map(|it| format!("{folder}{it}")));
+    let page = bucket.list(&prefix, after.as_deref(), PAGE_KEYS).await.map_err(unreachable)?;
+    let size = |it: Listed| Some((it.key.strip_prefix(folder)?.to_owned(), it.bytes));
+    Ok(page.into_iter().filter_map(size).collect())
+}
+
+/// A namespace whose head cannot be believed is listed, so that whoever goes through all gets its error.
+async fn may_exist(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
+    match read_current_head(&bucket.replaying(), name).await {
+        Ok(saved) => Ok(saved.is_some_and(|saved| saved.head.contents.is_some())),
+        Err(Error::Damaged(_) | Error::Unsupported(_)) => Ok(true),
+        Err(error) => Err(error),
+    }
 }
 
 /// Every object under `prefix`.

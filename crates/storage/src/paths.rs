@@ -8,6 +8,10 @@ use crate::position::{Epoch, Position, Slot};
 
 /// Holds every head.
 pub const HEADS: &str = freshet_cluster::HEADS_PREFIX;
+/// Holds every floor.
+pub const FLOORS: &str = "floors/";
+/// Holds every [`Part`] of every namespace.
+pub const NAMESPACES: &str = "namespaces/";
 /// Holds every marker.
 pub const MARKERS: &str = "chores/";
 /// Precedes the time in a reminder's key.
@@ -16,6 +20,11 @@ const DUE: &str = ".due-";
 /// The namespace's head.
 pub fn head(name: &Name) -> String {
     format!("{HEADS}{name}")
+}
+
+/// The namespace's floor.
+pub fn floor(name: &Name) -> String {
+    format!("{FLOORS}{name}")
 }
 
 /// One of the namespace's markers.
@@ -54,7 +63,7 @@ impl Marker {
 
 /// Holds every [`Part`] of the namespace.
 pub fn prefix(name: &Name) -> String {
-    format!("namespaces/{name}/")
+    format!("{NAMESPACES}{name}/")
 }
 
 /// An immutable object of a namespace.

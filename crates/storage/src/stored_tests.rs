@@ -44,6 +44,7 @@ fn entry() -> Entry {
     let upserts = vec![Document { id: Id(Scalar::Uint(1)), vectors, attributes: vec![] }];
     Entry {
         null_bytes: None,
+        namespace: None,
         position: POSITION,
         committed: Slot(4),
         written_at: 9,

@@ -303,7 +303,12 @@ async fn run(collector: Arc<Collector>) {
             Garbage::Marker(marker) => paths::marker(name, marker),
         };
         let keys: Vec<String> = due.iter().map(key).collect();
-        if !keys.is_empty() && Box::pin(context.bucket.delete(&keys)).await.is_err() {
+        // Until the floor is raised, a head that still needs these would pass for the latest.
+        let delete = async {
+            tenure.floor.catch_up().await?;
+            context.bucket.delete(&keys).await.map_err(unreachable)
+        };
+        if !keys.is_empty() && Box::pin(delete).await.is_err() {
             if ending.is_some() {
                 return;
             }

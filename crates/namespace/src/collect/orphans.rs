@@ -9,10 +9,10 @@ use std::time::Duration;
 use freshet_bucket::{Listed, parse_upload_note};
 use freshet_host::planted;
 use freshet_model::Error;
-use freshet_storage::errors::{unavailable, unreachable};
+use freshet_storage::errors::{report_damage, unavailable, unreachable};
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::list::list_all;
-use freshet_storage::log::SEAL_BYTES;
+use freshet_storage::log::{Record, SEAL_BYTES, lost_entry, read_record};
 use freshet_storage::paths::{self, Part};
 use freshet_storage::position::{Epoch, Position};
 
@@ -43,10 +43,13 @@ impl Collector {
             part => Some(part),
         });
         let orphans = BTreeSet::from_iter(orphans);
-        let is_beyond_seal =
-            |part: &Part| matches!(part, Part::Log(_)) && !saved.head.is_done_with(*part);
-        if orphans.iter().any(is_beyond_seal) {
+        let beyond_seals = Vec::from_iter(orphans.iter().filter_map(|part| match *part {
+            Part::Log(position) if !saved.head.is_done_with(*part) => Some(position),
+            _ => None,
+        }));
+        if !beyond_seals.is_empty() {
             self.check_seals().await?;
+            self.check_uncommitted(&beyond_seals, &saved.head, &tail).await?;
         }
         self.discard(context.host.now() + context.settings.grace, orphans.iter().copied());
 
@@ -74,6 +77,32 @@ impl Collector {
             Some(current) if current.head.epoch == *epoch => Ok(()),
             _ => Err(no_longer_owner()),
         }
+    }
+
+    /// Fails if the last of an epoch's entries `beyond_seals` says that a slot was committed which we
+    /// did not replay. The seal then fills a gap that the bucket made, and these are all that is left.
+    async fn check_uncommitted(
+        &self,
+        beyond_seals: &[Position],
+        head: &Head,
+        tail: &BTreeSet<Position>,
+    ) -> Result<(), Error> {
+        let Tenure { context, name, .. } = &*self.tenure;
+        let epochs = beyond_seals.chunk_by(|earlier, later| earlier.epoch == later.epoch);
+        for &last in epochs.filter_map(<[_]>::last) {
+            let start = head.position.max(last.epoch.start());
+            let end = tail.range(start..last).next_back().map_or(start, |entry| entry.next());
+            match read_record(&context.host, &context.bucket, name, last).await {
+                Ok(Some(entry @ Record::Entry(_))) if entry.confirms() > end => {
+                    let error = lost_entry(name, end, true);
+                    report_damage(name, &error);
+                    return Err(error);
+                }
+                Ok(_) | Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Succeeds once a listing shows that all that is garbage now, whoever left it, has been deleted.

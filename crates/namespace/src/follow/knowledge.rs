@@ -13,7 +13,8 @@ use freshet_format::ObjectId;
 use freshet_host::{Instant, Task};
 use freshet_model::Error;
 use freshet_search::{Segment, SegmentInfo};
-use freshet_storage::head::{Head, SavedHead};
+use freshet_storage::current_head::read_current_head;
+use freshet_storage::head::Head;
 use freshet_storage::position::{Epoch, Position};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, Notify, watch};
@@ -140,7 +141,7 @@ impl Knowledge {
 
     /// The head as the bucket holds it at some moment during the call.
     pub async fn read_head(&self) -> Result<Arc<Head>, Error> {
-        let saved = SavedHead::read(&self.replica.context().bucket, self.replica.name()).await?;
+        let saved = read_current_head(&self.replica.context().bucket, self.replica.name()).await?;
         let head = Arc::new(saved.map_or_else(Head::unwritten, |saved| saved.head));
         self.hear_head(head.clone());
         Ok(head)

@@ -21,7 +21,7 @@ use freshet_model::{Error, Schema};
 use freshet_search::{Chunk, Doubt};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
-use freshet_storage::log::{Onward, Peeked, Record, peek_onward, read_record};
+use freshet_storage::log::{Onward, Peeked, Record, is_filled, peek_onward, read_record};
 use freshet_storage::position::Position;
 use futures::FutureExt;
 use futures::future::{Shared, try_join_all};
@@ -127,6 +127,7 @@ impl Prober {
             known.unwrap_or(Stretch { from, entries: Vec::new(), end: from.end, newly_found: 0 });
         let (log, head) = self.read(&known).await?;
         check_head(&head, from, log.end)?;
+        self.check_end(&head, log.end).await?;
         // Only these were found before the head was read, and so are known to be of our generation.
         self.confirm(&known);
         if known.entries.len() + log.entries.len() > MAX_ENTRIES_IN_DOUBT {
@@ -159,6 +160,16 @@ impl Prober {
         }
         metrics::counter!("freshet_follower_slow_probes_total").increment(1);
         Ok((log, self.knowledge.read_head().await?))
+    }
+
+    /// Fails if the slot at `end` is empty because the bucket has lost it. If `head` shows that it was
+    /// filled, that must have happened since we looked.
+    async fn check_end(&self, head: &Head, end: Position) -> Result<(), Error> {
+        let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
+        if end < head.confirmed_end() && !is_filled(&context.bucket, name, end).await? {
+            return Err(unavailable("the log ends before the head says that it does"));
+        }
+        Ok(())
     }
 
     /// Lets the replica follow an owner that writes but cannot be reached.
@@ -251,7 +262,11 @@ async fn load(
         return Ok(host.compute(Lane::Write, move || InDoubt::new(committed, before, None)).await);
     }
     let record = match body {
-        Some(body) => host.compute(Lane::Write, move || Record::decode(&body, position).ok()).await,
+        Some(body) => {
+            let name = name.clone();
+            let decode = move || Record::decode_stored(&body, &name, position).ok();
+            host.compute(Lane::Write, decode).await
+        }
         None => read_record(host, &context.bucket, name, position).await?,
     };
     let confirms = record.as_ref().map(Record::confirms);

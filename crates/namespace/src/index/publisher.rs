@@ -256,7 +256,8 @@ impl Publisher {
         let replaces = Replaces::Checkpoint { info, taken_at };
         let store = async move {
             let key = Part::Checkpoint(output.id()).key(&tenure.name);
-            let encode = move || encode_checkpoint(checkpoint);
+            let id = output.id();
+            let encode = move || encode_checkpoint(id, checkpoint);
             let body = tenure.context.host.compute(Lane::Background, encode).await;
             collector.ensure_marker().await?;
             let put =

@@ -19,7 +19,7 @@ use freshet_model::{Error, WriteOutcome};
 use freshet_search::Chunk;
 use freshet_storage::errors::{damaged, unavailable};
 use freshet_storage::head::Contents;
-use freshet_storage::log::{Entry, Record};
+use freshet_storage::log::{Entry, LOOKAHEAD_SLOTS, NameHash, Record};
 use freshet_storage::paths::Part;
 use tokio::sync::{OwnedRwLockReadGuard, mpsc};
 
@@ -36,6 +36,7 @@ use crate::tenure::Tenure;
 
 /// Log PUTs in flight. At the default commit interval this rides out a PUT that takes a second.
 pub(super) const MAX_ENTRIES_IN_FLIGHT: usize = 24;
+const _: () = assert!(MAX_ENTRIES_IN_FLIGHT as u64 + 2 <= LOOKAHEAD_SLOTS);
 
 /// How long replies that wrote nothing wait for their proof.
 const PROOF_LIMIT: Duration = Duration::from_secs(10);
@@ -85,7 +86,13 @@ pub(super) async fn run(
             reply_once_proved(tenure, commit.replies);
             continue;
         };
-        let applied = async { Box::pin(apply(tenure, collector, append.await?)).await };
+        let applied = async {
+            let committed = append.await?;
+            let end = committed.entry.position.next();
+            Box::pin(apply(tenure, collector, committed)).await?;
+            tenure.floor.note_applied(end);
+            Ok::<_, Error>(())
+        };
         if let Err(error) = tenure.share().scope(applied).await {
             // The replica must stop before anyone takes this entry for settled.
             tenure.replica.stop();
@@ -127,10 +134,10 @@ async fn append(
     let (position, schema, reserved_bytes) =
         (draft.position, draft.schema.clone(), draft.reserved_bytes);
     let (started, written_at) = (host.now(), host.wall_time());
-    let view = tenure.context.cluster.view();
+    let (view, namespace) = (tenure.context.cluster.view(), Some(NameHash::of(&tenure.name)));
     let (entry, body, changes) = host
         .compute(Lane::Write, move || {
-            let entry = draft.into_entry(written_at);
+            let entry = Entry { namespace, ..draft.into_entry(written_at) };
             let tail_entry = TailEntry::of(&entry, started);
             let record = Record::Entry(entry);
             let body = record.encode_for(&view.roster);
@@ -156,7 +163,9 @@ async fn append(
         tenure.context.persist(|| collector.ensure_marker()).await?;
         collector.put_watched(|bucket| put(&tenure.context, bucket, &key, body)).await
     };
-    let ((), chunk) = futures::try_join!(stored, chunk)?;
+    // Under the head from before our claim, a successor would not look for this entry.
+    let floor = tenure.context.persist(|| tenure.floor.wait_for(Some(tenure.first_revision)));
+    let ((), chunk, ()) = futures::try_join!(stored, chunk, floor)?;
     Ok(Committed { entry, schema, chunk, written_at })
 }
 

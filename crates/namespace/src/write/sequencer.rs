@@ -203,6 +203,7 @@ impl Draft {
             changes,
             receipts,
             null_bytes: self.null_bytes.try_into().ok(),
+            namespace: None,
         }
     }
 }

@@ -137,7 +137,11 @@ impl Writer {
             let _ = done.send(swap(paused, change, receipt).await);
         });
         match context.host.until(call.deadline, finished).await {
-            Ok(Ok(swapped)) => Ok(swapped.map(|()| outcome)?),
+            Ok(Ok(swapped)) => {
+                swapped?;
+                tenure.await_floor(call.deadline).await;
+                Ok(outcome)
+            }
             _ => Err(unsettled().into()),
         }
     }

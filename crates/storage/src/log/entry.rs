@@ -13,7 +13,7 @@ use freshet_model::{Changes, Error, Name, Schema};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use crate::errors::{damaged, missing, unreachable, unreadable};
+use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable, unreadable};
 use crate::features;
 use crate::paths::Part;
 use crate::position::{Position, Slot};
@@ -34,7 +34,7 @@ const CONCURRENT_READS: usize = 256;
 pub enum Record {
     /// Writes.
     Entry(Entry),
-    /// Ends the epoch. All seals of one slot are the same bytes: it does not matter whose lands.
+    /// Ends the epoch. All seals of one slot say the same: it does not matter whose lands.
     Seal(Position),
 }
 
@@ -60,6 +60,21 @@ pub struct Entry {
     /// What the nullable vectors that its rows lack add to the backlog.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub null_bytes: Option<NonZeroU64>,
+    /// Whose entry it is. Earlier builds did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub namespace: Option<NameHash>,
+}
+
+/// Stands for a namespace's name, for which a seal has no room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameHash(u64);
+
+impl NameHash {
+    /// 64-bit FNV-1a, which is part of the format.
+    pub fn of(name: &Name) -> Self {
+        let step = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
+        Self(name.as_str().bytes().fold(0xcbf2_9ce4_8422_2325, step))
+    }
 }
 
 impl Stored for Record {
@@ -71,6 +86,7 @@ impl Stored for Record {
 enum Form {
     Entry(Entry),
     Seal(Position),
+    SealOf(NameHash, Position),
     #[cfg(not(feature = "without-compressed-log"))]
     Compressed(super::compression::Compressed),
 }
@@ -86,16 +102,27 @@ impl Stored for Form {
 
 impl Form {
     fn is_plain(&self) -> bool {
-        matches!(self, Self::Entry(_) | Self::Seal(_))
+        matches!(self, Self::Entry(_) | Self::Seal(_) | Self::SealOf(..))
     }
 
-    fn into_record(self, expected: Position) -> Result<Record, DecodeError> {
+    fn into_record(self, name: Option<&Name>, expected: Position) -> Result<Record, DecodeError> {
+        let mut namespace = None;
         let record = match self {
             Self::Entry(entry) => Record::Entry(entry),
             Self::Seal(position) => Record::Seal(position),
+            Self::SealOf(hash, position) => {
+                namespace = Some(hash);
+                Record::Seal(position)
+            }
             #[cfg(not(feature = "without-compressed-log"))]
             Self::Compressed(compressed) => envelope::decode(&compressed.expand()?)?,
         };
+        if let Record::Entry(entry) = &record {
+            namespace = entry.namespace;
+        }
+        if namespace.zip(name).is_some_and(|(its, name)| its != NameHash::of(name)) {
+            return Err(Damaged::new("written for another namespace").into());
+        }
         let (Record::Entry(Entry { position, .. }) | Record::Seal(position)) = &record;
         if *position == expected {
             Ok(record)
@@ -121,9 +148,7 @@ impl Record {
     pub fn encode(&self) -> Bytes {
         match self {
             Self::Entry(_) => encode_entry(self),
-            Self::Seal(_) => envelope::encode_padded(self, |bytes| {
-                (SEAL_BYTES as usize).checked_sub(bytes).expect("a seal fits its size")
-            }),
+            Self::Seal(_) => pad_seal(self),
         }
     }
 
@@ -143,8 +168,24 @@ impl Record {
 
     /// The record that `bytes` hold, provided that it was written for the `expected` slot.
     pub fn decode(bytes: &[u8], expected: Position) -> Result<Self, DecodeError> {
-        envelope::decode::<Form>(bytes)?.into_record(expected)
+        envelope::decode::<Form>(bytes)?.into_record(None, expected)
     }
+
+    /// The same for bytes from the bucket, which must also have been written for this namespace.
+    pub fn decode_stored(bytes: &[u8], name: &Name, slot: Position) -> Result<Self, DecodeError> {
+        envelope::decode::<Form>(bytes)?.into_record(Some(name), slot)
+    }
+}
+
+/// The stored form of a seal that says whose it is.
+pub(super) fn encode_seal(name: &Name, position: Position) -> Bytes {
+    pad_seal(&Form::SealOf(NameHash::of(name), position))
+}
+
+fn pad_seal(seal: &impl Stored) -> Bytes {
+    envelope::encode_padded(seal, |bytes| {
+        (SEAL_BYTES as usize).checked_sub(bytes).expect("a seal fits its size")
+    })
 }
 
 fn encode_entry(entry: &impl Stored) -> Bytes {
@@ -158,13 +199,26 @@ pub async fn read_record(
     name: &Name,
     position: Position,
 ) -> Result<Option<Record>, Error> {
+    read_twice_if_damaged(|| read_record_once(host, bucket, name, position)).await
+}
+
+pub(super) async fn read_record_once(
+    host: &Host,
+    bucket: &Bucket,
+    name: &Name,
+    position: Position,
+) -> Result<Option<Record>, Error> {
     let key = Part::Log(position).key(name);
     let Some(object) = bucket.get(&key).await.map_err(unreachable)? else { return Ok(None) };
     let is_small = object.body.len() < INLINE_DECODE_BYTES;
     let record = match is_small.then(|| envelope::decode::<Form>(&object.body)) {
         // A compressed entry may be far larger than it looks.
-        Some(Ok(form)) if form.is_plain() => form.into_record(position),
-        _ => host.compute(Lane::Write, move || Record::decode(&object.body, position)).await,
+        Some(Ok(form)) if form.is_plain() => form.into_record(Some(name), position),
+        _ => {
+            let name = name.clone();
+            let decode = move || Record::decode_stored(&object.body, &name, position);
+            host.compute(Lane::Write, decode).await
+        }
     };
     record.map(Some).map_err(|error| unreadable(&key, error))
 }
@@ -177,7 +231,7 @@ pub(super) async fn read_seal(
 ) -> Result<Option<Record>, Error> {
     let key = Part::Log(position).key(name);
     let start = bucket.get_range(&key, 0..SEAL_BYTES).await.map_err(unreachable)?;
-    let seal = start.map(|bytes| Record::decode(&bytes, position));
+    let seal = start.map(|bytes| Record::decode_stored(&bytes, name, position));
     seal.transpose().map_err(|_| damaged(&key, "the entry was not read"))
 }
 

@@ -8,7 +8,7 @@ mod entry;
 mod onward;
 mod replay;
 
-pub use entry::{Entry, Record, SEAL_BYTES, read_entries, read_record};
-pub use onward::{Onward, Peeked, peek_onward, read_onward};
+pub use entry::{Entry, NameHash, Record, SEAL_BYTES, read_entries, read_record};
+pub use onward::{Onward, Peeked, is_filled, peek_onward, read_onward};
 pub(crate) use replay::ends_too_soon;
-pub use replay::{Logged, Replay, seal};
+pub use replay::{LOOKAHEAD_SLOTS, Logged, Replay, lost_entry, seal};

@@ -83,12 +83,19 @@ pub async fn peek_onward(
         let bytes = start.len() as u64;
         if bytes <= SEAL_BYTES {
             // Every entry is larger. The checksum tells a seal from an entry that was cut short.
-            Record::decode(&start, position).map_err(|error| unreadable(&key, error))?;
+            Record::decode_stored(&start, name, position)
+                .map_err(|error| unreadable(&key, error))?;
             return Ok(Found::Seal);
         }
         Ok(Found::Entry(Peeked { position, body: (bytes < PEEK_BYTES).then_some(start) }))
     };
     walk(from, None, expected, peek).await
+}
+
+/// Whether the slot holds anything.
+pub async fn is_filled(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
+    let start = bucket.get_range(&Part::Log(position).key(name), 0..SEAL_BYTES).await;
+    Ok(start.map_err(unreachable)?.is_some())
 }
 
 async fn walk<T, Read: Future<Output = Result<Found<T>, Error>>>(

@@ -5,7 +5,9 @@
 //!
 //! An empty slot is normally the end of its epoch. But if a later entry, a seal or the head shows that
 //! it was filled, the bucket has lost something. That is reported as damage, and the slot is left
-//! unsealed so that the object can be put back.
+//! unsealed so that the object can be put back. So a replay always reads some way beyond the end.
+
+use std::time::Duration;
 
 use freshet_bucket::{Bucket, Created};
 use freshet_host::{Host, planted};
@@ -13,16 +15,23 @@ use freshet_model::{Error, Name};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::entry::read_seal;
-use super::{Entry, Record, read_record};
-use crate::errors::{missing, unreachable};
+use super::entry::{encode_seal, read_record_once, read_seal};
+use super::{Entry, Record};
+use crate::errors::{damaged, missing, unreachable};
 use crate::head::Head;
 use crate::paths::Part;
 use crate::position::{Epoch, Position};
 
 /// Slots read at once. Most logs are empty, so the first window is small; a full backlog then
 /// takes a handful of round trips.
-const WINDOWS: [u64; 4] = [4, 64, 256, 1024];
+const WINDOWS: [u64; 4] = [4 + LOOKAHEAD_SLOTS, 64 + LOOKAHEAD_SLOTS, 256, 1024];
+
+/// More than an owner has entries in flight, so an entry this far beyond a slot says that it was filled.
+pub const LOOKAHEAD_SLOTS: u64 = 26;
+
+/// How a replay that has read some entries waits for a bucket that answers nothing.
+const PAUSE: Duration = Duration::from_secs(3);
+const MAX_PAUSES: usize = 4;
 
 /// Epochs replayed at once. There is more than one only after takeovers that did not finish.
 const CONCURRENT_EPOCHS: usize = 16;
@@ -40,6 +49,9 @@ struct EpochLog {
     next: Position,
     /// Every slot before this is known to have been filled, up to its epoch's seal.
     confirmed: Position,
+    /// How far this epoch's own entries, or the head, show it to go. Seals are left out: one may have
+    /// been put behind a seal that could not be read, so it is no evidence against that seal.
+    applied: Position,
     sealed: bool,
     skips_entries: bool,
 }
@@ -77,9 +89,11 @@ impl Replay {
     ) -> Result<Self, Error> {
         let starts = (from.epoch.0..head.epoch.0).map(|epoch| from.max(Epoch(epoch).start()));
         let confirmed = head.confirmed_end();
-        let read = |next| async move {
+        let read = |next: Position| async move {
+            let entries = Vec::new();
+            let applied = if confirmed.epoch == next.epoch { confirmed } else { next };
             let mut log =
-                EpochLog { entries: Vec::new(), next, confirmed, sealed: false, skips_entries };
+                EpochLog { entries, next, confirmed, applied, sealed: false, skips_entries };
             log.read_on(host, bucket, name).await.map(|()| log)
         };
         stream::iter(starts).map(read).buffered(CONCURRENT_EPOCHS).try_collect().await.map(Self)
@@ -126,69 +140,101 @@ impl EpochLog {
         let read = |position| async move {
             match skips_entries {
                 true => read_seal(bucket, name, position).await,
-                false => read_record(host, bucket, name, position).await,
+                false => read_record_once(host, bucket, name, position).await,
             }
         };
-        let mut round = 0;
-        loop {
-            let start = self.next;
+        for round in 0.. {
             let window = 0..WINDOWS[round.min(WINDOWS.len() - 1)];
-            round += 1;
-            let slots = Vec::from_iter(window.map(|index| start.advance(index)));
-            let records = read_slots(&slots, read).await;
-            let sound = records.iter().flatten().flatten();
-            self.confirmed = sound.map(Record::confirms).fold(self.confirmed, Ord::max);
+            let slots = Vec::from_iter(window.map(|index| self.next.advance(index)));
+            let records = read_slots(host, &slots, read, !self.entries.is_empty()).await?;
+            self.take_evidence(&records);
+            let window_end = self.next.advance(slots.len() as u64);
             for mut record in records {
-                if matches!(record, Ok(None)) && self.next < self.confirmed {
-                    // It may have landed between the two reads.
-                    record = read(self.next).await;
+                if self.is_worth_reading_again(&record) {
+                    record = read_slots(host, &[self.next], read, true).await?.remove(0);
                 }
                 match record {
                     Ok(Some(Record::Entry(entry))) => self.entries.push(Ok(entry)),
                     Err(error @ Error::Damaged(_)) => self.entries.push(Err(error)),
                     Err(error) => return Err(error),
+                    Ok(end) if self.is_too_soon(end.is_some()) => {
+                        self.skip_loss(name, end.is_some());
+                        break;
+                    }
+                    // The next window starts here, and shows what lies beyond.
+                    Ok(_) if self.next.advance(LOOKAHEAD_SLOTS) >= window_end => break,
                     Ok(end) => {
                         self.sealed = end.is_some();
-                        if !ends_too_soon(self.next, self.sealed, self.confirmed) {
-                            return Ok(());
-                        }
-                        self.skip_loss(name);
-                        break;
+                        return Ok(());
                     }
                 }
                 self.next = self.next.next();
             }
             if self.sealed {
-                return Ok(());
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn take_evidence(&mut self, records: &[Result<Option<Record>, Error>]) {
+        for record in records.iter().flatten().flatten() {
+            self.confirmed = self.confirmed.max(record.confirms());
+            if let Record::Entry(_) = record {
+                self.applied = self.applied.max(record.confirms());
             }
         }
     }
 
+    fn is_worth_reading_again(&self, record: &Result<Option<Record>, Error>) -> bool {
+        match record {
+            // It may have landed between the reads of two slots.
+            Ok(None) => self.next < self.confirmed,
+            // It may have been damaged on its way. Once one is damaged for certain, that is of no use.
+            Err(Error::Damaged(_)) => self.entries.iter().all(Result::is_ok),
+            _ => false,
+        }
+    }
+
+    fn is_too_soon(&self, is_sealed: bool) -> bool {
+        ends_too_soon(self.next, is_sealed, if is_sealed { self.applied } else { self.confirmed })
+    }
+
     /// Records that the next slot is lost. The documents cannot be served, so all that is left to do is
     /// to find where the old owner could still write.
-    fn skip_loss(&mut self, name: &Name) {
-        self.entries.push(Err(missing(&Part::Log(self.next).key(name))));
+    fn skip_loss(&mut self, name: &Name, is_sealed: bool) {
+        self.entries.push(Err(lost_entry(name, self.next, is_sealed)));
+        self.sealed = is_sealed;
         // Whoever confirmed a later epoch had fenced this one.
         self.sealed |= self.confirmed.epoch > self.next.epoch;
         self.next = self.confirmed;
     }
 }
 
-/// Reads the slots side by side. Those that got no answer are asked for again, for as long as each
-/// pass gets some, so a few failures do not waste all that has been read.
+/// Reads the slots side by side. Any of them may hold the evidence of a loss, so none may stay
+/// unanswered. They are asked for again, so that a few failures do not waste all that has been read:
+/// for as long as each pass gets some, and if earlier windows were read, through a short outage.
 async fn read_slots<Read: Future<Output = Result<Option<Record>, Error>>>(
+    host: &Host,
     slots: &[Position],
     read: impl Fn(Position) -> Read,
-) -> Vec<Result<Option<Record>, Error>> {
+    has_read_some: bool,
+) -> Result<Vec<Result<Option<Record>, Error>>, Error> {
     let mut records = join_all(slots.iter().map(|slot| read(*slot))).await;
-    let mut asked = slots.len();
+    let (mut asked, mut pauses) = (slots.len(), 0);
     loop {
         let is_unanswered = |index: &usize| {
             records[*index].as_ref().is_err_and(|error| !matches!(error, Error::Damaged(_)))
         };
         let unanswered = Vec::from_iter((0..slots.len()).filter(is_unanswered));
-        if unanswered.is_empty() || unanswered.len() == asked {
-            return records;
+        let Some(&first) = unanswered.first() else { return Ok(records) };
+        if unanswered.len() == asked {
+            let may_pass = matches!(records[first], Err(Error::Unavailable(_)));
+            if !(has_read_some && may_pass && pauses < MAX_PAUSES) {
+                return Err(records.swap_remove(first).expect_err("it was not answered"));
+            }
+            pauses += 1;
+            host.sleep(PAUSE).await;
         }
         asked = unanswered.len();
         let again = join_all(unanswered.iter().map(|index| read(slots[*index]))).await;
@@ -204,9 +250,15 @@ pub(crate) fn ends_too_soon(end: Position, is_sealed: bool, confirmed: Position)
     end < confirmed && (!is_sealed || end.epoch == confirmed.epoch)
 }
 
+/// The error for a log that ends too soon at `end`.
+pub fn lost_entry(name: &Name, end: Position, is_sealed: bool) -> Error {
+    let key = Part::Log(end).key(name);
+    if is_sealed { damaged(&key, "a seal has taken the place of an entry") } else { missing(&key) }
+}
+
 /// Puts a seal at `position`. False if an entry got there first.
 pub async fn seal(bucket: &Bucket, name: &Name, position: Position) -> Result<bool, Error> {
-    match bucket.create(&Part::Log(position).key(name), Record::Seal(position).encode()).await {
+    match bucket.create(&Part::Log(position).key(name), encode_seal(name, position)).await {
         Created::Ours(_) => Ok(true),
         Created::Theirs(_) => Ok(false),
         Created::Unknown(error) => Err(unreachable(error)),

@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 
 use super::Round;
 use crate::errors::{damaged, missing};
-use crate::log::{Entry, Record, ends_too_soon, read_record};
+use crate::log::{Entry, Record, ends_too_soon, lost_entry, read_record};
 use crate::paths::Part;
 use crate::position::{Epoch, Position, Slot};
 
@@ -69,7 +69,10 @@ impl Round<'_> {
                 };
                 let part = Part::Log(next);
                 match found {
-                    Some(Found::Seal) => return self.check_end(next, true).map(|()| None),
+                    Some(Found::Seal) => {
+                        let confirmed = records.fold(start, furthest_confirmed).await;
+                        return self.check_end(next, true, confirmed).map(|()| None);
+                    }
                     Some(Found::Entry { checked, .. }) => self.note(part, checked)?,
                     None if next < verifier.read_head(name).await?.position => {
                         return Ok(Some(next));
@@ -80,17 +83,17 @@ impl Round<'_> {
                 beyond_gap.retain(|at| *at >= next);
             }
         }
-        self.check_end(next, false)?;
+        self.check_end(next, false, start)?;
         Ok(Some(next))
     }
 
     /// The head was read before the listing, so whatever it confirms was listed, or else collected.
-    fn check_end(&mut self, end: Position, is_sealed: bool) -> Result<(), Error> {
-        if !ends_too_soon(end, is_sealed, self.head.confirmed_end()) {
+    fn check_end(&mut self, end: Position, is_sealed: bool, shown: Position) -> Result<(), Error> {
+        let is_too_soon = |confirmed| ends_too_soon(end, is_sealed, confirmed);
+        if !is_too_soon(self.head.confirmed_end()) && !is_too_soon(shown) {
             return Ok(());
         }
-        let part = Part::Log(end);
-        self.note(part, Err(missing(&part.key(self.name))))
+        self.note(Part::Log(end), Err(lost_entry(self.name, end, is_sealed)))
     }
 
     /// Only an entry that is read `in_turn` can be held against the schema, or change it.
@@ -125,5 +128,16 @@ impl Round<'_> {
         };
         let fits = self.verifier.host.compute(Lane::Write, fit).await;
         fits.map_err(|error| damaged(&Part::Log(entry.position).key(self.name), error))
+    }
+}
+
+/// An entry beyond a seal does not count, but it may show that the seal is not the true end.
+async fn furthest_confirmed(
+    so_far: Position,
+    (_, record): (Position, Result<Option<Record>, Error>),
+) -> Position {
+    match record {
+        Ok(Some(entry @ Record::Entry(_))) => so_far.max(entry.confirms()),
+        _ => so_far,
     }
 }

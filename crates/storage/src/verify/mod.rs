@@ -14,11 +14,13 @@ use freshet_host::Host;
 use freshet_model::{Error, Name};
 
 use crate::checkpoint::read_checkpoint;
-use crate::errors::{missing, not_found, unavailable};
-use crate::head::{Head, SavedHead};
+use crate::current_head::{look_for_head, read_current_head};
+use crate::errors::{not_found, read_twice_if_damaged, unavailable};
+use crate::floor::Floor;
+use crate::head::Head;
 use crate::list::list_all;
 use crate::log::SEAL_BYTES;
-use crate::paths::{self, HEADS, Part};
+use crate::paths::{self, FLOORS, HEADS, NAMESPACES, Part};
 use crate::receipts::read_receipts;
 
 /// Each round reads only what is new, so a second or third is nearly always the last.
@@ -70,20 +72,31 @@ struct Round<'a> {
 }
 
 impl Verifier<'_> {
-    /// Every name that has a head, those of deleted namespaces included.
+    /// Every name that has any object, those of deleted namespaces included. Its head may be the
+    /// very thing that is lost.
     pub async fn names(&self) -> Result<Vec<Name>, Error> {
-        let heads = list_all(self.bucket, HEADS).await?;
-        Ok(heads.iter().filter_map(|head| Name::new(head.key.strip_prefix(HEADS)?).ok()).collect())
+        let mut names = BTreeSet::new();
+        for folder in [HEADS, FLOORS, NAMESPACES] {
+            let name = |key: &str| Name::new(key.strip_prefix(folder)?.split('/').next()?).ok();
+            let listed = list_all(self.bucket, folder).await?;
+            names.extend(listed.iter().filter_map(|object| name(&object.key)));
+        }
+        Ok(Vec::from_iter(names))
     }
 
     /// Reads all that the namespace needs. An error means that nothing can be said of it.
     pub async fn verify(&self, name: &Name) -> Result<Verification, Error> {
-        match self.follow_head(name).await {
+        let mut found = match self.follow_head(name).await {
             Err(Error::Damaged(reason)) => {
-                Ok(Verification { damage: vec![reason], ..Verification::default() })
+                Verification { damage: vec![reason], ..Verification::default() }
             }
-            other => other,
+            other => other?,
+        };
+        match read_twice_if_damaged(|| Floor::read(self.bucket, name)).await {
+            Err(Error::Damaged(reason)) => found.damage.push(reason),
+            other => drop(other?),
         }
+        Ok(found)
     }
 
     async fn follow_head(&self, name: &Name) -> Result<Verification, Error> {
@@ -112,15 +125,11 @@ impl Verifier<'_> {
     }
 
     async fn read_head(&self, name: &Name) -> Result<Head, Error> {
-        let mut saved = SavedHead::read(self.bucket, name).await?;
-        if saved.is_none() {
-            if list_all(self.bucket, &paths::prefix(name)).await?.is_empty() {
-                return Err(not_found(name));
-            }
-            // A head is written before anything else, and never deleted.
-            saved = SavedHead::read(self.bucket, name).await?;
-        }
-        saved.map(|saved| saved.head).ok_or_else(|| missing(&paths::head(name)))
+        let saved = match read_current_head(self.bucket, name).await? {
+            None => look_for_head(self.bucket, name).await?,
+            found => found,
+        };
+        Ok(saved.ok_or_else(|| not_found(name))?.head)
     }
 }
 

@@ -32,6 +32,8 @@ pub(crate) enum Step {
     Deletion,
     /// Any other swap of a head.
     Publish,
+    /// A read or a swap of a floor.
+    Floor,
     Append,
     Seal,
     LogRead,
@@ -58,12 +60,12 @@ pub(crate) enum Step {
 
 impl Step {
     #[rustfmt::skip]
-    pub(crate) const ALL: [Self; 25] = [
+    pub(crate) const ALL: [Self; 26] = [
         Self::RosterRead, Self::RosterSwap, Self::HeadRead, Self::HeadMiss, Self::Claim,
         Self::Handover, Self::Release, Self::Creation, Self::Deletion, Self::Publish, Self::Append,
         Self::Seal, Self::LogRead, Self::Upload, Self::Download, Self::Marker, Self::List,
         Self::Delete, Self::PeerCall, Self::Forward, Self::Job, Self::ReceiptsRead, Self::Prepare,
-        Self::Question, Self::Feed,
+        Self::Question, Self::Feed, Self::Floor,
     ];
 }
 
@@ -267,6 +269,7 @@ impl World {
             (Verb::Get, Some("heads"), _) if self.head(key).exists => Step::HeadRead,
             (Verb::Get, Some("heads"), _) => Step::HeadMiss,
             (Verb::Put, Some("heads"), _) => self.classify_swap(sender, key, body),
+            (_, Some("floors"), _) => Step::Floor,
             (Verb::Get, Some("namespaces"), Some("log")) => Step::LogRead,
             (Verb::Put, Some("namespaces"), Some("log")) if body.len() as u64 == SEAL_BYTES => {
                 Step::Seal

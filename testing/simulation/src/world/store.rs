@@ -104,6 +104,8 @@ pub struct Storage {
     past_heads: Mutex<Vec<(Duration, Vec<String>)>>,
     /// For each key, how long the PUT that made it travelled, if its sender never saw the reply.
     strays: Mutex<BTreeMap<String, Duration>>,
+    /// What the next read of each key is told, in place of the truth.
+    lies: Mutex<BTreeMap<String, Option<Bytes>>>,
 }
 
 impl Default for Storage {
@@ -116,6 +118,7 @@ impl Default for Storage {
             downloaded_bytes: Mutex::default(),
             past_heads: Mutex::default(),
             strays: Mutex::default(),
+            lies: Mutex::default(),
         }
     }
 }
@@ -159,6 +162,11 @@ impl Storage {
             Some(body) => drop(self.objects.put(key, body, Precondition::None).now_or_never()),
             None => drop(self.objects.delete(&[key.into()]).now_or_never()),
         }
+    }
+
+    /// Answers the next read of `key` with `body`, which no store is allowed to do.
+    pub fn lie_once(&self, key: &str, body: Option<Bytes>) {
+        self.lies.lock().insert(key.into(), body);
     }
 
     /// Every object, with log entries uncompressed, so that a search of the bytes finds every row.
@@ -325,7 +333,12 @@ impl Store for Connection {
         progress: &Progress,
     ) -> Result<Option<Object>, StoreError> {
         let get = self.world.storage.objects.get(key, range);
-        let outcome = self.round_trip(self.send(Verb::Get, key, &[]), get).await;
+        let mut outcome = self.round_trip(self.send(Verb::Get, key, &[]), get).await;
+        if let Ok(Some(object)) = &outcome
+            && let Some(lie) = self.world.storage.lies.lock().remove(key)
+        {
+            outcome = Ok(lie.map(|body| Object { body, tag: object.tag.clone() }));
+        }
         if let Ok(Some(object)) = &outcome {
             *self.world.storage.downloaded_bytes.lock().entry(self.address).or_default() +=
                 object.body.len();

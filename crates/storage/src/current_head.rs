@@ -1,0 +1,62 @@
+//! Reading a head that can be believed.
+//!
+//! A missing head looks like a name that was never used, and an old one like the latest. Whoever
+//! claimed either would answer wrongly, and would then collect the newer objects as orphans. So the
+//! head is held against its [floor](crate::floor). Where there is neither, only a listing can tell.
+
+use freshet_bucket::Bucket;
+use freshet_model::{Error, Name};
+
+use crate::errors::{damaged, missing, read_twice_if_damaged, unreachable};
+use crate::floor::Floor;
+use crate::head::{Head, SavedHead};
+use crate::paths;
+
+/// The head, or `None` if there is no floor either. One that is lost or old is damage.
+/// Its `applied` takes in what the floor knows of the log.
+pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<SavedHead>, Error> {
+    let (found, floor) =
+        futures::try_join!(SavedHead::read(bucket, name), read_floor(bucket, name))?;
+    let is_current = |saved: &SavedHead| floor.is_none_or(|floor| reaches(&saved.head, floor));
+    let mut saved = match found {
+        Some(saved) if is_current(&saved) => saved,
+        None if floor.is_none() => return Ok(None),
+        // It may have been saved since it was read. By now it must be there.
+        _ => SavedHead::read(bucket, name).await?.ok_or_else(|| missing(&paths::head(name)))?,
+    };
+    if !is_current(&saved) {
+        return Err(damaged(&paths::head(name), "it is not the latest head that was saved"));
+    }
+    if let Some(floor) = floor.filter(|floor| floor.applied > saved.head.confirmed_end()) {
+        saved.head.applied = Some(floor.applied);
+    }
+    Ok(Some(saved))
+}
+
+/// For a name that was found to have neither a head nor a floor: `None` if a listing shows that it has
+/// no other object either. A head is saved before all those, and is never deleted.
+pub async fn look_for_head(bucket: &Bucket, name: &Name) -> Result<Option<SavedHead>, Error> {
+    if bucket.list(&paths::prefix(name), None, 1).await.map_err(unreachable)?.is_empty() {
+        return Ok(None);
+    }
+    read_current_head(bucket, name).await?.map(Some).ok_or_else(|| missing(&paths::head(name)))
+}
+
+/// Only a build that names its heads writes floors, so a head without a name is older than any that
+/// an owner wrote.
+fn reaches(head: &Head, floor: Floor) -> bool {
+    (head.name.is_some() || floor == Floor::LOWEST)
+        && head.revision >= floor.revision
+        && floor.applied <= head.epoch.next().start()
+}
+
+/// A floor holds no data, so a damaged one fails nothing. The next owner replaces it.
+async fn read_floor(bucket: &Bucket, name: &Name) -> Result<Option<Floor>, Error> {
+    match read_twice_if_damaged(|| Floor::read(bucket, name)).await {
+        Err(error @ Error::Damaged(_)) => {
+            tracing::warn!(namespace = %name, %error, "going on without the floor");
+            Ok(None)
+        }
+        floor => floor,
+    }
+}
