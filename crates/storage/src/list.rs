@@ -134,7 +134,9 @@ mod tests {
     async fn a_listing_of_very_many_deleted_namespaces_ends_with_an_error() {
         let (store, bucket) = Scripted::new();
         for number in 0..40_000 {
-            store.plant(&format!("{}gone-{number}", paths::HEADS), "odd").await;
+            for folder in [paths::HEADS, paths::FLOORS] {
+                store.plant(&format!("{folder}gone-{number}"), "odd").await;
+            }
         }
         store.weather(|_| Fate::Takes(ms(1500)));
         let listed = list(&store.host, &bucket, "", None, 10).await;
