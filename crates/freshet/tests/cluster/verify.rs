@@ -2,9 +2,9 @@
 
 use std::cell::Cell;
 
-use freshet_local::{Faults, Profile};
+use freshet_local::{Client, Faults, Profile};
 
-use crate::fixture::{Cluster, until_true};
+use crate::fixture::{Cluster, until, until_true};
 use crate::table::{Table, page_from};
 use crate::tool::tool;
 
@@ -13,6 +13,18 @@ pub async fn plant(cluster: &Cluster, key: &str, bytes: Option<Vec<u8>>) {
     let (method, path) =
         (if bytes.is_some() { "PUT" } else { "DELETE" }, format!("/_control/objects/{key}"));
     cluster.control().send(method, &path, bytes.unwrap_or_default()).await.unwrap().ok().unwrap();
+}
+
+pub async fn read(cluster: &Cluster, key: &str) -> Vec<u8> {
+    cluster.control().get(&format!("/_control/objects/{key}")).await.unwrap().body.to_vec()
+}
+
+/// The status of a query, once it is no longer a 503.
+pub async fn final_status(client: &Client, namespace: &str) -> u16 {
+    until("the namespace is opened", async || {
+        Some(client.query(namespace, &page_from(0)).await.ok()?.status).filter(|it| *it != 503)
+    })
+    .await
 }
 
 pub async fn keys(cluster: &Cluster, prefix: &str) -> Vec<String> {
@@ -70,6 +82,21 @@ async fn damage_to_any_needed_object_is_found_and_named() {
     }
     tool(&cluster, "verify").await.ok();
     tool(&cluster, "verify still absent").await.failed("absent: NOT CHECKED");
+}
+
+#[tokio::test]
+async fn with_no_names_it_misses_neither_a_lost_head_nor_a_damaged_roster() {
+    let cluster = stilled().await;
+    let roster = read(&cluster, "freshet/roster").await;
+    for harm in [None, Some(roster[1..].to_vec())] {
+        plant(&cluster, "freshet/roster", harm).await;
+        tool(&cluster, "verify").await.failed("roster: NOT SOUND");
+    }
+    plant(&cluster, "freshet/roster", Some(roster)).await;
+    for key in ["freshet/heads/still", "freshet/floors/still"] {
+        plant(&cluster, key, None).await;
+        tool(&cluster, "verify").await.failed("heads/still: the object is missing");
+    }
 }
 
 #[tokio::test]

@@ -5,15 +5,11 @@ use std::collections::BTreeMap;
 use crate::fixture::Cluster;
 use crate::table::page_from;
 use crate::tool::tool;
-use crate::verify::{keys, plant, stilled};
+use crate::verify::{keys, plant, read, stilled};
 
 /// These two were written in the first format.
 const OLD_ROSTER: &[u8] = include_bytes!("../fixtures/roster-0.1.bin");
 const OLD_HEAD: &[u8] = include_bytes!("../fixtures/head-0.1.bin");
-
-async fn read(cluster: &Cluster, key: &str) -> Vec<u8> {
-    cluster.control().get(&format!("/_control/objects/{key}")).await.unwrap().body.to_vec()
-}
 
 async fn namespace_objects(cluster: &Cluster) -> BTreeMap<String, u64> {
     cluster.objects("namespaces/").await.unwrap()
@@ -21,8 +17,9 @@ async fn namespace_objects(cluster: &Cluster) -> BTreeMap<String, u64> {
 
 /// The same envelope, with a header that requires a feature which no build has.
 fn from_the_future(envelope: &[u8]) -> Vec<u8> {
-    let (prefix, empty_header, rest) = (&envelope[..6], envelope[6], &envelope[7..]);
-    assert_eq!(empty_header, 0x80);
+    let (prefix, rest) = envelope.split_at(6);
+    let headers: [&[u8]; 2] = [b"\x80", b"\x81\xa8requires\x91\xadcorrections-1"];
+    let rest = headers.iter().find_map(|header| rest.strip_prefix(*header)).unwrap();
     let bytes = [prefix, b"\x81\xa8requires\x91\xa8teleport", &rest[..rest.len() - 4]].concat();
     [&bytes[..], &crc32fast::hash(&bytes).to_le_bytes()].concat()
 }
