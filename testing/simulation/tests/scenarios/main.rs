@@ -6,6 +6,7 @@ mod clocks;
 mod containment;
 mod copies;
 mod copy_sources;
+mod damage;
 mod followers;
 mod health;
 mod links;

@@ -1,0 +1,25 @@
+# One lost log entry silently ended the log, and the acknowledged entries after it were deleted
+
+- **Status:** fixed
+- **Harm:** lost data
+- **Test:** `an_entry_that_is_lost_anywhere_but_at_the_end_is_damage_even_without_a_floor`, `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `entries_beyond_a_gap_that_was_sealed_by_mistake_are_kept_and_reported`, `a_follower_whose_owner_is_gone_does_not_take_a_lost_entry_for_the_end_of_the_log` in `testing/simulation/tests/scenarios/damage/log.rs`
+
+## How it showed
+
+The bucket lost the fourth of ten entries, and the owner crashed. Queries got a 200 without seven writes, a sweep deleted the six sound entries, and `verify` then passed.
+
+## Cause
+
+A replay read the log in windows, and looked for evidence of a loss only within one. An empty slot at a window's end had nothing after it, and was sealed.
+
+## Fix
+
+A replay accepts an end only once it has read the 26 slots after it, which is more than an owner has in flight. Longer runs of lost entries are caught by the [floor](wrong_head.md).
+Should both fail, a sweep reads the last entry beyond a seal before it discards any, and keeps them and raises the alert if that one was committed. `verify` looks beyond a seal likewise.
+A follower that probes the log refuses if the head or the floor says that its empty slot was filled.
+
+The case that first showed it now passes.
+
+## Cost
+
+26 more GETs for each open epoch of a takeover, in the same round trip, and none after a tidy release. A log of 4 to 29 entries still takes two round trips.

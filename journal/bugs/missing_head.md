@@ -1,0 +1,29 @@
+# A namespace whose head was missing passed for absent, and a sweep deleted its segments
+
+- **Status:** partly fixed
+- **Harm:** lost data
+- **Test:** `a_missing_head_is_damage`, `a_sweep_notices_a_missing_head_whose_floor_is_missing_too` in `testing/simulation/tests/scenarios/damage/heads.rs`; `an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back` in `crates/freshet/tests/cluster/older_bucket.rs`
+- **Left:** If the bucket loses both a namespace's head and its floor, requests take the name for unused until a sweep has looked, and a write before then starts it anew, after which the old objects may be collected: `a_request_notices_a_missing_head_whose_floor_is_missing_too`.
+
+## How it showed
+
+With one head missing, queries got a 404 and a write started an empty namespace. With no client at all, a sweep wrote a new head and deleted every segment.
+
+## Cause
+
+An absent head was taken for a name that had never been claimed. Epochs then restarted, so every object looked like an orphan.
+
+## Fix
+
+A missing head whose [floor](wrong_head.md) exists is damage. Where there is neither, a sweep lists one key of the namespace before it claims, and if there is one, leaves a floor, so that requests fail too.
+Namespaces that an earlier build wrote have no floor, so in an upgraded cluster requests make that listing as well.
+
+The case that first showed it now passes.
+
+## Cost
+
+That of floors. In an upgraded cluster, a request to a name that was never used takes one listing more, the first write included.
+
+## What failed
+
+Listing for every request to an unused name closes what is left, and was built and tested. It breaks the promise that no write or query lists the bucket, and adds a round trip to every 404 and first write, against a loss of two particular objects at once. The condition is `may_lack_floor` in `Registry::acquire`.

@@ -1,0 +1,23 @@
+# After one false 404 for a head, a delete got a 200 and deleted nothing
+
+- **Status:** fixed
+- **Harm:** lost data
+- **Test:** `a_delete_is_applied_although_the_head_was_once_said_to_be_absent` in `testing/simulation/tests/scenarios/damage/heads.rs`
+
+## How it showed
+
+The store said once that a head was absent. A write of `deletes` was answered as for a namespace that does not exist.
+
+## Cause
+
+One reply was the only evidence that the name was unused.
+
+## Fix
+
+The [floor](wrong_head.md) is read beside the head. If it exists the head is read again, and is damage if it is still absent.
+
+The case that first showed it now passes.
+
+## Cost
+
+That of floors.

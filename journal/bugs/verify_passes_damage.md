@@ -1,0 +1,23 @@
+# `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served
+
+- **Status:** fixed
+- **Harm:** wrong answer
+- **Test:** `with_no_names_it_misses_neither_a_lost_head_nor_a_damaged_roster` in `crates/freshet/tests/cluster/verify.rs`; `another_namespaces_entry_or_seal_is_damage` in `testing/simulation/tests/scenarios/damage/log.rs`
+
+## How it showed
+
+With each of the three, `freshet verify` exited with 0. A node then answered 404, could not start, or served the other tenant's row.
+
+## Cause
+
+It took its names from `heads/` alone and never read the roster. An entry held its position, but not its namespace.
+
+## Fix
+
+It lists `floors/` and `namespaces/` too, reads the roster, and judges heads and logs by the rules that a node uses. Entries and seals hold a hash of the name. Those that an earlier build wrote do not, and are believed.
+
+The case that first showed it now passes.
+
+## Cost
+
+`verify` lists every key twice. An entry is 19 bytes larger.

@@ -1,0 +1,205 @@
+//! Every kind of object under every kind of damage, one at a time, in namespaces of several shapes.
+//!
+//! Each case must give the right answer, or an error that `verify` sees too. It must harm no other
+//! object and no other namespace, and both of the guide's repairs must work.
+
+use super::*;
+
+/// Has the same history as `NAME`, so that its objects fit the same places.
+const TWIN: &str = "twin";
+const EXTRA: u64 = 999;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Shape {
+    /// Segments with hidden rows and receipts, and no tail.
+    Folded,
+    /// The same, and then a tail over two epochs.
+    Sealed,
+    /// The same again, and read-only.
+    Held,
+    /// Deleted, and then written again.
+    Reborn,
+    Deleted,
+}
+
+/// A bucket, the versions that its head and floor have had, and what its namespaces answer.
+struct Sound {
+    objects: Objects,
+    earlier: Vec<Objects>,
+    rows: [Rows; 2],
+}
+
+async fn build(rig: &Rig, shape: Shape) -> Sound {
+    let mut earlier = Vec::new();
+    let mut both = async |step: &dyn for<'a> Fn(&'a str) -> Step<'a>| {
+        earlier.push(rig.objects());
+        for name in [NAME, TWIN] {
+            step(name).take(rig).await;
+        }
+    };
+    if shape == Shape::Folded {
+        both(&|name| Step::Ballast(name)).await;
+    }
+    both(&|name| Step::Fold(name, 0..40)).await;
+    if shape == Shape::Reborn {
+        both(&|name| Step::Delete(name)).await;
+    }
+    both(&|name| Step::Fold(name, 38..42)).await;
+    if shape != Shape::Folded {
+        rig.kill_indexer();
+        both(&|name| Step::Append(name, 500..503)).await;
+        rig.restart_node().await;
+        both(&|name| Step::Append(name, 503..505)).await;
+    }
+    match shape {
+        Shape::Held => both(&|name| Step::Hold(name)).await,
+        Shape::Deleted => both(&|name| Step::Delete(name)).await,
+        Shape::Folded | Shape::Sealed | Shape::Reborn => {}
+    }
+    sleep(SWEEPING_TIME).await;
+    Sound { rows: [rig.rows(NAME).await, rig.rows(TWIN).await], objects: rig.objects(), earlier }
+}
+
+enum Step<'a> {
+    /// A segment that is too large to be merged with the later ones.
+    Ballast(&'a str),
+    Fold(&'a str, std::ops::Range<u64>),
+    Append(&'a str, std::ops::Range<u64>),
+    Hold(&'a str),
+    Delete(&'a str),
+}
+
+impl Step<'_> {
+    async fn take(self, rig: &Rig) {
+        match self {
+            Self::Ballast(name) => {
+                let row = |id| json!({"id": id, "tenant": name, "padding": "x".repeat(4_000)});
+                let body = json!({"upsert_rows": Vec::from_iter((38..900).map(row))});
+                let path = format!("/v2/namespaces/{name}");
+                assert_eq!(rig.call("POST", &path, body, None).await.0, 200);
+                rig.index(name).await;
+            }
+            Self::Fold(name, ids) => {
+                let (key, ids) = (ids.end.to_string(), Vec::from_iter(ids));
+                assert_eq!(rig.try_write(name, &ids, &[ids[0] / 2 + 1_000], Some(&key)).await, 200);
+                rig.index(name).await;
+            }
+            Self::Append(name, ids) => rig.append(name, ids).await,
+            Self::Hold(name) => assert_eq!(rig.set_read_only(name, true).await, 200),
+            Self::Delete(name) => assert_eq!(rig.delete(name).await, 200),
+        }
+    }
+}
+
+/// `heads`, `floors`, `chores`, `log`, `segments`, `receipts` or `checkpoints`.
+fn kind(key: &str) -> &str {
+    key.split('/').nth(if key.starts_with("namespaces/") { 2 } else { 0 }).unwrap()
+}
+
+/// What may be found at `key` in place of what was written.
+fn harms(sound: &Sound, key: &str) -> Vec<(&'static str, Option<Bytes>)> {
+    let body = &sound.objects[key];
+    let like = |name: &str| {
+        let is_like =
+            |other: &String| other != key && other.contains(name) && kind(other) == kind(key);
+        sound.objects.iter().find(|(other, _)| is_like(other)).map(|(_, body)| body)
+    };
+    let foreign = sound.objects.get(&key.replace(NAME, TWIN)).or(like(TWIN));
+    let mut bodies = Vec::from_iter(foreign.map(|it| ("foreign", it.clone())));
+    bodies.extend(like(NAME).map(|it| ("sibling", it.clone())));
+    bodies.extend(sound.earlier.iter().filter_map(|it| Some(("older", it.get(key)?.clone()))));
+    if let Some(last) = body.len().checked_sub(1) {
+        bodies.extend([0, last / 2, last].map(|length| ("cut", body.slice(..length))));
+        bodies.extend([20, last / 2, last - 8].map(|place| ("flipped", flipped(body, place))));
+    }
+    let bodies = bodies.into_iter().filter(|(_, other)| other != body);
+    bodies.map(|(harm, body)| (harm, Some(body))).chain([("lost", None)]).collect()
+}
+
+/// The rows but for the one that was written while the namespace was damaged.
+async fn old_rows(rig: &Rig, has_extra: bool) -> Rows {
+    let mut rows = rig.rows(NAME).await?;
+    if has_extra {
+        assert_eq!(rows.as_array_mut().unwrap().pop().unwrap()["id"], EXTRA);
+    }
+    Ok(rows)
+}
+
+async fn use_and_put_back(rig: &Rig, sound: &Sound, shape: Shape, key: &str) {
+    let ([expected, twins], before) = (&sound.rows, rig.keys("namespaces/tenant/"));
+    let damage = rig.damage().await;
+    assert!(damage.iter().all(|it| it.contains(NAME)), "{damage:?}");
+    assert_eq!(&rig.rows(TWIN).await, twins);
+    let rows = rig.rows(NAME).await;
+    assert!(rows == *expected || rows == Err(500) && !damage.is_empty(), "{rows:?} {damage:?}");
+    assert!(rig.is_listed(NAME).await || shape == Shape::Deleted);
+    let has_extra =
+        shape != Shape::Deleted && rig.try_write(NAME, &[EXTRA], &[], None).await == 200;
+    assert!(!(has_extra && shape == Shape::Held), "the hold was lifted");
+    sleep(SWEEPING_TIME).await;
+    assert!(rows == *expected || rig.keys("namespaces/tenant/").is_superset(&before));
+
+    rig.kill_all();
+    rig.replace(key, Some(sound.objects[key].clone()));
+    rig.restart_node().await;
+    assert_eq!(&old_rows(rig, has_extra).await, expected);
+    assert_eq!(rig.damage().await, [""; 0]);
+}
+
+async fn delete_and_load_again(rig: &Rig, shape: Shape) {
+    if shape == Shape::Held {
+        rig.set_read_only(NAME, false).await;
+    }
+    assert!(matches!(rig.delete(NAME).await, 200 | 404));
+    rig.write(NAME, &[EXTRA], &[]).await;
+    rig.restart_node().await;
+    assert_eq!(old_rows(rig, true).await, Ok(json!([])));
+}
+
+/// `kinds` are those that the shape must have among its objects.
+fn try_all(shape: Shape, kinds: &[&str]) {
+    let sound = tell_afresh(async |rig| build(rig, shape).await);
+    let keys = Vec::from_iter(sound.objects.keys().filter(|key| key.contains(NAME)));
+    assert!(kinds.iter().all(|it| keys.iter().any(|key| kind(key) == *it)), "{keys:?}");
+    let mut failures = Vec::new();
+    for key in keys {
+        for (harm, body) in harms(&sound, key) {
+            let mut objects = sound.objects.clone();
+            objects.remove(key);
+            objects.extend(body.map(|body| (key.clone(), body)));
+            let put_back = async |rig: &Rig| use_and_put_back(rig, &sound, shape, key).await;
+            let mut told = tell_from(1, &objects, put_back);
+            // A deletion is a swap of the head, so it needs one.
+            if told.is_ok() && kind(key) != "heads" {
+                told = tell_from(1, &objects, async |rig| delete_and_load_again(rig, shape).await);
+            }
+            failures.extend(told.err().map(|reason| format!("{key}, {harm}: {reason}")));
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn no_damage_to_an_indexed_namespace_gives_a_wrong_answer_or_destroys_anything() {
+    try_all(Shape::Folded, &["heads", "floors", "chores", "segments", "receipts", "checkpoints"]);
+}
+
+#[test]
+fn nor_to_one_with_a_sealed_tail() {
+    try_all(Shape::Sealed, &["log", "segments"]);
+}
+
+#[test]
+fn nor_to_one_that_is_read_only() {
+    try_all(Shape::Held, &["log"]);
+}
+
+#[test]
+fn nor_to_one_that_was_deleted_and_written_again() {
+    try_all(Shape::Reborn, &["log"]);
+}
+
+#[test]
+fn nor_to_one_that_is_deleted() {
+    try_all(Shape::Deleted, &["heads", "receipts"]);
+}

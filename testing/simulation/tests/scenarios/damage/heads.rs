@@ -1,0 +1,136 @@
+//! Heads that are lost, old, or another namespace's.
+
+use super::*;
+
+const HEAD: &str = "heads/tenant";
+const FLOOR: &str = "floors/tenant";
+
+/// Two folds, and all the objects as they were after the first.
+async fn fold_twice(rig: &Rig) -> Objects {
+    rig.write(NAME, &[1, 2, 3], &[]).await;
+    rig.index(NAME).await;
+    let older = rig.objects();
+    rig.write(NAME, &[4], &[1]).await;
+    rig.index(NAME).await;
+    older
+}
+
+#[test]
+fn a_missing_head_is_damage() {
+    tell_afresh(async |rig| {
+        fold_twice(rig).await;
+        rig.survive(&[(HEAD, None)]).await;
+    });
+}
+
+#[test]
+fn a_sweep_notices_a_missing_head_whose_floor_is_missing_too() {
+    tell_afresh(async |rig| {
+        fold_twice(rig).await;
+        rig.write(NAME, &[5], &[]).await;
+        let (expected, before) = (rig.rows(NAME).await, rig.keys("namespaces/"));
+        rig.kill_all();
+        let (exact, _) = (rig.replace(HEAD, None), rig.replace(FLOOR, None));
+        assert!(!rig.damage().await.is_empty());
+        rig.restart_node().await;
+        sleep(SWEEPING_TIME).await;
+        assert_eq!(rig.try_write(NAME, &[6], &[], None).await, 500);
+        assert_eq!(rig.keys("namespaces/"), before);
+        rig.replace(HEAD, exact);
+        assert_eq!(rig.rows(NAME).await, expected);
+    });
+}
+
+/// Only a listing could tell, and no request makes one.
+#[test]
+#[should_panic(expected = "known bug missing_head")]
+fn a_request_notices_a_missing_head_whose_floor_is_missing_too() {
+    tell_afresh(async |rig| {
+        fold_twice(rig).await;
+        rig.fleet.stop(NODE).await;
+        rig.keys("chores/").iter().for_each(|marker| drop(rig.replace(marker, None)));
+        assert!(rig.replace(HEAD, None).is_some() && rig.replace(FLOOR, None).is_some());
+        rig.restart_node().await;
+        let rows = rig.rows(NAME).await;
+        assert!(rows != Err(404), "known bug missing_head");
+    });
+}
+
+#[test]
+fn an_older_head_is_damage() {
+    tell_afresh(async |rig| {
+        let older = fold_twice(rig).await;
+        rig.survive(&[(HEAD, Some(older[HEAD].clone()))]).await;
+    });
+}
+
+#[test]
+fn another_namespaces_head_is_damage() {
+    tell_afresh(async |rig| {
+        fold_twice(rig).await;
+        rig.write("other", &[7], &[]).await;
+        assert_eq!(rig.delete("other").await, 200);
+        let other = rig.world.storage.read("heads/other");
+        rig.survive(&[(HEAD, other), (FLOOR, None)]).await;
+    });
+}
+
+#[test]
+fn a_deletion_cannot_be_undone_by_an_older_head_from_the_moment_that_it_is_acknowledged() {
+    tell_afresh(async |rig| {
+        fold_twice(rig).await;
+        let older = rig.world.storage.read(HEAD);
+        assert_eq!(rig.delete(NAME).await, 200);
+        rig.kill_all();
+        rig.replace(HEAD, older);
+        rig.restart_node().await;
+        assert_eq!(rig.rows(NAME).await, Err(500));
+    });
+}
+
+#[test]
+fn a_delete_is_applied_although_the_head_was_once_said_to_be_absent() {
+    tell_afresh(async |rig| {
+        rig.write(NAME, &[1, 2], &[]).await;
+        rig.fleet.stop(NODE).await;
+        rig.restart_node().await;
+        rig.world.storage.lie_once(HEAD, None);
+        rig.write(NAME, &[], &[1]).await;
+        assert_eq!(rig.rows(NAME).await, Ok(json!([{"id": 2, "tenant": NAME}])));
+    });
+}
+
+#[test]
+fn a_head_that_is_cut_short_stays_in_the_listing_and_a_deleted_namespace_does_not() {
+    tell_afresh(async |rig| {
+        for name in [NAME, "deleted", "deleted-long-ago"] {
+            rig.write(name, &[1], &[]).await;
+        }
+        assert_eq!([rig.delete("deleted").await, rig.delete("deleted-long-ago").await], [200; 2]);
+        sleep(ms(3_000)).await;
+        rig.replace("floors/deleted-long-ago", None);
+        let exact = rig.world.storage.read(HEAD).unwrap();
+        for lost_bytes in [1, 2, 3, exact.len() - 1] {
+            rig.replace(HEAD, Some(exact.slice(..exact.len() - lost_bytes)));
+            assert!(rig.is_listed(NAME).await);
+        }
+        assert!(!rig.is_listed("deleted").await && !rig.is_listed("deleted-long-ago").await);
+    });
+}
+
+/// The bucket is then exactly what it would be had the second write's fold never been published.
+#[test]
+#[should_panic(expected = "known bug wrong_head")]
+fn an_older_head_is_noticed_even_beside_its_own_floor() {
+    tell_afresh(async |rig| {
+        let older = fold_twice(rig).await;
+        let expected = rig.rows(NAME).await;
+        rig.kill_all();
+        for (key, body) in older.into_iter().filter(|(key, _)| key.contains(NAME)) {
+            rig.replace(&key, Some(body));
+        }
+        rig.restart_node().await;
+        let rows = rig.rows(NAME).await;
+        assert!(rows == expected || rows == Err(500), "known bug wrong_head: {rows:?}");
+    });
+}

@@ -1,0 +1,143 @@
+//! Entries and seals that are lost, misread, or another namespace's.
+
+use super::*;
+
+const FLOOR: &str = "floors/tenant";
+
+/// With no floor, only the later entries can tell.
+#[test]
+fn an_entry_that_is_lost_anywhere_but_at_the_end_is_damage_even_without_a_floor() {
+    let objects = tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..125).await;
+        rig.objects()
+    });
+    for lost in 0..124 {
+        let told = tell_from(1, &Objects::new(), async |rig| {
+            rig.kill_all();
+            for (key, body) in objects.iter().filter(|(key, _)| *key != FLOOR) {
+                rig.replace(key, Some(body.clone()));
+            }
+            rig.replace(&slot(NAME, 1, lost), None);
+            rig.restart_node().await;
+            assert_eq!(rig.rows(NAME).await, Err(500));
+        });
+        told.unwrap_or_else(|reason| panic!("slot {lost}: {reason}"));
+    }
+}
+
+#[test]
+fn any_run_of_lost_entries_is_damage_and_can_be_put_back() {
+    for lost in [3..4, 2..50, 59..60, 1..60] {
+        tell_afresh(async |rig| {
+            rig.kill_indexer();
+            rig.append(NAME, 0..60).await;
+            sleep(ms(2_000)).await;
+            let keys = Vec::from_iter(lost.map(|lost| slot(NAME, 1, lost)));
+            rig.survive(&Vec::from_iter(keys.iter().map(|key| (&**key, None)))).await;
+        });
+    }
+}
+
+#[test]
+fn entries_beyond_a_gap_that_was_sealed_by_mistake_are_kept_and_reported() {
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..70).await;
+        rig.kill_all();
+        (2..65).for_each(|lost| drop(rig.replace(&slot(NAME, 1, lost), None)));
+        rig.replace(FLOOR, None);
+        rig.restart_node().await;
+        sleep(SWEEPING_TIME).await;
+        assert_eq!(rig.fleet.holders(NAME), [NODE]);
+        assert!((65..70).all(|kept| rig.objects().contains_key(&slot(NAME, 1, kept))));
+        assert!(rig.damage().await[0].contains(&slot(NAME, 1, 2)));
+    });
+}
+
+/// Two entries, a seal, and an entry of the next epoch. Gives the seal's key.
+async fn take_over_once(rig: &Rig) -> String {
+    rig.kill_indexer();
+    rig.append(NAME, 0..2).await;
+    rig.restart_node().await;
+    rig.append(NAME, 2..3).await;
+    slot(NAME, 1, 2)
+}
+
+#[test]
+fn one_bad_reply_for_a_seal_or_an_entry_fails_nothing() {
+    for misread in [1, 2] {
+        tell_afresh(async |rig| {
+            take_over_once(rig).await;
+            let (expected, key) = (rig.rows(NAME).await, slot(NAME, 1, misread));
+            rig.kill_all();
+            rig.world.storage.lie_once(&key, Some(flipped(&rig.objects()[&key], 60)));
+            for _ in 0..2 {
+                rig.restart_node().await;
+                assert_eq!(rig.rows(NAME).await, expected);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_damaged_seal_can_be_put_back() {
+    tell_afresh(async |rig| {
+        let seal = take_over_once(rig).await;
+        rig.survive(&[(&seal, Some(flipped(&rig.objects()[&seal], 60)))]).await;
+    });
+}
+
+#[test]
+fn another_namespaces_entry_or_seal_is_damage() {
+    for place in [1, 2] {
+        tell_afresh(async |rig| {
+            rig.kill_indexer();
+            rig.append("other", 10..12).await;
+            rig.append(NAME, 0..3).await;
+            rig.restart_node().await;
+            rig.rows("other").await.unwrap();
+            let foreign = rig.world.storage.read(&slot("other", 1, place));
+            rig.survive(&[(&slot(NAME, 1, place), foreign), (FLOOR, None)]).await;
+        });
+    }
+}
+
+#[test]
+fn a_follower_whose_owner_is_gone_does_not_take_a_lost_entry_for_the_end_of_the_log() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        plan.indexers = 0;
+        let client = Client::new(Fleet::launch(&world, plan));
+        let fleet = &client.fleet;
+        fleet.settle().await;
+        let (owner, follower) = create(&client).await;
+        fleet.follow(follower, NAME, owner);
+        sleep(ms(2_000)).await;
+        let _no_takeover = [0, 1, 2].map(|node| world.refuse_roster_swaps(node));
+        let _unfed = world.sever(Place::Process(owner), Place::Process(follower));
+        succeed(&client, owner, remove(1)).await;
+        sleep(ms(2_000)).await;
+        world.storage.overwrite(&slot(NAME, 1, 1), None);
+        let _gone = world.sever(Place::Process(owner), Place::Processes);
+        assert_eq!(fleet.followers(NAME), [follower]);
+        client.try_once(follower, NAME, READ, ms(3_000)).await;
+        client.check();
+    });
+    told.unwrap();
+}
+
+/// The bucket is then exactly what it would be had the owner died before it sent the entry.
+#[test]
+#[should_panic(expected = "known bug lost_last_entry")]
+fn the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it() {
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..2).await;
+        rig.kill_all();
+        assert!(rig.replace(&slot(NAME, 1, 1), None).is_some());
+        rig.restart_node().await;
+        let rows = rig.rows(NAME).await;
+        assert!(rows == Err(500), "known bug lost_last_entry: {rows:?}");
+    });
+}

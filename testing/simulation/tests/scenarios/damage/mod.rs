@@ -1,0 +1,198 @@
+//! When the bucket loses or spoils an object, requests get errors, and nothing else is destroyed.
+
+mod every_object;
+mod heads;
+mod log;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_model::Name;
+use freshet_simulation::world::{Computer, World};
+use freshet_storage::verify::Verifier;
+use serde_json::{Value, json};
+
+use super::*;
+
+const NODE: usize = 0;
+const OPERATOR: usize = 9;
+/// Ample for a sweep to open a namespace, and for its orphans to be deleted.
+const SWEEPING_TIME: Duration = ms(20_000);
+
+type Objects = BTreeMap<String, Bytes>;
+/// The rows, or the status of a reply that has none.
+type Rows = Result<Value, u16>;
+
+/// One node and one indexer, whose replies need not be right.
+struct Rig {
+    world: Arc<World>,
+    fleet: Arc<Fleet>,
+}
+
+/// Tells `story` of a cluster that starts on `objects`.
+fn tell_from<T>(
+    seed: u64,
+    objects: &Objects,
+    story: impl AsyncFnOnce(&Rig) -> T,
+) -> Result<T, String> {
+    world::run(seed, async |world| {
+        for (key, body) in objects {
+            world.storage.overwrite(key, Some(body.clone()));
+        }
+        let mut plan = Plan::default();
+        (plan.nodes, plan.settings.grace, plan.settings.checkpoint_lookups) = (1, ms(200), 1);
+        let fleet = Fleet::launch(&world, plan);
+        fleet.settle().await;
+        story(&Rig { world, fleet }).await
+    })
+}
+
+fn tell_afresh<T>(story: impl AsyncFnOnce(&Rig) -> T) -> T {
+    tell_from(0, &Objects::new(), story).unwrap_or_else(|reason| panic!("{reason}"))
+}
+
+impl Rig {
+    /// Resends for a while as long as the answer is a 503.
+    async fn call(&self, method: &str, path: &str, body: Value, key: Option<&str>) -> (u16, Value) {
+        let (host, node) =
+            (self.fleet.computer(NODE).unwrap().host(), self.fleet.node(NODE).unwrap());
+        for _ in 0..20 {
+            let mut request = http::Request::builder().method(method).uri(path);
+            if let Some(key) = key {
+                request = request.header("idempotency-key", key);
+            }
+            let body = if body.is_null() { Bytes::new() } else { body.to_string().into() };
+            let (node, request) = (node.clone(), request.body(body).unwrap());
+            let reply = host.spawn(async move { node.handle(request).await }).await;
+            if reply.status() != 503 {
+                return (reply.status().as_u16(), serde_json::from_slice(reply.body()).unwrap());
+            }
+            sleep(ms(500)).await;
+        }
+        (503, Value::Null)
+    }
+
+    async fn try_write(&self, name: &str, ids: &[u64], deletes: &[u64], key: Option<&str>) -> u16 {
+        let rows = Vec::from_iter(ids.iter().map(|id| json!({"id": id, "tenant": name})));
+        let body = json!({"upsert_rows": rows, "deletes": deletes});
+        self.call("POST", &format!("/v2/namespaces/{name}"), body, key).await.0
+    }
+
+    async fn write(&self, name: &str, ids: &[u64], deletes: &[u64]) {
+        assert_eq!(self.try_write(name, ids, deletes, None).await, 200);
+    }
+
+    /// One entry for each id.
+    async fn append(&self, name: &str, ids: std::ops::Range<u64>) {
+        for id in ids {
+            self.write(name, &[id], &[]).await;
+        }
+    }
+
+    async fn delete(&self, name: &str) -> u16 {
+        self.call("DELETE", &format!("/v2/namespaces/{name}"), Value::Null, None).await.0
+    }
+
+    async fn set_read_only(&self, name: &str, read_only: bool) -> u16 {
+        let path = format!("/v1/namespaces/{name}/metadata");
+        self.call("PATCH", &path, json!({"read_only": read_only}), None).await.0
+    }
+
+    async fn rows(&self, name: &str) -> Rows {
+        let query =
+            json!({"rank_by": ["id", "asc"], "top_k": 1000, "include_attributes": ["tenant"]});
+        match self.call("POST", &format!("/v2/namespaces/{name}/query"), query, None).await {
+            (200, reply) => Ok(reply["rows"].clone()),
+            (status, _) => Err(status),
+        }
+    }
+
+    async fn is_listed(&self, name: &str) -> bool {
+        let (_, reply) = self.call("GET", "/v1/namespaces", Value::Null, None).await;
+        reply["namespaces"].as_array().unwrap().contains(&json!({"id": name}))
+    }
+
+    /// Waits until the log is indexed and collected.
+    async fn index(&self, name: &str) {
+        Client::new(self.fleet.clone()).await_index(name).await;
+        sleep(ms(3_000)).await;
+    }
+
+    /// What `freshet verify` says is damaged, when it is given no names.
+    async fn damage(&self) -> Vec<String> {
+        let computer = Computer::new(&self.world, "operator", Default::default());
+        let host = computer.host();
+        let bucket = self.world.bucket(OPERATOR, &host);
+        let verifier = Verifier { host: &host, bucket: &bucket, progress: &|_, _| {} };
+        let mut damage = Vec::new();
+        for name in verifier.names().await.unwrap() {
+            damage.extend(verifier.verify(&name).await.unwrap().damage);
+        }
+        damage
+    }
+
+    fn kill_indexer(&self) {
+        self.fleet.kill(NODE + 1);
+    }
+
+    fn kill_all(&self) {
+        self.fleet.addresses().for_each(|address| self.fleet.kill(address));
+    }
+
+    /// With an empty cache, and leaving the indexer as it is.
+    async fn restart_node(&self) {
+        self.fleet.kill(NODE);
+        self.fleet.disk(NODE).wipe();
+        self.fleet.start(NODE);
+        self.fleet.settle().await;
+    }
+
+    fn objects(&self) -> Objects {
+        self.world.storage.objects.contents()
+    }
+
+    fn keys(&self, prefix: &str) -> BTreeSet<String> {
+        self.objects().into_keys().filter(|key| key.starts_with(prefix)).collect()
+    }
+
+    /// Gives what was there.
+    fn replace(&self, key: &str, body: Option<Bytes>) -> Option<Bytes> {
+        let before = self.world.storage.read(key);
+        self.world.storage.overwrite(key, body);
+        before
+    }
+
+    /// Kills everything and does the `harms`. `NAME` must then fail, lose no other object, and be
+    /// whole once those are undone.
+    async fn survive(&self, harms: &[(&str, Option<Bytes>)]) {
+        let expected = self.rows(NAME).await;
+        self.kill_all();
+        let exact =
+            Vec::from_iter(harms.iter().map(|(key, it)| (key, self.replace(key, it.clone()))));
+        let before = self.keys("namespaces/tenant/");
+        assert!(!self.damage().await.is_empty());
+        self.restart_node().await;
+        assert_eq!(self.rows(NAME).await, Err(500));
+        assert_eq!(self.try_write(NAME, &[999], &[], None).await, 500);
+        sleep(SWEEPING_TIME).await;
+        assert!(self.is_listed(NAME).await && self.keys("namespaces/tenant/").is_superset(&before));
+        self.kill_all();
+        exact.into_iter().for_each(|(key, body)| drop(self.replace(key, body)));
+        self.restart_node().await;
+        assert_eq!(self.rows(NAME).await, expected);
+        assert_eq!(self.damage().await, [""; 0]);
+    }
+}
+
+fn slot(name: &str, epoch: u32, slot: u64) -> String {
+    use freshet_storage::position::Epoch;
+    let position = Epoch(epoch).start().advance(slot);
+    freshet_storage::paths::Part::Log(position).key(&Name::new(name).unwrap())
+}
+
+fn flipped(body: &Bytes, place: usize) -> Bytes {
+    let mut bytes = body.to_vec();
+    bytes[place] ^= 4;
+    bytes.into()
+}
