@@ -1,0 +1,102 @@
+//! A bucket that the build of commit 2dae3d4 left behind when it was killed, and what it answered.
+//!
+//! It has segments, a log tail over two epochs with seals and a compressed entry, receipts, a branch,
+//! a read-only namespace and a deleted one. Never write it anew: no later build could.
+
+use std::path::{Path, PathBuf};
+
+use freshet_local::Client;
+use serde_json::{Value, json};
+
+use crate::fixture::{Cluster, settled};
+use crate::table::Table;
+use crate::tool::tool;
+use crate::verify::{final_status, plant};
+
+const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/bucket-2dae3d4");
+const RECORD: &str = include_str!("../fixtures/bucket-2dae3d4.json");
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn recorded(list: &str) -> Vec<Value> {
+    serde_json::from_str::<Value>(RECORD).unwrap()[list].as_array().unwrap().clone()
+}
+
+/// With no process running.
+async fn older_cluster() -> Cluster {
+    let cluster = Cluster::start(1, &[]).await;
+    cluster.node(0).kill().await;
+    cluster.indexer(0).kill().await;
+    for path in files(Path::new(FOLDER)) {
+        let key = format!("freshet/{}", path.strip_prefix(FOLDER).unwrap().display());
+        plant(&cluster, &key, Some(std::fs::read(&path).unwrap())).await;
+    }
+    cluster
+}
+
+async fn check_answers(client: &Client) {
+    for case in recorded("answers") {
+        let name = case["namespace"].as_str().unwrap();
+        let reply = settled(async || client.query(name, &case["query"]).await).await;
+        let mut body = if reply.status == 404 { Value::Null } else { reply.ok().unwrap() };
+        for row in body["rows"].as_array_mut().into_iter().flatten() {
+            row.as_object_mut().unwrap().remove("$dist");
+        }
+        assert_eq!(body.get("aggregations").unwrap_or(&body["rows"]), &case["answer"], "{case}");
+    }
+    let listed = settled(async || client.get("/v1/namespaces").await).await.ok().unwrap();
+    let names = ["branch", "cases", "held", "logged"].map(|name| json!({"id": name}));
+    assert_eq!(listed["namespaces"], json!(names));
+}
+
+#[tokio::test]
+async fn a_bucket_that_an_older_build_wrote_is_served_with_the_same_answers() {
+    let cluster = older_cluster().await;
+    tool(&cluster, "verify").await.ok();
+    cluster.node(0).start().await.unwrap();
+    let client = cluster.client(0);
+    assert!(tool(&cluster, "features").await.ok().stdout.contains("corrections-1: on"));
+
+    // Each of these would bring a deleted row back if its receipt were not understood.
+    for resend in recorded("resends") {
+        let text = |field: &str| resend[field].as_str().unwrap().to_owned();
+        let client = client.clone().with_header("idempotency-key", &text("key"));
+        let path = format!("/v2/namespaces/{}", text("namespace"));
+        settled(async || client.send("POST", &path, text("body")).await).await.ok().unwrap();
+    }
+    assert!(settled(async || client.delete("held").await).await.ok().is_err());
+    check_answers(&client).await;
+
+    cluster.indexer(0).start().await.unwrap();
+    for name in ["cases", "logged"] {
+        Table::new(name, 0).until_indexed(&client).await;
+    }
+    cluster.restart_nodes(|node| node.wipe().unwrap()).await;
+    check_answers(&client).await;
+    tool(&cluster, "verify").await.ok();
+}
+
+/// Such a head has no floor, and does not say whose it is.
+#[tokio::test]
+async fn an_older_builds_head_that_is_lost_or_misplaced_gives_errors_until_it_is_put_back() {
+    let cluster = older_cluster().await;
+    let head = |name: &str| Some(std::fs::read(format!("{FOLDER}/heads/{name}")).unwrap());
+    plant(&cluster, "freshet/heads/logged", None).await;
+    plant(&cluster, "freshet/heads/branch", head("cases")).await;
+    tool(&cluster, "verify").await.failed("2 damaged");
+    cluster.node(0).start().await.unwrap();
+    let (client, query) = (cluster.client(0), json!({"top_k": 1}));
+    settled(async || client.query("cases", &query).await).await.ok().unwrap();
+    for name in ["logged", "branch"] {
+        assert_eq!(final_status(&client, name).await, 500);
+    }
+    cluster.node(0).kill().await;
+    for name in ["logged", "branch"] {
+        plant(&cluster, &format!("freshet/heads/{name}"), head(name)).await;
+    }
+    cluster.node(0).start().await.unwrap();
+    check_answers(&client).await;
+}
