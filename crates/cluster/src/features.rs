@@ -11,14 +11,7 @@ use freshet_bucket::{Bucket, Swapped, Tag, Unreachable};
 use freshet_format::{DecodeError, Feature, envelope};
 use freshet_host::Host;
 
-use crate::{Member, ROSTER_KEY, Roster, RosterVersion};
-
-/// The formats and messages that came with the corrections of the changelog. A build that has it
-/// writes them unconditionally, so it joins only where it is on, and turns it on by itself.
-pub const CORRECTIONS: Feature = Feature {
-    name: "corrections-1",
-    summary: "Keeps out builds that would misread newer objects. This build needs it on.",
-};
+use crate::{CORRECTIONS, Member, ROSTER_KEY, Roster, RosterVersion};
 
 /// Each attempt is lost only to a member that joins, leaves or is evicted meanwhile.
 const MAX_ATTEMPTS: usize = 20;

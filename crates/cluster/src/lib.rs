@@ -23,11 +23,11 @@ mod view;
 
 pub use config::ClusterConfig;
 pub use errors::{JoinError, NoProof};
-pub use features::{CORRECTIONS, FeatureError, read_roster, turn_on};
+pub use features::{FeatureError, read_roster, turn_on};
 pub use pause::LastPause;
 pub use process::{AdoptError, Cluster, adopt};
 pub use roster::{
-    HEADS_PREFIX, Incarnation, Member, ROSTER_KEY, Role, Roster, RosterVersion, Secret,
+    CORRECTIONS, HEADS_PREFIX, Incarnation, Member, ROSTER_KEY, Role, Roster, RosterVersion, Secret,
 };
 pub use transport::*;
 pub use view::{Standing, View};

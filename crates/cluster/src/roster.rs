@@ -12,7 +12,12 @@ use freshet_format::{Damaged, DecodeError, Feature, Unknown};
 use freshet_host::Host;
 use serde::{Deserialize, Serialize};
 
-use crate::CORRECTIONS;
+/// The formats and messages that came with the corrections of the changelog. A build that has it
+/// writes them unconditionally, so it joins only where it is on, and turns it on by itself.
+pub const CORRECTIONS: Feature = Feature {
+    name: "corrections-1",
+    summary: "Keeps out builds that would misread newer objects. This build needs it on.",
+};
 
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
