@@ -31,7 +31,6 @@ mod pins;
 mod planted;
 mod purge;
 mod replica;
-mod save_hint;
 mod settings;
 pub mod state;
 mod tenure;

@@ -26,7 +26,6 @@ use crate::index::{self, PublisherHandle};
 use crate::leaving::Leaving;
 use crate::purge;
 use crate::replica::{Replica, Update, measure_recall};
-use crate::save_hint::keep_hint_saved;
 use crate::state::{Documents, State};
 use crate::tenure::Tenure;
 use crate::write::{FirstBinding, Identity, Writer};
@@ -47,12 +46,10 @@ impl Owner {
     pub fn start(replica: Replica, saved: SavedHead, handed_over_at: Option<Position>) -> Self {
         let state = replica.read(State::clone).expect("a replica is loaded before it is promoted");
         let (replica, head) = (Arc::new(replica), saved.head.clone());
-        replica.follow_hint(&head);
         let tenure = Arc::new(Tenure::new(replica.clone(), &state, saved, handed_over_at));
         let collector = Collector::start(tenure.clone());
         let writer = Writer::start(tenure.clone(), collector.clone(), &head, &state);
         let publisher = PublisherHandle::start(tenure.clone(), collector.clone(), &head);
-        tenure.run_until_ended(keep_hint_saved(tenure.clone(), collector.clone()));
         Self { replica, tenure, writer, publisher, collector }
     }
 

@@ -259,7 +259,6 @@ impl Tenure {
         // The owner of a damaged namespace has applied nothing, and must not hide what is missing.
         let end = |state: &State| state.documents.existing().is_ok().then_some(state.end);
         let applied = self.replica.read(end).ok().flatten().or(saved.head.applied);
-        let effort_hint = self.replica.tuning().hint(saved.head.generation);
         // We have outlived opening it, unless we never tried.
         let is_aside =
             |state: &State| matches!(state.documents, Documents::Damaged(Error::SetAside(_)));
@@ -268,7 +267,7 @@ impl Tenure {
             failed_opens: if is_opened { FailedOpens::default() } else { saved.head.failed_opens },
             age: self.age(),
             applied,
-            effort_hint,
+            effort_hint: None,
             ..saved.head.revised(self.context.host.random())
         }
     }

@@ -264,7 +264,6 @@ async fn swap_and_load(
         if let (Ok(Some(live)), true) = (&indexed, found.has_open_log()) {
             let state = State::replay(context, name, head, Some(live.clone()), vec![]).await?;
             let replica = Replica::new(context.clone(), name.clone()).with_state(state);
-            replica.follow_hint(head);
             let _ = preview.send(replica);
         }
         Ok(indexed)

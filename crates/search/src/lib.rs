@@ -36,7 +36,7 @@ use std::ops::Range;
 
 pub use doubt::{Doubt, Widened};
 use freshet_format::Round;
-pub use freshet_vector::{Effort, Efforts, QueryClass};
+pub use freshet_vector::Effort;
 pub use hidden::{Checkpoint, Hidden};
 pub use query::{Search, TestedRows};
 pub use readiness::check_text_is_indexed;

@@ -63,8 +63,7 @@ pub struct Head {
     /// The least number of replicas to keep warm, or zero if the namespace is not pinned.
     #[serde(default)]
     pub pinned_replicas: u16,
-    /// What audits have shown of the effort that approximate searches need. No answer's freshness
-    /// or validity depends on it, so a reader that does not understand it ignores it.
+    /// The efforts that earlier versions learned. It is ignored, and dropped at the next revision.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub effort_hint: Option<Bytes>,
     /// Whether the namespace is read-only, and where it came from.

@@ -1,7 +1,7 @@
 //! The second level of a large segment's index: its clusters lie in *groups* with similar centroids.
 //!
-//! A search ranks the groups' centres, and then only the centroids of the groups that it *opens*. A
-//! segment that is far from the query therefore costs it little more than those centres.
+//! A query's [home](crate::home) is looked for only in the few groups whose centres are nearest. That
+//! spares a build most of the centroids, for each of its rows.
 
 use std::ops::Range;
 

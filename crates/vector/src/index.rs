@@ -56,7 +56,7 @@ pub struct Directory {
     #[serde(default)]
     pub(crate) worst_code_error: Option<f32>,
     /// For each cluster, the distances from its centroid within which a quarter of its rows lie,
-    /// and all of them. The very nearest row would say more about chance than about the cluster.
+    /// and all of them. They are part of the format, but no search needs them now.
     pub(crate) inner_radii: Vec<f32>,
     pub(crate) outer_radii: Vec<f32>,
     /// The first row of each cluster, and then the number of rows.
@@ -264,10 +264,6 @@ impl Index {
 
     pub(crate) fn rows_of(&self, cluster: u32) -> Range<u32> {
         self.directory.starts[cluster as usize]..self.directory.starts[cluster as usize + 1]
-    }
-
-    pub(crate) fn cluster_of(&self, row: u32) -> u32 {
-        self.directory.starts[1..].partition_point(|&end| end <= row) as u32
     }
 
     /// The block of `array` that holds `row`.

@@ -4,9 +4,9 @@
 //! vectors are grouped into *clusters*, each around a *centroid*, and each vector is also stored as
 //! a *code*: a copy compressed to a few bits a dimension, from which its distance can be estimated.
 //!
-//! A search ranks the centroids, and scores the codes of the matching rows in the nearest clusters,
-//! until the other clusters are unlikely to hold better rows. It then reads the full vectors of a
-//! *shortlist*, and measures those. The tail, which has the latest writes, is scanned exactly.
+//! A search scores the codes of all the matching rows, those of the nearest clusters first. It then
+//! reads the full vectors of a *shortlist*, and measures those. The tail, which has the latest writes,
+//! is scanned exactly.
 //!
 //! Whatever the path, a search returns as many rows as were asked for or as match, each with its
 //! true distance. Only which rows it finds in segments is approximate. [`Nearest`] is the place to start.
@@ -18,7 +18,6 @@ mod codes;
 mod effort;
 mod exact;
 mod frame;
-mod frontier;
 mod groups;
 mod home;
 mod index;
@@ -29,6 +28,7 @@ mod nearest;
 mod neighbor;
 mod paged_array;
 mod parts;
+mod plan;
 mod points;
 mod probe;
 mod ranking;
@@ -42,7 +42,6 @@ mod scorer;
 mod shortlist;
 mod signs;
 mod spans;
-mod stopping;
 mod tail;
 mod target;
 #[cfg(test)]
@@ -52,7 +51,7 @@ mod top_k;
 pub use all_vectors::AllVectors;
 pub use build::IndexBuilder;
 pub use candidates::Candidates;
-pub use effort::{Effort, Efforts, QueryClass};
+pub use effort::Effort;
 pub use home::check_placement;
 pub use index::{Directory, Index};
 pub use kernels::floats::dot;

@@ -10,12 +10,12 @@ use crate::frame::MAX_COORDINATE;
 use crate::index::Index;
 use crate::kernels::floats;
 use crate::mapping::Reordered;
-use crate::probe::Probe;
+use crate::probe::{self, Probe, Probed};
 use crate::rerank::Rerank;
 use crate::tail::TailScan;
 use crate::target::Target;
 use crate::top_k::TopK;
-use crate::{Candidates, Chunks, Efforts, Neighbor, Part, Parts, QueryClass, TailVectors};
+use crate::{Candidates, Chunks, Effort, Neighbor, Part, Parts, TailVectors};
 
 enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for.
@@ -31,8 +31,8 @@ enum Stage {
 pub struct Nearest {
     best: TopK,
     exact: bool,
-    efforts: Efforts,
-    class: Option<QueryClass>,
+    effort: Effort,
+    is_approximate: bool,
     stage: Stage,
 }
 
@@ -44,8 +44,8 @@ impl Nearest {
         Self {
             best: TopK::new(attribute.metric, query, count.max(1)),
             exact: exact || clamped,
-            efforts: Efforts::default(),
-            class: None,
+            effort: Effort::LEAST,
+            is_approximate: false,
             stage: if count == 0 {
                 Stage::Done(Ok(()))
             } else {
@@ -55,26 +55,26 @@ impl Nearest {
     }
 
     /// Sets how hard it tries, before it is run.
-    pub fn set_efforts(&mut self, efforts: Efforts) {
-        self.efforts = efforts;
+    pub fn set_effort(&mut self, effort: Effort) {
+        self.effort = effort;
     }
 
-    /// Its class, once it has run. It has none if no effort could have changed its answer.
-    pub fn class(&self) -> Option<QueryClass> {
-        self.class
+    /// Whether it may have missed a row, once it has run.
+    pub fn is_approximate(&self) -> bool {
+        self.is_approximate
     }
 
     /// A rough forecast of the CPU time of a warm search over so many rows.
     pub fn cost(&self, segment_rows: u64, tail_rows: u64) -> Duration {
         const BYTES_PER_NANOSECOND: u64 = 10;
         let (dimensions, count) = (self.best.query.0.len() as u64, self.best.count as u64);
-        let (coded_rows, full_rows) = if self.exact {
+        let (sifted_rows, full_rows) = if self.exact {
             (0, segment_rows)
         } else {
-            let probed = 16 * (segment_rows * count.isqrt().max(3) / 3).isqrt();
-            (probed.min(segment_rows), (4 * count).min(segment_rows + tail_rows))
+            (segment_rows, (4 * count).min(segment_rows + tail_rows))
         };
-        let bytes = (coded_rows + tail_rows + 4 * full_rows) * (dimensions + 16);
+        let sign_bytes = sifted_rows * (dimensions.min(256) / 8 + 4);
+        let bytes = sign_bytes + (tail_rows + 4 * full_rows) * (dimensions + 16);
         Duration::from_nanos(bytes / BYTES_PER_NANOSECOND)
     }
 
@@ -134,12 +134,12 @@ impl Nearest {
             .map(|(segment, &(index, rows))| Target::new(segment, index, rows, &self.best, reader))
             .collect();
         // Damage shows again when the real search meets it.
-        let _ = Probe::default().run(&targets, self.best.count, &self.efforts);
+        let _ = Probe::default().run(&targets, self.best.count, self.effort);
     }
 
     /// The part of [`Self::run`] that may wait for blocks.
     pub fn search_segments(&mut self, parts: &Parts<'_>, reader: &Reader) -> Result<(), ReadError> {
-        let Self { best, stage, exact, efforts, class } = self;
+        let Self { best, stage, exact, effort, is_approximate } = self;
         if parts.segments.iter().any(|(index, _)| index.dimensions() != best.query.0.len()) {
             return Err(Damaged::new("segment differs from the schema in its dimensions").into());
         }
@@ -163,9 +163,11 @@ impl Nearest {
                             Target::new(segment, index, candidates, best, reader)
                         })
                         .collect();
-                    let shortlist;
-                    (shortlist, *class) = probe.run(&targets, best.count, efforts)?;
-                    Stage::Rerank(Rerank::new(shortlist))
+                    *is_approximate = !probe::is_exact(&targets);
+                    match probe.run(&targets, best.count, *effort)? {
+                        Probed::Shortlist(shortlist) => Stage::Rerank(Rerank::new(shortlist)),
+                        Probed::WindowOver => continue,
+                    }
                 }
                 Stage::Rerank(rerank) => {
                     rerank.run(|segment| parts.segments[segment as usize].0, best, reader)?;

@@ -3,21 +3,25 @@
 use std::ops::Range;
 
 use freshet_format::{ReadError, Round};
+use freshet_governor::spend;
 
 use crate::candidates::WINDOW_WORDS;
 use crate::codes::NEGLIGIBLE_LENGTH;
-use crate::frontier::Frontier;
 use crate::kernels::sieve::{Sieve, Threshold};
 use crate::kernels::{Batch, floats, runs, select};
+use crate::plan::{Items, Kind};
 use crate::shortlist::{Entry, ROUNDING, Shortlist};
 use crate::spans::Spans;
-use crate::stopping::Evidence;
 use crate::target::Target;
 use crate::{RowCounts, signs};
 
 /// Rows are scored when about this many are gathered: enough for their loads to overlap, and few
 /// enough for the work arrays to stay in the fastest cache.
 const BATCH_ROWS: usize = 1024;
+/// A batch of listed rows lies in at most this many blocks of codes, so that it fits a window.
+const BATCH_BLOCKS: usize = 32;
+/// Roughly what a batch takes.
+const BATCH_NANOS: u64 = 20_000;
 /// A cluster is sifted if one of its rows in this many matches. Otherwise their codes are fewer
 /// lines of memory than its signs.
 const SIFTED_SHARE_DIVISOR: u32 = 5;
@@ -39,11 +43,6 @@ pub struct Tally {
     places: Vec<u32>,
     /// The clusters that those rows are in.
     spans: Spans,
-    /// For each, its centroid's distance and then its least estimate.
-    distances: Vec<f32>,
-    /// Whether [signs](crate::signs) may rule rows out. They could rule out a row that equals the
-    /// query, so they are not used on the clusters in which it would be.
-    pub may_sift: bool,
 }
 
 impl Tally {
@@ -60,20 +59,14 @@ impl Tally {
     }
 }
 
-/// What became of a segment that was to have all its candidates scored.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Sparse {
-    Scored,
-    /// It lacked blocks, and none was scored.
-    Deferred,
-    TooMany,
-}
-
 /// Scores the rows of one search in one round. Once a block is missing it scores no more, and only
 /// notes what it needs, so rows are scored in the same order whatever is in memory.
 pub struct Scorer<'a, 't> {
     pub tally: &'t mut Tally,
     pub round: Round,
+    /// How many blocks of codes it has come to since one was missing, and the last one's segment and number.
+    pub blocks_ahead: usize,
+    last_block: Option<(u32, usize)>,
     batch: Batch<'a>,
     sieve: Option<Sieve<'a>>,
 }
@@ -81,122 +74,89 @@ pub struct Scorer<'a, 't> {
 impl<'a, 't> Scorer<'a, 't> {
     pub fn new(first: &Target<'_>, tally: &'t mut Tally) -> Self {
         let batch = Batch::new(first.index.directory.code_shape());
-        Self { tally, round: Round::default(), batch, sieve: None }
+        Self {
+            tally,
+            round: Round::default(),
+            blocks_ahead: 0,
+            last_block: None,
+            batch,
+            sieve: None,
+        }
     }
 
-    /// Scores all of a segment's candidates, if there are no more than about `most`.
-    pub fn score_if_sparse(
-        &mut self,
-        target: &'a Target<'_>,
-        most: usize,
-    ) -> Result<Sparse, ReadError> {
-        if target.matches > most {
-            return Ok(Sparse::TooMany);
-        }
-        let Tally { rows, scores, .. } = &mut *self.tally;
-        rows.clear();
-        scores.clear();
-        if self.round.attempt(target.list_all(rows))?.is_none() {
-            return Ok(Sparse::Deferred);
-        }
-        if rows.len() / 4 > most {
-            // The estimate was far too low.
-            return Ok(Sparse::TooMany);
-        }
+    /// Scores one batch from the start of `items`, and says how many of them it had.
+    pub fn score(&mut self, target: &'a Target<'_>, items: Items<'_>) -> Result<usize, ReadError> {
+        spend(BATCH_NANOS);
+        let length = match items.kind {
+            Kind::Rows => self.list_rows(target, items.numbers),
+            Kind::NearestClusters | Kind::OtherClusters => self.list_clusters(target, items)?,
+        };
+        let Tally { rows, scores, spans, .. } = &mut *self.tally;
         self.round.attempt(target.gather(rows, &mut self.batch))?;
         if !self.round.is_complete() {
-            target.want_centroids();
-            return Ok(Sparse::Deferred);
+            for run in target.index.codes.runs(rows) {
+                let block = (target.segment, target.index.codes.block_number(run[0]));
+                self.blocks_ahead += usize::from(self.last_block.replace(block) != Some(block));
+            }
+            return Ok(length);
         }
-        self.batch.prefetch();
-        if self.round.attempt(target.measure_for_rows(rows, scores))?.is_none() {
-            return Ok(Sparse::Deferred);
+        let distances = &items.distances[..length];
+        scores.resize(scores.len().max(rows.len() + floats::LANES), 0.0);
+        if items.kind == Kind::Rows {
+            self.batch.prefetch();
+            scores[..length].copy_from_slice(distances);
+        } else {
+            runs::fill(scores, spans.ends(), distances);
         }
-        let furthest = floats::largest(scores);
-        self.batch.score(target.query.weights(), scores);
-        self.offer_all(target, furthest);
-        Ok(Sparse::Scored)
+        self.batch.score(target.query.weights(), &mut scores[..rows.len()]);
+        self.offer_all(target, floats::largest(distances));
+        Ok(length)
     }
 
-    /// Scores the candidates of the ascending clusters in `band`, and tells `evidence` the nearest
-    /// of each. Those that must wait for blocks join `deferred`. Returns how many had any candidate.
-    pub fn visit(
-        &mut self,
-        target: &'a Target<'_>,
-        frontier: &Frontier,
-        band: &[u32],
-        evidence: &mut Evidence,
-        deferred: &mut Vec<u32>,
-    ) -> Result<usize, ReadError> {
-        let (mut occupied, mut rest) = (0, band);
-        while !rest.is_empty() {
-            let length = self.list(target, frontier, rest)?;
-            let entries = rest.split_off(..length).expect("they are within the band");
-            let Tally { rows, scores, spans, distances, .. } = &mut *self.tally;
-            let (ends, matches) = (spans.ends(), spans.matches());
-            occupied += matches.iter().filter(|&&count| count > 0).count();
-            self.round.attempt(target.gather(rows, &mut self.batch))?;
-            if !self.round.is_complete() {
-                deferred.extend_from_slice(entries);
-                continue;
-            }
-            let furthest = floats::largest(distances);
-            scores.resize(scores.len().max(rows.len() + floats::LANES), 0.0);
-            runs::fill(scores, ends, distances);
-            self.batch.score(target.query.weights(), &mut scores[..rows.len()]);
-            runs::least(scores, ends, distances);
-            for ((&entry, &nearest), &count) in entries.iter().zip(&*distances).zip(matches) {
-                if nearest.is_finite() {
-                    evidence.observe(nearest, frontier.cosine_reached(entry, nearest), count);
-                }
-            }
-            self.offer_all(target, furthest);
-        }
-        Ok(occupied)
+    /// Lists the first few of `rows`, and says how many.
+    fn list_rows(&mut self, target: &Target<'_>, rows: &[u32]) -> usize {
+        let runs = target.index.codes.runs(&rows[..rows.len().min(BATCH_ROWS)]);
+        let length = runs.take(BATCH_BLOCKS).map(<[u32]>::len).sum();
+        rows[..length].clone_into(&mut self.tally.rows);
+        length
     }
 
-    /// Lists the candidates of the first few of `entries`, but for those that their signs rule out.
-    /// Returns how many entries that is.
-    fn list(
+    /// Lists the candidates of the first few of some clusters, but for those that their signs rule out.
+    /// Returns how many clusters that is.
+    fn list_clusters(
         &mut self,
         target: &'a Target<'_>,
-        frontier: &Frontier,
-        entries: &[u32],
+        Items { kind, numbers, distances, .. }: Items<'_>,
     ) -> Result<usize, ReadError> {
-        let may_sift = self.tally.may_sift
+        let may_sift = kind == Kind::OtherClusters
             && target.index.signs.is_some()
-            && self.round.is_complete()
             && self.tally.shortlist.cutoff().radius.is_finite();
         let thinning = target.index.directory.rows() as usize / target.matches.max(1);
         let batch_words = if may_sift { WINDOW_WORDS } else { BATCH_ROWS / 64 * thinning };
-        let Tally { spans, distances, .. } = &mut *self.tally;
-        let clusters = entries.iter().map(|&entry| target.index.rows_of(frontier.cluster(entry)));
-        let length = spans.cover(clusters, batch_words.min(WINDOW_WORDS));
-        self.round.attempt(spans.fill(target.candidates))?;
-        distances.clear();
-        distances.extend(entries[..length].iter().map(|&entry| frontier.distance(entry)));
-        if may_sift {
-            self.sift(target);
+        let clusters = numbers.iter().map(|&cluster| target.index.rows_of(cluster));
+        let length = self.tally.spans.cover(clusters, batch_words.min(WINDOW_WORDS));
+        self.round.attempt(self.tally.spans.fill(target.candidates))?;
+        if may_sift && self.round.is_complete() {
+            self.sift(target, &distances[..length]);
         }
         self.tally.spans.list(&mut self.tally.rows);
         Ok(length)
     }
 
-    /// Rules out by their signs the far rows of the clusters that have many candidates. The nearest
-    /// of each stays, as evidence.
-    fn sift(&mut self, target: &'a Target<'_>) {
+    /// Rules out by their signs the far rows of the clusters that have many candidates.
+    fn sift(&mut self, target: &'a Target<'_>, distances: &[f32]) {
         let directory = &target.index.directory;
         let sieve = self.sieve.get_or_insert_default();
         sieve.reset(directory.sign_dimensions());
         let mut sifted = 0;
-        for (span, &distance) in self.tally.spans.each().zip(&self.tally.distances) {
+        for (span, &distance) in self.tally.spans.each().zip(distances) {
             if span.matches > span.rows / SIFTED_SHARE_DIVISOR {
                 target.gather_signs((span.first_word, span.words), (span.place, distance), sieve);
                 sifted += span.matches as usize;
             }
         }
         if sifted > 0 {
-            let bounds = Bounds::new(target, self.tally, floats::largest(&self.tally.distances));
+            let bounds = Bounds::new(target, self.tally, floats::largest(distances));
             let margin = bounds.margin_for(signs::allowed_error(directory));
             let threshold = Threshold { margin, limit: bounds.limit };
             sieve.sift(target.tables(), threshold, &mut self.tally.spans.words);

@@ -95,7 +95,6 @@ pub struct Shortlist {
     /// When there are this many entries, those that the cutoff has since passed are dropped.
     prune_at: usize,
     /// Room to rank the entries in.
-    keys: Vec<f32>,
     places: Vec<u32>,
     order: Vec<u64>,
 }
@@ -117,29 +116,6 @@ impl Shortlist {
 
     pub fn cutoff(&self) -> Cutoff {
         self.cutoff
-    }
-
-    /// The rows that the answer has.
-    pub fn count(&self) -> usize {
-        self.count
-    }
-
-    /// The most rows of the likely answer that have the same `cluster_of`.
-    pub fn most_in_one_cluster(&mut self, cluster_of: impl Fn(&Entry) -> u32) -> usize {
-        self.keys.clear();
-        self.keys.extend(self.entries.iter().map(|entry| entry.estimate));
-        least(&self.keys, self.count, &mut self.places);
-        // A cluster's rows are scored one after another, so their entries lie together.
-        let cluster = |place: &u32| {
-            let entry = &self.entries[*place as usize];
-            (entry.segment, cluster_of(entry))
-        };
-        let clusters = self.places.iter().map(cluster);
-        let runs = clusters.scan((None, 0), |(last, run), cluster| {
-            *run = if last.replace(cluster) == Some(cluster) { *run + 1 } else { 1 };
-            Some(*run)
-        });
-        runs.max().unwrap_or(0)
     }
 
     /// Takes a batch of entries. Whether each stays is unpredictable, so no branch depends on it.
@@ -172,9 +148,8 @@ impl Shortlist {
         }
     }
 
-    /// The entries, best first, with their uncertainties multiplied by `narrowing`.
-    pub fn finish(&mut self, narrowing: f32) -> Vec<Entry> {
-        self.entries.iter_mut().for_each(|entry| entry.uncertainty *= narrowing);
+    /// The entries, best first.
+    pub fn finish(&mut self) -> Vec<Entry> {
         keep_admitted(&mut self.entries, 0, self.cutoff);
         // Integers sort several times faster than entries do.
         let keys = self.entries.iter().zip(0u64..);

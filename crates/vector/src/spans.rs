@@ -98,9 +98,4 @@ impl Spans {
     pub fn ends(&self) -> &[u32] {
         &self.ends
     }
-
-    /// How many candidates each cluster had when it was filled.
-    pub fn matches(&self) -> &[u32] {
-        &self.matches
-    }
 }

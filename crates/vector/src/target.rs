@@ -14,8 +14,6 @@ use crate::paged_array::PagedArray;
 use crate::recycled::Recycled;
 use crate::top_k::TopK;
 
-/// A search would ask the bucket for most of so few codes anyway, once it had ranked the centroids.
-const MAX_UNSEEN_CODE_BYTES: u64 = 32 << 20;
 pub struct Target<'a> {
     pub segment: u32,
     pub index: &'a Index,
@@ -77,28 +75,8 @@ impl<'a> Target<'a> {
             }
         }
         // Which others will be needed depends on these, so all are fetched in one round.
-        round.finish().inspect_err(|_| {
-            self.want_centroids();
-            self.want_codes_if_few();
-        })
-    }
-
-    /// Spares the search the round trip that it would take next.
-    fn want_codes_if_few(&self) {
-        let Self { index, reader, .. } = self;
-        if self.has_codes_in_bucket() && index.codes.payload_bytes() <= MAX_UNSEEN_CODE_BYTES {
-            index.codes.blocks().for_each(|block| reader.want(index.object, block));
-            index.rows.want_locations(0..index.rows.rows(), reader);
-        }
-    }
-
-    /// Notes the blocks of centroids that are missing.
-    pub fn want_centroids(&self) {
-        self.index.centroids.blocks().for_each(|block| self.reader.want(self.index.object, block));
-    }
-
-    pub fn has_codes_in_bucket(&self) -> bool {
-        self.index.code_tier(self.reader) == Tier::Bucket
+        let want = |block| self.reader.want(self.index.object, block);
+        round.finish().inspect_err(|_| array.blocks().for_each(want))
     }
 
     /// Appends every candidate.
@@ -112,17 +90,24 @@ impl<'a> Target<'a> {
         Ok(())
     }
 
-    /// Whether each of its clusters has a candidate. It takes one pass over the filter's whole bitmap.
-    pub fn occupied_clusters(&self) -> Result<Vec<bool>, ReadError> {
-        let starts = &self.index.directory.starts;
+    /// Appends the clusters that have a candidate. It takes one pass over the filter's whole bitmap.
+    pub fn list_occupied_clusters(&self, clusters: &mut Vec<u32>) -> Result<(), ReadError> {
+        let directory = &self.index.directory;
+        if self.matches >= directory.rows() as usize / 2 {
+            // Few can be empty, and to visit those costs less than to find them.
+            clusters.extend(0..directory.clusters());
+            return Ok(());
+        }
+        let starts = &directory.starts;
         let mut words = Recycled::<u64>::default();
-        words.resize(self.index.directory.rows().div_ceil(64) as usize, 0);
+        words.resize(directory.rows().div_ceil(64) as usize, 0);
         self.candidates.fill(0, &mut words)?;
         let (mut before, mut occupied) =
             (Recycled::<u32>::default(), vec![false; starts.len() - 1]);
         before.resize(words.len(), 0);
         runs::any_bits(&words, &starts[1..], &mut before, &mut occupied);
-        Ok(occupied)
+        clusters.extend((0..).zip(occupied).filter(|it| it.1).map(|(cluster, _)| cluster));
+        Ok(())
     }
 
     /// Appends the distance of the centroid of each of ascending `rows`, measuring each one once.

@@ -150,7 +150,7 @@ struct Stage {
 
 impl Stage {
     /// Asks other queries than those that are counted, and lets the caches act on them. The pauses
-    /// let audits run, so that the counted queries get the effort that the namespace has learned.
+    /// let audits run, so that few fall among the counted queries.
     fn warm_up(&self, question: Question, at: Standing) {
         for number in REQUESTS..2 * REQUESTS {
             self.rig.run(self.ask(question, number..number + 1, at));

@@ -27,6 +27,7 @@ mod neighbours;
 mod older_bucket;
 mod other_stores;
 mod proxy;
+mod rare_names;
 mod raw;
 mod recall;
 mod repairs;

@@ -1,7 +1,7 @@
 //! Which queries are audited, within a small share of a node's CPU time.
 //!
 //! Every query enters a lottery. Its chance is its class's *eagerness*, which is high where evidence
-//! is lacking or in doubt, divided by its key's *price*. The price doubles with each quarter of a
+//! is lacking, divided by its key's *price*. The price doubles with each quarter of a
 //! second that the key's audits have run beyond their allowance. So it settles where they just use
 //! the allowance, and a class that becomes eager can always outbid the others for a while.
 //!

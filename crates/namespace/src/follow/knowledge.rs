@@ -132,7 +132,6 @@ impl Knowledge {
         self.heard.send_if_modified(|heard| {
             let is_news = heard.head.as_ref().is_none_or(|known| known.revision < head.revision);
             if is_news {
-                self.replica.follow_hint(&head);
                 heard.head = Some(head);
             }
             is_news

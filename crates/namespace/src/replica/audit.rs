@@ -1,10 +1,10 @@
 //! Audits: repeating a real query in the background, to see what its recall is at every effort.
 //!
-//! An audit treats the search as a black box. On the query's own snapshot it searches at full effort,
-//! which it takes for the truth, and then from the least effort upwards until the answer is whole.
+//! On the query's own snapshot it measures every matching row's stored vector, which gives a truth that
+//! shares no fault with the index. It then searches from the least effort up, until the answer is whole.
 //!
 //! It never reads the bucket, does not count as use of the caches, and keeps the query only in memory
-//! and only while it runs. A node runs one at a time, and under overload only urgent ones.
+//! and only while it runs. A node runs one at a time, and hardly any under overload.
 //!
 //! The key that sent the query pays: the audit is searched within that key's share of the threads,
 //! and comes out of its part of the [allowance](crate::effort::Budget).
@@ -16,32 +16,32 @@ use freshet_cache::State as Cached;
 use freshet_governor::Tenant;
 use freshet_host::{Instant, Lane, Share};
 use freshet_model::request::Subquery;
-use freshet_model::{Answer, Error, Output, Projection, Query, VectorId};
-use freshet_search::{Effort, Efforts, QueryClass, Search, Snapshot};
+use freshet_model::{Error, Output, Projection, Query, Ranking, VectorId};
+use freshet_search::{Effort, Search, Snapshot};
 use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
 
 use super::Replica;
 use super::overlap::{distances, share_found};
-use crate::effort::{Audit, Subject};
+use crate::effort::{Audit, QueryClass, Subject};
 use crate::loader::Loader;
 
 /// A node whose searches wait this long for a thread is about to refuse queries.
 const OVERLOADED_DELAY: Duration = Duration::from_millis(20);
-/// It then takes a query's offer to be this many times less. That all but stops routine audits. Those
-/// that end the costly starting effort go on, since that effort may be the cause of the overload.
+/// It then takes a query's offer to be this many times less. That all but stops audits.
 const OVERLOADED_DISCOUNT: f32 = 32.0;
 /// What the budget is charged for work that is not timed: waking a thread for each search, and each
-/// read of the cache disk.
+/// block or record that is read from the cache disk.
 const SEARCH_OVERHEAD: Duration = Duration::from_micros(50);
 const READ_OVERHEAD: Duration = Duration::from_micros(10);
 
 /// How an `ANN` query was answered.
 pub(super) struct Served {
     pub attribute: VectorId,
-    pub efforts: Efforts,
-    /// `None` if the answer was exact.
-    pub class: Option<QueryClass>,
+    pub class: QueryClass,
+    pub effort: Effort,
+    /// False if the answer was exact.
+    pub is_approximate: bool,
 }
 
 /// The audit that a node is running. However it ends, the budget is charged and is free for the next.
@@ -59,14 +59,13 @@ pub(super) fn consider(
     snapshot: &Snapshot,
     query: &Subquery,
     served: Served,
-    answer: &Answer,
 ) {
-    let Served { attribute, efforts, class } = served;
+    let Served { attribute, class, effort, is_approximate } = served;
     let (host, budget) = (&replica.context.host, &replica.context.audit_budget);
-    let Some((class, distance)) = class.zip(last_distance(answer)) else {
+    if !is_approximate {
         return replica.tuning.count_exact_query(attribute);
-    };
-    let Some(offer) = replica.tuning.count_query(attribute, class, distance) else { return };
+    }
+    let Some(offer) = replica.tuning.count_query(attribute, class) else { return };
     let is_overloaded = host.search_delay() >= OVERLOADED_DELAY;
     let offer = if is_overloaded { offer / OVERLOADED_DISCOUNT } else { offer };
     let (payer, began) = (Share::current().tenant, host.now());
@@ -82,7 +81,7 @@ pub(super) fn consider(
         // A long filter or a pattern would hold up an async thread.
         let bound = running.replica.context.host.compute(Lane::Query, move || query.bind(&schema));
         if let Ok(query) = bound.await {
-            running.run(subject, only_distances(query), efforts[class]).await;
+            running.run(subject, only_distances(query), effort).await;
         }
     };
     // Audits have a line of their own within the key's share, under a name that no namespace has.
@@ -90,9 +89,13 @@ pub(super) fn consider(
     host.detach(Share::new(payer, "").scope(audit));
 }
 
-fn last_distance(answer: &Answer) -> Option<f32> {
-    let Answer::Rows(rows) = answer else { return None };
-    Some(rows.last()?.distance?.to_f32())
+/// The class of a query that ranks by `ANN`.
+pub(super) fn class_of(query: &Query) -> QueryClass {
+    let rows = match query.output {
+        Output::Rows { offset, limit, .. } => offset.saturating_add(limit),
+        _ => 0,
+    };
+    QueryClass::new(rows, query.filter.is_some())
 }
 
 fn can_audit(replica: &Replica) -> bool {
@@ -108,11 +111,25 @@ fn only_distances(mut query: Query) -> Query {
     query
 }
 
+/// The query, with `kNN` in place of `ANN`.
+fn made_exact(mut query: Query) -> Query {
+    if let Output::Rows { ranking, .. } = &mut query.output {
+        let ranking = match ranking {
+            Ranking::PerGroup { ranking, .. } => &mut **ranking,
+            ranking => ranking,
+        };
+        if let Ranking::Nearest { exact, .. } = ranking {
+            *exact = true;
+        }
+    }
+    query
+}
+
 impl Running {
     async fn run(mut self, subject: Subject, query: Query, served: Effort) {
         let audit = self.audit(&query, served).await;
         let (namespace, class, cost) = (&self.replica.name, subject.class, self.cost);
-        tracing::debug!(%namespace, %class, ?cost, ?audit, "audited a query");
+        tracing::debug!(%namespace, ?class, ?cost, ?audit, "audited a query");
         let outcome = match audit {
             Ok(audit) if self.replica.tuning.add(subject, &audit, cost) => "surprise",
             Ok(_) => "as_expected",
@@ -122,9 +139,9 @@ impl Running {
     }
 
     async fn audit(&mut self, query: &Query, served: Effort) -> Result<Audit, Error> {
-        let truth = self.search(query, Effort::FULL).await?;
+        let truth = self.search(&made_exact(query.clone()), Effort::FULL).await?;
         let mut recalls = [1.0; Effort::STEPS];
-        for effort in Effort::ladder().filter(|&effort| effort < Effort::FULL) {
+        for effort in Effort::ladder() {
             let recall = share_found(&self.search(query, effort).await?, &truth) as f32;
             if recall >= 1.0 {
                 break;
@@ -149,7 +166,7 @@ impl Running {
             // Planned here, since a long filter would hold up an async thread.
             let search = search.get_or_insert_with(|| {
                 let mut search = Box::new(Search::new(snapshot.clone(), query.clone()));
-                search.set_efforts(Efforts::uniform(effort));
+                search.set_effort(effort);
                 search
             });
             let answer = search.run(reader);

@@ -76,6 +76,7 @@ impl Replica {
     /// shared, which is why [stopping](Self::stop) is final.
     pub fn with_state(self, state: State) -> Self {
         warming::adopt(&self.cache, &self.name, &state.documents.segments());
+        self.tuning.follow(state.generation);
         Self { state: RwLock::new(Some(state)), ..self }
     }
 
@@ -113,16 +114,6 @@ impl Replica {
         let activity = self.usage.take_activity();
         self.context.audit_budget.earn(activity.searching);
         activity
-    }
-
-    /// What it has learned of the effort that its queries need.
-    pub(crate) fn tuning(&self) -> &Tuning {
-        &self.tuning
-    }
-
-    /// Searches with the efforts that a saved `head` suggests, where it has learned none itself.
-    pub fn follow_hint(&self, head: &Head) {
-        self.tuning.follow(head);
     }
 
     /// What audits have shown of each vector attribute. It is not proved fresh.
@@ -172,7 +163,7 @@ impl Replica {
         if !matches!(update, Update::Append { .. }) {
             warming::adopt(&self.cache, name, &after.segments());
         }
-        head.inspect(|head| self.follow_hint(head));
+        head.inspect(|head| self.tuning.follow(head.generation));
         let entries = self.change(|state| {
             if let Some(head) = head {
                 (state.generation, state.revision) = (head.generation, head.revision);
@@ -194,6 +185,7 @@ impl Replica {
     /// it could serve again after it has stopped.
     pub(crate) fn reload(&self, state: State) {
         warming::adopt(&self.cache, &self.name, &state.documents.segments());
+        self.tuning.follow(state.generation);
         let _old = self.state.write().replace(state);
         self.updated.send_replace(());
     }

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_cache::State as Cached;
 use freshet_governor::within;
 use freshet_host::{Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
@@ -26,9 +25,6 @@ use crate::state::{Live, State};
 const BRIEF_SEARCH: Duration = Duration::from_millis(2);
 /// Planning that takes longer than this is done there too, and not within the request's task.
 const BRIEF_PLANNING: Duration = Duration::from_micros(500);
-
-/// A node whose searches wait this long for a thread has no time to spare.
-const BUSY_DELAY: Duration = Duration::from_millis(2);
 
 /// Roughly the blocks that a query reads, to turn a count of misses into a ratio.
 const TYPICAL_BLOCKS: usize = 16;
@@ -81,7 +77,7 @@ impl Replica {
             let (answer, served) =
                 self.search(freshness, deadline, &mut loader, &snapshot, query, target).await?;
             if let Some(served) = served {
-                audit::consider(self, &snapshot, asked, served, &answer);
+                audit::consider(self, &snapshot, asked, served);
             }
             answers.push(answer);
         }
@@ -163,7 +159,7 @@ impl Replica {
         let answer = if is_worth_sharing(snapshot) && may_share() {
             let round = |search, reader| async {
                 let (answer, search, reader) = self.scans.run(search, reader).await;
-                (answer.map(|answer| (answer, search.class())), search, reader)
+                (answer.map(|answer| (answer, search.is_approximate())), search, reader)
             };
             Box::pin(loader.run_rounds(loader.reader(), search, round)).await
         } else {
@@ -171,7 +167,7 @@ impl Replica {
             let replica = self.clone();
             let step = move |reader: &_| {
                 let answer = replica.usage.timed(&replica.context.host, || search.run(reader))?;
-                Ok((answer, search.class()))
+                Ok((answer, search.is_approximate()))
             };
             loader.run(Some(lane), step).await
         };
@@ -182,11 +178,11 @@ impl Replica {
                 return Err(unavailable("the query outlasted its snapshot").into());
             }
         }
-        let (answer, class) = answer?;
-        Ok((answer, served.map(|served| Served { class, ..served })))
+        let (answer, is_approximate) = answer?;
+        Ok((answer, served.map(|served| Served { is_approximate, ..served })))
     }
 
-    /// The search for `query`. For `ANN`, it has the efforts that are also returned.
+    /// The search for `query`. For `ANN`, it has the effort that is also returned.
     async fn plan(
         &self,
         snapshot: &Snapshot,
@@ -195,18 +191,13 @@ impl Replica {
     ) -> (Box<Search>, Option<Served>) {
         let served = query.approximated().and_then(|attribute| {
             let target = target.unwrap_or(snapshot.schema().vector(attribute)?.target());
-            // Where no audit can follow, the starting effort is all that holds the recall.
-            let is_busy = self.context.host.search_delay() >= BUSY_DELAY;
-            let efforts = if is_busy && self.residency().state >= Cached::Disk {
-                self.tuning.efforts_when_busy(attribute, target)
-            } else {
-                self.tuning.efforts(attribute, target)
-            };
-            Some(Served { attribute, efforts, class: None })
+            let class = audit::class_of(&query);
+            let effort = self.tuning.effort(attribute, class, target);
+            Some(Served { attribute, class, effort, is_approximate: false })
         });
         let mut search = plan(&self.context, snapshot.clone(), query).await;
         if let Some(served) = &served {
-            search.set_efforts(served.efforts);
+            search.set_effort(served.effort);
         }
         (search, served)
     }

@@ -23,7 +23,7 @@ use freshet_format::{ReadError, Reader};
 use freshet_model::{
     Answer, Document, Field, Filter, Output, Projection, Query, Ranking, Row, Vectors,
 };
-use freshet_vector::{Efforts, QueryClass};
+use freshet_vector::Effort;
 
 use self::aggregate::Aggregates;
 use self::computed::Computing;
@@ -57,7 +57,7 @@ const INTERVAL_NANOS: u64 = 100;
 pub struct Search {
     scope: Scope,
     work: Work,
-    class: Option<QueryClass>,
+    is_approximate: bool,
 }
 
 enum Work {
@@ -68,8 +68,8 @@ enum Work {
     Reading(Box<Reading>),
     Aggregates(Aggregates),
     Groups(Box<Groups>),
-    /// A ranking that takes several simpler searches, the one in progress, and the efforts for the rest.
-    Staged(Box<(Staged, Search, Option<Efforts>)>),
+    /// A ranking that takes several simpler searches, the one in progress, and the effort for the rest.
+    Staged(Box<(Staged, Search, Effort)>),
     /// Attributes to compute, the search for the rows, and those once it has found them.
     Computing(Box<(Computing, Search, Option<Vec<Row>>)>),
     /// No rows are asked for, or the namespace has no vectors to rank.
@@ -137,34 +137,34 @@ impl Search {
                 }
             }
         };
-        Self { scope: Scope::new(snapshot, filter), work, class: None }
+        Self { scope: Scope::new(snapshot, filter), work, is_approximate: false }
     }
 
     fn stage(snapshot: &Snapshot, staged: Staged) -> Work {
         let first = Self::new(snapshot.clone(), staged.query());
-        Work::Staged(Box::new((staged, first, None)))
+        Work::Staged(Box::new((staged, first, Effort::LEAST)))
     }
 
     /// Sets how hard an approximate search tries, before it is run.
-    pub fn set_efforts(&mut self, efforts: Efforts) {
+    pub fn set_effort(&mut self, effort: Effort) {
         match &mut self.work {
-            Work::Nearest(search, _) => search.set_efforts(efforts),
-            Work::Computing(work) => work.1.set_efforts(efforts),
+            Work::Nearest(search, _) => search.set_effort(effort),
+            Work::Computing(work) => work.1.set_effort(effort),
             Work::Staged(work) => {
                 let (_, first, for_later) = &mut **work;
-                first.set_efforts(efforts);
-                *for_later = Some(efforts);
+                first.set_effort(effort);
+                *for_later = effort;
             }
             _ => {}
         }
     }
 
-    /// The class of an approximate search that has run, unless no effort could have changed its answer.
-    pub fn class(&self) -> Option<QueryClass> {
+    /// Whether a search that has run may have missed a nearer row.
+    pub fn is_approximate(&self) -> bool {
         match &self.work {
-            Work::Staged(work) => work.1.class(),
-            Work::Computing(work) => work.1.class(),
-            _ => self.class,
+            Work::Staged(work) => work.1.is_approximate(),
+            Work::Computing(work) => work.1.is_approximate(),
+            _ => self.is_approximate,
         }
     }
 
@@ -264,7 +264,7 @@ impl Search {
             Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
             Work::Nearest(search, page) => {
                 let ranked = search.run(scope, reader)?;
-                self.class = search.class();
+                self.is_approximate = search.is_approximate();
                 (ranked, page)
             }
             Work::Scored(search, page) => (search.run(scope, reader)?, page),
@@ -283,7 +283,7 @@ impl Search {
     }
 
     fn run_stages(
-        (staged, search, efforts): &mut (Staged, Self, Option<Efforts>),
+        (staged, search, effort): &mut (Staged, Self, Effort),
         scope: &Scope,
         reader: &Reader,
     ) -> Result<Vec<Row>, ReadError> {
@@ -296,7 +296,7 @@ impl Search {
                 reader.unpin_all();
             }
             *search = Self::new(scope.snapshot.clone(), staged.query());
-            efforts.iter().for_each(|efforts| search.set_efforts(*efforts));
+            search.set_effort(*effort);
         }
     }
 

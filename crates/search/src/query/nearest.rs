@@ -16,9 +16,7 @@ use crate::filter::Matches;
 use crate::segment::LiveSegment;
 use crate::tail::TailMatches;
 use crate::{Chunk, Round, Snapshot, bitmap};
-use freshet_vector::{
-    Candidates, Efforts, Index, Nearest, Neighbor, Part, Parts, QueryClass, TailVectors,
-};
+use freshet_vector::{Candidates, Effort, Index, Nearest, Neighbor, Part, Parts, TailVectors};
 
 /// For this many matches, fetching each one's full vector costs less than fetching codes would.
 const FEW_ROWS: u64 = 64;
@@ -49,12 +47,12 @@ impl ByDistance {
         Some(Self { nearest, attribute, query, count, exact, waited_for_filter: false, tail: None })
     }
 
-    pub fn set_efforts(&mut self, efforts: Efforts) {
-        self.nearest.set_efforts(efforts);
+    pub fn set_effort(&mut self, effort: Effort) {
+        self.nearest.set_effort(effort);
     }
 
-    pub fn class(&self) -> Option<QueryClass> {
-        self.nearest.class()
+    pub fn is_approximate(&self) -> bool {
+        self.nearest.is_approximate()
     }
 
     pub fn cost(&self, segment_rows: u64, tail_rows: u64) -> Duration {
@@ -232,21 +230,18 @@ impl Candidates for Mask<'_> {
     }
 }
 
-/// Evenly spread candidates, a little sparser than the real ones are thought to be, so that a
-/// search of them goes further. Every cluster has one, however few are real.
+/// Every row, of a segment whose matches are thought to be so many that most blocks of codes have one.
 struct Guess {
-    word: u64,
     estimate: u32,
 }
 
 impl Guess {
+    /// A block of codes has a few thousand rows.
+    const MAX_ROWS_PER_MATCH: u32 = 2048;
+
     fn new(rows: u32, estimate: u32) -> Self {
-        let bits = (u64::from(estimate) * 32 / u64::from(rows.max(1))).clamp(1, 32) as u32;
-        // Under a match to a cluster, all the matches are scored. With one to a block of codes or
-        // more, that takes most of the blocks, so the guess must not be walked either.
-        let needs_all_codes = (rows / 2048..=rows / 256).contains(&estimate);
-        let estimate = if estimate == 0 || needs_all_codes { estimate } else { rows };
-        Self { word: (1 << bits) - 1, estimate }
+        let needs_most_codes = estimate > 0 && estimate >= rows / Self::MAX_ROWS_PER_MATCH;
+        Self { estimate: if needs_most_codes { rows } else { 0 } }
     }
 }
 
@@ -256,7 +251,7 @@ impl Candidates for Guess {
     }
 
     fn fill(&self, _first_word: usize, words: &mut [u64]) -> Result<(), ReadError> {
-        words.fill(self.word);
+        words.fill(u64::MAX);
         Ok(())
     }
 }

@@ -407,24 +407,6 @@ pub fn select(scores: &[f32], (low, high): (f32, f32), places: &mut Vec<u32>) {
     }
 }
 
-/// See [`super::runs::least`].
-#[target_feature(enable = "avx512f")]
-pub fn least_of_runs(values: &[f32], ends: &[u32], least: &mut [f32]) {
-    let mut start = 0;
-    for (&end, least) in ends.iter().zip(least) {
-        let (whole, rest) = values[start..end as usize].as_chunks::<16>();
-        let infinity = _mm512_set1_ps(f32::INFINITY);
-        // SAFETY: the mask keeps the load within `rest`.
-        let rest =
-            unsafe { _mm512_mask_loadu_ps(infinity, first_lanes(rest.len()), rest.as_ptr()) };
-        // Of a NaN and a number, this gives the second.
-        let lesser =
-            |least, values: &[f32; 16]| _mm512_min_ps(zerocopy::transmute!(*values), least);
-        *least = _mm512_reduce_min_ps(whole.iter().fold(_mm512_min_ps(rest, infinity), lesser));
-        start = end as usize;
-    }
-}
-
 /// See [`super::order::limit_of_least`].
 #[target_feature(enable = "avx512f,avx512bw,avx512vl,popcnt")]
 pub fn limit_of_least(keys: &[f32], count: usize) -> f32 {

@@ -51,11 +51,6 @@ fn butterflies<const STRIDE: usize>(lanes: [f32; LANES]) -> [f32; LANES] {
 }
 
 vectorised! {
-    /// The sum.
-    pub fn total(values: &[f32]) -> f32 {
-        sum(values, values, |value, _| value)
-    }
-
     /// The dot product.
     pub fn dot(left: &[f32], right: &[f32]) -> f32 {
         sum(left, right, |a, b| a * b)

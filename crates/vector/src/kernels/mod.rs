@@ -10,7 +10,6 @@ mod avx2;
 mod avx512;
 mod batch;
 mod bisection;
-pub mod cosines;
 pub mod floats;
 mod layout;
 pub mod order;

@@ -72,20 +72,3 @@ vectorised! {
         }
     }
 }
-
-/// Sets `least` to the least value of each run, or to infinity if it is empty.
-pub fn least(values: &[f32], ends: &[u32], least: &mut [f32]) {
-    match Simd::fastest() {
-        // SAFETY: the processor has AVX-512.
-        #[cfg(target_arch = "x86_64")]
-        Simd::Avx512 => unsafe { super::avx512::least_of_runs(values, ends, least) },
-        _ => {
-            let lesser = |least: f32, value: &f32| if *value < least { *value } else { least };
-            let mut start = 0;
-            for (&end, least) in ends.iter().zip(least) {
-                *least = values[start..end as usize].iter().fold(f32::INFINITY, lesser);
-                start = end as usize;
-            }
-        }
-    }
-}

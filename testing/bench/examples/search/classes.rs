@@ -1,13 +1,12 @@
 //! Recall, warm time and cold reads, for each class of filter.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use freshet_bench::data::filter::{CLASSES, Class};
 use freshet_format::{ReadError, Reader};
 use freshet_model::{Answer, Id, Query};
-use freshet_search::{Effort, Efforts, Search};
+use freshet_search::{Effort, Search};
 use freshet_vector::RowCounts;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -42,7 +41,7 @@ pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
         CLASSES.iter().filter(wanted).map(|class| Trial::new(table, class, options, top_k));
     let mut trials: Vec<Trial> = trials.collect::<Result<_>>()?;
     if !options.efforts.is_empty() {
-        println!("top {top_k} at the usual efforts, then at steps {:?}", options.efforts);
+        println!("top {top_k} at steps {:?}", options.efforts);
         println!(
             "each: recall, poor %, us, signs and codes scored, centroids among them, rows measured"
         );
@@ -106,24 +105,19 @@ impl Trial {
     }
 
     fn report_efforts(&self, table: &Table, options: &Options) -> Result<()> {
-        let steps = options.efforts.iter().map(|&step| Efforts::uniform(Effort::from_step(step)));
-        let mut classes = BTreeMap::new();
         print!("{:13}", self.name);
-        for efforts in [Efforts::default()].into_iter().chain(steps) {
+        for effort in options.efforts.iter().map(|&step| Effort::from_step(step)) {
             // Each query counts with its fastest turn.
             let mut seconds = vec![f64::INFINITY; self.queries.len()];
             let (mut recalls, mut counts) = ((0.0, 0.0), RowCounts::NONE);
             for _ in 0..options.turns {
                 let (before, mut seconds) = (RowCounts::of_this_thread(), seconds.iter_mut());
-                classes.clear();
                 recalls = self.recall(|query| {
                     let mut search = Search::new(table.snapshot.clone(), query.clone());
-                    search.set_efforts(efforts);
+                    search.set_effort(effort);
                     let run = || search.run(&Reader::new(table.block_maps.clone()));
                     let (answer, spent) = timed(ClockId::ThreadCPUTime, run);
                     seconds.next().into_iter().for_each(|least| *least = least.min(spent));
-                    let class = search.class().map_or("exact".into(), |class| class.to_string());
-                    *classes.entry(class).or_insert(0) += 1;
                     Ok(answer?)
                 })?;
                 counts = RowCounts::of_this_thread().since(before);
@@ -134,8 +128,7 @@ impl Trial {
             print!(" {:6} {:6}", counts.sifted / queries, counts.scored / queries);
             print!(" {:5} {:4}", counts.centroids / queries, counts.reranked / queries);
         }
-        classes.retain(|_, count| *count * 10 >= self.queries.len());
-        println!(" {classes:?}");
+        println!();
         Ok(())
     }
 

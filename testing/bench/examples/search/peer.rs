@@ -14,7 +14,7 @@ use freshet_bench::data::Dataset;
 use freshet_bench::data::filter::CLASSES;
 use freshet_format::Reader;
 use freshet_model::{Id, Query, Scalar};
-use freshet_search::{Effort, Efforts, Search};
+use freshet_search::{Effort, Search};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rayon::prelude::*;
@@ -56,10 +56,10 @@ fn export(data: &Dataset, options: &Options, folder: &Path) -> Result<()> {
 /// A class has the same queries in every turn.
 fn turn(table: &Table, options: &Options, line: &str) -> Result<Value> {
     let (name, effort) = line.split_once(' ').unwrap_or((line, ""));
-    let (kind, efforts) = match effort {
-        "" => ("ANN", Efforts::default()),
-        "exact" => ("kNN", Efforts::default()),
-        step => ("ANN", Efforts::uniform(Effort::from_step(step.parse()?))),
+    let (kind, effort) = match effort {
+        "" => ("ANN", Effort::LEAST),
+        "exact" => ("kNN", Effort::LEAST),
+        step => ("ANN", Effort::from_step(step.parse()?)),
     };
     let class = CLASSES.iter().find(|class| class.name == name).context("no such class")?;
     let mut random = SmallRng::seed_from_u64(options.seed);
@@ -74,7 +74,7 @@ fn turn(table: &Table, options: &Options, line: &str) -> Result<Value> {
     }
     let answer = |query: &Query| {
         let mut search = Search::new(table.snapshot.clone(), query.clone());
-        search.set_efforts(efforts);
+        search.set_effort(effort);
         ids(search.run(&Reader::new(table.block_maps.clone()))?)
     };
     let answer_all = || match kind {

@@ -1,0 +1,24 @@
+//! The kinds of query whose recall is measured apart.
+
+/// The most rows that a query of each depth searches for, but for the deepest. One missed row is much
+/// of a short answer, and little of a long one.
+const MAX_ROWS: [usize; 2] = [2, 32];
+
+/// A depth, with or without a filter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct QueryClass(u8);
+
+impl QueryClass {
+    pub const COUNT: usize = 2 * (MAX_ROWS.len() + 1);
+
+    /// The class of a search for so many `rows`.
+    pub fn new(rows: usize, is_filtered: bool) -> Self {
+        let depth = MAX_ROWS.partition_point(|&most| most < rows);
+        Self(2 * depth as u8 + u8::from(is_filtered))
+    }
+
+    /// A number below [`Self::COUNT`].
+    pub fn number(self) -> usize {
+        self.0.into()
+    }
+}
