@@ -1,6 +1,5 @@
-//! A namespace audits its own queries, holds its target, and passes on what it has learned.
-//!
-//! The rows are noise, which no clustering helps with, so the starting effort is far from right.
+//! A namespace audits its own queries, and holds its target. The rows are noise, which no clustering
+//! helps with.
 
 use std::collections::BTreeSet;
 
@@ -43,13 +42,6 @@ async fn query_until_audited(table: &Table, client: &Client, audits: u64) {
     .await;
 }
 
-async fn until_counted(client: &Client, metric: &str) {
-    until_true(metric, async || {
-        String::from_utf8_lossy(&client.get("/metrics").await.unwrap().body).contains(metric)
-    })
-    .await;
-}
-
 /// The mean recall of queries with their own `target`, if it is not null.
 async fn true_recall(table: &Table, client: &Client, target: Value) -> f64 {
     let ids = async |query: &Value| -> BTreeSet<u64> {
@@ -87,37 +79,13 @@ async fn a_namespace_reports_its_true_recall_and_holds_each_target() {
 }
 
 #[tokio::test]
-async fn evidence_outlives_a_stop_and_a_crash_but_not_the_rows() {
+async fn evidence_does_not_outlive_the_rows() {
     let cluster = Cluster::start(1, &[LEASE]).await;
     let (mut table, client) = (noise(&cluster).await, &cluster.client(0));
-    let audits = async |table: &Table| reported(table, client).await["audits"].as_u64().unwrap();
-
-    // Nothing is written from here on, so only the hint's own swap can save it.
-    query_until_audited(&table, client, 100).await;
-    until_counted(&cluster.client(0), "freshet_effort_hints_saved_total").await;
-    cluster.restart_nodes(|_| {}).await;
-    let inherited = audits(&table).await;
-    assert!(inherited > 0 && reported(&table, client).await["measured"].is_null());
-
-    query_until_audited(&table, client, inherited + 10).await;
-    cluster.node(0).terminate().await;
-    cluster.start_all().await.unwrap();
-    assert!(audits(&table).await >= inherited + 10);
-
+    query_until_audited(&table, client, 10).await;
     table.delete_namespace(client).await;
     table.upsert(client, 0..10, 1).await;
-    assert_eq!(audits(&table).await, 0);
-}
-
-#[tokio::test]
-async fn a_follower_is_given_what_the_owner_has_learned() {
-    let cluster = Cluster::start(2, &[LEASE]).await;
-    let table = noise(&cluster).await;
-    let cast = cluster.cast(&table.name).await;
-    query_until_audited(&table, &cast.through_owner, 20).await;
-    let (path, pinning) = ("/v1/namespaces/noise/metadata", r#"{"pinning": {"replicas": 2}}"#);
-    cast.through_owner.send("PATCH", path, pinning).await.unwrap().ok().unwrap();
-    until_counted(&cast.through_other, "freshet_effort_hints_followed_total").await;
+    assert_eq!(reported(&table, client).await["audits"], 0);
 }
 
 #[tokio::test]

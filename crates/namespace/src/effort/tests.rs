@@ -1,4 +1,4 @@
-//! The controller and the budget, on made-up queries whose recall at each effort is known.
+//! The tuning and the budget, on made-up queries whose recall at each effort is known.
 
 use std::time::Duration;
 
@@ -7,10 +7,10 @@ use freshet_host::{Host, Instant};
 use freshet_model::{
     Metric, Precision, RecallTarget, ScalarType, Schema, VectorAttribute, VectorId,
 };
-use freshet_search::{Effort, Efforts, QueryClass};
-use freshet_storage::head::{Generation, Head};
+use freshet_search::Effort;
+use freshet_storage::head::Generation;
 
-use super::{Audit, Budget, Subject, Tuning};
+use super::{Audit, Budget, QueryClass, Subject, Tuning};
 
 const DEFAULT: RecallTarget = RecallTarget::DEFAULT;
 const COST: Duration = Duration::from_millis(2);
@@ -19,20 +19,18 @@ const COST: Duration = Duration::from_millis(2);
 #[derive(Clone, Copy, Debug)]
 struct Queries {
     depth: usize,
-    /// The chance that the least effort misses a row. Each step takes a quarter off it.
+    /// The chance that the least effort misses a row. Each step leaves a quarter of it.
     missed: f32,
     /// Whether an answer's rows are all found together or not at all.
     are_copies: bool,
-    /// Their last rows lie within a fifth of this.
-    distance: f32,
 }
 
-const EASY: Queries = Queries { depth: 10, missed: 0.01, are_copies: false, distance: 0.3 };
+const EASY: Queries = Queries { depth: 10, missed: 0.01, are_copies: false };
 const HARD: Queries = Queries { missed: 0.4, ..EASY };
 
 impl Queries {
     fn missed_at(self, effort: Effort) -> f32 {
-        if effort == Effort::FULL { 0.0 } else { self.missed * 0.75_f32.powi(effort.step() as i32) }
+        if effort == Effort::FULL { 0.0 } else { self.missed * 0.25_f32.powi(effort.step() as i32) }
     }
 }
 
@@ -45,13 +43,12 @@ struct Trial {
 
 impl Trial {
     fn new(seed: u64) -> Self {
-        let usual = Efforts::usual(0.95);
-        let class = QueryClass::all().min_by_key(|&class| usual[class]).unwrap();
+        let class = QueryClass::new(10, false);
         Self { tuning: Tuning::default(), host: Host::virtual_time(seed), class }
     }
 
     fn effort(&self, target: RecallTarget) -> Effort {
-        self.tuning.efforts(VectorId::FIRST, target)[self.class]
+        self.tuning.effort(VectorId::FIRST, self.class, target)
     }
 
     /// From 0 to 1.
@@ -85,17 +82,12 @@ impl Trial {
     fn serve(&self, queries: Queries, count: usize) -> f32 {
         let serve = |_| {
             let effort = self.effort(DEFAULT);
-            let distance = queries.distance * (0.8 + 0.4 * self.draw());
-            if self.tuning.count_query(VectorId::FIRST, self.class, distance).is_some() {
+            if self.tuning.count_query(VectorId::FIRST, self.class).is_some() {
                 self.audit(queries);
             }
             effort
         };
         mean_recall(queries, &Vec::from_iter((0..count).map(serve)))
-    }
-
-    fn head(&self) -> Head {
-        Head { effort_hint: self.tuning.hint(Generation(0)), ..Head::unwritten() }
     }
 }
 
@@ -104,7 +96,7 @@ fn mean_recall(queries: Queries, efforts: &[Effort]) -> f32 {
 }
 
 #[tokio::test]
-async fn every_target_is_held_without_much_to_spare() {
+async fn every_target_is_held() {
     for (depth, missed) in [(1, 0.15), (1, 0.25), (10, 0.15), (10, 0.25), (100, 0.2)] {
         let queries = Queries { depth, missed, ..EASY };
         for target in RecallTarget::all() {
@@ -112,9 +104,6 @@ async fn every_target_is_held_without_much_to_spare() {
             let missed = 1.0 - mean_recall(queries, &efforts[500..]);
             let allowed = 1.0 - target.share() as f32;
             assert!(missed <= allowed, "{queries:?} missed {missed} for {target:?}");
-            // For the highest target, these queries need nearly all of the ladder.
-            let is_thrifty = missed >= allowed / 4.0 || target == RecallTarget::HIGHEST;
-            assert!(is_thrifty, "{queries:?} missed only {missed} for {target:?}");
         }
     }
 }
@@ -129,28 +118,25 @@ async fn fewer_than_one_answer_in_a_hundred_is_poor_among_copies() {
 }
 
 #[tokio::test]
-async fn a_few_easy_audits_give_every_class_its_usual_effort_and_many_give_their_own_the_least() {
+async fn no_run_of_easy_audits_lowers_an_effort() {
     let (trial, flawless) = (Trial::new(0), Queries { missed: 0.0, ..EASY });
-    let efforts = || trial.tuning.efforts(VectorId::FIRST, DEFAULT);
-    trial.audits(flawless, 5, DEFAULT);
-    assert_eq!(efforts(), Efforts::start(0.95));
-    trial.audit(flawless);
-    assert_eq!(efforts(), Efforts::usual(0.95));
+    let efforts = || Vec::from_iter(RecallTarget::all().map(|target| trial.effort(target)));
+    let start = efforts();
+    trial.audits(flawless, 2000, DEFAULT);
+    assert_eq!(efforts(), start);
 
-    let later = trial.audits(EASY, 2000, DEFAULT);
-    assert!(later[100..].iter().all(|&effort| effort == Effort::LEAST));
-    assert_eq!(trial.tuning.efforts(VectorId(1), DEFAULT), Efforts::start(0.95));
+    trial.audits(HARD, 20, DEFAULT);
+    let raised = efforts();
+    assert!(raised[0] > start[0] && raised.is_sorted(), "{raised:?}");
+    trial.audits(flawless, 2000, DEFAULT);
+    assert_eq!(efforts(), raised);
 }
 
 #[tokio::test]
-async fn more_easy_audits_take_every_class_under_its_usual_effort_unless_it_is_all_or_nothing() {
-    let trial = Trial::new(0);
-    trial.audits(Queries { missed: 0.0, ..EASY }, 24, DEFAULT);
-    let (efforts, usual) = (trial.tuning.efforts(VectorId::FIRST, DEFAULT), Efforts::usual(0.95));
-    for class in QueryClass::all() {
-        let fewer_steps = if class.is_all_or_nothing() { 0 } else { 2 };
-        let expected = usual[class].step().saturating_sub(fewer_steps);
-        assert_eq!(efforts[class].step(), expected, "{class}");
+async fn ordinary_misses_do_not_raise_the_effort() {
+    for depth in [1, 10, 100] {
+        let efforts = Trial::new(0).audits(Queries { depth, missed: 0.003, ..EASY }, 5000, DEFAULT);
+        assert_eq!(efforts.last(), Some(&Effort::LEAST), "at depth {depth}");
     }
 }
 
@@ -159,7 +145,7 @@ async fn at_top_one_a_run_of_lucky_audits_seldom_brings_the_recall_under_its_tar
     let queries = Queries { depth: 1, missed: 0.9, ..EASY };
     let is_under_target = |&seed: &u64| {
         let mut trial = Trial::new(seed);
-        trial.class = QueryClass::all().next().unwrap();
+        trial.class = QueryClass::new(1, false);
         mean_recall(queries, &trial.audits(queries, 80, DEFAULT)[20..]) < 0.94
     };
     let unlucky = (0..400).filter(is_under_target).count();
@@ -189,7 +175,7 @@ async fn a_few_hard_audits_outweigh_ten_thousand_easy_ones() {
 #[tokio::test]
 async fn the_measured_recall_counts_each_class_by_its_traffic_and_exact_answers_too() {
     let mut trial = Trial::new(0);
-    let classes = [trial.class, QueryClass::all().last().unwrap()];
+    let classes = [trial.class, QueryClass::new(100, true)];
     for (class, recall, audits) in [(classes[0], 0.9, 5), (classes[1], 0.6, 50)] {
         trial.class = class;
         let subject = Subject { generation: Generation(0), attribute: VectorId::FIRST, class };
@@ -197,7 +183,7 @@ async fn the_measured_recall_counts_each_class_by_its_traffic_and_exact_answers_
         (0..audits).for_each(|_| _ = trial.tuning.add(subject, &audit, COST));
     }
     for (class, queries) in [(classes[0], 700), (classes[1], 100)] {
-        (0..queries).for_each(|_| _ = trial.tuning.count_query(VectorId::FIRST, class, 1.0));
+        (0..queries).for_each(|_| _ = trial.tuning.count_query(VectorId::FIRST, class));
     }
     (0..200).for_each(|_| trial.tuning.count_exact_query(VectorId::FIRST));
     let vector = VectorAttribute::new("vector", 2, Precision::F32, Metric::Cosine);
@@ -208,7 +194,7 @@ async fn the_measured_recall_counts_each_class_by_its_traffic_and_exact_answers_
 #[tokio::test]
 async fn easy_queries_do_not_hide_a_rare_class_of_hard_ones() {
     let mut trial = Trial::new(0);
-    let (common, rare) = (trial.class, QueryClass::all().find(|&it| it != trial.class).unwrap());
+    let (common, rare) = (trial.class, QueryClass::new(10, true));
     let round = |_| {
         trial.class = common;
         trial.serve(EASY, 19);
@@ -220,64 +206,13 @@ async fn easy_queries_do_not_hide_a_rare_class_of_hard_ones() {
 }
 
 #[tokio::test]
-async fn queries_at_a_new_distance_get_the_starting_effort_before_any_is_audited() {
-    for (distance, is_noticed) in [(0.3, false), (0.4, true), (0.2, true)] {
-        let trial = Trial::new(0);
-        trial.serve(EASY, 50_000);
-        assert_eq!(trial.effort(DEFAULT), Effort::LEAST);
-        for _ in 0..25 {
-            trial.tuning.count_query(VectorId::FIRST, trial.class, distance);
-        }
-        assert_eq!(trial.effort(DEFAULT) == Efforts::start(0.95)[trial.class], is_noticed);
-        trial.audits(Queries { missed: 0.0, ..EASY }, 30, DEFAULT);
-        assert_eq!(trial.effort(DEFAULT), Effort::LEAST, "a false alarm is soon over");
-    }
-}
-
-#[tokio::test]
-async fn a_hint_carries_the_efforts_and_their_evidence_until_the_rows_are_replaced() {
-    let (first, next) = (Trial::new(0), Trial::new(1));
-    let start = first.effort(DEFAULT);
-    first.serve(HARD, 5000);
-    assert!(first.tuning.has_outgrown(&Head::unwritten()));
-    let mut head = first.head();
-    assert!(!first.tuning.has_outgrown(&head));
-
-    next.tuning.follow(&head);
-    assert!(RecallTarget::all().all(|target| next.effort(target) == first.effort(target)));
-    let inherited = next.effort(DEFAULT).step();
-    assert!(next.audits(HARD, 30, DEFAULT).iter().all(|it| it.step().abs_diff(inherited) <= 1));
-
-    head.replace_contents(None);
-    next.tuning.follow(&head);
-    next.tuning.follow(&first.head());
-    assert_eq!(next.effort(DEFAULT), start);
-}
-
-#[tokio::test]
-async fn a_hint_never_overrules_the_nodes_own_audits() {
-    let (owner, follower) = (Trial::new(0), Trial::new(1));
-    owner.serve(EASY, 5000);
-    follower.serve(HARD, 100);
-    let learned = follower.effort(DEFAULT);
-    follower.tuning.follow(&owner.head());
-    assert_eq!(follower.effort(DEFAULT), learned);
-}
-
-#[tokio::test]
-async fn no_damage_to_a_hint_causes_a_panic() {
+async fn evidence_lasts_until_the_rows_are_replaced() {
     let trial = Trial::new(0);
-    trial.serve(HARD, 100);
-    let hint = trial.head().effort_hint.unwrap();
-    for (at, byte) in (0..hint.len()).flat_map(|at| [(at, 0), (at, 255)]) {
-        let mut damaged = hint.to_vec();
-        damaged[at] = byte;
-        for damaged in [damaged[..at].to_vec(), damaged] {
-            let next = Trial::new(0);
-            next.tuning.follow(&Head { effort_hint: Some(damaged.into()), ..Head::unwritten() });
-            next.audits(EASY, 12, DEFAULT);
-        }
-    }
+    trial.audits(HARD, 20, DEFAULT);
+    trial.tuning.follow(Generation(0));
+    assert!(trial.effort(DEFAULT) > Effort::LEAST);
+    trial.tuning.follow(Generation(1));
+    assert_eq!(trial.effort(DEFAULT), Effort::LEAST);
 }
 
 /// The seconds of audits that each of `keys` gets in a minute. Each key comes with the eagerness of its
@@ -325,15 +260,4 @@ fn many_keys_together_get_no_more_audits_than_one() {
     let spent_in = |number| audit_for_a_minute(&budget, minute(number), &keys).iter().sum::<f32>();
     let spent = [0, 1].map(spent_in);
     assert!(spent[0] < 4.0 && (1.6..2.0).contains(&spent[1]), "{spent:?}");
-}
-
-#[test]
-fn a_busy_node_cuts_the_starting_effort_but_not_one_that_audits_call_for() {
-    let trial = Trial::new(1);
-    let when_busy = || trial.tuning.efforts_when_busy(VectorId::FIRST, DEFAULT)[trial.class];
-    let cut = when_busy();
-    assert!(Efforts::usual(0.95)[trial.class] < cut && cut < trial.effort(DEFAULT));
-    (0..40).for_each(|_| trial.audit(HARD));
-    assert!(trial.effort(DEFAULT) > cut);
-    assert_eq!(when_busy(), trial.effort(DEFAULT));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_format::Reader;
 use freshet_model::{Filter, Ranking, ScalarType};
-use freshet_search::{Effort, Efforts, Search};
+use freshet_search::{Effort, Search};
 use freshet_vector::RowCounts;
 
 use crate::generate::{Generator, rows};
@@ -34,7 +34,7 @@ fn a_walk_at_full_effort_finds_the_nearest_live_matches_of_any_filter() {
         let query = rows(Some(filter), Ranking::Nearest { attribute, vector, exact: false }, 20);
         let before = RowCounts::of_this_thread();
         let mut search = Search::new(table.snapshot.clone(), query.clone());
-        search.set_efforts(Efforts::uniform(Effort::FULL));
+        search.set_effort(Effort::FULL);
         let answer = search.run(&Reader::new(blocks.clone())).unwrap();
         oracle::check(&table.schema, &table.documents, &query, &answer);
         sifted += usize::from(RowCounts::of_this_thread().since(before).sifted > 0);

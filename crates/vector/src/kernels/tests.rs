@@ -135,14 +135,12 @@ fn every_instruction_set_lists_the_same_bits() {
 }
 
 #[test]
-fn runs_of_any_length_are_filled_and_searched_apart() {
+fn runs_of_any_length_are_filled_apart() {
     for_each_instruction_set(|| {
         let (ends, mut values) = ([1, 1, 17, 20, 60], [-9.0; 60 + floats::LANES]);
         runs::fill(&mut values, &ends, &[5.0, 4.0, 3.0, 2.0, 1.0]);
-        (values[16], values[17], values[59], values[60]) = (-1.0, -2.0, -3.0, -9.0);
-        let mut least = [0.0; 5];
-        runs::least(&values, &ends, &mut least);
-        assert_eq!(least, [5.0, f32::INFINITY, -1.0, -2.0, -3.0]);
+        let runs = [(1, 5.0), (16, 3.0), (3, 2.0), (40, 1.0)];
+        assert_eq!(values[..60], runs.map(|(length, value)| vec![value; length]).concat());
     });
 }
 

@@ -4,7 +4,7 @@ use freshet_format::Reader;
 use freshet_model::Metric;
 
 use super::fixture::*;
-use crate::{Effort, Efforts, check_placement};
+use crate::{Effort, check_placement};
 
 /// Passages that are each a subject and six words, and some of those words. A passage is clustered
 /// by its subject, so the few that hold a word lie in unrelated clusters.
@@ -30,40 +30,16 @@ fn mean_recall(fixture: &Fixture, queries: &[Vec<f32>], count: usize) -> f64 {
 }
 
 #[test]
-fn rare_words_need_more_than_the_least_effort_and_get_it_from_the_start() {
+fn rare_words_are_found_at_the_least_effort() {
     let (passages, words) = passages_and_words(30_000, 192);
     let mut fixture = Fixture::new(attribute(192, Metric::Cosine), passages, &[30_000]);
-    for (count, is_hard) in [(1, true), (10, false)] {
-        let efforts =
-            [Efforts::uniform(Effort::LEAST), Efforts::start(0.95), Efforts::uniform(Effort::FULL)];
-        let [least, start, full] = efforts.map(|efforts| {
-            fixture.efforts = efforts;
+    for count in [1, 10] {
+        let [least, full] = [Effort::LEAST, Effort::FULL].map(|effort| {
+            fixture.effort = effort;
             mean_recall(&fixture, &words, count)
         });
-        assert!(least < 0.9 || !is_hard, "{least} at the least effort");
-        assert!(start >= 0.95 && full >= 0.998, "{start} at the start, and {full} in full");
+        assert!(least >= 0.95 && full >= 0.998, "{least} at the least effort, and {full} in full");
     }
-}
-
-#[test]
-fn a_query_has_the_same_class_at_every_effort() {
-    let vectors = topics(30_000, 64, 3);
-    let mut fixture = Fixture::new(attribute(64, Metric::Cosine), vectors, &[24_000, 6000]);
-    let mut met = Vec::new();
-    for query in topics(10, 64, 4).into_iter().chain(noise(10, 64, 5)) {
-        for (count, modulus) in [(1, 1), (10, 1), (10, 5), (100, 1)] {
-            let filter = |position: usize| position.is_multiple_of(modulus);
-            let classes = Vec::from_iter(Effort::ladder().map(|effort| {
-                fixture.efforts = Efforts::uniform(effort);
-                fixture.search(&query, count, false, &filter).unwrap().class.unwrap()
-            }));
-            assert!(classes.iter().all(|class| *class == classes[0]), "{classes:?}");
-            met.push(classes[0].number());
-        }
-    }
-    met.sort_unstable();
-    met.dedup();
-    assert!(met.len() >= 4, "{met:?}");
 }
 
 #[test]
@@ -77,10 +53,12 @@ fn every_row_is_found_by_its_own_vector_at_the_least_effort() {
         vectors.insert(vectors.len() - copy * 13, near);
     }
     let segments = [180_000, 17_000, 3000];
-    let mut fixture = Fixture::new(attribute(64, Metric::Cosine), vectors, &segments);
+    let fixture = Fixture::new(attribute(64, Metric::Cosine), vectors, &segments);
     assert!(fixture.segments[0].0.directory.groups.count() > 0);
-    fixture.efforts = Efforts::uniform(Effort::LEAST);
-    assert_eq!(fixture.missed_by_own_vector((0..200_000).step_by(2)), [0; 0]);
+    // Each search scores every row, so only a sample is searched for. All are checked for their place.
+    let reader = Reader::new(fixture.blocks.clone());
+    assert!(fixture.segments.iter().all(|(index, _)| check_placement(index, &reader).is_ok()));
+    assert_eq!(fixture.missed_by_own_vector((0..200_000).step_by(23)), [0; 0]);
 }
 
 #[test]

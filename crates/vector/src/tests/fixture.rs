@@ -118,7 +118,7 @@ pub struct Fixture {
     /// The first offset of what is on disk, whatever `tier` says.
     pub on_disk_from: u64,
     pub fronts: Blocks,
-    pub efforts: Efforts,
+    pub effort: Effort,
 }
 
 /// What a search found, and how many blocks and records it fetched in each round.
@@ -128,7 +128,8 @@ pub struct Found {
     pub fetched_bytes: usize,
     /// How many words of the segments' filters it evaluated.
     pub filled_words: usize,
-    pub class: Option<QueryClass>,
+    /// The most that it had pinned at once.
+    pub pinned_bytes: u64,
 }
 
 impl Fixture {
@@ -178,8 +179,23 @@ impl Fixture {
             on_disk_from: u64::MAX,
             blocks,
             fronts,
-            efforts: Efforts::default(),
+            effort: Effort::LEAST,
         }
+    }
+
+    /// Makes `times` segments of its only one, each under a name of its own.
+    pub fn repeat_segment(&mut self, times: usize) {
+        let (index, positions) = self.segments.pop().expect("it has a segment");
+        let mut blocks = Blocks::default();
+        for object in (0..).map(ObjectId).take(times) {
+            // They share the table of rows, which stays under the first name.
+            let copy = Index::open(object, index.rows.clone(), index.directory.clone()).unwrap();
+            self.segments.push((copy, positions.clone()));
+            let renamed =
+                self.blocks.iter().map(|(key, it)| (BlockKey { object, ..*key }, it.clone()));
+            blocks.extend(renamed);
+        }
+        self.blocks = Arc::new(blocks);
     }
 
     /// Every block but those of signs and corrections, which a cold search does without.
@@ -202,7 +218,7 @@ impl Fixture {
         let is_missed = |&position: &usize| {
             let query = Vector(self.vectors[position][..].into());
             let mut nearest = Nearest::new(&self.attribute, query, 1, false);
-            nearest.set_efforts(self.efforts);
+            nearest.set_effort(self.effort);
             let found = nearest.run(&Parts { segments: &segments, tail: &[] }, &reader).unwrap();
             !found.iter().any(|found| match found.part {
                 Part::Segment(at) => self.segments[at as usize].1[found.row as usize] == position,
@@ -228,10 +244,10 @@ impl Fixture {
         let tail: Vec<_> = tail.iter().map(|(part, set)| (*part, set as _)).collect();
 
         let mut nearest = Nearest::new(&self.attribute, Vector(query.into()), count, exact);
-        nearest.set_efforts(self.efforts);
+        nearest.set_effort(self.effort);
         let (blocks, rest) = (self.cached.clone(), (self.on_disk_from, Tier::Disk));
         let reader = Reader::new(Arc::new(Source { blocks, rows: self.tier, rest }));
-        let (mut rounds, mut fetched_bytes) = (Vec::new(), 0);
+        let (mut rounds, mut fetched_bytes, mut pinned_bytes) = (Vec::new(), 0, 0);
         let neighbors = loop {
             match nearest.run(&Parts { segments: &segments, tail: &tail }, &reader) {
                 Err(ReadError::Missing) => {
@@ -240,6 +256,7 @@ impl Fixture {
                     rounds.push(fetched.len());
                     fetched_bytes += fetched.iter().map(|(_, block)| block.len()).sum::<usize>();
                     reader.pin(fetched);
+                    pinned_bytes = reader.pinned_bytes().max(pinned_bytes);
                 }
                 other => break other?,
             }
@@ -249,13 +266,7 @@ impl Fixture {
             Part::Chunk(at) => (self.tail[at as usize].1[row as usize], distance),
         });
         let filled_words = sets.iter().map(|(_, set)| set.1.get()).sum();
-        Ok(Found {
-            rows: rows.collect(),
-            rounds,
-            fetched_bytes,
-            filled_words,
-            class: nearest.class(),
-        })
+        Ok(Found { rows: rows.collect(), rounds, fetched_bytes, filled_words, pinned_bytes })
     }
 
     /// What `reader` lacks. Each record is verified as it would be if it were read alone.

@@ -8,7 +8,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::fixture::*;
-use crate::{Effort, Efforts, RowCounts};
+use crate::RowCounts;
 
 const DIMENSIONS: usize = 500;
 const ROWS: usize = 12_000;
@@ -68,8 +68,7 @@ fn a_long_row_is_found_by_its_own_vector_among_near_copies_at_the_least_effort()
         vectors[row] = copy.collect();
     }
     let attribute = attribute(DIMENSIONS, Metric::EuclideanSquared);
-    let mut fixture = Fixture::new(attribute, vectors, &[ROWS]);
-    fixture.efforts = Efforts::uniform(Effort::LEAST);
+    let fixture = Fixture::new(attribute, vectors, &[ROWS]);
     assert_eq!(fixture.missed_by_own_vector((0..ROWS).step_by(7)), [0usize; 0]);
 }
 

@@ -88,7 +88,7 @@ fn rows_on_disk_are_read_in_two_waves_and_fewer_than_from_the_bucket() {
 }
 
 #[test]
-fn codes_on_disk_are_read_band_by_band_and_the_search_never_starts_again() {
+fn codes_on_disk_are_read_once_and_the_search_never_starts_again() {
     let rows = [200_000, 3000, 500];
     let mut fixture =
         Fixture::new(attribute(128, Metric::Cosine), topics(rows.iter().sum(), 128, 1), &rows);
@@ -96,10 +96,9 @@ fn codes_on_disk_are_read_band_by_band_and_the_search_never_starts_again() {
     for (index, _) in &fixture.segments {
         index.codes.blocks().for_each(|block| drop(without_codes.remove(&block.key(index.object))));
     }
-    let (without_codes, all_code_bytes) =
-        (Arc::new(without_codes), fixture.segments[0].0.codes.payload_bytes());
+    let without_codes = Arc::new(without_codes);
+    let all_code_bytes: u64 = fixture.segments.iter().map(|it| it.0.codes.payload_bytes()).sum();
     fixture.tier = Tier::Disk;
-    let mut fetched_bytes = 0;
     for (query, modulus) in topics(12, 128, 5).iter().zip([1, 10, 100, 1000].repeat(3)) {
         let filter = |position: usize| position.is_multiple_of(modulus);
         fixture.cached = Arc::new(fixture.without_detail());
@@ -107,11 +106,34 @@ fn codes_on_disk_are_read_band_by_band_and_the_search_never_starts_again() {
         fixture.cached = without_codes.clone();
         let cold = fixture.search(query, 10, false, &filter).unwrap();
         assert_eq!(cold.rows, warm.rows);
-        // A band is listed once to learn which codes it needs, and once more to score them.
+        // A batch is listed once to learn which codes it needs, and once more to score them.
         assert!(cold.filled_words <= 2 * warm.filled_words, "{:?}", cold.rounds);
-        fetched_bytes += cold.fetched_bytes as u64;
+        assert!(cold.fetched_bytes as u64 <= all_code_bytes, "{}", cold.fetched_bytes);
     }
-    assert!(fetched_bytes / 12 < all_code_bytes / 4, "{fetched_bytes} of {all_code_bytes}");
+}
+
+#[test]
+fn codes_that_are_not_in_memory_pass_through_a_window() {
+    // Each segment has 2 MiB of codes, which is 128 MiB in all.
+    let mut fixture = topics_in_one_segment(4000, 4096);
+    fixture.repeat_segment(64);
+    let query = &topics(1, 4096, 5)[0];
+    let filter = |position: usize| position.is_multiple_of(20);
+    for filter in [&|_| true, &filter as &dyn Fn(usize) -> bool] {
+        fixture.cached = Arc::new(fixture.without_detail());
+        let warm = fixture.search(query, 1, false, filter).unwrap();
+        let mut without_codes = fixture.without_detail();
+        for (index, _) in &fixture.segments {
+            for block in index.codes.blocks() {
+                without_codes.remove(&block.key(index.object));
+            }
+        }
+        fixture.cached = Arc::new(without_codes);
+        let cold = fixture.search(query, 1, false, filter).unwrap();
+        assert_eq!(cold.rows, warm.rows);
+        assert!(cold.fetched_bytes > 100 << 20 && cold.rounds.len() < 10, "{:?}", cold.rounds);
+        assert!(cold.pinned_bytes < 64 << 20, "{} bytes", cold.pinned_bytes);
+    }
 }
 
 #[test]
