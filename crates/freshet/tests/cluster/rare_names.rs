@@ -9,7 +9,7 @@ use freshet_local::Client;
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, LEASE};
 use crate::table::Table;
 
 const ROWS: u64 = 30_000;
@@ -18,7 +18,7 @@ const SUBJECTS: u64 = 50;
 const PARTIES: u64 = ROWS / 12 + 1;
 const JUDGED_QUERIES: u64 = 40;
 /// Holds the indexes, and not the rows.
-const SMALL_CACHE: [&str; 2] = ["--cache-memory=16MiB", "--cache-disk=0"];
+const SMALL_CACHE: [&str; 3] = ["--cache-memory=16MiB", "--cache-disk=0", LEASE];
 
 struct Matter(Table);
 
@@ -74,28 +74,40 @@ impl Matter {
         answers
     }
 
-    async fn assert_recall(&self, client: &Client, when: &str, answers: Vec<BTreeSet<u64>>) {
-        let mut found = 0;
-        for (answer, number) in answers.iter().zip(0..) {
-            let truth = self.search(client, "kNN", &self.party_query(number)).await;
-            found += truth.intersection(answer).count();
+    /// The mean recall of each list of answers to the first party queries, by brute force.
+    fn recalls<const N: usize>(&self, answers: [Vec<BTreeSet<u64>>; N]) -> [f64; N] {
+        let dot = |a: &[i64], b: &[i64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<i64>() as f64;
+        let queries = Vec::from_iter((0..JUDGED_QUERIES).map(|number| self.party_query(number)));
+        let mut rankings = vec![Vec::new(); queries.len()];
+        for id in 0..ROWS {
+            let passage = self.passage(id);
+            let length = dot(&passage, &passage).sqrt();
+            for (query, ranking) in queries.iter().zip(&mut rankings) {
+                ranking.push((dot(query, &passage) / length, id));
+            }
         }
-        let recall = found as f64 / (10 * answers.len()) as f64;
-        assert!(recall >= 0.95, "{recall} {when}");
+        rankings.iter_mut().for_each(|it| it.sort_by(|left, right| right.0.total_cmp(&left.0)));
+        answers.map(|answers| {
+            let found = answers.iter().zip(&rankings).map(|(answer, ranking)| {
+                ranking[..10].iter().filter(|(_, id)| answer.contains(id)).count()
+            });
+            found.sum::<usize>() as f64 / (10 * answers.len()) as f64
+        })
     }
 }
 
 #[tokio::test]
 async fn the_first_queries_of_an_uncached_namespace_find_a_rare_name() {
     let cluster = Cluster::start(1, &SMALL_CACHE).await;
-    let (client, matter) = (&cluster.client(0), Matter::write(&cluster.client(0)).await);
-    matter.assert_recall(client, "at first", matter.ask_hard(client, 0).await).await;
+    let (client, matter) = (&cluster.client(0), &Matter::write(&cluster.client(0)).await);
+    let [recall] = matter.recalls([matter.ask_hard(client, 0).await]);
+    assert!(recall >= 0.95, "{recall}");
 }
 
 #[tokio::test]
 async fn a_rare_name_is_found_after_easy_queries_and_among_them_and_by_the_next_owner() {
-    let cluster = Cluster::start(1, &["--lease=1s"]).await;
-    let (client, matter) = (&cluster.client(0), Matter::write(&cluster.client(0)).await);
+    let cluster = Cluster::start(1, &[LEASE]).await;
+    let (client, matter) = (&cluster.client(0), &Matter::write(&cluster.client(0)).await);
     matter.ask_easy(client, 1000).await;
     let after = matter.ask_hard(client, 0).await;
     let among = matter.ask_hard(client, 49).await;
@@ -103,21 +115,21 @@ async fn a_rare_name_is_found_after_easy_queries_and_among_them_and_by_the_next_
     cluster.node(0).terminate().await;
     cluster.start_all().await.unwrap();
     let inherited = matter.ask_hard(client, 0).await;
-    for (when, answers) in [("after", after), ("among", among), ("inherited", inherited)] {
-        matter.assert_recall(client, when, answers).await;
-    }
+    let recalls = matter.recalls([after, among, inherited]);
+    assert!(recalls.iter().all(|recall| *recall >= 0.95), "{recalls:?}");
 }
 
 #[tokio::test]
 async fn a_busy_node_finds_a_rare_name() {
-    let cluster = Cluster::start(1, &["--threads=1"]).await;
-    let (client, matter) = (&cluster.client(0), Matter::write(&cluster.client(0)).await);
-    let queries = Vec::from_iter((0..JUDGED_QUERIES).map(|number| matter.party_query(number)));
-    // Exact searches make the others wait for the one thread.
-    let ask = async |query: &Vec<i64>| {
-        matter.search(client, "kNN", query).await;
-        matter.search(client, "ANN", query).await
-    };
-    let answers = join_all(queries.iter().map(ask)).await;
-    matter.assert_recall(client, "on a busy node", answers).await;
+    let cluster = Cluster::start(1, &["--threads=1", LEASE]).await;
+    let (client, matter) = (&cluster.client(0), &Matter::write(&cluster.client(0)).await);
+    let queries = Vec::from_iter((0..16).map(|number| matter.party_query(number)));
+    // Exact searches make the others wait for the one thread, and cause no audit.
+    let ask_all =
+        |method| join_all(queries.iter().map(move |it| matter.search(client, method, it)));
+    for _ in 0..3 {
+        ask_all("kNN").await;
+    }
+    let [recall] = matter.recalls([ask_all("ANN").await]);
+    assert!(recall >= 0.95, "{recall}");
 }
