@@ -9,7 +9,7 @@ use freshet_local::Client;
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use crate::fixture::{Cluster, LEASE};
+use crate::fixture::Cluster;
 use crate::table::Table;
 
 const ROWS: u64 = 30_000;
@@ -17,6 +17,8 @@ const DIMENSIONS: usize = 1024;
 const SUBJECTS: u64 = 50;
 const PARTIES: u64 = ROWS / 12 + 1;
 const JUDGED_QUERIES: u64 = 40;
+/// Without a lease, each of thousands of queries would wait for the bucket.
+const LEASE: &str = "--lease=1s";
 /// Holds the indexes, and not the rows.
 const SMALL_CACHE: [&str; 3] = ["--cache-memory=16MiB", "--cache-disk=0", LEASE];
 
