@@ -38,6 +38,8 @@ pub struct Context {
     pub memory: Governor,
     /// The objects that copies of namespaces are still reading.
     pub holds: Holds,
+    /// Tells this process from every other. Unlike its incarnation, it outlasts an eviction.
+    pub process_id: u64,
     pub(crate) pins: Pins,
     pub(crate) audit_budget: Budget,
     pub(crate) inherited_receipts: InheritedReceipts,
@@ -59,6 +61,7 @@ impl Context {
         let pins = Pins::new(cache.memory_bytes());
         let inherited_receipts = InheritedReceipts::default();
         Self {
+            process_id: host.random(),
             host,
             bucket,
             cache,

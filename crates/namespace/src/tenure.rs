@@ -264,7 +264,11 @@ impl Tenure {
             |state: &State| matches!(state.documents, Documents::Damaged(Error::SetAside(_)));
         let is_opened = self.replica.read(is_aside) == Ok(false);
         Head {
-            failed_opens: if is_opened { FailedOpens::default() } else { saved.head.failed_opens },
+            failed_opens: if is_opened {
+                FailedOpens::default()
+            } else {
+                saved.head.failed_opens.clone()
+            },
             age: self.age(),
             applied,
             effort_hint: None,

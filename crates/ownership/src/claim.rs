@@ -137,15 +137,9 @@ pub(crate) async fn take(
         found.map_or((Head::unwritten(), None), |saved| (saved.head, Some(saved.tag)));
     let mut head = found.revised(context.host.random()).claimed_by(me);
     head.name = Some(name.clone());
-    let now = context.host.wall_time();
     // A follower has opened the namespace already, and we have outlived any attempt of our own.
-    // One whose creation is not in the head may not exist, and only its log can say.
-    let is_untried = held.is_none() && found.owner != Some(me) && found.contents.is_some();
-    let time_aside = found.failed_opens.time_aside(now).filter(|_| is_untried);
-    let is_suspect = found.owner.is_some() || !found.failed_opens.is_none();
-    if is_untried && is_suspect && time_aside.is_none() {
-        head.failed_opens = found.failed_opens.and_another(now, |it| context.host.jitter(it));
-    }
+    let is_untried = held.is_none() && found.owner != Some(me);
+    let time_aside = if is_untried { count_attempt(context, &found, &mut head) } else { None };
     // A namespace that was not released was in use, and its queries will follow.
     let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
     let (tag, state) = match time_aside {
@@ -180,6 +174,22 @@ pub(crate) async fn take(
     Ok(owner)
 }
 
+/// Counts the coming attempt in `head`, in case it kills us. If the namespace is set aside there is to
+/// be none, and this says for how much longer.
+fn count_attempt(context: &Context, found: &Head, head: &mut Head) -> Option<Duration> {
+    let (process, now) = (context.process_id, context.host.wall_time());
+    let failed = found.failed_opens.seen_by(process);
+    // A namespace's first write is in its log before its creation is in the head.
+    if found.contents.is_none() && !found.has_open_log() {
+        return None;
+    }
+    let time_aside = failed.time_aside(now);
+    if time_aside.is_none() && (found.owner.is_some() || !found.failed_opens.is_none()) {
+        head.failed_opens = failed.and_another(process, now, |it| context.host.jitter(it));
+    }
+    time_aside
+}
+
 /// Swaps `head` in for `found` and seals the earlier epochs, but loads nothing, for `time` more.
 async fn set_aside(
     context: &Context,
@@ -190,7 +200,10 @@ async fn set_aside(
 ) -> Result<(Tag, State), Error> {
     let claim = swap(context, name, expected, head);
     let (tag, ()) = futures::try_join!(claim, mark_unreleased(context, name, found))?;
-    Replay::seal_unread(&context.host, &context.bucket, name, head).await?;
+    let has_entries = Replay::seal_unread(&context.host, &context.bucket, name, head).await?;
+    if head.contents.is_none() && !has_entries {
+        return Ok((tag, State::replay(context, name, head, None, Vec::new()).await?));
+    }
     let failures = head.failed_opens.count;
     tracing::error!(namespace = %name, failures, ?time, "a namespace is set aside");
     metrics::counter!("freshet_set_aside_total", "what" => "namespace").increment(1);

@@ -5,6 +5,9 @@
 //! gone on for long, claimants *set the namespace aside*: they own it without loading it, so it can still
 //! be deleted. After a pause one of them tries again. Pauses are random, so that a namespace which only
 //! had the bad luck to be opened beside a deadly one is next tried without it.
+//!
+//! Openings also fail because the bucket or the network does, and that must set nothing aside. So the head
+//! names the processes that tried. One that finds itself there has survived, and starts the count afresh.
 
 use std::time::Duration;
 
@@ -16,9 +19,11 @@ const MAX_FAILING_TIME: Duration = Duration::from_secs(300);
 /// One gap between two failures counts for at most this, since the two clocks may differ.
 const MAX_GAP: Duration = Duration::from_secs(30);
 const MAX_PAUSE: Duration = Duration::from_secs(6 * 3600);
+/// Placement sends a namespace to a few nodes, so one that has survived soon has its turn again.
+const MAX_PROCESSES: usize = 16;
 
 /// The takeovers in a row whose nodes are not known to have survived them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FailedOpens {
     /// How many.
     pub count: u32,
@@ -27,6 +32,9 @@ pub struct FailedOpens {
     /// When the last began, and when the next may. Both are in milliseconds since 1970.
     tried_at: i64,
     retry_at: i64,
+    /// The random ids of the latest processes that tried, oldest first. Evictions do not change them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    processes: Vec<u64>,
 }
 
 impl FailedOpens {
@@ -37,19 +45,30 @@ impl FailedOpens {
 
     /// Whether an owner that has opened the namespace should say so before it serves. After an ordinary
     /// failover that can wait for its next swap, which spares a PUT for each namespace.
-    pub fn is_worth_clearing(self) -> bool {
+    pub fn is_worth_clearing(&self) -> bool {
         self.count > 1
     }
 
     /// For how much longer the namespace is set aside, if it is.
-    pub fn time_aside(self, now: i64) -> Option<Duration> {
+    pub fn time_aside(&self, now: i64) -> Option<Duration> {
         let left = Duration::from_millis(self.retry_at.saturating_sub(now).try_into().ok()?);
         // Any longer, and one of the two clocks was wrong.
         self.pause().filter(|pause| left <= 2 * *pause).map(|_| left)
     }
 
-    /// With one more, which is about to begin.
-    pub fn and_another(self, now: i64, jitter: impl FnOnce(Duration) -> Duration) -> Self {
+    /// Those that the running `process` has reason to take for deaths: none, if it made one of them.
+    pub fn seen_by(&self, process: u64) -> Self {
+        if self.processes.contains(&process) { Self::default() } else { self.clone() }
+    }
+
+    /// With one more, which `process` is about to begin.
+    pub fn and_another(
+        &self,
+        process: u64,
+        now: i64,
+        jitter: impl FnOnce(Duration) -> Duration,
+    ) -> Self {
+        let forgotten = (self.processes.len() + 1).saturating_sub(MAX_PROCESSES);
         let max_gap =
             if self.is_worth_clearing() { self.pause().unwrap_or(MAX_GAP) } else { Duration::ZERO };
         let gap_ms = now.saturating_sub(self.tried_at).clamp(0, max_gap.as_millis() as i64);
@@ -58,13 +77,14 @@ impl FailedOpens {
             failing_ms: self.failing_ms.saturating_add(gap_ms as u64),
             tried_at: now,
             retry_at: 0,
+            processes: [&self.processes[forgotten..], &[process]].concat(),
         };
         let retry_at = |pause| now.saturating_add(jitter(pause).as_millis() as i64);
         Self { retry_at: next.pause().map_or(0, retry_at), ..next }
     }
 
     /// As long as the failures have lasted, so each pause about doubles the next.
-    fn pause(self) -> Option<Duration> {
+    fn pause(&self) -> Option<Duration> {
         let failing = Duration::from_millis(self.failing_ms);
         (failing >= MAX_FAILING_TIME).then_some(failing.min(MAX_PAUSE))
     }
@@ -75,7 +95,9 @@ mod tests {
     use super::*;
 
     fn after(seconds: impl IntoIterator<Item = i64>) -> FailedOpens {
-        let fail = |failed: FailedOpens, second| failed.and_another(second * 1000, |pause| pause);
+        let fail = |failed: FailedOpens, second| {
+            failed.and_another(second as u64, second * 1000, |pause| pause)
+        };
         seconds.into_iter().fold(FailedOpens::default(), fail)
     }
 
@@ -83,6 +105,14 @@ mod tests {
     fn neither_a_brief_storm_nor_wrong_clocks_set_a_namespace_aside() {
         assert_eq!(after(0..200).time_aside(200_000), None);
         assert_eq!(after((0..10).map(|day| day * 86_400)).pause(), None);
+    }
+
+    #[test]
+    fn a_process_that_has_survived_its_own_attempt_does_not_take_the_others_for_deaths() {
+        let failed = after(0..=301);
+        assert!(failed.seen_by(999).time_aside(302_000).is_some());
+        assert!(failed.seen_by(295).is_none());
+        assert_eq!(failed.processes.len(), MAX_PROCESSES);
     }
 
     #[test]

@@ -79,7 +79,7 @@ pub(crate) async fn run_job(
     Ok((segment, output))
 }
 
-/// The indexer took the job, and then died, panicked or was cut off.
+/// The indexer took the job, and then died or panicked, or its link broke.
 pub(super) fn lost_job() -> Error {
     unavailable("the indexer stopped while it had the job")
 }
@@ -96,8 +96,9 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Erro
     };
     let reply = context.cluster.call(indexer, Service::Job, envelope::encode(&job)).await;
     let reply = reply.map_err(|error| match error {
-        CallError::NoReply(_) => lost_job(),
-        CallError::NotDelivered(_) => unavailable(error),
+        // A process that dies breaks its links at once. One that is evicted first is only out of reach.
+        CallError::NoReply(_) if context.cluster.view().member(indexer).is_some() => lost_job(),
+        _ => unavailable(error),
     })?;
     let JobReply(result) = envelope::decode(&reply).map_err(unavailable)?;
     result.map_err(unavailable)

@@ -10,6 +10,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use freshet_bucket::Bucket;
+use freshet_cluster::{Incarnation, Role};
 use freshet_format::ObjectId;
 use freshet_host::{Instant, Lane, Task};
 use freshet_model::Error;
@@ -146,6 +147,7 @@ impl Publisher {
             running_merges: merges.count(),
             is_checkpointing: running().any(|it| matches!(it, Replaces::Checkpoint { .. })),
             is_finishing_purge: running().any(|it| matches!(it, Replaces::PurgeRequest)),
+            indexers: &self.indexers(),
             backlog_limit_bytes,
             merge_limit_bytes,
             is_retiring,
@@ -197,6 +199,12 @@ impl Publisher {
         };
         self.folds.retain(is_current);
         self.merges.retain(is_current);
+    }
+
+    fn indexers(&self) -> Vec<Incarnation> {
+        let view = self.tenure.context.cluster.view();
+        let indexers = view.roster.members.iter().filter(|member| member.role == Role::Indexer);
+        indexers.map(|member| member.incarnation).collect()
     }
 
     fn shapes(&self, state: &State, checkpointed: &[ObjectId]) -> Vec<(ObjectId, Shape)> {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use freshet_cluster::Incarnation;
 use freshet_format::ObjectId;
 use freshet_host::{Backoff, Instant, planted};
 use freshet_storage::age::AgeClock;
@@ -15,6 +16,7 @@ use freshet_storage::head::ReceiptsInfo;
 use freshet_storage::position::{Epoch, Position};
 use freshet_storage::purging::{PurgeRequest, Purging};
 
+use super::losses::Losses;
 use super::policy::{self, QUIET_AFTER, Shape, Unfolded};
 use crate::settings::Settings;
 use crate::state::TailEntry;
@@ -36,30 +38,11 @@ const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(200), Duration
 /// starved indexer would start the same job over and over, and never finish it.
 const MAX_TIMEOUT_FACTOR: u32 = 32;
 
-/// A job that is lost this many times in a row may be what kills the indexers. Jobs of its kind are
-/// then *set aside*, for ever longer, so that other namespaces still get theirs done. A bad network
-/// loses jobs too, so the pause is never much longer than the trouble has already lasted.
-const MAX_LOST_JOBS: u32 = 5;
-const SET_ASIDE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(3600));
-
 /// Folds and merges are set aside separately, so a deadly merge does not stop writes.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum JobKind {
     Fold,
     Merge,
-}
-
-/// The jobs of one kind that were lost since the last one succeeded.
-struct Losses {
-    count: u32,
-    backoff: Backoff,
-    aside_until: Instant,
-}
-
-impl Default for Losses {
-    fn default() -> Self {
-        Self { count: 0, backoff: SET_ASIDE_BACKOFF, aside_until: Instant::default() }
-    }
 }
 
 /// A namespace at one moment.
@@ -80,6 +63,7 @@ pub(super) struct Facts<'a> {
     pub running_merges: usize,
     pub is_checkpointing: bool,
     pub is_finishing_purge: bool,
+    pub indexers: &'a [Incarnation],
     pub backlog_limit_bytes: u64,
     /// The most memory that one job of a merge may take.
     pub merge_limit_bytes: u64,
@@ -174,12 +158,12 @@ impl Schedule {
         let shapes = self.mark_overdue(facts, &mut plan);
         let has_data = !facts.tail.is_empty() || !shapes.is_empty();
         if has_data && plan.is_due(self.retry_from, facts.now) {
-            if plan.is_due(self.losses[JobKind::Fold as usize].aside_until, facts.now) {
-                self.plan_folds(facts, &shapes, &mut plan);
-            }
-            if plan.is_due(self.losses[JobKind::Merge as usize].aside_until, facts.now) {
-                self.plan_merges(facts, shapes.clone(), &mut plan);
-            }
+            self.unless_aside(JobKind::Fold, facts, &mut plan, |schedule, plan| {
+                schedule.plan_folds(facts, &shapes, plan);
+            });
+            self.unless_aside(JobKind::Merge, facts, &mut plan, |schedule, plan| {
+                schedule.plan_merges(facts, shapes.clone(), plan);
+            });
             self.plan_checkpoint(facts, &shapes, &mut plan);
         }
         self.plan_request(facts, &shapes, &mut plan);
@@ -218,19 +202,28 @@ impl Schedule {
 
     /// Says for how long jobs of this kind are now set aside, if they are.
     pub fn note_lost(&mut self, kind: JobKind, now: Instant) -> Option<Duration> {
-        let losses = &mut self.losses[kind as usize];
-        // It was under way before the pause began, and so says nothing new.
-        if now < losses.aside_until {
-            return None;
-        }
-        losses.count += 1;
-        let pause = (losses.count >= MAX_LOST_JOBS).then(|| losses.backoff.next_pause())?;
-        losses.aside_until = now + pause;
-        Some(pause)
+        self.losses[kind as usize].note_lost(now)
     }
 
     pub fn note_built(&mut self, kind: JobKind) {
-        self.losses[kind as usize] = Losses::default();
+        self.losses[kind as usize].note_built();
+    }
+
+    /// Has `add_jobs` plan the jobs of one `kind`, unless those are set aside.
+    fn unless_aside(
+        &mut self,
+        kind: JobKind,
+        facts: &Facts,
+        plan: &mut Plan,
+        add_jobs: impl FnOnce(&Self, &mut Plan),
+    ) {
+        let (planned, Facts { now, indexers, .. }) = (plan.jobs.len(), *facts);
+        if plan.is_due(self.losses[kind as usize].watch(indexers, now), now) {
+            add_jobs(self, plan);
+        }
+        if plan.jobs.len() > planned {
+            self.losses[kind as usize].note_sent(indexers);
+        }
     }
 
     fn mark_overdue(&mut self, facts: &Facts, plan: &mut Plan) -> Vec<Shape> {
@@ -390,6 +383,7 @@ mod tests {
             running_merges: 0,
             is_checkpointing: false,
             is_finishing_purge: false,
+            indexers: &[],
             backlog_limit_bytes: 256 << 20,
             merge_limit_bytes: 4 << 30,
             is_retiring: false,

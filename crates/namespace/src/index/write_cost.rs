@@ -146,6 +146,7 @@ fn daily_cost(overwrites_per_second: f64, purge_within: Duration) -> [f64; 4] {
                 namespace.purging.dates_of(&Vec::from_iter(hiding), wall_time);
             let merges = namespace.segments.chunk_by(|left, right| left.merge == right.merge);
             let plan = schedule.plan(&Facts {
+                indexers: &[],
                 now,
                 wall_time,
                 purging: &namespace.purging,

@@ -233,6 +233,7 @@ impl Tick {
             Ok(false) => Condition::Damaged {
                 is_due: record.owned_for(*now)
                     >= DAMAGED_RELEASE * owned.owner.tenure().replayed_epochs.max(1)
+                    || owned.owner.is_due_for_another_try()
                     || *recency == Recency::Finished,
             },
             _ => Condition::Sound,

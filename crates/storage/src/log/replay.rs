@@ -69,15 +69,15 @@ impl Replay {
         Self::find_ends(host, bucket, name, (from, head), false).await
     }
 
-    /// Seals the epochs before `head`'s without loading any of their entries.
+    /// Seals the epochs before `head`'s without loading any of their entries. Says whether they have any.
     pub async fn seal_unread(
         host: &Host,
         bucket: &Bucket,
         name: &Name,
         head: &Head,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let ends = Self::find_ends(host, bucket, name, (head.position, head), true).await?;
-        ends.seal_all(host, bucket, name).await.map(drop)
+        ends.seal_all(host, bucket, name).await.map(|log| !log.is_empty())
     }
 
     async fn find_ends(

@@ -1,6 +1,9 @@
-//! A namespace that kills whoever reads its log.
+//! A namespace that kills whoever reads its log is set aside, as is a job that kills its indexers.
+//! Long faults of other kinds set nothing aside.
 
 use super::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
 
 /// Keeps asking for the namespace, and kills each node that reads its log.
 async fn kill_its_readers(client: &Client, length: Duration) {
@@ -36,6 +39,10 @@ async fn kill_its_readers(client: &Client, length: Duration) {
 /// Leaves the namespace set aside, with a log that is not indexed.
 async fn poison(client: &Client) {
     let (owner, _) = create(client).await;
+    poison_after(client, owner).await;
+}
+
+async fn poison_after(client: &Client, owner: usize) {
     client.fleet.kill(owner);
     client.fleet.start(owner);
     client.fleet.world.storage.take_requests();
@@ -71,4 +78,132 @@ fn a_namespace_that_is_set_aside_can_be_deleted_and_its_name_used_again() {
         succeed(client, 0, Operation::Delete).await;
         succeed(client, 1, upsert(client, 0..3, 1)).await;
     });
+}
+
+#[test]
+fn a_namespace_that_is_deadly_from_its_first_write_is_set_aside_and_can_be_deleted() {
+    tell(without_indexers, async |client| {
+        let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+        let has_entry = || storage.objects.contents().keys().any(|it| it.contains("tenant/log/"));
+        // The owner dies between its first entry and the head that says that the namespace exists.
+        let kill = async {
+            while !has_entry() {
+                sleep(ms(1)).await;
+            }
+            let owner = fleet.holders(NAME)[0];
+            fleet.kill(owner);
+            owner
+        };
+        let write = client.try_once(0, NAME, upsert(client, 0..20, 0), ms(1_200));
+        let (_, owner) = tokio::join!(write, kill);
+        let head = storage.read(&format!("heads/{NAME}")).unwrap();
+        assert!(!freshet_storage::head::HeadSummary::decode(&head).unwrap().exists);
+        poison_after(client, owner).await;
+        succeed(client, 0, Operation::Delete).await;
+        succeed(client, 1, upsert(client, 0..3, 1)).await;
+    });
+}
+
+#[test]
+fn a_namespace_that_is_set_aside_is_tried_again_when_its_error_says() {
+    tell(without_indexers, async |client| {
+        poison(client).await;
+        // The pause is about as long as the failures lasted, however many epochs they left.
+        for _ in 0..20 {
+            client.try_once(0, NAME, READ, CALM_PATIENCE).await;
+            sleep(ms(30_000)).await;
+        }
+        succeed(client, 0, READ).await;
+    });
+}
+
+#[test]
+fn a_bucket_that_refuses_most_requests_for_long_sets_no_namespace_aside() {
+    tell(
+        |plan| plan.settings.grace = ms(30_000),
+        async |client| {
+            let names = Vec::from_iter((0..8).map(|number| format!("tenant-{number}")));
+            for name in &names {
+                client.perform(name, upsert(client, 0..3, 0)).await;
+            }
+            let (world, fair) = (&client.fleet.world, Weather::fair(100..=200));
+            world.storage.set_weather(Weather { unavailable: 0.8, ..fair.clone() });
+            let keep_busy = async |name: &String| loop {
+                let operation = if world.dice.chance(0.2) { upsert(client, [1], 0) } else { READ };
+                client.try_once(world.dice.pick(&[0, 1, 2]), name, operation, ms(5_000)).await;
+                world.storage.take_requests();
+                sleep(ms(1_000)).await;
+            };
+            let _ = tokio::time::timeout(20 * MINUTE, join_all(names.iter().map(keep_busy))).await;
+            world.storage.set_weather(fair);
+            sleep(ms(30_000)).await;
+            for name in &names {
+                let attempt = client.try_once(0, name, READ, CALM_PATIENCE).await;
+                assert!(matches!(attempt, Attempt::Answered(_)), "{name}: {attempt:?}");
+            }
+        },
+    );
+}
+
+#[test]
+fn indexing_resumes_soon_after_an_indexer_has_long_kept_losing_the_bucket() {
+    tell(
+        |_| {},
+        async |client| {
+            let (world, _) = (&client.fleet.world, create(client).await);
+            let uploads = world.hold_uploads(INDEXER);
+            let end = world.now() + 15 * MINUTE;
+            while world.now() < end {
+                succeed(client, 0, upsert(client, [2], 0)).await;
+                sleep(world.dice.millis(3_000..=10_000)).await;
+                let _cut = world.sever(Place::Process(INDEXER), Place::Bucket);
+                sleep(ms(3_000)).await;
+            }
+            drop(uploads);
+            client.await_index(NAME).await;
+        },
+    );
+}
+
+#[test]
+fn indexing_resumes_soon_after_indexers_have_long_kept_dying_of_something_else() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            let uploads = world.hold_uploads(INDEXER);
+            create(client).await;
+            let end = world.now() + 10 * MINUTE;
+            while world.now() < end {
+                client.perform(NAME, READ).await;
+                sleep(world.dice.millis(2_000..=20_000)).await;
+                fleet.kill(INDEXER);
+                fleet.start(INDEXER);
+            }
+            drop(uploads);
+            client.await_index(NAME).await;
+        },
+    );
+}
+
+#[test]
+fn a_job_that_kills_each_indexer_is_tried_ever_more_seldom() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            create(client).await;
+            let (end, mut deaths) = (world.now() + 10 * MINUTE, 0);
+            while world.now() < end {
+                sleep(ms(50)).await;
+                let mut requests = world.storage.take_requests().into_iter();
+                if requests.any(|it| it.from == INDEXER && it.key.contains("tenant/log/")) {
+                    deaths += 1;
+                    fleet.kill(INDEXER);
+                    fleet.start(INDEXER);
+                }
+            }
+            assert!((5..=13).contains(&deaths), "{deaths} indexers died");
+        },
+    );
 }
