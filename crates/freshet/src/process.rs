@@ -99,19 +99,6 @@ pub fn lower_thread_priority() {
     }
 }
 
-/// Lets the calling thread run only on a core that nothing else wants.
-///
-/// Niceness is not enough for work that takes every core. Linux then finds no idle core for a thread
-/// that wakes, and queues it behind some other. A core with only such threads as this counts as idle.
-#[allow(unsafe_code, reason = "a system call that no safe wrapper offers")]
-pub fn run_only_on_idle_cores() {
-    #[cfg(target_os = "linux")]
-    // SAFETY: the parameters are plain numbers, which are all to be zero, and are only read.
-    if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } != 0 {
-        lower_thread_priority();
-    }
-}
-
 /// From now on, only this user can read the files and folders that this process and its children
 /// create. Caches and the emulated bucket hold documents in the clear.
 pub fn keep_new_files_private() {

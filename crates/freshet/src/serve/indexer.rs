@@ -31,11 +31,10 @@ pub fn run_indexer(arguments: IndexerArguments) -> Result<()> {
     let arguments = Arc::new(arguments);
     // Every thread inherits this, so an indexer gives way to a node on the same machine.
     process::lower_thread_priority();
-    // Only large merges use this pool, so a busy machine still folds its logs.
     rayon::ThreadPoolBuilder::new()
         .num_threads(arguments.member.threads())
         .thread_name(|_| "background".into())
-        .start_handler(|_| process::run_only_on_idle_cores())
+        .start_handler(|_| process::lower_thread_priority())
         .build_global()?;
     let workers = arguments.member.threads().clamp(2, MAX_TASK_THREADS);
     arguments.clone().member.run(workers, Settings::default().drain_limit, async move |stop| {

@@ -40,6 +40,26 @@ async fn overwrites_leave_at_most_twice_the_live_data() {
     table.check(&client).await;
 }
 
+/// Linux gives next to no time to a thread under `SCHED_IDLE` while a machine is full.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn no_thread_of_an_indexer_waits_for_idle_cores() {
+    const SCHED_IDLE: &str = "5";
+    let cluster = Cluster::start(1, &[]).await;
+    let (client, mut table) = (cluster.client(0), Table::new("folded", 8));
+    table.upsert(&client, 0..100, 1).await;
+    table.until_indexed(&client).await;
+    let threads = format!("/proc/{}/task", cluster.indexers()[0].pid().unwrap());
+    for thread in std::fs::read_dir(threads).unwrap() {
+        let Ok(status) = std::fs::read_to_string(thread.unwrap().path().join("stat")) else {
+            continue;
+        };
+        // The policy is the 39th field after the thread's name.
+        let (name, fields) = status.rsplit_once(") ").unwrap();
+        assert_ne!(fields.split(' ').nth(38).unwrap(), SCHED_IDLE, "{name}");
+    }
+}
+
 async fn a_deleted_row_leaves_the_bucket(owner_dies: bool) {
     const SECRET: &str = "q7Zx-93kV-forget-Lm20";
     let cluster = Cluster::start(2, PROMPTLY).await;
