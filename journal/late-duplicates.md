@@ -29,21 +29,13 @@ The SDKs number their attempts in `X-Stainless-Retry-Count`. Nothing says which 
 | Hash the bytes as they were sent | Python's gzip header holds the time, so its attempts differ. The SDK test asserts that they do. |
 | **Remember only resends, and refuse lower counts with a 503** | |
 
-Only the last was built. A wrong match costs it a retry and never a write. [The guarantees](../docs/guarantees.md#late-duplicates) list what it leaves open.
+Only the last was built at first. A wrong match costs it a retry and never a write. But it left a resend free to undo whatever followed its applied attempt, so
+every SDK write now [leaves a receipt](bugs/resend_after_lost_reply.md), and a resend that finds one changes nothing. [The guarantees](../docs/guarantees.md#late-duplicates) give the rules.
+A count's receipt is stored, inherited and expired exactly like a key's, so it survives whatever that does.
 
-- **One mechanism.** A resend's receipt is stored, inherited and expired exactly like a key's, so it survives whatever that does.
-- **First attempts are not hashed,** unless the namespace applied a resend in the last five minutes. The head says which objects of
-  receipts hold one, so a new owner knows that without reading them. The decision is made again in the sequencer, since the resend can
-  overtake an attempt that is already inside the node; so the hash is a lazy value that travels with the write.
-- **One resend makes its namespace hash every SDK write for five minutes,** and inflate a compressed one a second time. That is done beside
-  other writes and not in the sequencer. Its cost was not measured.
-- **A refusal must not feed itself.** A write repeated every minute would be refused, resent, and so renew its receipt for ever, shutting
-  out any client with fewer retries. So a resend whose lower counts were all just refused leaves no receipt. Each refusal excuses one resend.
-  A flag for each count would not do: two clients in step would clear each other's, or one stray refusal would excuse every later resend.
-
-The simulation's SDK-like clients have half of their first attempts held back for up to 8 s. Its checker lets such an attempt take effect
-before a later attempt at the same request does, but never after. The planted bugs `apply-overtaken-attempt` and `successor-forgets-resends` test that:
-when they were added, 99 and 27 of the first 200 seeds caught them (`scripts/plant-bugs NAME --seeds 200 --failures 200`).
+The simulation's SDK-like clients have half of their first attempts held back for up to 8 s. Its checker takes a whole call for one
+operation. The planted bugs `apply-overtaken-attempt`, `successor-forgets-resends`, `apply-ambiguous-resend` and `refusal-leaves-no-receipt` test that.
+When the first two were added, 99 and 27 of the first 200 seeds caught them (`scripts/plant-bugs NAME --seeds 200 --failures 200`).
 
 ## Where receipts are kept
 
@@ -57,7 +49,7 @@ They must survive takeovers. At 4,000 batches a second, a five-minute window is 
 | **In the entry, then in a small object written beside each fold** | |
 
 The sizes are arithmetic. The objects are read only when a write needs them, so a namespace that never sees a key
-or a resend pays nothing. They outlive the namespace's deletion, or a late duplicate would create it again.
+or a retry count pays nothing. They outlive the namespace's deletion, or a late duplicate would create it again.
 
 ## When receipts expire
 

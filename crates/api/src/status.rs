@@ -14,15 +14,17 @@ const INDEXING_WAIT: Duration = Duration::from_secs(5);
 pub fn status(error: &Error) -> u16 {
     match error {
         Error::Invalid(_) => 400,
+        Error::OverQuota(_) => 403,
         Error::NotFound(_) => 404,
         Error::Indexing(_) => 409,
         Error::TooLarge(_) => 413,
-        Error::WrongShape(_) => 422,
+        Error::WrongShape(_) | Error::KeyReused => 422,
         Error::Overloaded { .. } => 429,
         Error::Damaged(_) => 500,
         Error::Unavailable(_)
         | Error::Unsettled(_)
         | Error::Overtaken
+        | Error::Ambiguous
         | Error::SetAside(_)
         | Error::Unsupported(_) => 503,
     }
@@ -34,6 +36,7 @@ pub fn retry_after(error: &Error) -> Option<Duration> {
         Error::Overloaded { retry_after, .. } => Some(*retry_after),
         Error::Unavailable(_)
         | Error::Unsettled(_)
+        | Error::Ambiguous
         | Error::SetAside(_)
         | Error::Unsupported(_) => Some(UNAVAILABLE_WAIT),
         Error::Indexing(_) => Some(INDEXING_WAIT),

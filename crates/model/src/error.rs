@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshet_governor::Refusal;
 
-/// Why a request failed. Only after [`Error::Unsettled`] may a write have been applied.
+/// Why a request failed. Only after [`Error::Unsettled`] may this attempt at a write have been applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The request breaks a rule of the API.
@@ -16,6 +16,12 @@ pub enum Error {
     /// There is no such namespace.
     #[error("namespace '{0}' was not found")]
     NotFound(String),
+    /// The API key has reached a limit on what it may store.
+    #[error("{0}")]
+    OverQuota(String),
+    /// The idempotency key belongs to another request.
+    #[error("this `Idempotency-Key` was used for a different request; give each change its own")]
+    KeyReused,
     /// The request could never fit.
     #[error("{0}")]
     TooLarge(String),
@@ -33,10 +39,18 @@ pub enum Error {
     /// The request cannot be served safely right now; sending it again is safe.
     #[error("{0}")]
     Unavailable(String),
-    /// A later attempt at the same request was applied, so this one may be a late duplicate. Only
+    /// A later attempt at the same request was answered, so this one may be a late duplicate. Only
     /// the client knows whether it is, so only the client may send it again.
-    #[error("a later attempt at the same request was applied; if this one is new, send it again")]
+    #[error("a later attempt at the same request was answered; if this one is new, send it again")]
     Overtaken,
+    /// The same request was applied a moment ago, and this may be its resend or a new write. Nothing
+    /// was done, and a further resend would fare no better.
+    #[error(
+        "the write may or may not have been applied: the same request was applied recently, and this \
+         attempt, which changed nothing, may be its resend. To write it regardless, send it with a \
+         new `Idempotency-Key`"
+    )]
+    Ambiguous,
     /// A write may or may not have been applied.
     #[error("{0}")]
     Unsettled(String),

@@ -51,4 +51,4 @@ pub use replica::{Activity, Freshness, Replica, Usage};
 pub use settings::Settings;
 pub use tenure::{Ending, Tenure};
 pub use warming::audit_cache;
-pub use write::{FirstBinding, Identity, NumberedAttempt};
+pub use write::{FirstBinding, Identity};

@@ -48,7 +48,7 @@ impl Owner {
         let (replica, head) = (Arc::new(replica), saved.head.clone());
         let tenure = Arc::new(Tenure::new(replica.clone(), &state, saved, handed_over_at));
         let collector = Collector::start(tenure.clone());
-        let writer = Writer::start(tenure.clone(), collector.clone(), &head, &state);
+        let writer = Writer::start(tenure.clone(), collector.clone(), &state);
         let publisher = PublisherHandle::start(tenure.clone(), collector.clone(), &head);
         Self { replica, tenure, writer, publisher, collector }
     }
@@ -107,10 +107,16 @@ impl Owner {
     pub async fn update_metadata(
         &self,
         call: &Call,
-        identity: &Identity,
+        identity: Identity,
         update: MetadataUpdate,
-    ) -> Result<(), Failure> {
-        self.writer.update_metadata(call, identity, update).await
+    ) -> Result<Metadata, Failure> {
+        self.writer.update_metadata(call, identity, update).await?;
+        Ok(self.metadata_after_update()?)
+    }
+
+    /// Describes the namespace to a client whose update this owner has just answered.
+    pub fn metadata_after_update(&self) -> Result<Metadata, Error> {
+        Ok(self.replica.summary_after_update()?.metadata)
     }
 
     /// Says how the purging of deleted rows stands.
@@ -122,11 +128,12 @@ impl Owner {
     pub async fn change_purging(
         &self,
         call: &Call,
-        identity: &Identity,
+        identity: Identity,
         change: PurgeChange,
-    ) -> Result<(), Failure> {
+    ) -> Result<PurgeStatus, Failure> {
         purge::check_change(change, &self.tenure.context.settings)?;
-        self.writer.change_purging(call, identity, change).await
+        self.writer.change_purging(call, identity, change).await?;
+        Ok(purge::status_after_change(&self.tenure, call.deadline).await?)
     }
 
     /// Compares approximate with exact search, on one snapshot.
@@ -159,6 +166,17 @@ impl Owner {
         self.writer.write(call, request, identity, first)
     }
 
+    /// Refuses a change for a reason that may not last, and stops its other attempts. If one of those
+    /// has been answered already, the receipts decide instead.
+    pub async fn refuse(
+        &self,
+        call: &Call,
+        identity: Identity,
+        refusal: Error,
+    ) -> Result<WriteOutcome, Failure> {
+        self.writer.answer_unchanged(call, identity, Err(refusal)).await
+    }
+
     /// Deletes the namespace.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
         self.writer.delete(call, identity).await
@@ -185,7 +203,7 @@ impl Owner {
     pub async fn finish_copy(
         &self,
         call: &Call,
-        identity: &Identity,
+        identity: Identity,
         allowed: impl Fn(&Documents) -> Result<(), Error>,
         staged: &mut StagedCopy,
     ) -> Result<WriteOutcome, Failure> {
@@ -193,11 +211,11 @@ impl Owner {
     }
 
     /// The outcome of an earlier change with this idempotency key, once that change is committed.
-    /// An attempt that a resend has overtaken is refused.
+    /// An attempt that may not be applied is refused.
     pub async fn earlier_outcome(
         &self,
         call: &Call,
-        identity: &Identity,
+        identity: Identity,
     ) -> Result<Option<WriteOutcome>, Failure> {
         self.writer.earlier_outcome(call, identity).await
     }

@@ -1,9 +1,10 @@
 //! What an administrator may ask about [purging](freshet_storage::purging), and is told of it.
 
+use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::{Error, PurgeChange, PurgeStatus, refuse};
 use freshet_storage::errors::unavailable;
-use freshet_storage::purging::wait_ms;
+use freshet_storage::purging::{Purging, wait_ms};
 
 use crate::failure::Failure;
 use crate::settings::Settings;
@@ -21,18 +22,34 @@ pub(crate) fn check_change(change: PurgeChange, settings: &Settings) -> Result<(
 
 /// How purging stands, with every change that has been acknowledged.
 pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeStatus, Failure> {
-    let (host, settings) = (&tenure.context.host, &tenure.context.settings);
-    let saved = host.until(deadline, tenure.head.lock()).await;
+    let saved = tenure.context.host.until(deadline, tenure.head.lock()).await;
     let saved = saved.map_err(|_| unavailable("the namespace's head is being changed"))?;
     let (purging, documents) = (saved.head.purging.clone(), tenure.replica.documents()?);
     drop(saved);
     tenure.prove(deadline).await?;
-    let dates = purging.dates_of(&documents.with_hidden_rows(), host.wall_time());
+    let with_hidden_rows = documents.with_hidden_rows();
     documents.into_live(&tenure.name)?;
+    Ok(describe(tenure, &purging, &with_hidden_rows))
+}
 
+/// How purging stands after a change of it has been answered.
+pub(crate) async fn status_after_change(
+    tenure: &Tenure,
+    deadline: Instant,
+) -> Result<PurgeStatus, Error> {
+    let saved = tenure.context.host.until(deadline, tenure.head.lock()).await;
+    let saved =
+        saved.map_err(|_| Error::Unsettled("the new status could not be read back".into()))?;
+    let summary = tenure.replica.summary_after_update()?;
+    Ok(describe(tenure, &saved.head.purging, &summary.with_hidden_rows))
+}
+
+fn describe(tenure: &Tenure, purging: &Purging, with_hidden_rows: &[ObjectId]) -> PurgeStatus {
+    let (host, settings) = (&tenure.context.host, &tenure.context.settings);
+    let dates = purging.dates_of(with_hidden_rows, host.wall_time());
     let within = purging.within(settings.purge_within);
     let oldest = dates.into_iter().map(|(_, since)| since).min();
     let deadline = oldest
         .map(|since| since.saturating_add(wait_ms(within).saturating_mul(2)).max(host.wall_time()));
-    Ok(PurgeStatus { within, deadline, is_purging: purging.request.is_some() })
+    PurgeStatus { within, deadline, is_purging: purging.request.is_some() }
 }

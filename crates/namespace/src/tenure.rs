@@ -95,6 +95,7 @@ pub struct Tenure {
     ending: watch::Sender<Option<Ending>>,
     /// As in the saved head, whose lock may be held for a long time.
     pinned_replicas: AtomicU16,
+    purge_within: Mutex<Option<Duration>>,
 }
 
 impl Tenure {
@@ -128,6 +129,7 @@ impl Tenure {
             sent_generation: AtomicU64::new(saved.head.generation.0),
             replica,
             pinned_replicas: saved.head.pinned_replicas.into(),
+            purge_within: Mutex::new(saved.head.purging.within),
             head: AsyncMutex::new(saved),
             backlog: Mutex::new(Backlog::new(&context.settings, &context.memory, &state.tail, now)),
             ending: watch::Sender::new(None),
@@ -250,6 +252,11 @@ impl Tenure {
         self.pinned_replicas.load(Ordering::SeqCst).into()
     }
 
+    /// The namespace's own time for purging, if it has one.
+    pub(crate) fn purge_within(&self) -> Option<Duration> {
+        *self.purge_within.lock()
+    }
+
     pub(crate) fn age(&self) -> Age {
         self.clock.age_at(self.context.host.now())
     }
@@ -297,6 +304,7 @@ impl Tenure {
         if self.floor.is_active() || head.generation != saved.head.generation {
             self.floor.note_head(&head);
         }
+        *self.purge_within.lock() = head.purging.within;
         *saved = SavedHead { head, tag };
         Ok(())
     }

@@ -29,7 +29,7 @@ use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::paths::Part;
-use freshet_storage::receipts::RequestHash;
+use freshet_storage::receipts::{Refusal, RequestHash};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
@@ -92,9 +92,14 @@ pub(crate) async fn copy(
     let attempt = Attempt { registry, owned, local, call, request, identity };
     let staged = host.until(call.deadline + STAGING_OVERRUN, attempt.await_staging()).await;
     let is_running = |_| unavailable("the copy is still running; send it again to finish it");
-    match staged.map_err(is_running)?? {
-        Staging::Repeat(outcome) => Ok(outcome),
-        Staging::Complete(turn) => attempt.swap_in(turn).await,
+    match staged.map_err(is_running)? {
+        Ok(Staging::Repeat(outcome)) => Ok(outcome),
+        Ok(Staging::Complete(turn)) => attempt.swap_in(turn).await,
+        // The source may yet be created, or the destination emptied.
+        Err(Failure::Error(error)) if Refusal::of(&error).is_some() => {
+            attempt.owned.owner.refuse(&attempt.renewed_call(), identity, error).await
+        }
+        Err(failure) => Err(failure),
     }
 }
 
@@ -120,7 +125,7 @@ impl Attempt<'_> {
         let owner = self.owned.for_request();
         let mut turn = self.owned.incoming_copy.take_turn().await;
         // Asked only now, since another attempt may have finished the copy while this one waited.
-        if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), &self.identity).await? {
+        if let Some(outcome) = owner.earlier_outcome(&self.renewed_call(), self.identity).await? {
             return Ok(Staging::Repeat(outcome));
         }
         let new = self.choose_snapshot(&turn).await?;
@@ -149,8 +154,8 @@ impl Attempt<'_> {
     /// What this attempt has in common with the others at its request.
     fn signature(&self) -> (CopyRequest, Option<RequestHash>) {
         let key = match self.identity {
-            Identity::Keyed(key) => Some(key),
-            Identity::Anonymous | Identity::Numbered(_) => None,
+            Identity::Keyed { key, .. } => Some(key),
+            Identity::Anonymous | Identity::Numbered { .. } => None,
         };
         (self.request.clone(), key)
     }
@@ -188,7 +193,7 @@ impl Attempt<'_> {
             self.check_empty(documents)
         };
         let (owner, call) = (&self.owned.owner, self.renewed_call());
-        let result = owner.finish_copy(&call, &self.identity, allowed, &mut turn.staged).await;
+        let result = owner.finish_copy(&call, self.identity, allowed, &mut turn.staged).await;
         // After a final answer the key may come again for a new request, which needs a new snapshot.
         if matches!(result, Ok(_) | Err(Failure::Error(Error::Invalid(_)))) {
             *turn = Progress::default();

@@ -1,7 +1,8 @@
 //! What a request permits the opening of a namespace to do.
 //!
 //! A claim writes a head, and heads are never deleted. So a name that does not exist is claimed only
-//! for a request that will create it. Otherwise every typing mistake would stay in the bucket.
+//! for a request that will create it, or whose answer must leave a receipt. Otherwise every typing
+//! mistake would stay in the bucket.
 
 use freshet_namespace::FirstBinding;
 use freshet_search::Purpose;

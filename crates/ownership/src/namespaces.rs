@@ -18,7 +18,7 @@ use freshet_namespace::{
     Call, Context, Failure, FirstBinding, Identity, Settings, no_longer_owner,
 };
 use freshet_search::Purpose;
-use freshet_storage::errors::unavailable;
+use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::indexer::Indexer;
 use freshet_storage::list;
 use serde::{Deserialize, Serialize};
@@ -203,7 +203,7 @@ impl Namespaces {
         }
     }
 
-    /// Applies a write or a schema update. Dropping the future withdraws one not yet sequenced.
+    /// Applies a write. Dropping the future withdraws one not yet sequenced.
     pub async fn write(
         &self,
         call: &Call,
@@ -212,26 +212,31 @@ impl Namespaces {
     ) -> Result<WriteOutcome, Failure> {
         match self.registry.serving(&call.name) {
             Some(owned) => owned.for_request().write(call, request, identity, None).await,
-            None => Box::pin(self.open_and_write(call, request, identity)).await,
+            None => Ok(Box::pin(self.open_and_write(call, request, identity)).await?.0),
         }
     }
 
+    /// Gives the namespace too, unless there is none and the write would create none.
     async fn open_and_write(
         &self,
         call: &Call,
         request: Arc<WriteRequest>,
         identity: Identity,
-    ) -> Result<WriteOutcome, Failure> {
+    ) -> Result<(WriteOutcome, Option<Arc<Owned>>), Failure> {
         let host = self.registry.context.host.clone();
         let first = FirstBinding::new(host, call.name.clone(), request.clone());
         let purpose = if request.reads_rows() { Purpose::Query } else { Purpose::Write };
-        let creation = Creation::ByWrite(first.clone());
+        let creation = creation_for(identity, Creation::ByWrite(first.clone()));
         let intent = Intent { may_claim: call.may_claim, creation, purpose, has_traces: false };
         match self.registry.open(&call.name, intent, call.deadline).await {
-            Ok(owned) => owned.for_request().write(call, request, identity, Some(first)).await,
+            Ok(owned) => {
+                let outcome =
+                    owned.for_request().write(call, request, identity, Some(first)).await?;
+                Ok((outcome, Some(owned)))
+            }
             Err(Failure::Error(Error::NotFound(_))) => {
                 assert!(!first.creates().await?, "a write that creates is never told 'not found'");
-                Ok(request.empty_outcome())
+                Ok((request.empty_outcome(), None))
             }
             Err(failure) => Err(failure),
         }
@@ -249,7 +254,26 @@ impl Namespaces {
 
     /// Deletes the namespace.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
-        Box::pin(self.open(call).await?.for_request().delete(call, identity)).await
+        Box::pin(self.open_to_change(call, identity).await?.for_request().delete(call, identity))
+            .await
+    }
+
+    /// Refuses a change for a reason that may not last, and stops its other attempts. If one of those
+    /// was applied, this gives its outcome instead.
+    pub async fn refuse(
+        &self,
+        call: &Call,
+        identity: Identity,
+        refusal: Error,
+    ) -> Result<WriteOutcome, Failure> {
+        if !identity.may_be_resend() {
+            return Err(refusal.into());
+        }
+        self.open_to_change(call, identity)
+            .await?
+            .for_request()
+            .refuse(call, identity, refusal)
+            .await
     }
 
     /// Describes the namespace, schema included.
@@ -258,8 +282,23 @@ impl Namespaces {
         // Read first, so that the proof which follows covers it too.
         let replicas = owned.owner.tenure().pinned_replicas();
         let metadata = owned.for_request().metadata(call).await?;
+        Ok(self.with_pinning(&owned, replicas, metadata))
+    }
+
+    fn with_pinning(&self, owned: &Owned, replicas: usize, metadata: Metadata) -> Metadata {
         let status = owned.plan.lock().status(self.registry.context.host.wall_time());
-        Ok(Metadata { pinning: (replicas > 0).then_some(Pinning { replicas, status }), ..metadata })
+        Metadata { pinning: (replicas > 0).then_some(Pinning { replicas, status }), ..metadata }
+    }
+
+    /// Applies a schema update, and then describes the namespace.
+    pub async fn update_schema(
+        &self,
+        call: &Call,
+        update: Arc<WriteRequest>,
+        identity: Identity,
+    ) -> Result<Metadata, Failure> {
+        let (_, owned) = Box::pin(self.open_and_write(call, update, identity)).await?;
+        Ok(owned.ok_or_else(|| not_found(&call.name))?.owner.metadata_after_update()?)
     }
 
     /// Changes the namespace's settings, and then describes it.
@@ -272,10 +311,9 @@ impl Namespaces {
         if update == MetadataUpdate::default() {
             return self.metadata(call).await;
         }
-        self.open(call).await?.for_request().update_metadata(call, &identity, update).await?;
-        // The update is done, so no failure from here on may say that nothing was.
-        let unread = |_| Error::Unsettled("the new metadata could not be read back".into()).into();
-        self.metadata(call).await.map_err(unread)
+        let owned = self.open_to_change(call, identity).await?;
+        let metadata = owned.for_request().update_metadata(call, identity, update).await?;
+        Ok(self.with_pinning(&owned, owned.owner.tenure().pinned_replicas(), metadata))
     }
 
     /// Says how the purging of deleted rows stands.
@@ -290,10 +328,8 @@ impl Namespaces {
         change: PurgeChange,
         identity: Identity,
     ) -> Result<PurgeStatus, Failure> {
-        self.open(call).await?.for_request().change_purging(call, &identity, change).await?;
-        // The change is done, so no failure from here on may say that nothing was.
-        let unread = |_| Error::Unsettled("the new status could not be read back".into()).into();
-        self.purge_status(call).await.map_err(unread)
+        let owned = self.open_to_change(call, identity).await?;
+        owned.for_request().change_purging(call, identity, change).await
     }
 
     /// Opens the namespace, and starts bringing the rest of it into the caches.
@@ -367,6 +403,12 @@ impl Namespaces {
         self.registry.open(&call.name, Intent::existing(call.may_claim), call.deadline).await
     }
 
+    async fn open_to_change(&self, call: &Call, identity: Identity) -> Result<Arc<Owned>, Failure> {
+        let creation = creation_for(identity, Creation::Never);
+        let intent = Intent { creation, ..Intent::existing(call.may_claim) };
+        self.registry.open(&call.name, intent, call.deadline).await
+    }
+
     async fn reply_to(&self, message: Message) -> Result<Reply, Error> {
         let registry = &self.registry;
         match message {
@@ -397,4 +439,9 @@ impl Namespaces {
         }
         Ok(Reply::Done)
     }
+}
+
+/// Even "not found" must stop a change's earlier attempts, and only an owner can save a receipt.
+fn creation_for(identity: Identity, otherwise: Creation) -> Creation {
+    if identity.may_be_resend() { Creation::Always } else { otherwise }
 }

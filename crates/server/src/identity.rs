@@ -1,7 +1,7 @@
 //! The headers by which the attempts at one change are recognised, and the hashes made of them.
 
 use freshet_host::{Host, Lane};
-use freshet_namespace::{Identity, NumberedAttempt};
+use freshet_namespace::Identity;
 use freshet_storage::receipts::RequestHash;
 use http::{HeaderMap, HeaderName};
 use sha2::{Digest, Sha256};
@@ -29,19 +29,17 @@ pub(crate) fn retry_count(headers: &HeaderMap) -> Option<u8> {
 
 /// A key promises more than a retry count does, so a request with both goes by its key.
 /// The body must have been parsed already, which shows that it inflates to an allowed size.
-pub(crate) fn of(host: &Host, request: &Request) -> Identity {
+pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
+    let hash = async || {
+        // A small gzipped body can inflate a thousandfold.
+        let size = if request.gzipped { SMALL_BODY_BYTES + 1 } else { request.body.len() };
+        let request = request.clone();
+        sized(host, Lane::Write, size, move || hash_request(&request)).await
+    };
     match (request.idempotency_key, request.retry_count) {
-        (Some(key), _) => Identity::Keyed(key),
+        (Some(key), _) => Identity::Keyed { key, request: hash().await },
+        (None, Some(retry_count)) => Identity::Numbered { request: hash().await, retry_count },
         (None, None) => Identity::Anonymous,
-        (None, Some(retry_count)) => {
-            let (host, request) = (host.clone(), request.clone());
-            // A small gzipped body can inflate a thousandfold.
-            let size = if request.gzipped { SMALL_BODY_BYTES + 1 } else { request.body.len() };
-            let hash = async move {
-                sized(&host, Lane::Write, size, move || hash_request(&request)).await
-            };
-            Identity::Numbered(NumberedAttempt::new(retry_count, hash))
-        }
     }
 }
 
@@ -51,8 +49,8 @@ fn hash_request(request: &Request) -> RequestHash {
     let (operation, name, tenant) = (request.operation.label(), &request.name, request.tenant.0);
     let mut hasher = Sha256::new_with_prefix(format!("{operation}\0{name}\0{tenant}\0"));
     match request.operation {
-        // A deletion's body is never parsed, and means nothing.
-        Operation::Delete => {}
+        // These bodies are never parsed, and mean nothing.
+        Operation::Delete | Operation::PurgeNow => {}
         // The Python SDK compresses each attempt to different bytes.
         _ if request.gzipped => {
             gzip::inflate_in_pieces(&request.body, |piece| hasher.update(piece))

@@ -133,8 +133,8 @@ impl Owner {
         Some(News { search_delay: self.admission.search_delay(), replicas })
     }
 
-    fn identity(&self, work: &Work<'_>) -> Identity {
-        identity::of(&self.host, work.request)
+    async fn identity(&self, work: &Work<'_>) -> Identity {
+        identity::of(&self.host, work.request).await
     }
 
     pub(crate) fn body_memory(&self, tenant: Tenant) -> BodyMemory {
@@ -189,24 +189,28 @@ impl Owner {
 
     async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         let (write, _memory) = self.parse(work, api::parse_write).await?;
-        if let Some(refusal) = self.check_quotas(work, &write).await? {
-            return Ok(refusal);
+        if let api::Write::Copy(CopyRequest { source, .. }) = &write
+            && !work.request.grant.as_ref().is_some_and(|grant| grant.covers(source))
+        {
+            return Ok(Reply::forbidden());
         }
+        let (namespaces, call, identity) =
+            (&self.namespaces, &work.call, self.identity(work).await);
+        let refusal = self.check_quotas(work, &write).await?;
         self.check_writable(work)?;
-        let batch = match write {
-            api::Write::Batch(batch) => batch,
-            api::Write::Copy(request) => return self.copy(work, &request).boxed().await,
+        let is_branch = matches!(&write, api::Write::Copy(request) if request.is_branch);
+        let outcome = match (refusal, write) {
+            // It may be an earlier attempt at this very write that reached the limit.
+            (Some(refusal), _) => namespaces.refuse(call, identity, refusal).boxed().await?,
+            (None, api::Write::Batch(batch)) => namespaces.write(call, batch, identity).await?,
+            (None, api::Write::Copy(request)) => namespaces.copy(call, &request, identity).await?,
         };
-        let outcome = self.namespaces.write(&work.call, batch, self.identity(work)).await?;
         let total = work.attempt.waited + (self.host.now() - work.began);
         let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
         let ids: usize = kinds.into_iter().flatten().map(|affected| affected.ids.len()).sum();
-        let changed_nothing = kinds.into_iter().flatten().all(|affected| affected.rows == 0);
-        let render = move || api::render_write(&outcome, total);
-        Ok(Reply {
-            changed_nothing,
-            ..Reply::ok(sized(&self.host, Lane::Write, ids * VALUE_BYTES, render).await)
-        })
+        let render = if is_branch { api::render_branch } else { api::render_write };
+        let render = move || render(&outcome, total);
+        Ok(Reply::ok(sized(&self.host, Lane::Write, ids * VALUE_BYTES, render).await))
     }
 
     /// The refusal, if `write` would take its key further past a limit on namespaces. Writes that are
@@ -215,7 +219,7 @@ impl Owner {
         &self,
         work: &Work<'_>,
         write: &api::Write,
-    ) -> Result<Option<Reply>, Failure> {
+    ) -> Result<Option<Error>, Failure> {
         let Some(grant) = &work.request.grant else { return Ok(None) };
         let Quotas { max_namespaces, max_namespace_bytes, .. } = grant.quotas;
         let only_removes = matches!(write, api::Write::Batch(batch) if !batch.may_add());
@@ -239,32 +243,20 @@ impl Owner {
         }
     }
 
-    async fn copy(&self, work: &Work<'_>, request: &CopyRequest) -> Result<Reply, Failure> {
-        if !work.request.grant.as_ref().is_some_and(|grant| grant.covers(&request.source)) {
-            return Ok(Reply::forbidden());
-        }
-        let outcome = self.namespaces.copy(&work.call, request, self.identity(work)).await?;
-        let total = work.attempt.waited + (self.host.now() - work.began);
-        let render = if request.is_branch { api::render_branch } else { api::render_write };
-        Ok(Reply::ok(render(&outcome, total)))
-    }
-
     async fn manage(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         let (namespaces, call) = (&self.namespaces, &work.call);
         let body = match work.request.operation {
             Operation::Delete => {
                 self.check_writable(work)?;
-                namespaces.delete(call, self.identity(work)).await?;
+                namespaces.delete(call, self.identity(work).await).await?;
                 api::render_delete()
             }
             Operation::UpdateSchema => {
                 let (update, _memory) = self.parse(work, api::parse_schema_update).await?;
                 self.check_writable(work)?;
-                namespaces.write(call, Arc::new(update), self.identity(work)).await?;
-                // The update is done, so no failure from here on may say that nothing was.
-                let unread = |_| Error::Unsettled("the new schema could not be read back".into());
-                let metadata = namespaces.metadata(call).await.map_err(unread);
-                api::render_schema(&metadata.map_err(Failure::Error)?.schema)
+                let identity = self.identity(work).await;
+                let metadata = namespaces.update_schema(call, Arc::new(update), identity).await?;
+                api::render_schema(&metadata.schema)
             }
             Operation::UpdateMetadata => {
                 let (update, _memory) = self.parse(work, api::parse_metadata_update).await?;
@@ -274,26 +266,30 @@ impl Owner {
                 if update.read_only == Some(false) && !is_admin {
                     return Ok(Reply::forbidden());
                 }
+                let identity = self.identity(work).await;
+                self.check_writable(work)?;
                 if !is_admin && !self.may_pin(work, update.pinned_replicas.unwrap_or(0)) {
                     let advice = "unpin some namespaces, or pin fewer replicas";
-                    return Ok(exceeded("pinned replicas for each node", MAX_PINS as u64, advice));
+                    let refusal =
+                        exceeded("pinned replicas for each node", MAX_PINS as u64, advice);
+                    // If an earlier attempt was applied, the update below only repeats its answer.
+                    namespaces.refuse(call, identity, refusal).await?;
                 }
-                self.check_writable(work)?;
-                let metadata =
-                    namespaces.update_metadata(call, update, self.identity(work)).await?;
+                let metadata = namespaces.update_metadata(call, update, identity).await?;
                 api::render_metadata(&metadata)
             }
             Operation::PurgeStatus => api::render_purge(&namespaces.purge_status(call).await?),
             Operation::PurgeNow => {
                 self.check_writable(work)?;
-                let asked = namespaces.change_purging(call, PurgeChange::Now, self.identity(work));
+                let asked =
+                    namespaces.change_purging(call, PurgeChange::Now, self.identity(work).await);
                 api::render_purge(&asked.await?)
             }
             Operation::SetPurge => {
                 let (change, _memory) = self.parse(work, api::parse_purge_settings).await?;
                 self.check_writable(work)?;
                 api::render_purge(
-                    &namespaces.change_purging(call, change, self.identity(work)).await?,
+                    &namespaces.change_purging(call, change, self.identity(work).await).await?,
                 )
             }
             Operation::Schema => api::render_schema(&namespaces.metadata(call).await?.schema),

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 /// The SDKs prefer this to `Retry-After`, which counts whole seconds.
 const RETRY_AFTER_MS: HeaderName = HeaderName::from_static("retry-after-ms");
+/// The SDKs obey this rather than the status.
+const SHOULD_RETRY: HeaderName = HeaderName::from_static("x-should-retry");
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Reply {
@@ -21,9 +23,9 @@ pub(crate) struct Reply {
     /// For the router, if this answers a query to a namespace that has followers or just had.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) news: Option<News>,
-    /// For the router: this answers a write that affected no row.
+    /// Whatever the status says, the SDKs must not send the request again by themselves.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) changed_nothing: bool,
+    pub(crate) is_final: bool,
     /// The body counts against its key's memory on this node, for as long as it lives.
     #[serde(skip)]
     pub(crate) is_covered: bool,
@@ -48,7 +50,7 @@ impl Reply {
             retry_after: None,
             gzipped: false,
             news: None,
-            changed_nothing: false,
+            is_final: false,
             is_covered: false,
             body: body.into(),
         }
@@ -81,6 +83,9 @@ impl Reply {
             headers.insert(RETRY_AFTER, milliseconds.div_ceil(1000).into());
             headers.insert(RETRY_AFTER_MS, milliseconds.into());
         }
+        if self.is_final {
+            headers.insert(SHOULD_RETRY, HeaderValue::from_static("false"));
+        }
         if status == StatusCode::UNAUTHORIZED {
             headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
@@ -93,6 +98,7 @@ impl From<Error> for Reply {
         Self {
             status: freshet_api::status(&error),
             retry_after: freshet_api::retry_after(&error),
+            is_final: error == Error::Ambiguous,
             ..Self::ok(freshet_api::render_error(&error))
         }
     }

@@ -91,7 +91,7 @@ pub struct ReceiptsInfo {
     pub object: ObjectId,
     /// When the last of them was issued. The object is needed for one window from then.
     pub last_issued: Age,
-    /// Whether any is for a resend. If none is, a first attempt need not read the object.
+    /// Whether any goes by a retry count. Only earlier builds read this.
     pub has_resends: bool,
 }
 

@@ -1,20 +1,23 @@
-//! Receipts: what is remembered of a change that carried an idempotency key, or was a resend.
+//! Receipts: what is remembered of a change that carried an idempotency key or a retry count.
 //!
 //! A receipt is committed in its write's own log entry, and moves to an object named by the head
 //! when that entry is indexed, so every owner knows it. It is forgotten one window after it was
 //! issued, going by the namespace's [age](crate::age), which no change of owner sets back to zero.
 
 use freshet_bucket::Bucket;
-use freshet_format::ObjectId;
 use freshet_format::envelope::{self, Stored};
+use freshet_format::{ObjectId, encoding};
 use freshet_host::planted;
 use freshet_model::{Error, Name, WriteOutcome};
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
-use crate::errors::{missing, unreachable, unreadable};
+use crate::errors::{damaged, missing, unreachable, unreadable};
 use crate::head::ReceiptsInfo;
 use crate::paths::Part;
+
+/// A refusal may quote its request, and its repeats get only this much of it.
+const MAX_REFUSAL_BYTES: usize = 1024;
 
 /// A SHA-256, cut to 128 bits, of an idempotency key or of a whole request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,33 +30,120 @@ pub struct Receipt {
     pub hash: RequestHash,
     /// When it was sequenced.
     pub issued: Age,
-    /// Which attempt was applied.
+    /// What became of the attempt.
     pub applied: Applied,
 }
 
-/// The attempt that was applied.
+/// What became of an attempt.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Applied {
-    /// It carried an idempotency key, and had this outcome.
+    /// From earlier builds: it carried an idempotency key, and had this outcome.
     Keyed(WriteOutcome),
-    /// It had this retry count, which is above 0.
+    /// From earlier builds: it had this retry count, which is above 0.
     Resend(u8),
+    /// It carried an idempotency key.
+    Answered {
+        /// The hash of the whole request.
+        request: RequestHash,
+        /// What its client was told.
+        answer: Result<WriteOutcome, Refusal>,
+    },
+    /// It carried a retry count, and no key.
+    Numbered {
+        /// How many attempts came before it.
+        retry_count: u8,
+        /// `None` if it changed nothing.
+        effect: Option<Effect>,
+    },
+}
+
+/// A checksum of what a write told its client that it did, which holds none of the ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Effect(u32);
+
+impl Effect {
+    /// Stands for an effect that was not recorded, or for several that differ.
+    pub const UNKNOWN: Self = Self(0);
+
+    /// Never [`Self::UNKNOWN`].
+    pub fn of(outcome: &WriteOutcome) -> Self {
+        let WriteOutcome { upserted, patched, deleted, rows_remaining, .. } = outcome;
+        let mut bytes = Vec::new();
+        encoding::write(&(upserted, patched, deleted, rows_remaining), &[], &mut bytes);
+        Self(crc32fast::hash(&bytes).max(1))
+    }
+
+    /// Stands for either of the two.
+    pub fn or(self, other: Self) -> Self {
+        if self == other { self } else { Self::UNKNOWN }
+    }
+}
+
+/// An [`Error`] that is final: a client does not send the request again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each stands for the error of the same name")]
+pub enum Refusal {
+    Invalid(String),
+    WrongShape(String),
+    NotFound(String),
+    TooLarge(String),
+    OverQuota(String),
+}
+
+impl Refusal {
+    /// `None` if the error is not final.
+    pub fn of(error: &Error) -> Option<Self> {
+        let cut = |text: &str| text[..text.floor_char_boundary(MAX_REFUSAL_BYTES)].to_owned();
+        Some(match error {
+            Error::Invalid(text) => Self::Invalid(cut(text)),
+            Error::WrongShape(text) => Self::WrongShape(cut(text)),
+            Error::NotFound(text) => Self::NotFound(cut(text)),
+            Error::TooLarge(text) => Self::TooLarge(cut(text)),
+            Error::OverQuota(text) => Self::OverQuota(cut(text)),
+            _ => return None,
+        })
+    }
+
+    fn text(&self) -> &str {
+        let (Self::Invalid(text)
+        | Self::WrongShape(text)
+        | Self::NotFound(text)
+        | Self::TooLarge(text)
+        | Self::OverQuota(text)) = self;
+        text
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Invalid(text) => Self::Invalid(text),
+            Refusal::WrongShape(text) => Self::WrongShape(text),
+            Refusal::NotFound(text) => Self::NotFound(text),
+            Refusal::TooLarge(text) => Self::TooLarge(text),
+            Refusal::OverQuota(text) => Self::OverQuota(text),
+        }
+    }
 }
 
 impl Receipt {
-    /// `None` unless it is for a resend.
-    pub fn retry_count(&self) -> Option<u8> {
-        match self.applied {
-            Applied::Keyed(_) => None,
-            Applied::Resend(retry_count) => Some(retry_count),
-        }
+    /// Whether it goes by a retry count, and not by a key.
+    pub fn is_numbered(&self) -> bool {
+        matches!(self.applied, Applied::Resend(_) | Applied::Numbered { .. })
     }
 
     /// About the memory that it takes.
     pub fn memory_bytes(&self) -> usize {
-        let Applied::Keyed(outcome) = &self.applied else { return size_of::<Self>() };
-        let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted].into_iter().flatten();
-        size_of::<Self>() + kinds.map(|affected| size_of_val(&affected.ids[..])).sum::<usize>()
+        let held_bytes = match &self.applied {
+            Applied::Keyed(outcome) | Applied::Answered { answer: Ok(outcome), .. } => {
+                let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
+                let ids = kinds.into_iter().flatten().flat_map(|affected| &affected.ids);
+                ids.map(|id| size_of_val(id) + id.0.logical_bytes() as usize).sum()
+            }
+            Applied::Answered { answer: Err(refusal), .. } => refusal.text().len(),
+            Applied::Resend(_) | Applied::Numbered { .. } => 0,
+        };
+        size_of::<Self>() + held_bytes
     }
 }
 
@@ -61,6 +151,9 @@ impl Receipt {
 pub(crate) struct ReceiptFile {
     #[serde(with = "freshet_format::packed")]
     pub receipts: Vec<Receipt>,
+    /// Its own id, so that another object's bytes are not taken for it. Earlier builds did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub object: Option<ObjectId>,
 }
 
 impl Stored for ReceiptFile {
@@ -79,8 +172,8 @@ pub async fn put_receipts(
     if planted("receipts-expire-by-oldest") {
         last_issued = issued.min().unwrap_or_default();
     }
-    let has_resends = receipts.iter().any(|receipt| receipt.retry_count().is_some());
-    let body = envelope::encode(&ReceiptFile { receipts });
+    let has_resends = receipts.iter().any(Receipt::is_numbered);
+    let body = envelope::encode(&ReceiptFile { receipts, object: Some(id) });
     bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)?;
     Ok(ReceiptsInfo { object: id, last_issued, has_resends })
 }
@@ -93,7 +186,10 @@ pub async fn read_receipts(
 ) -> Result<Vec<Receipt>, Error> {
     let key = Part::Receipts(id).key(name);
     let object = bucket.get(&key).await.map_err(unreachable)?.ok_or_else(|| missing(&key))?;
-    let ReceiptFile { receipts } =
+    let ReceiptFile { receipts, object } =
         envelope::decode(&object.body).map_err(|error| unreadable(&key, error))?;
+    if object.is_some_and(|object| object != id) {
+        return Err(damaged(&key, "it holds another object's receipts"));
+    }
     Ok(receipts)
 }

@@ -76,7 +76,7 @@ fn what_earlier_builds_stored_is_read_the_same() {
     let (wordy, roster) = (wordy_entry(), roster_with(features::ALL));
     let stored = fixture("compressed-entry", &wordy.encode_for(&roster));
     assert_eq!(Record::decode(&stored, POSITION), Ok(wordy));
-    let file = ReceiptFile { receipts: entry().receipts };
+    let file = ReceiptFile { receipts: entry().receipts, object: Some(Epoch(1).object_id(3)) };
     let stored: ReceiptFile =
         envelope::decode(&fixture("receipts", &envelope::encode(&file))).unwrap();
     assert_eq!(stored.receipts, file.receipts);
@@ -99,7 +99,10 @@ fn extends(new: &rmpv::Value, old: &rmpv::Value) -> bool {
 /// If this fails, an earlier build may misread what this one stores, so an upgrade cannot be undone.
 #[test]
 fn what_earlier_builds_stored_is_still_written() {
-    let receipts = envelope::encode(&ReceiptFile { receipts: entry().receipts });
+    let receipts = envelope::encode(&ReceiptFile {
+        receipts: entry().receipts,
+        object: Some(Epoch(1).object_id(3)),
+    });
     let [entry, seal] = [Record::Entry(entry()), Record::Seal(POSITION)].map(|it| it.encode());
     let objects =
         [("head", head().encode()), ("entry", entry), ("seal", seal), ("receipts", receipts)];

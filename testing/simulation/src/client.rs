@@ -98,7 +98,7 @@ impl Client {
 
     /// As [`Self::perform`], under the given key.
     pub async fn perform_under(&self, key: u64, namespace: &str, operation: Operation) -> Answer {
-        self.perform_since(self.moment(), false, key, namespace, operation).await
+        self.perform_since(self.moment(), key, namespace, operation).await
     }
 
     /// As [`Self::perform_under`], but it believes a refusal of its first attempt and gives up.
@@ -112,9 +112,7 @@ impl Client {
         let (began, patience) = (self.moment(), self.fleet.world.dice.millis(300..=8_000));
         match self.attempt(self.any_node(), namespace, &operation, Some(key), patience).await {
             Attempt::Refused(_) => None,
-            Attempt::Unknown => {
-                Some(self.perform_since(began, true, key, namespace, operation).await)
-            }
+            Attempt::Unknown => Some(self.perform_since(began, key, namespace, operation).await),
             Attempt::Answered(answer) => {
                 self.record(namespace, operation, began, Some(answer.clone()));
                 Some(answer)
@@ -125,18 +123,11 @@ impl Client {
     async fn perform_since(
         &self,
         began: Moment,
-        was_in_doubt: bool,
         key: u64,
         namespace: &str,
         operation: Operation,
     ) -> Answer {
-        let (answer, had_doubt) = self.insist(key, namespace, &operation).await;
-        if (was_in_doubt || had_doubt)
-            && !leaves_receipt(&operation, &answer)
-            && !operation.is_read()
-        {
-            self.record(namespace, operation.clone(), began, None);
-        }
+        let (answer, _) = self.insist(key, namespace, &operation).await;
         self.record(namespace, operation, began, Some(answer.clone()));
         answer
     }
@@ -232,12 +223,7 @@ impl Client {
     pub(crate) fn writes_in_doubt(&self, namespace: &str) -> usize {
         let history = self.history.lock();
         let events = history.get(namespace).map_or(&[][..], Vec::as_slice);
-        let is_overtaken = |attempt: &Event| {
-            let mut resends = events.iter().filter(|event| event.is_resend_of(attempt));
-            resends.any(|Event { operation, ended, .. }| {
-                ended.as_ref().is_some_and(|(_, answer)| leaves_receipt(operation, answer))
-            })
-        };
+        let is_overtaken = |attempt| events.iter().any(|event| event.is_resend_of(attempt));
         events.iter().filter(|event| event.ended.is_none() && !is_overtaken(event)).count()
     }
 
@@ -341,17 +327,5 @@ fn interpret(
         }
         Attempt::Refused(status) => Attempt::Refused(status),
         Attempt::Unknown => Attempt::Unknown,
-    }
-}
-
-/// Whether the answer alone shows that the key is remembered. A refusal remembers nothing, nor
-/// does a namespace that does not exist; the checker works out whether a change that affected no
-/// row found one.
-pub(crate) fn leaves_receipt(operation: &Operation, answer: &Answer) -> bool {
-    match (operation, answer) {
-        (Operation::Write(batch), Answer::Affected(ids)) => {
-            !batch.upserts.is_empty() || ids.iter().any(|ids| !ids.is_empty())
-        }
-        _ => *answer == Answer::Yes,
     }
 }

@@ -17,7 +17,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
-from turbopuffer import Turbopuffer
+from turbopuffer import InternalServerError, Turbopuffer
 
 NODES = json.loads(Path(os.environ["CLUSTER_FOLDER"], "cluster.json").read_text())["nodes"]
 # Long enough for the SDKs to compress.
@@ -38,6 +38,8 @@ class Proxy(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Relay)
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.requests = []
+        # If set, the first request is passed on too, and this runs before its reply is lost.
+        self.meanwhile = None
 
     def assert_late_attempt_is_refused(self, url):
         status, headers, _ = send(url, *self.requests[0])
@@ -50,6 +52,9 @@ class Relay(BaseHTTPRequestHandler):
         request = (self.command, self.path, dict(self.headers), body)
         self.server.requests.append(request)
         if len(self.server.requests) == 1:
+            if self.server.meanwhile:
+                assert send(NODES[0]["url"], *request)[0] == 200
+                self.server.meanwhile()
             # A gzip header holds the time in seconds, so the resend will be different bytes.
             time.sleep(1)
             return
@@ -130,6 +135,32 @@ def test_a_row_deleted_after_the_resend_stays_deleted(proxy, name, write):
     with another_owner(name) as url:
         proxy.assert_late_attempt_is_refused(url)
         assert ids(url, name) == [2]
+
+
+@pytest.mark.parametrize("write", [write_with_python, write_with_typescript])
+def test_a_row_deleted_after_a_lost_reply_stays_deleted(proxy, name, write):
+    url = NODES[1]["url"]
+    proxy.meanwhile = lambda: through(url, name).write(deletes=[1])
+    with pytest.raises((InternalServerError, subprocess.CalledProcessError)):
+        write(proxy.url, name)
+    assert ids(url, name) == [2]
+    # The SDK was told to stop, and the application may write the same rows again on purpose.
+    assert len(proxy.requests) < 5
+    write(url, name)
+    assert ids(url, name) == [1, 2]
+
+
+@pytest.mark.parametrize("kind", ["f32", "f16"])
+def test_a_lost_reply_costs_nothing_if_nothing_came_between(proxy, name, kind):
+    def await_index():
+        while through(NODES[1]["url"], name).metadata().index.status != "up-to-date":
+            time.sleep(0.2)
+
+    proxy.meanwhile = await_index
+    row = {"id": 1, "vector": [0.1, 0.7], "tags": ["b", "a"], "fee": 0.1, "note": None}
+    schema = {"vector": {"type": f"[2]{kind}", "ann": True}}
+    written = through(proxy.url, name).write(upsert_rows=[row], schema=schema, distance_metric="cosine_distance")
+    assert written.rows_affected == 1 and len(proxy.requests) > 1
 
 
 def test_a_new_write_of_the_same_rows_gets_through_by_the_sdks_own_retry(proxy, name):

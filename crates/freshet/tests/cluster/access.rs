@@ -386,3 +386,20 @@ async fn a_key_that_reaches_a_limit_is_told_which_and_can_still_clean_up() {
     drop(first);
     until_true("the place is free", async || list(&second).await.status == 200).await;
 }
+
+#[tokio::test]
+async fn the_resend_of_a_write_that_reached_a_limit_is_not_refused() {
+    let tenants = Tenants::start().await;
+    let key = tenants.mint("acme --access write --prefix acme- --max-namespace-bytes 100").await;
+    let row = json!({"upsert_rows": [{"id": 1, "text": "a".repeat(100)}]});
+    let keyed = |name| tenants.client(0, &key).with_header("idempotency-key", name);
+    for (name, status) in [("first", 200), ("first", 200), ("second", 403)] {
+        let client = keyed(name);
+        assert_eq!(settled(async || client.write("acme-1", &row).await).await.status, status);
+    }
+    // The refusal stands for all the attempts under its key, though there is room again.
+    let (client, deletes) = (keyed("third"), json!({"deletes": [1]}));
+    settled(async || client.write("acme-1", &deletes).await).await.ok().unwrap();
+    let client = keyed("second");
+    assert_eq!(settled(async || client.write("acme-1", &row).await).await.status, 403);
+}

@@ -17,10 +17,11 @@ mod overlap;
 mod query;
 mod recall;
 mod shared_scan;
+mod summary;
 mod update;
 mod usage;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use freshet_cache::{NamespaceCache, Residency};
 use freshet_model::{Error, MeasuredRecall, Name};
@@ -32,6 +33,7 @@ pub use self::query::Freshness;
 pub(crate) use self::query::bind;
 pub(crate) use self::recall::measure_recall;
 use self::shared_scan::SharedScans;
+use self::summary::{Summarised, Summary};
 pub(crate) use self::update::{Committed, Step, Superseded, Update};
 pub use self::usage::{Activity, Usage};
 use crate::context::Context;
@@ -46,6 +48,8 @@ pub struct Replica {
     name: Name,
     /// `None` until it is loaded, and again once the replica has stopped.
     state: RwLock<Option<State>>,
+    /// Of the state that it had when it stopped.
+    last_summary: OnceLock<Summarised>,
     /// Held while the next state is derived from the current one. Queries never wait for it.
     updating: AsyncMutex<()>,
     updated: watch::Sender<()>,
@@ -61,6 +65,7 @@ impl Replica {
         let usage = Arc::<Usage>::default();
         Self {
             state: RwLock::new(None),
+            last_summary: OnceLock::new(),
             updating: AsyncMutex::new(()),
             updated: watch::Sender::new(()),
             cache: context.cache.namespace(&name),
@@ -137,6 +142,17 @@ impl Replica {
         self.read(|state| state.documents.clone())
     }
 
+    /// Describes the namespace to a client whose update has just been answered, even if the replica
+    /// has stopped since. The update is done, so no error says that nothing was.
+    pub(crate) fn summary_after_update(&self) -> Result<Summary, Error> {
+        let last = || self.last_summary.get().cloned();
+        let summary = self.read(Summary::of).ok().or_else(last).and_then(|it| it.ok().flatten());
+        let mut summary =
+            summary.ok_or_else(|| Error::Unsettled("the update could not be read back".into()))?;
+        summary.metadata.recall = self.tuning.measured(&summary.metadata.schema);
+        Ok(summary)
+    }
+
     /// Whether it has a state to read.
     pub fn is_serving(&self) -> bool {
         self.state.read().is_some()
@@ -144,7 +160,9 @@ impl Replica {
 
     /// Drops the state for good, so that no further request can read it. False if there was none.
     pub fn stop(&self) -> bool {
-        let state = self.state.write().take();
+        let mut held = self.state.write();
+        let state = held.take().inspect(|state| _ = self.last_summary.set(Summary::of(state)));
+        drop(held);
         self.updated.send_replace(());
         state.is_some()
     }

@@ -16,10 +16,12 @@ use freshet_storage::errors::unavailable;
 use super::Replica;
 use super::audit::{self, Served};
 use super::shared_scan::{is_worth_sharing, may_share};
+use super::summary::Summary;
 use crate::context::Context;
 use crate::failure::Failure;
 use crate::loader::Loader;
 use crate::state::{Live, State};
+use freshet_storage::errors::not_found;
 
 /// A search that is forecast to take longer than this runs at a lower priority, on the query lane.
 const BRIEF_SEARCH: Duration = Duration::from_millis(2);
@@ -98,25 +100,11 @@ impl Replica {
         freshness: &impl Freshness,
         deadline: Instant,
     ) -> Result<Metadata, Failure> {
-        let look = |state: &State| {
-            (state.documents.clone(), state.tail.is_empty(), state.properties.clone())
-        };
-        let (documents, is_folded, properties) = freshness.read(self, deadline, look).await?;
-        let Live { snapshot, created_at, updated_at } = documents.into_live(&self.name)?;
-        let (schema, size) = (snapshot.schema().clone(), snapshot.size());
-        let up_to_date =
-            is_folded && !snapshot.segments().any(|(it, _)| it.needs_text_index(&schema));
-        let recall = self.tuning.measured(&schema);
-        Ok(Metadata {
-            schema,
-            size,
-            up_to_date,
-            created_at,
-            updated_at,
-            pinning: None,
-            recall,
-            properties,
-        })
+        let Summary { metadata, .. } = freshness
+            .read(self, deadline, Summary::of)
+            .await??
+            .ok_or_else(|| not_found(&self.name))?;
+        Ok(Metadata { recall: self.tuning.measured(&metadata.schema), ..metadata })
     }
 
     /// Searches only to bring into the cache what `request` is about to need. The answer is thrown

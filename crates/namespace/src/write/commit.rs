@@ -133,11 +133,11 @@ async fn append(
     let host = &tenure.context.host;
     let (position, schema, reserved_bytes) =
         (draft.position, draft.schema.clone(), draft.reserved_bytes);
-    let (started, written_at) = (host.now(), host.wall_time());
+    let (started, written_at) = (host.now(), draft.written_at);
     let (view, namespace) = (tenure.context.cluster.view(), Some(NameHash::of(&tenure.name)));
     let (entry, body, changes) = host
         .compute(Lane::Write, move || {
-            let entry = Entry { namespace, ..draft.into_entry(written_at) };
+            let entry = Entry { namespace, ..draft.into_entry() };
             let tail_entry = TailEntry::of(&entry, started);
             let record = Record::Entry(entry);
             let body = record.encode_for(&view.roster);

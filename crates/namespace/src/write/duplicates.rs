@@ -1,172 +1,134 @@
-//! The table of receipts, which decides whether an attempt at a change may be applied.
+//! The rules by which receipts decide whether an attempt at a change may be applied.
 //!
-//! For one window after a change was sequenced:
-//! - a repeat of its idempotency key gets the first outcome, and is not applied;
-//! - if it was a resend, the same request with a lower retry count is refused. That may be a new
-//!   write of the very same bytes, so it is never answered as if it had been applied. Its client
-//!   sends it again at once, and it is let through when its count has caught up.
-
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+//! For one window after an attempt was answered:
+//! - a repeat of its idempotency key gets the same answer, and another request under that key is
+//!   refused;
+//! - the same request with a lower retry count is refused. That may be a new write of the very same
+//!   bytes, so it is never answered as if it had been applied. Its client sends it again at once;
+//! - if it was applied, the same request with a higher count is *ambiguous*: it is either a resend
+//!   of that attempt, or belongs to a new call whose earlier attempts failed. It changes nothing, and
+//!   gets a definite answer only if that is right in both cases.
+//!
+//! One call never sends a count twice, so the same count is a new write, and is applied.
 
 use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
 use freshet_storage::age::Age;
-use freshet_storage::receipts::{Applied, Receipt, RequestHash};
+use freshet_storage::receipts::{Applied, Effect, Receipt, Refusal};
 
-/// The memory of one namespace's receipts: over a million, if they list no ids.
-const MAX_RECEIPT_BYTES: usize = 256 << 20;
+use super::identity::Identity;
+use super::receipt_table::ReceiptTable;
 
-/// Refusals kept to be matched with their resends. Losing one only renews a receipt needlessly.
-const MAX_RECENT_REFUSALS: usize = 256;
-
-/// A refused attempt is resent after a millisecond, so a longer gap means an unrelated request.
-const MAX_RESEND_GAP: Duration = Duration::from_secs(10);
+/// What a client is finally told.
+pub(super) type Answer = Result<WriteOutcome, Error>;
 
 /// What to do with an attempt that is not refused.
 #[derive(Debug, PartialEq)]
 pub(super) enum Verdict {
-    /// An earlier attempt with its key was applied, with this outcome.
-    Repeat(WriteOutcome),
-    Apply(Attempt),
+    /// An earlier attempt with its key got this answer.
+    Repeat(Answer),
+    Apply,
+    /// It may be the resend of an attempt that had this effect.
+    Ambiguous(Effect),
 }
 
-/// An attempt, as far as receipts are concerned.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Attempt {
-    /// It has no key, and is neither a resend nor one that a resend could have overtaken.
-    Unmatched,
-    Keyed(RequestHash),
-    Numbered {
-        hash: RequestHash,
-        retry_count: u8,
-        arrived: Age,
-    },
+/// The table must hold every receipt that could concern the attempt.
+pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Result<Verdict, Error> {
+    let verdict = match identity {
+        Identity::Anonymous => return Ok(Verdict::Apply),
+        Identity::Keyed { key, request } => match table.keyed(key, now) {
+            Some(Applied::Answered { request: first, answer }) if *first == request => {
+                return Ok(Verdict::Repeat(answer.clone().map_err(Error::from)));
+            }
+            Some(Applied::Answered { .. }) => return Err(Error::KeyReused),
+            // An earlier build did not record which request the key was used for.
+            Some(_) => return Err(ambiguous()),
+            None => Verdict::Apply,
+        },
+        Identity::Numbered { request, retry_count } => {
+            judge_count(table.numbered(request, now), retry_count)?
+        }
+    };
+    table.check_room(identity).map(|()| verdict)
 }
 
-impl Attempt {
-    pub fn may_leave_receipt(self) -> bool {
-        matches!(self, Self::Keyed(_) | Self::Numbered { retry_count: 1.., .. })
-    }
-}
-
-struct Refusal {
-    hash: RequestHash,
+/// `answered` has the counts of the same request, with the effects of those that were applied.
+fn judge_count(
+    answered: impl Iterator<Item = (u8, Option<Effect>)>,
     retry_count: u8,
-    at: Age,
+) -> Result<Verdict, Error> {
+    let mut earlier = None;
+    for (count, effect) in answered {
+        if count > retry_count && !planted("apply-overtaken-attempt") {
+            metrics::counter!("freshet_overtaken_attempts_total").increment(1);
+            return Err(Error::Overtaken);
+        }
+        // The greatest count also stands for all above it.
+        if count < retry_count || retry_count == u8::MAX {
+            earlier = earlier.into_iter().chain(effect).reduce(Effect::or);
+        }
+    }
+    if planted("apply-ambiguous-resend") {
+        return Ok(Verdict::Apply);
+    }
+    Ok(earlier.map_or(Verdict::Apply, Verdict::Ambiguous))
 }
 
-/// The receipts within their window.
-pub(super) struct Receipts {
-    window: Duration,
-    by_hash: BTreeMap<RequestHash, Receipt>,
-    by_age: BTreeSet<(Age, RequestHash)>,
-    bytes: usize,
-    recent_refusals: VecDeque<Refusal>,
+impl Verdict {
+    /// What to tell an attempt that has changed nothing, and by itself would get `answer`.
+    pub fn qualify(&self, answer: Answer) -> Answer {
+        match (self, answer) {
+            (Self::Repeat(first), _) => first.clone(),
+            // A condition that fails now may have held for the earlier attempt.
+            (Self::Ambiguous(effect), Ok(outcome)) if *effect != Effect::of(&outcome) => {
+                Err(ambiguous())
+            }
+            // A refusal would say that the call has applied nothing.
+            (Self::Ambiguous(_), Err(error)) if Refusal::of(&error).is_some() => Err(ambiguous()),
+            (_, answer) => answer,
+        }
+    }
 }
 
-impl Receipts {
-    pub fn new(window: Duration) -> Self {
-        let (by_hash, by_age, recent_refusals) = Default::default();
-        Self { window, by_hash, by_age, bytes: 0, recent_refusals }
-    }
+pub(super) fn ambiguous() -> Error {
+    metrics::counter!("freshet_ambiguous_resends_total").increment(1);
+    Error::Ambiguous
+}
 
-    /// The table must hold every receipt that could concern the attempt.
-    pub fn judge(&mut self, attempt: Attempt, now: Age) -> Result<Verdict, Error> {
-        self.expire(now);
-        let (Attempt::Keyed(hash) | Attempt::Numbered { hash, .. }) = attempt else {
-            return Ok(Verdict::Apply(attempt));
-        };
-        match (attempt, self.by_hash.get(&hash).map(|receipt| &receipt.applied)) {
-            (Attempt::Keyed(_), Some(Applied::Keyed(outcome))) => {
-                Ok(Verdict::Repeat(outcome.clone()))
-            }
-            (Attempt::Numbered { retry_count, .. }, Some(&Applied::Resend(greatest)))
-                if retry_count < greatest =>
-            {
-                if planted("apply-overtaken-attempt") {
-                    return Ok(Verdict::Apply(attempt));
-                }
-                if self.recent_refusals.len() == MAX_RECENT_REFUSALS {
-                    self.recent_refusals.pop_front();
-                }
-                self.recent_refusals.push_back(Refusal { hash, retry_count, at: now });
-                metrics::counter!("freshet_overtaken_attempts_total").increment(1);
-                Err(Error::Overtaken)
-            }
-            // Forgetting early would break the promise, so a full table refuses instead.
-            (_, None) if attempt.may_leave_receipt() && self.bytes >= MAX_RECEIPT_BYTES => {
-                let reason = "too many idempotency keys and resends are being remembered".into();
-                Err(Error::Overloaded { reason, retry_after: Duration::from_secs(1) })
-            }
-            _ => Ok(Verdict::Apply(attempt)),
+/// The receipt, if any, to save before an attempt gets `answer`. An error that invites a resend
+/// leaves none, and nor does an unknown outcome, since it rules nothing out.
+pub(super) fn issue(
+    identity: Identity,
+    answer: Result<&WriteOutcome, &Error>,
+    is_change: bool,
+    now: Age,
+) -> Option<Receipt> {
+    if !is_change && (!identity.may_be_resend() || planted("refusal-leaves-no-receipt")) {
+        return None;
+    }
+    let answer = match answer {
+        Ok(outcome) => Ok(outcome),
+        Err(error) => Err(Refusal::of(error)?),
+    };
+    let (hash, applied) = match identity {
+        Identity::Anonymous => return None,
+        Identity::Keyed { key, request } => {
+            (key, Applied::Answered { request, answer: answer.cloned() })
         }
-    }
-
-    /// The receipt, if any, to save with a change that is being applied and then to remember.
-    pub fn issue(&mut self, attempt: Attempt, outcome: &WriteOutcome, now: Age) -> Option<Receipt> {
-        let (hash, applied) = match attempt {
-            Attempt::Unmatched => return None,
-            Attempt::Keyed(hash) => (hash, Applied::Keyed(outcome.clone())),
-            Attempt::Numbered { hash, retry_count, arrived } => {
-                // Then no earlier attempt is left in the network. Renewing the receipt anyway would
-                // let a write that is repeated every minute shut out a client with fewer retries.
-                if self.take_refusals(hash, retry_count, arrived) {
-                    return None;
-                }
-                (hash, Applied::Resend(retry_count))
-            }
-        };
-        Some(Receipt { hash, issued: now, applied })
-    }
-
-    /// Whether every lower count was just refused. Each refusal accounts for only one resend.
-    fn take_refusals(&mut self, hash: RequestHash, retry_count: u8, arrived: Age) -> bool {
-        (0..retry_count).all(|lower| {
-            let found = self.recent_refusals.iter().rposition(|refusal| {
-                (refusal.hash, refusal.retry_count) == (hash, lower)
-                    && arrived <= refusal.at + MAX_RESEND_GAP
-            });
-            found.and_then(|index| self.recent_refusals.remove(index)).is_some()
-        })
-    }
-
-    /// Receipts may come in any order. Of two for one hash the later counts: a resend was let
-    /// through only if its count was no lower than that of any receipt still in its window.
-    pub fn remember(&mut self, receipt: Receipt) {
-        let order = |receipt: &Receipt| (receipt.issued, receipt.retry_count());
-        if self.by_hash.get(&receipt.hash).is_some_and(|known| order(known) >= order(&receipt)) {
-            return;
+        Identity::Numbered { request, retry_count } => {
+            let effect = answer.ok().filter(|_| is_change).map(Effect::of);
+            (request, Applied::Numbered { retry_count, effect })
         }
-        self.forget(receipt.hash);
-        self.bytes += receipt.memory_bytes();
-        self.by_age.insert((receipt.issued, receipt.hash));
-        self.by_hash.insert(receipt.hash, receipt);
-    }
-
-    pub fn is_expired(&self, issued: Age, now: Age) -> bool {
-        issued + self.window <= now
-    }
-
-    pub fn expire(&mut self, now: Age) {
-        while let Some(&(issued, hash)) = self.by_age.first()
-            && self.is_expired(issued, now)
-        {
-            self.forget(hash);
-        }
-    }
-
-    fn forget(&mut self, hash: RequestHash) {
-        if let Some(receipt) = self.by_hash.remove(&hash) {
-            self.by_age.remove(&(receipt.issued, hash));
-            self.bytes -= receipt.memory_bytes();
-        }
-    }
+    };
+    Some(Receipt { hash, issued: now, applied })
 }
 
 #[cfg(test)]
 mod tests {
-    use freshet_model::{Affected, Id, Scalar};
+    use std::time::Duration;
+
+    use freshet_model::Affected;
+    use freshet_storage::receipts::RequestHash;
 
     use super::*;
 
@@ -176,63 +138,104 @@ mod tests {
         Age(Duration::from_secs(second))
     }
 
-    fn numbered(retry_count: u8, second: u64) -> Attempt {
-        Attempt::Numbered { hash: RequestHash(1), retry_count, arrived: age(second) }
+    fn numbered(retry_count: u8) -> Identity {
+        Identity::Numbered { request: RequestHash(1), retry_count }
     }
 
-    fn is_applied(receipts: &mut Receipts, retry_count: u8, second: u64) -> bool {
-        let attempt = numbered(retry_count, second);
-        if receipts.judge(attempt, age(second)) == Err(Error::Overtaken) {
-            return false;
+    fn keyed(request: u128) -> Identity {
+        Identity::Keyed { key: RequestHash(2), request: RequestHash(request) }
+    }
+
+    fn deleting(rows: u64) -> WriteOutcome {
+        WriteOutcome { deleted: Some(Affected { rows, ids: vec![] }), ..WriteOutcome::default() }
+    }
+
+    /// Offers a write that would delete a row.
+    fn is_applied(table: &mut ReceiptTable, retry_count: u8, second: u64) -> bool {
+        let identity = numbered(retry_count);
+        let is_applied = judge(table, identity, age(second)) == Ok(Verdict::Apply);
+        if is_applied {
+            table.remember(issue(identity, Ok(&deleting(1)), true, age(second)).unwrap());
         }
-        if let Some(receipt) = receipts.issue(attempt, &WriteOutcome::default(), age(second)) {
-            receipts.remember(receipt);
-        }
-        true
+        is_applied
     }
 
     #[test]
     fn counts_below_the_greatest_are_refused_for_one_window() {
-        let receipts = &mut Receipts::new(WINDOW);
-        assert!(is_applied(receipts, 0, 0) && is_applied(receipts, 0, 0));
-        assert!(is_applied(receipts, 1, 0) && is_applied(receipts, 3, 100));
-        assert!(!is_applied(receipts, 0, 399) && !is_applied(receipts, 2, 399));
-        assert!(is_applied(receipts, 0, 400));
+        let table = &mut ReceiptTable::new(WINDOW);
+        assert!(is_applied(table, 3, 100));
+        assert!(!is_applied(table, 0, 399) && !is_applied(table, 2, 399));
+        assert!(is_applied(table, 0, 400));
     }
 
     #[test]
-    fn a_write_that_is_repeated_for_ever_does_not_renew_its_receipt() {
-        let receipts = &mut Receipts::new(WINDOW);
-        assert!(is_applied(receipts, 2, 0));
-        for second in [100, 200, 299] {
-            // Two clients, in step with one another.
-            let applied = [0, 0, 1, 1, 2, 2].map(|count| is_applied(receipts, count, second));
-            assert_eq!(applied, [false, false, false, false, true, true]);
-        }
-        assert!(is_applied(receipts, 0, 300));
+    fn the_same_count_is_a_new_write_and_a_higher_one_is_ambiguous_for_one_window() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        assert!(is_applied(table, 0, 0) && is_applied(table, 0, 100));
+        assert_eq!(
+            judge(table, numbered(2), age(399)),
+            Ok(Verdict::Ambiguous(Effect::of(&deleting(1))))
+        );
+        assert!(is_applied(table, 2, 400));
     }
 
     #[test]
-    fn a_resend_renews_the_receipt_if_an_earlier_attempt_may_be_in_the_network() {
-        // The first attempt was never seen; or the one that was seen came too long before.
-        for (refused_count, refused_at) in [(1, 200), (0, 100)] {
-            let receipts = &mut Receipts::new(WINDOW);
-            assert!(is_applied(receipts, 2, 0) && !is_applied(receipts, refused_count, refused_at));
-            assert!(!is_applied(receipts, 1, 200) && is_applied(receipts, 2, 200));
-            assert!(!is_applied(receipts, 0, 499));
+    fn counts_too_great_to_tell_apart_are_ambiguous() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        assert!(is_applied(table, u8::MAX, 0) && !is_applied(table, u8::MAX, 1));
+    }
+
+    /// The refused attempt may have been a late one, and the resend's own may still be on its way.
+    #[test]
+    fn a_resend_renews_the_receipt_even_if_its_lower_counts_were_just_refused() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        assert!(is_applied(table, 1, 0) && !is_applied(table, 0, 299) && is_applied(table, 1, 299));
+        assert!(!is_applied(table, 0, 598));
+    }
+
+    #[test]
+    fn a_resend_that_changed_nothing_stops_only_its_earlier_attempts() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        let refusal = Error::NotFound("name".into());
+        assert_eq!(issue(numbered(0), Err(&refusal), false, age(0)), None);
+        table.remember(issue(numbered(1), Err(&refusal), false, age(0)).unwrap());
+        assert!(!is_applied(table, 0, 1) && is_applied(table, 2, 1));
+    }
+
+    #[test]
+    fn an_ambiguous_resend_gets_only_an_answer_that_its_earlier_attempt_got_too() {
+        let verdict = Verdict::Ambiguous(Effect::of(&deleting(1)));
+        assert_eq!(verdict.qualify(Ok(deleting(1))), Ok(deleting(1)));
+        assert_eq!(verdict.qualify(Ok(deleting(0))), Err(Error::Ambiguous));
+        assert_eq!(verdict.qualify(Err(Error::Invalid("no".into()))), Err(Error::Ambiguous));
+    }
+
+    #[test]
+    fn a_key_repeats_its_answer_only_to_its_own_request() {
+        for answer in [Ok(deleting(1)), Err(Error::Invalid("no".into()))] {
+            let table = &mut ReceiptTable::new(WINDOW);
+            table.remember(issue(keyed(1), answer.as_ref(), answer.is_ok(), age(0)).unwrap());
+            assert_eq!(judge(table, keyed(1), age(299)), Ok(Verdict::Repeat(answer)));
+            assert_eq!(judge(table, keyed(2), age(299)), Err(Error::KeyReused));
+            assert_eq!(judge(table, keyed(2), age(300)), Ok(Verdict::Apply));
         }
     }
 
     #[test]
-    fn a_full_table_refuses_keys_and_resends_but_not_first_attempts() {
-        let receipts = &mut Receipts::new(WINDOW);
-        let ids = vec![Id(Scalar::Uint(0)); MAX_RECEIPT_BYTES / size_of::<Id>()];
-        let deleted = Some(Affected { rows: 0, ids });
-        let applied = Applied::Keyed(WriteOutcome { deleted, ..WriteOutcome::default() });
-        receipts.remember(Receipt { hash: RequestHash(2), issued: age(0), applied });
-        for attempt in [Attempt::Keyed(RequestHash(3)), numbered(1, 1)] {
-            assert!(matches!(receipts.judge(attempt, age(1)), Err(Error::Overloaded { .. })));
+    fn an_error_that_invites_a_resend_is_not_remembered() {
+        let full = Error::Overloaded { reason: String::new(), retry_after: WINDOW };
+        for error in [full, Error::Unavailable(String::new()), Error::Ambiguous] {
+            assert_eq!(issue(keyed(1), Err(&error), false, age(0)), None);
         }
-        assert!(is_applied(receipts, 0, 1) && is_applied(receipts, 1, 300));
+    }
+
+    #[test]
+    fn receipts_of_earlier_builds_still_stop_duplicates() {
+        let table = &mut ReceiptTable::new(WINDOW);
+        for (hash, applied) in [(2, Applied::Keyed(deleting(1))), (1, Applied::Resend(1))] {
+            table.remember(Receipt { hash: RequestHash(hash), issued: age(0), applied });
+        }
+        assert_eq!(judge(table, keyed(1), age(1)), Err(Error::Ambiguous));
+        assert!(!is_applied(table, 0, 1) && !is_applied(table, 2, 1) && is_applied(table, 1, 1));
     }
 }

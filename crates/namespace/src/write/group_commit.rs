@@ -8,22 +8,21 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
-use freshet_model::{Error, WriteOutcome};
+use freshet_model::{Error, Schema, WriteOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::position::Position;
-use freshet_storage::receipts::read_receipts;
-use futures::future::try_join_all;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, RwLock, mpsc};
 
 use super::bind::bind;
 use super::commit::{Commit, Replies};
-use super::duplicates::{Attempt, Verdict};
+use super::duplicates::{Answer, Verdict, ambiguous, judge};
 use super::identity::Identity;
 use super::lookups::too_many_lookups;
-use super::queue::{MAX_WAITING_BATCHES, Reply, Submission};
-use super::resends::LastResend;
+use super::queue::{Content, MAX_WAITING_BATCHES, Reply, Submission, Write};
 use super::resolve::{Resolution, Resolved};
+use super::saved_receipts::{load_receipts, save_receipts};
 use super::sequencer::{Candidate, Sequencer};
 use crate::collect::Collector;
 use crate::failure::no_longer_owner;
@@ -36,12 +35,20 @@ const MAX_WAIT_TO_READ: Duration = Duration::from_secs(5);
 pub(super) struct GroupCommit {
     pub tenure: Arc<Tenure>,
     pub collector: Arc<Collector>,
-    pub last_resend: Arc<LastResend>,
     pub sequencer: Sequencer,
     /// Each group holds a read guard until it has replied, so a pause can wait for them all.
     unsettled: Arc<RwLock<()>>,
-    /// The head's receipts are read when first needed, which in most namespaces is never.
-    has_head_receipts: bool,
+    /// Earlier owners' receipts are read when first needed, so that queries never wait for them.
+    has_inherited_receipts: bool,
+}
+
+/// What a write would do.
+enum Prepared {
+    /// Not known yet: it must first fetch more, or its client has gone.
+    Later,
+    Unchanged(WriteOutcome),
+    /// With the schema after it.
+    Change(Arc<Schema>, Resolved),
 }
 
 /// While this is held, all that was sequenced is applied, and nothing more is sequenced.
@@ -87,15 +94,13 @@ pub(super) async fn run(
             if reply.is_closed() {
                 continue;
             }
-            let Submission { identity, arrived, .. } = &submission;
             if planted("repeat-before-commit")
-                && let Identity::Keyed(_) = identity
-                && let Ok(Verdict::Repeat(outcome)) = turn.judge(identity, *arrived).await
+                && let Ok(Verdict::Repeat(answer)) = turn.judge(submission.identity).await
             {
-                let _ = reply.send(Ok(outcome));
+                let _ = reply.send(answer);
                 continue;
             }
-            match submission.share.scope(turn.sequence(&submission, &mut reply)).await.transpose() {
+            match submission.share.scope(turn.sequence(&submission, &mut reply)).await {
                 None => {}
                 // These say nothing about the documents, so they need not wait for any commit.
                 Some(Err(
@@ -103,9 +108,13 @@ pub(super) async fn run(
                 )) => {
                     let _ = reply.send(Err(error));
                 }
-                Some(result) => {
-                    submission.reading.iter().for_each(|reading| reading.place.leave());
-                    replies.push((reply, result));
+                Some(answer) => {
+                    if let Content::Write(Write { reading: Some(reading), .. }) =
+                        &submission.content
+                    {
+                        reading.place.leave();
+                    }
+                    replies.push((reply, answer));
                 }
             }
             // Slow batches must not hold back the replies of those before them.
@@ -123,101 +132,131 @@ pub(super) async fn run(
 }
 
 impl GroupCommit {
-    pub fn new(
-        tenure: Arc<Tenure>,
-        collector: Arc<Collector>,
-        last_resend: Arc<LastResend>,
-        sequencer: Sequencer,
-    ) -> Self {
+    pub fn new(tenure: Arc<Tenure>, collector: Arc<Collector>, sequencer: Sequencer) -> Self {
         let unsettled = Arc::default();
-        Self { tenure, collector, last_resend, sequencer, unsettled, has_head_receipts: false }
+        Self { tenure, collector, sequencer, unsettled, has_inherited_receipts: false }
     }
 
     /// Decides by the receipts whether an attempt may be applied. The verdict holds for as long as
     /// the lock is held.
-    pub async fn judge(&mut self, identity: &Identity, arrived: Instant) -> Result<Verdict, Error> {
-        let attempt = self.last_resend.identify(&self.tenure, identity, arrived).await;
-        if attempt == Attempt::Unmatched {
-            return Ok(Verdict::Apply(attempt));
-        }
-        if !self.has_head_receipts {
-            Box::pin(self.read_head_receipts()).await?;
-        }
-        self.sequencer.receipts.judge(attempt, self.tenure.age())
+    pub async fn judge(&mut self, identity: Identity) -> Result<Verdict, Error> {
+        self.judge_without(&[], identity).await
     }
 
-    async fn read_head_receipts(&mut self) -> Result<(), Error> {
-        let (tenure, receipts) = (&self.tenure, &mut self.sequencer.receipts);
-        // Held while reading, so that none of them expires and is collected meanwhile.
-        let saved = tenure.head.lock().await;
-        let (objects, now) = (saved.head.receipts.iter(), tenure.age());
-        let reads = objects
-            .filter(|info| !receipts.is_expired(info.last_issued, now))
-            .map(|info| read_receipts(&tenure.context.bucket, &tenure.name, info.object));
-        let objects = try_join_all(reads).await?;
-        objects.into_iter().flatten().for_each(|receipt| receipts.remember(receipt));
-        self.has_head_receipts = true;
-        Ok(())
+    /// The same, without the receipts in the `lost` objects.
+    pub async fn judge_without(
+        &mut self,
+        lost: &[ObjectId],
+        identity: Identity,
+    ) -> Result<Verdict, Error> {
+        if identity != Identity::Anonymous && !self.has_inherited_receipts {
+            self.sequencer.receipts = Box::pin(load_receipts(&self.tenure, lost)).await?;
+            self.has_inherited_receipts = lost.is_empty();
+        }
+        judge(&self.sequencer.receipts, identity, self.tenure.age())
     }
 
     /// `None` if the write is to be handed back, or its client has gone.
-    async fn sequence(
-        &mut self,
-        submission: &Submission,
-        reply: &mut Reply,
-    ) -> Result<Option<WriteOutcome>, Error> {
-        let Submission { request, bound_to, identity, arrived, ticket, .. } = submission;
-        let attempt = match self.judge(identity, *arrived).await? {
-            Verdict::Repeat(outcome) => return Ok(Some(outcome)),
-            Verdict::Apply(attempt) => attempt,
+    async fn sequence(&mut self, submission: &Submission, reply: &mut Reply) -> Option<Answer> {
+        let verdict = match self.judge(submission.identity).await {
+            Ok(Verdict::Repeat(answer)) => return Some(answer),
+            Ok(verdict) => verdict,
+            Err(error) => return Some(Err(error)),
         };
-        let Self { tenure, sequencer, last_resend, .. } = self;
-        let context = &tenure.context;
+        let unchanged = match &submission.content {
+            Content::Unchanged(answer) => answer.clone(),
+            Content::Write(write) => match self.prepare(write, &verdict, reply).await {
+                Ok(Prepared::Later) => return None,
+                Ok(Prepared::Unchanged(outcome)) => Ok(outcome),
+                Ok(Prepared::Change(schema, resolved)) => {
+                    let candidate = Candidate { schema, resolved, identity: submission.identity };
+                    match self.admit(candidate, submission, reply) {
+                        Ok(outcome) => return Some(Ok(outcome)),
+                        refusal => refusal,
+                    }
+                }
+                Err(error) => Err(error),
+            },
+        };
+        let answer = match unchanged {
+            // That is true whichever attempt deleted it, and nothing is left of any other change.
+            Err(Error::NotFound(name)) if name == self.tenure.name.as_str() => {
+                Err(Error::NotFound(name))
+            }
+            answer => verdict.qualify(answer),
+        };
+        let (tenure, now) = (&self.tenure, self.tenure.context.host.now());
+        let time = (now, tenure.clock.age_at(now));
+        Some(self.sequencer.record(submission.identity, answer, &tenure.backlog.lock(), time))
+    }
+
+    /// Works out what a write would do if it came next.
+    async fn prepare(
+        &mut self,
+        write: &Write,
+        verdict: &Verdict,
+        reply: &mut Reply,
+    ) -> Result<Prepared, Error> {
+        let (Self { tenure, sequencer, .. }, Write { request, bound_to, .. }) = (self, write);
         // Only a holder of our lock changes this, so it still stands when the batch gets its place.
         if !planted("write-while-read-only") {
             tenure.replica.read(|state| state.properties.check_writable())??;
         }
         let batch = if sequencer.has_schema(bound_to.as_ref()) {
-            Some(submission.batch.clone())
+            Some(write.batch.clone())
         } else {
-            bind(&context.host, &tenure.name, request, sequencer.schema()).await?
+            bind(&tenure.context.host, &tenure.name, request, sequencer.schema()).await?
         };
-        let Some(batch) = batch else { return Ok(Some(request.empty_outcome())) };
+        let Some(batch) = batch else { return Ok(Prepared::Unchanged(request.empty_outcome())) };
+        let is_ambiguous = matches!(verdict, Verdict::Ambiguous(_));
+        if is_ambiguous && !sequencer.has_schema(Some(&batch.schema)) {
+            return Err(ambiguous());
+        }
         let (committed, applied) =
             tenure.replica.read(|state| (state.documents.snapshot().cloned(), state.end))?;
         let (schema, before) = (batch.schema.clone(), sequencer.view(committed, applied));
         let resolution = Resolution::new(tenure, batch, request.empty_outcome(), before);
         let resolved = tokio::select! {
             biased;
-            resolved = resolve(tenure, resolution, submission) => resolved?,
+            resolved = resolve(tenure, resolution.comparing(is_ambiguous), write) => resolved?,
             () = reply.closed() => None,
         };
-        let Some(resolved) = resolved else { return Ok(None) };
+        match resolved {
+            None => Ok(Prepared::Later),
+            Some(resolved) if !is_ambiguous => Ok(Prepared::Change(schema, resolved)),
+            Some(resolved) if resolved.writes.is_empty() => {
+                Ok(Prepared::Unchanged(resolved.outcome))
+            }
+            Some(_) => Err(ambiguous()),
+        }
+    }
 
-        // Nothing waits from here on, so the client is still there when its batch gets its place.
+    /// Nothing waits here, so the client is still there when its batch gets its place.
+    fn admit(&mut self, candidate: Candidate, submission: &Submission, reply: &Reply) -> Answer {
+        let (tenure, context) = (&self.tenure, &self.tenure.context);
         let confirm = || {
             if !planted("sequence-after-pause") {
-                context.cluster.last_pause().check_change_held_since(*arrived)?;
+                context.cluster.last_pause().check_change_held_since(submission.arrived)?;
             }
-            let is_awaited = !reply.is_closed() && ticket.take();
+            let is_awaited = !reply.is_closed() && submission.ticket.take();
             is_awaited.then_some(()).ok_or_else(|| unavailable("the write was held for too long"))
         };
-        let (candidate, now) = (Candidate { schema, resolved, attempt }, context.host.now());
-        let time = (now, tenure.clock.age_at(now));
-        let mut backlog = tenure.backlog.lock();
+        let (now, mut backlog) = (context.host.now(), tenure.backlog.lock());
         backlog.set_tenant(submission.share.tenant);
-        let (outcome, receipt) = sequencer.admit(candidate, &mut backlog, time, confirm)?;
-        receipt.inspect(|receipt| last_resend.note(receipt));
-        Ok(Some(outcome))
+        self.sequencer.admit(candidate, &mut backlog, (now, tenure.clock.age_at(now)), confirm)
     }
 
     /// Closes the group, and sends its entry if it has one.
     async fn close(&mut self, replies: Replies) -> Result<Commit, Error> {
         let unsettled = self.unsettled.clone().read_owned().await;
         let Self { tenure, collector, sequencer, .. } = self;
+        let unlogged = sequencer.take_unlogged_receipts();
+        if !unlogged.is_empty() {
+            Box::pin(save_receipts(tenure, collector, unlogged)).await?;
+        }
         let committed = tenure.replica.read(|state| state.end.slot)?;
-        let draft =
-            sequencer.close(committed, &mut tenure.backlog.lock(), tenure.context.host.now());
+        let time = (tenure.context.host.now(), tenure.context.host.wall_time());
+        let draft = sequencer.close(committed, &mut tenure.backlog.lock(), time);
         Ok(Commit::send(tenure, collector, draft, replies, unsettled))
     }
 }
@@ -226,9 +265,9 @@ impl GroupCommit {
 async fn resolve(
     tenure: &Tenure,
     resolution: Resolution,
-    submission: &Submission,
+    write: &Write,
 ) -> Result<Option<Resolved>, Error> {
-    let Some(reading) = &submission.reading else {
+    let Some(reading) = &write.reading else {
         return resolution.without_fetching(tenure, None).await;
     };
     if tenure.context.host.now() - reading.queued_at > MAX_WAIT_TO_READ {

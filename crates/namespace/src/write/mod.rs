@@ -8,7 +8,8 @@
 //! 3. [`commit`], which applies entries in slot order as their PUTs land, and answers the writers.
 //!
 //! A write is acknowledged only once its entry, and every entry before it, is in the bucket and in
-//! the replica. A refusal means that the write was never sequenced.
+//! the replica. A refusal means that the write was never sequenced. An attempt that changes nothing
+//! takes the same path if it must leave a receipt, to stop its [`duplicates`].
 
 mod bind;
 mod commit;
@@ -17,14 +18,15 @@ mod group_commit;
 mod identity;
 mod lookups;
 mod queue;
-mod resends;
+mod receipt_table;
 mod resolve;
+mod saved_receipts;
 mod sequencer;
 mod unlogged;
 mod writer;
 
 pub use bind::FirstBinding;
 pub(crate) use group_commit::PausedWrites;
-pub use identity::{Identity, NumberedAttempt};
+pub use identity::Identity;
 pub(crate) use unlogged::Replacement;
 pub(crate) use writer::Writer;

@@ -9,29 +9,40 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use freshet_host::{Instant, Share};
 use freshet_model::request::WriteRequest;
-use freshet_model::{Batch, Error, Schema, WriteOutcome};
+use freshet_model::{Batch, Schema};
 use tokio::sync::oneshot;
 
+use super::duplicates::Answer;
 use super::identity::Identity;
 use super::lookups::{Fetched, Place};
 
 /// Batches that may wait for their turn: two seconds' worth at the reference load.
 pub(super) const MAX_WAITING_BATCHES: usize = 8192;
 
-pub(super) type Reply = oneshot::Sender<Result<WriteOutcome, Error>>;
+pub(super) type Reply = oneshot::Sender<Answer>;
 
-/// A write waiting to be sequenced.
+/// An attempt waiting to be sequenced.
 pub(super) struct Submission {
+    pub content: Content,
+    pub identity: Identity,
+    pub arrived: Instant,
+    pub share: Share,
+    pub ticket: Ticket,
+}
+
+pub(super) enum Content {
+    Write(Write),
+    /// The attempt changes nothing, and gets this answer unless the receipts say otherwise.
+    Unchanged(Answer),
+}
+
+pub(super) struct Write {
     pub request: Arc<WriteRequest>,
     /// The request bound to `bound_to`, which spares the sequencer if that is still the schema.
     pub batch: Arc<Batch>,
     pub bound_to: Option<Arc<Schema>>,
-    pub identity: Identity,
-    pub arrived: Instant,
-    pub share: Share,
     /// `None` if the batch reads no rows.
     pub reading: Option<Reading>,
-    pub ticket: Ticket,
 }
 
 /// What comes with a batch that reads rows.

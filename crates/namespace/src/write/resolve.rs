@@ -78,6 +78,7 @@ pub(super) struct Resolution {
     tenant: Tenant,
     /// `None` for a write that reads no rows.
     tested: Option<Arc<Tested>>,
+    is_comparing: bool,
 }
 
 /// An error outside is about reading, and one inside is the batch's own refusal.
@@ -93,15 +94,22 @@ impl Resolution {
     ) -> Self {
         let limit_bytes = tenure.backlog.lock().batch_limit_bytes();
         let governor = tenure.context.memory.clone();
+        let tenant = Share::current().tenant;
         Self {
             batch,
             outcome,
             before,
             limit_bytes,
             governor,
-            tenant: Share::current().tenant,
+            tenant,
             tested: None,
+            is_comparing: false,
         }
+    }
+
+    /// If so, it also reads the rows that it writes, and leaves out those that would stay the same.
+    pub fn comparing(self, is_comparing: bool) -> Self {
+        Self { is_comparing, ..self }
     }
 
     /// Resolves the batch from what is in memory or was `fetched`. `None` if that is not enough.
@@ -181,11 +189,17 @@ impl Resolution {
             Err(Unresolved::Refused(error)) => return Ok(Err(error)),
             Err(Unresolved::Read(error)) => return Err(error),
         }
-        let Resolver { writes, mut outcome, .. } = resolver;
+        let mut writes = std::mem::take(&mut resolver.writes);
+        let mut outcome = std::mem::take(&mut resolver.outcome);
         let size = |(id, document): (&Id, &Option<Document>)| {
             document.as_ref().map_or(id.0.logical_bytes(), Document::logical_bytes)
         };
         outcome.logical_bytes = writes.iter().map(size).sum();
+        if self.is_comparing {
+            let mut stored =
+                resolver.documents(&Vec::from_iter(writes.keys().cloned()))?.into_iter();
+            writes.retain(|_, document| stored.next().as_ref() != Some(document));
+        }
         Ok(Ok(Resolved { writes, outcome }))
     }
 }

@@ -6,20 +6,21 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_host::{Instant, planted};
-use freshet_model::{Changes, Error, Schema, WriteOutcome};
+use freshet_model::{Changes, Error, Schema};
 use freshet_search::Snapshot;
 use freshet_storage::age::Age;
 use freshet_storage::log::Entry;
 use freshet_storage::position::{Position, Slot};
 use freshet_storage::receipts::Receipt;
 
-use super::duplicates::{Attempt, Receipts};
+use super::duplicates::{Answer, issue};
+use super::identity::Identity;
+use super::receipt_table::ReceiptTable;
 use super::resolve::{Resolved, Sequenced, Writes};
 use crate::backlog::Backlog;
-use crate::state::{State, backlog_bytes};
+use crate::state::{Documents, State, backlog_bytes};
 
 /// An entry takes no more batches past this size, so that one PUT stays near one round trip.
 const FULL_ENTRY_BYTES: u64 = 4 << 20;
@@ -33,7 +34,9 @@ pub(super) struct Sequencer {
     /// The entries that may not be in the replica yet, oldest first.
     pending: VecDeque<(Position, Arc<Writes>)>,
     group: Group,
-    pub receipts: Receipts,
+    pub receipts: ReceiptTable,
+    /// When the rows or the schema last changed, in milliseconds since 1970.
+    updated_at: i64,
 }
 
 /// The batches that will make up the next entry. A batch is never split between entries.
@@ -52,7 +55,7 @@ pub(super) struct Candidate {
     /// The schema after it.
     pub schema: Arc<Schema>,
     pub resolved: Resolved,
-    pub attempt: Attempt,
+    pub identity: Identity,
 }
 
 /// An entry that has its slot.
@@ -62,6 +65,7 @@ pub(super) struct Draft {
     /// The room that its batches took in the backlog.
     pub reserved_bytes: u64,
     null_bytes: u64,
+    pub written_at: i64,
     committed: Slot,
     schema_changed: bool,
     writes: Arc<Writes>,
@@ -69,17 +73,13 @@ pub(super) struct Draft {
 }
 
 impl Sequencer {
-    /// Goes on from `state`.
-    pub fn new(state: &State, receipt_window: Duration) -> Self {
-        let mut receipts = Receipts::new(receipt_window);
-        state.tail_receipts().cloned().for_each(|receipt| receipts.remember(receipt));
-        Self {
-            next: state.end,
-            schema: state.documents.snapshot().map(|snapshot| snapshot.schema().clone()),
-            pending: VecDeque::new(),
-            group: Group::default(),
-            receipts,
-        }
+    /// Goes on from `state`. The receipts of its tail must be added to `receipts` before any is judged.
+    pub fn new(state: &State, receipts: ReceiptTable) -> Self {
+        let (pending, group) = Default::default();
+        let mut sequencer =
+            Self { next: state.end, schema: None, pending, group, receipts, updated_at: 0 };
+        sequencer.restart(&state.documents);
+        sequencer
     }
 
     /// The schema that the next batch must be bound to.
@@ -99,20 +99,21 @@ impl Sequencer {
         Sequenced { committed, pending: pending.cloned().collect() }
     }
 
-    /// Adds a batch to the open group, and gives its outcome and any receipt that it leaves. After
+    /// Adds a batch to the open group, with its receipt, and gives its outcome. After
     /// an error nothing has changed. `confirm` is asked last, because it cannot be taken back.
     pub fn admit(
         &mut self,
-        Candidate { schema, resolved: Resolved { writes, outcome }, attempt }: Candidate,
+        Candidate { schema, resolved: Resolved { writes, outcome }, identity }: Candidate,
         backlog: &mut Backlog,
         (now, age): (Instant, Age),
         confirm: impl FnOnce() -> Result<(), Error>,
-    ) -> Result<(WriteOutcome, Option<Receipt>), Error> {
+    ) -> Answer {
         let schema_changed = !self.has_schema(Some(&schema));
         let null_bytes = self.null_bytes(&schema, &writes);
         let bytes = writes.iter().map(|(id, document)| backlog_bytes(id, document.as_ref()));
         let bytes = bytes.sum::<u64>() + null_bytes;
-        if !writes.is_empty() || schema_changed || attempt.may_leave_receipt() {
+        let is_change = !writes.is_empty() || schema_changed;
+        if is_change || identity.may_be_resend() {
             backlog.reserve(bytes, now)?;
         }
         confirm().inspect_err(|_| backlog.unreserve(bytes))?;
@@ -122,12 +123,36 @@ impl Sequencer {
         self.group.schema_changed |= schema_changed;
         Arc::make_mut(&mut self.group.writes).extend(writes);
         self.schema = Some(schema);
-        let receipt = self.receipts.issue(attempt, &outcome, age);
-        if let Some(receipt) = &receipt {
-            self.receipts.remember(receipt.clone());
-            self.group.receipts.push(receipt.clone());
+        self.add_receipt(issue(identity, Ok(&outcome), is_change, age));
+        Ok(outcome)
+    }
+
+    /// Adds to the open group the receipt of an attempt that changes nothing, if it leaves one.
+    pub fn record(
+        &mut self,
+        identity: Identity,
+        answer: Answer,
+        backlog: &Backlog,
+        (now, age): (Instant, Age),
+    ) -> Answer {
+        let receipt = issue(identity, answer.as_ref(), false, age);
+        if receipt.is_some() && self.schema.is_some() {
+            backlog.check(0, now)?;
         }
-        Ok((outcome, receipt))
+        self.add_receipt(receipt);
+        answer
+    }
+
+    fn add_receipt(&mut self, receipt: Option<Receipt>) {
+        if let Some(receipt) = receipt {
+            self.receipts.remember(receipt.clone());
+            self.group.receipts.push(receipt);
+        }
+    }
+
+    /// The open group's receipts, if there is no namespace in whose log they could go.
+    pub fn take_unlogged_receipts(&mut self) -> Vec<Receipt> {
+        if self.schema.is_some() { Vec::new() } else { std::mem::take(&mut self.group.receipts) }
     }
 
     /// What stand-ins will take for a batch's `writes`, and if it adds a vector, for the group's others.
@@ -145,10 +170,17 @@ impl Sequencer {
 
     /// Closes the open group, and gives it a slot if it has anything to write. The slots before
     /// `committed` are known to be in the bucket.
-    pub fn close(&mut self, committed: Slot, backlog: &mut Backlog, now: Instant) -> Option<Draft> {
+    pub fn close(
+        &mut self,
+        committed: Slot,
+        backlog: &mut Backlog,
+        (now, wall_time): (Instant, i64),
+    ) -> Option<Draft> {
         let Group { writes, schema_changed, receipts, reserved_bytes, null_bytes } =
             std::mem::take(&mut self.group);
-        if writes.is_empty() && !schema_changed && receipts.is_empty() {
+        if !writes.is_empty() || schema_changed {
+            self.updated_at = wall_time;
+        } else if receipts.is_empty() {
             return None;
         }
         let schema = self.schema.clone().expect("a batch that is admitted brings its schema");
@@ -159,6 +191,7 @@ impl Sequencer {
         backlog.add_entry(writes.values().flatten().count(), now);
         Some(Draft {
             position,
+            written_at: self.updated_at,
             committed,
             schema,
             schema_changed,
@@ -176,14 +209,16 @@ impl Sequencer {
     }
 
     /// Goes on from documents that have replaced everything sequenced so far.
-    pub fn restart(&mut self, schema: Option<Arc<Schema>>) {
+    pub fn restart(&mut self, documents: &Documents) {
         assert!(self.pending.is_empty(), "writes are settled before they are replaced");
-        self.schema = schema;
+        let live = documents.existing().ok().flatten();
+        self.schema = live.map(|live| live.snapshot.schema().clone());
+        self.updated_at = live.map_or(0, |live| live.updated_at);
     }
 }
 
 impl Draft {
-    pub fn into_entry(self, written_at: i64) -> Entry {
+    pub fn into_entry(self) -> Entry {
         let Self { position, committed, schema, mut schema_changed, writes, receipts, .. } = self;
         if planted("schema-change-unlogged") && writes.is_empty() {
             schema_changed = false;
@@ -198,7 +233,7 @@ impl Draft {
         Entry {
             position,
             committed,
-            written_at,
+            written_at: self.written_at,
             schema: schema_changed.then_some(schema),
             changes,
             receipts,
@@ -211,17 +246,16 @@ impl Draft {
 #[cfg(test)]
 mod tests {
     use freshet_governor::Governor;
-    use freshet_model::{Id, Scalar, ScalarType};
+    use freshet_model::{Id, Scalar, ScalarType, WriteOutcome};
     use freshet_storage::errors::unavailable;
     use freshet_storage::position::Epoch;
     use freshet_storage::receipts::RequestHash;
 
-    use super::super::duplicates::Verdict;
+    use super::super::duplicates::{Verdict, judge};
     use super::*;
     use freshet_storage::head::Head;
 
     use crate::settings::Settings;
-    use crate::state::Documents;
 
     const START: Position = Position { epoch: Epoch(1), slot: Slot(0) };
 
@@ -245,7 +279,7 @@ mod tests {
             let backlog_limit_bytes = 3 * backlog_bytes(&id(0), None);
             let settings = Settings { backlog_limit_bytes, ..Settings::default() };
             Self {
-                sequencer: Sequencer::new(&state, settings.idempotency_window),
+                sequencer: Sequencer::new(&state, ReceiptTable::new(settings.idempotency_window)),
                 backlog: Backlog::new(
                     &settings,
                     &Governor::new(0, 1 << 20),
@@ -259,24 +293,24 @@ mod tests {
         fn offer(
             &mut self,
             deletes: &[u64],
-            attempt: Attempt,
+            identity: Identity,
             confirm: impl FnOnce() -> Result<(), Error>,
         ) -> Result<(), Error> {
             let writes = deletes.iter().map(|number| (id(*number), None)).collect();
             let resolved = Resolved { writes, outcome: WriteOutcome::default() };
-            let candidate = Candidate { schema: self.schema.clone(), resolved, attempt };
+            let candidate = Candidate { schema: self.schema.clone(), resolved, identity };
             self.sequencer
                 .admit(candidate, &mut self.backlog, Default::default(), confirm)
                 .map(drop)
         }
 
         fn delete(&mut self, ids: &[u64]) {
-            self.offer(ids, Attempt::Unmatched, || Ok(())).unwrap();
+            self.offer(ids, Identity::Anonymous, || Ok(())).unwrap();
         }
 
         fn close(&mut self) -> Option<Entry> {
-            let draft = self.sequencer.close(START.slot, &mut self.backlog, Instant::default());
-            draft.map(|draft| draft.into_entry(0))
+            let draft = self.sequencer.close(START.slot, &mut self.backlog, Default::default());
+            draft.map(Draft::into_entry)
         }
     }
 
@@ -301,10 +335,10 @@ mod tests {
         fixture.delete(&[]);
         assert!(fixture.close().is_none());
 
-        let keyed = Attempt::Keyed(RequestHash(7));
+        let keyed = Identity::Keyed { key: RequestHash(7), request: RequestHash(8) };
         fixture.offer(&[], keyed, || Ok(())).unwrap();
-        let verdict = fixture.sequencer.receipts.judge(keyed, Age::default());
-        assert_eq!(verdict, Ok(Verdict::Repeat(WriteOutcome::default())));
+        let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());
+        assert_eq!(verdict, Ok(Verdict::Repeat(Ok(WriteOutcome::default()))));
         let entry = fixture.close().unwrap();
         assert_eq!((entry.position, entry.receipts.len()), (START.next(), 1));
     }
@@ -329,11 +363,11 @@ mod tests {
     #[test]
     fn a_withdrawn_batch_leaves_no_row_schema_receipt_or_reservation() {
         let mut fixture = Fixture::new();
-        let keyed = Attempt::Keyed(RequestHash(7));
+        let keyed = Identity::Keyed { key: RequestHash(7), request: RequestHash(8) };
         assert!(fixture.offer(&[1, 2, 3], keyed, || Err(unavailable("withdrawn"))).is_err());
         assert!(fixture.close().is_none() && fixture.sequencer.schema().is_none());
-        let verdict = fixture.sequencer.receipts.judge(keyed, Age::default());
-        assert_eq!(verdict, Ok(Verdict::Apply(keyed)));
+        let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());
+        assert_eq!(verdict, Ok(Verdict::Apply));
         fixture.delete(&[1, 2, 3]);
     }
 
@@ -341,7 +375,7 @@ mod tests {
     fn a_batch_that_does_not_fit_is_refused_before_it_is_confirmed() {
         let mut fixture = Fixture::new();
         fixture.delete(&[1, 2]);
-        let refused = fixture.offer(&[3, 4], Attempt::Unmatched, || panic!("confirmed too early"));
+        let refused = fixture.offer(&[3, 4], Identity::Anonymous, || panic!("confirmed too early"));
         assert!(matches!(refused, Err(Error::Overloaded { .. })));
         assert_eq!(fixture.close().unwrap().changes.deletes, [id(1), id(2)]);
     }

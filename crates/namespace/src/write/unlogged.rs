@@ -4,20 +4,24 @@
 //! before it, or judged after it. Each also leaves a receipt as a write does, or a late duplicate could
 //! delete a new namespace, or lift a legal hold that was placed since.
 //!
+//! One that turns out to change nothing ends its pause at once. It needs a proof or a receipt, which
+//! take a round trip, and a few such requests a second would otherwise stop all writes.
+//!
 //! A deletion or a copy moves the head's position past the log that it replaces, like a publish, so
 //! seals and collection need no special case.
 
 use freshet_format::ObjectId;
 use freshet_host::planted;
 use freshet_model::{Error, MetadataUpdate, Properties, PurgeChange, WriteOutcome};
-use freshet_storage::errors::not_found;
+use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::purging::PurgeRequest;
 use freshet_storage::receipts::Receipt;
 use tokio::sync::oneshot;
 
-use super::duplicates::Verdict;
+use super::duplicates::{Verdict, ambiguous, issue};
 use super::group_commit::{GroupCommit, PausedWrites};
 use super::identity::Identity;
+use super::saved_receipts::find_lost_receipts;
 use super::writer::Writer;
 use crate::call::Call;
 use crate::collect::Output;
@@ -46,20 +50,25 @@ enum Change {
 }
 
 impl Writer {
-    /// Deletes the namespace.
+    /// Deletes the namespace. That is how a damaged one is repaired, so it also drops any receipts
+    /// that cannot be read, which would fail every later write that has to be judged by them.
     pub async fn delete(&self, call: &Call, identity: Identity) -> Result<(), Failure> {
-        let allowed = |documents: &Documents| match documents {
-            Documents::Absent => Err(not_found(&call.name)),
-            Documents::Live(_) | Documents::Damaged(_) => Ok(()),
+        let lost = self.tenure.context.host.until(call.deadline, find_lost_receipts(&self.tenure));
+        let lost = lost.await.map_err(|_| unavailable("the receipts could not be read"))??;
+        let allowed = |state: &State| match state.documents {
+            Documents::Absent if lost.is_empty() => Err(not_found(&call.name)),
+            _ => state.properties.check_writable().map(|()| true),
         };
-        let nothing = || Replacement {
+        let nothing = Replacement {
             documents: Documents::Absent,
             properties: Properties::default(),
             hidden_since: vec![],
             outputs: vec![],
             outcome: WriteOutcome::default(),
         };
-        self.replace(call, &identity, allowed, nothing).await.map(drop)
+        self.change(call, identity, &lost, allowed, || Change::Replace(Box::new(nothing)))
+            .await
+            .map(drop)
     }
 
     /// Replaces everything, if `allowed` accepts what is there. `replacement` is called only once
@@ -67,74 +76,105 @@ impl Writer {
     pub async fn replace(
         &self,
         call: &Call,
-        identity: &Identity,
+        identity: Identity,
         allowed: impl Fn(&Documents) -> Result<(), Error>,
         replacement: impl FnOnce() -> Replacement,
     ) -> Result<WriteOutcome, Failure> {
         let allowed = |state: &State| {
             state.properties.check_writable()?;
-            allowed(&state.documents)
+            allowed(&state.documents).map(|()| true)
         };
-        self.change(call, identity, allowed, || Change::Replace(Box::new(replacement()))).await
+        self.change(call, identity, &[], allowed, || Change::Replace(Box::new(replacement()))).await
     }
 
     /// Changes the namespace's settings, all in one step.
     pub async fn update_metadata(
         &self,
         call: &Call,
-        identity: &Identity,
+        identity: Identity,
         update: MetadataUpdate,
     ) -> Result<(), Failure> {
-        let allowed = |state: &State| match &state.documents {
+        let allowed = |state: &State| {
             // Otherwise a read-only namespace that is damaged could never be deleted.
-            Documents::Damaged(_) if update.read_only == Some(false) => Ok(()),
-            documents => documents.clone().into_live(&call.name).map(drop),
+            let is_damaged = matches!(state.documents, Documents::Damaged(_));
+            if !is_damaged || update.read_only != Some(false) {
+                state.documents.clone().into_live(&call.name)?;
+            }
+            let pinned = self.tenure.pinned_replicas();
+            Ok(update.read_only.is_some_and(|it| it != state.properties.read_only)
+                || update.pinned_replicas.is_some_and(|it| usize::from(it) != pinned))
         };
-        self.change(call, identity, allowed, || Change::Metadata(update)).await.map(drop)
+        self.change(call, identity, &[], allowed, || Change::Metadata(update)).await.map(drop)
     }
 
     /// Changes when deleted rows are purged.
     pub async fn change_purging(
         &self,
         call: &Call,
-        identity: &Identity,
+        identity: Identity,
         change: PurgeChange,
     ) -> Result<(), Failure> {
-        let allowed = |state: &State| state.documents.clone().into_live(&call.name).map(drop);
-        self.change(call, identity, allowed, || Change::Purging(change)).await.map(drop)
+        let allowed = |state: &State| {
+            state.documents.clone().into_live(&call.name)?;
+            Ok(change != PurgeChange::Within(self.tenure.purge_within()))
+        };
+        // A second purge undoes nothing, so a resend need not be told from a new request.
+        let identity = match (change, identity) {
+            (PurgeChange::Now, Identity::Numbered { .. }) => Identity::Anonymous,
+            _ => identity,
+        };
+        self.change(call, identity, &[], allowed, || Change::Purging(change)).await.map(drop)
     }
 
+    /// `allowed` refuses the change, or says whether it would change anything. The change does without
+    /// the `lost` objects of receipts, and drops them.
     async fn change(
         &self,
         call: &Call,
-        identity: &Identity,
-        allowed: impl Fn(&State) -> Result<(), Error>,
+        identity: Identity,
+        lost: &[ObjectId],
+        allowed: impl Fn(&State) -> Result<bool, Error>,
+        change: impl FnOnce() -> Change,
+    ) -> Result<WriteOutcome, Failure> {
+        let mut paused = self.pause(call.deadline).await?;
+        let verdict = paused.group_commit.judge_without(lost, identity).await;
+        let answer = match (verdict, self.tenure.replica.read(allowed)?) {
+            (Ok(Verdict::Apply), Ok(true)) => {
+                return self.apply(call, identity, lost.to_vec(), paused, change).await;
+            }
+            (Ok(Verdict::Repeat(answer)), _) => answer,
+            (Ok(Verdict::Ambiguous(_)), Ok(true)) => Err(ambiguous()),
+            (Ok(_), permission) => permission.map(|_| WriteOutcome::default()),
+            (Err(error), _) => Err(error),
+        };
+        drop(paused);
+        if planted("delete-unproved") && !identity.may_be_resend() {
+            return Ok(answer?);
+        }
+        self.answer_unchanged(call, identity, answer).await
+    }
+
+    /// Swaps the head, which needs no proof: it fails if there is a successor.
+    async fn apply(
+        &self,
+        call: &Call,
+        identity: Identity,
+        lost: Vec<ObjectId>,
+        paused: PausedWrites,
         change: impl FnOnce() -> Change,
     ) -> Result<WriteOutcome, Failure> {
         let (tenure, context) = (&self.tenure, &self.tenure.context);
-        let mut paused = self.pause(call.deadline).await?;
-        let verdict = paused.group_commit.judge(identity, call.arrived).await?;
-        // A repeat or a refusal swaps nothing, so only a proof shows that it was judged on fresh state.
-        let permission = tenure.replica.read(allowed)?;
-        if !planted("delete-unproved") {
-            tenure.prove(call.deadline).await?;
-        }
-        let attempt = match verdict {
-            Verdict::Repeat(outcome) => return Ok(outcome),
-            Verdict::Apply(attempt) => attempt,
-        };
-        permission?;
         context.cluster.last_pause().check_change_held_since(call.arrived)?;
         let change = change();
         let outcome = match &change {
             Change::Replace(replacement) => replacement.outcome.clone(),
             Change::Metadata(_) | Change::Purging(_) => WriteOutcome::default(),
         };
-        let receipt = paused.group_commit.sequencer.receipts.issue(attempt, &outcome, tenure.age());
+        let receipt = issue(identity, Ok(&outcome), true, tenure.age());
         // In its own task, so that a client hanging up cannot leave the head and the replica apart.
         let (done, finished) = oneshot::channel();
         context.host.detach(async move {
-            let _ = done.send(swap(paused, change, receipt).await);
+            let _ = done.send(swap(paused, change, receipt, &lost).await);
         });
         match context.host.until(call.deadline, finished).await {
             Ok(Ok(swapped)) => {
@@ -151,10 +191,12 @@ async fn swap(
     mut paused: PausedWrites,
     change: Change,
     receipt: Option<Receipt>,
+    lost: &[ObjectId],
 ) -> Result<(), Error> {
-    let GroupCommit { tenure, collector, sequencer, last_resend, .. } = &mut *paused.group_commit;
+    let GroupCommit { tenure, collector, sequencer, .. } = &mut *paused.group_commit;
     let mut saved = tenure.head.lock().await;
     let mut head = tenure.revise(&saved);
+    head.receipts.retain(|info| !lost.contains(&info.object));
     let mut receipts = Vec::new();
     let (update, mut outputs) = match change {
         Change::Replace(replacement) => {
@@ -171,9 +213,7 @@ async fn swap(
             (Update::Replace(documents), outputs)
         }
         Change::Metadata(update) => {
-            if !head.update_metadata(update) && receipt.is_none() {
-                return Ok(());
-            }
+            head.update_metadata(update);
             (Update::Publish(Vec::new()), Vec::new())
         }
         Change::Purging(change) => {
@@ -184,10 +224,13 @@ async fn swap(
             (Update::Publish(Vec::new()), Vec::new())
         }
     };
-    let is_replacement = matches!(update, Update::Replace(_));
+    let replacement = match &update {
+        Update::Replace(documents) => Some(documents.clone()),
+        _ => None,
+    };
     collector.ensure_marker().await?;
     receipts.extend(receipt.clone());
-    if planted("metadata-leaves-no-receipt") && !is_replacement {
+    if planted("metadata-leaves-no-receipt") && replacement.is_none() {
         receipts.clear();
     }
     if !receipts.is_empty() {
@@ -195,18 +238,17 @@ async fn swap(
         head.receipts.push(info);
         outputs.push(output);
     }
-    let (revision, schema) = (head.revision, head.contents.as_ref().map(|it| it.schema.clone()));
+    let revision = head.revision;
     let change = HeadChange { head, outputs, update };
     let changed = change_head(tenure, collector, &mut saved, change).await;
     // Once the swap is saved the change stands, even if the tenure has ended meanwhile.
     if saved.head.revision != revision {
         return changed;
     }
-    if is_replacement {
-        sequencer.restart(schema);
+    if let Some(documents) = &replacement {
+        sequencer.restart(documents);
     }
     if let Some(receipt) = receipt {
-        last_resend.note(&receipt);
         sequencer.receipts.remember(receipt);
     }
     Ok(())

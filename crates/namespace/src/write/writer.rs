@@ -1,7 +1,7 @@
 //! The writer's handle, and a write's own task.
 //!
 //! The sequencer is the one step that writes cannot take side by side. So each write does all that
-//! it can here first: it is hashed and bound, and the blocks that it will read are fetched.
+//! it can here first: it is bound, and the blocks that it will read are fetched.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,18 +12,18 @@ use freshet_model::request::WriteRequest;
 use freshet_model::{Batch, Error, WriteOutcome};
 use freshet_search::Snapshot;
 use freshet_storage::errors::unavailable;
-use freshet_storage::head::Head;
+use freshet_storage::receipts::Refusal;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Mutex as AsyncMutex, mpsc, oneshot};
 
 use super::bind::{FirstBinding, bind};
 use super::commit::{self, MAX_ENTRIES_IN_FLIGHT};
-use super::duplicates::{Attempt, Verdict};
+use super::duplicates::{Answer, Verdict, ambiguous};
 use super::group_commit::{self, GroupCommit, PausedWrites};
 use super::identity::Identity;
 use super::lookups::{Fetched, Lookups};
-use super::queue::{MAX_WAITING_BATCHES, Reading, Reply, Submission, Ticket};
-use super::resends::LastResend;
+use super::queue::{Content, MAX_WAITING_BATCHES, Reading, Reply, Submission, Ticket, Write};
+use super::receipt_table::ReceiptTable;
 use super::resolve::{Resolution, Sequenced, reads_documents};
 use super::sequencer::Sequencer;
 use crate::call::Call;
@@ -41,21 +41,14 @@ pub(crate) struct Writer {
     queue: mpsc::Sender<(Submission, Reply)>,
     lookups: Lookups,
     group_commit: Arc<AsyncMutex<GroupCommit>>,
-    last_resend: Arc<LastResend>,
 }
 
 impl Writer {
-    /// Starts the task that sequences and commits. The tenure begins with `head` and `state`.
-    pub fn start(
-        tenure: Arc<Tenure>,
-        collector: Arc<Collector>,
-        head: &Head,
-        state: &State,
-    ) -> Self {
-        let last_resend = Arc::new(LastResend::inherit(head, state.tail_receipts()));
-        let sequencer = Sequencer::new(state, tenure.context.settings.idempotency_window);
-        let group_commit =
-            GroupCommit::new(tenure.clone(), collector.clone(), last_resend.clone(), sequencer);
+    /// Starts the task that sequences and commits. The tenure begins with `state`.
+    pub fn start(tenure: Arc<Tenure>, collector: Arc<Collector>, state: &State) -> Self {
+        let receipts = ReceiptTable::new(tenure.context.settings.idempotency_window);
+        let sequencer = Sequencer::new(state, receipts);
+        let group_commit = GroupCommit::new(tenure.clone(), collector.clone(), sequencer);
         let group_commit = Arc::new(AsyncMutex::new(group_commit));
         let (queue, submissions) = mpsc::channel(MAX_WAITING_BATCHES);
         let writer = Self {
@@ -63,7 +56,6 @@ impl Writer {
             queue,
             lookups: Lookups::default(),
             group_commit: group_commit.clone(),
-            last_resend,
         };
         writer.tenure.run_until_ended(async move {
             let (sender, receiver) = mpsc::channel(MAX_ENTRIES_IN_FLIGHT);
@@ -85,8 +77,6 @@ impl Writer {
         first: Option<FirstBinding>,
     ) -> Result<WriteOutcome, Failure> {
         let (tenure, host) = (&self.tenure, &self.tenure.context.host);
-        let attempt = self.last_resend.identify(tenure, &identity, call.arrived).await;
-        let is_keyed = matches!(attempt, Attempt::Keyed(_));
         // A write that reaches the log need not wait for a silence to end, so this counts only below.
         let may_reply = tenure.check_not_silent();
         let committed = self.committed_snapshot(call.deadline).await?;
@@ -95,47 +85,50 @@ impl Writer {
             Some(first) => first.into_batch().await,
             None => bind(host, &tenure.name, &request, &bound_to).await,
         };
-        let Ok(Some(batch)) = bound else {
-            // An earlier attempt may have been applied to a namespace that was deleted since.
-            if is_keyed
-                && let Some(outcome) = Box::pin(self.earlier_outcome(call, &identity)).await?
-            {
-                return Ok(outcome);
-            }
-            // This reply is drawn from the state, like a query's.
-            may_reply?;
-            if !planted("absent-write-unproved") {
-                tenure.prove(call.deadline).await?;
-            }
-            return Ok(bound.map(|_| request.empty_outcome())?);
+        let answer = match bound {
+            Ok(Some(batch)) => match self.check_room(&batch, identity) {
+                Ok(()) => {
+                    let write = Write { request, batch, bound_to, reading: None };
+                    return Ok(self.sequence(call, identity, write).await?);
+                }
+                Err(refusal @ Error::TooLarge(_)) => Err(refusal),
+                Err(error) => return Err(error.into()),
+            },
+            unbound => unbound.map(|_| request.empty_outcome()),
         };
-        let share = Share::current();
-        let submit = async |reading| {
-            let submission = Submission {
-                request: request.clone(),
-                batch: batch.clone(),
-                bound_to: bound_to.clone(),
-                identity: identity.clone(),
-                arrived: call.arrived,
-                share,
-                reading,
-                ticket: Ticket::default(),
-            };
-            self.submit(submission, call.deadline).await
-        };
-        if !reads_documents(&batch) {
-            // One with a key may be a repeat, which needs no room and is owed its first outcome.
-            if !is_keyed {
-                self.check_room(&batch, share)?;
-            }
-            return Ok(submit(None).await?.ok_or_else(no_longer_owner)?);
+        // This reply is drawn from the state, like a query's.
+        may_reply?;
+        if planted("absent-write-unproved") && !identity.may_be_resend() {
+            return Ok(answer?);
         }
+        Box::pin(self.answer_unchanged(call, identity, answer)).await
+    }
 
+    /// Has `write` sequenced, and fetches beforehand whatever rows that needs.
+    async fn sequence(&self, call: &Call, identity: Identity, write: Write) -> Answer {
+        let (tenure, host) = (&self.tenure, &self.tenure.context.host);
+        let submit = |reading| {
+            let (request, batch) = (write.request.clone(), write.batch.clone());
+            let write = Write { request, batch, bound_to: write.bound_to.clone(), reading };
+            self.submit(call, identity, Content::Write(write))
+        };
+        // An ambiguous resend is compared with the stored rows, and is handed back if it lacks them.
+        let may_compare = matches!(identity, Identity::Numbered { retry_count: 1.., .. });
+        if !reads_documents(&write.batch) {
+            match submit(None).await? {
+                Some(outcome) => return Ok(outcome),
+                None if may_compare => {}
+                None => return Err(no_longer_owner()),
+            }
+        }
         let place = Arc::new(self.lookups.join(host.now())?);
-        let memory = Arc::new(tenure.context.memory.reserve(Pool::Requests, share.tenant));
-        let mut fetched = Fetched { blocks: Vec::new(), memory, tested: Arc::default() };
+        let memory = tenure.context.memory.reserve(Pool::Requests, Share::current().tenant);
+        let mut fetched =
+            Fetched { blocks: Vec::new(), memory: Arc::new(memory), tested: Arc::default() };
         for hand_backs in 0..=MAX_HAND_BACKS {
-            let is_fetched = Box::pin(self.look_up(call, &batch, &mut fetched)).await?;
+            let is_comparing = may_compare && (hand_backs > 0 || !reads_documents(&write.batch));
+            let look_up = self.look_up(call, &write.batch, is_comparing, &mut fetched);
+            let is_fetched = Box::pin(look_up).await?;
             let reading = Reading {
                 fetched: fetched.clone(),
                 may_hand_back: is_fetched && hand_backs < MAX_HAND_BACKS,
@@ -146,7 +139,25 @@ impl Writer {
                 return Ok(outcome);
             }
         }
-        Err(no_longer_owner().into())
+        Err(no_longer_owner())
+    }
+
+    /// Ends an attempt that changes nothing, and that by the state that was read would get `answer`.
+    /// If another attempt at it has been answered, it gets what the receipts say instead.
+    pub async fn answer_unchanged(
+        &self,
+        call: &Call,
+        identity: Identity,
+        answer: Answer,
+    ) -> Result<WriteOutcome, Failure> {
+        let is_final = answer.as_ref().err().is_none_or(|error| Refusal::of(error).is_some());
+        if is_final && identity.may_be_resend() {
+            // The receipt is saved beside the writes under way, and that proves the answer fresh.
+            let outcome = self.submit(call, identity, Content::Unchanged(answer)).await?;
+            return Ok(outcome.ok_or_else(no_longer_owner)?);
+        }
+        self.tenure.prove(call.deadline).await?;
+        Ok(answer?)
     }
 
     /// `None` if the namespace does not exist.
@@ -160,10 +171,14 @@ impl Writer {
     }
 
     /// Under a surge, refuses a batch at once rather than hold it until its turn.
-    fn check_room(&self, batch: &Batch, share: Share) -> Result<(), Error> {
+    fn check_room(&self, batch: &Batch, identity: Identity) -> Result<(), Error> {
+        // One with a key may be a repeat, which needs no room and is owed its first outcome.
+        if reads_documents(batch) || matches!(identity, Identity::Keyed { .. }) {
+            return Ok(());
+        }
         let bytes = batch.upserts.iter().map(|row| backlog_bytes(&row.id, Some(row))).sum();
         let mut backlog = self.tenure.backlog.lock();
-        backlog.set_tenant(share.tenant);
+        backlog.set_tenant(Share::current().tenant);
         backlog.check(bytes, self.tenure.context.host.now())
     }
 
@@ -173,13 +188,14 @@ impl Writer {
         &self,
         call: &Call,
         batch: &Arc<Batch>,
+        is_comparing: bool,
         fetched: &mut Fetched,
     ) -> Result<bool, Error> {
         let tenure = &self.tenure;
         let committed = tenure.replica.documents()?.snapshot().cloned();
         let before = Sequenced { committed, pending: Vec::new() };
         let dry_run = Resolution::new(tenure, batch.clone(), WriteOutcome::default(), before);
-        let dry_run = dry_run.fetching(tenure, fetched, Result::err);
+        let dry_run = dry_run.comparing(is_comparing).fetching(tenure, fetched, Result::err);
         match tenure.context.host.until(call.deadline, dry_run).await.map_err(|_| no_turn())? {
             Ok(Some(error @ Error::Overloaded { .. })) => Err(error),
             Ok(_) => Ok(true),
@@ -191,13 +207,16 @@ impl Writer {
     /// Waits for the write's outcome. `None` if it was never sequenced, and may be submitted again.
     async fn submit(
         &self,
-        submission: Submission,
-        deadline: Instant,
+        call: &Call,
+        identity: Identity,
+        content: Content,
     ) -> Result<Option<WriteOutcome>, Error> {
-        let ticket = submission.ticket.clone();
+        let (ticket, share) = (Ticket::default(), Share::current());
+        let submission =
+            Submission { content, identity, arrived: call.arrived, share, ticket: ticket.clone() };
         let (reply, replied) = oneshot::channel();
         self.enqueue(submission, reply)?;
-        match self.tenure.context.host.until(deadline, replied).await {
+        match self.tenure.context.host.until(call.deadline, replied).await {
             Ok(Ok(result)) => result.map(Some),
             _ if !ticket.take() => Err(unsettled()),
             Ok(Err(_)) => Ok(None),
@@ -222,20 +241,25 @@ impl Writer {
         paused.map_err(|_| unavailable("earlier writes are not settled yet"))?
     }
 
-    /// The outcome of an earlier change with this key, once that change is committed. An attempt
-    /// that a resend has overtaken is refused.
+    /// The answer to an earlier change with this key, once that is committed. An attempt that may
+    /// not be applied is refused.
     pub async fn earlier_outcome(
         &self,
         call: &Call,
-        identity: &Identity,
+        identity: Identity,
     ) -> Result<Option<WriteOutcome>, Failure> {
-        let mut paused = self.pause(call.deadline).await?;
-        let verdict = paused.group_commit.judge(identity, call.arrived).await?;
-        self.tenure.fresh_documents(call.deadline).await?;
-        Ok(match verdict {
-            Verdict::Repeat(outcome) => Some(outcome),
-            Verdict::Apply(_) => None,
-        })
+        if identity == Identity::Anonymous {
+            return Ok(None);
+        }
+        let verdict = self.pause(call.deadline).await?.group_commit.judge(identity).await;
+        // Writes go on during the proof. Without it, receipts that a successor has collected would
+        // pass for damage.
+        self.tenure.prove(call.deadline).await?;
+        match verdict? {
+            Verdict::Repeat(answer) => Ok(Some(answer?)),
+            Verdict::Apply => Ok(None),
+            Verdict::Ambiguous(_) => Err(ambiguous().into()),
+        }
     }
 }
 

@@ -10,11 +10,8 @@ use std::time::Duration;
 use freshet_governor::Tenant;
 use freshet_host::Instant;
 use freshet_model::Error;
-use http::StatusCode;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-use crate::reply::Reply;
 
 /// A key may use this much of its rate ahead of time.
 const BURST: Duration = Duration::from_secs(1);
@@ -40,8 +37,8 @@ impl Quotas {
 }
 
 /// A 403 for a key that has reached the limit `name`, since sending the request again will not help.
-pub(crate) fn exceeded(name: &'static str, limit: u64, advice: &str) -> Reply {
-    Reply::refusal(StatusCode::FORBIDDEN, &format!("{}: {advice}", reached(name, limit)))
+pub(crate) fn exceeded(name: &'static str, limit: u64, advice: &str) -> Error {
+    Error::OverQuota(format!("{}: {advice}", reached(name, limit)))
 }
 
 fn too_many(name: &'static str, limit: NonZeroU32, retry_after: Duration) -> Error {

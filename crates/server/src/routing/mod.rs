@@ -386,12 +386,8 @@ impl Progress {
                 return Next::Reply(reply);
             }
             // A 4xx promises that nothing was applied, which is no longer known.
-            Outcome::Replied(reply) if self.unsettled && reply.status != 200 => {
+            Outcome::Replied(reply) if self.unsettled && reply.status != 200 && !reply.is_final => {
                 return Next::Reply(self.give_up("the write was refused when resent".into()));
-            }
-            // A write that finds no namespace leaves no receipt, so our earlier attempt may yet apply.
-            Outcome::Replied(reply) if self.unsettled && reply.changed_nothing => {
-                return Next::Reply(self.give_up("the write changed nothing when resent".into()));
             }
             Outcome::Replied(reply) => return Next::Reply(reply),
             Outcome::Elsewhere(owner) => {

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use self::sightings::Sightings;
 use crate::history::{Event, Moment};
-use crate::reference::{Answer, Operation, State};
+use crate::reference::{Operation, State};
 
 /// After trying this many in all, the history counts as failed: no verdict is never a pass.
 const MAX_POSSIBILITIES: usize = 3_000_000;
@@ -139,7 +139,6 @@ impl Possibility {
     fn begin(&mut self, events: &[Event], index: usize, is_owed: bool) {
         match is_owed {
             true => self.owed.insert(index),
-            false if is_earlier_attempt(events, index) => return,
             false => self.optional.insert(index),
         };
         self.place_reads(events, |other| other == index);
@@ -172,17 +171,11 @@ impl Possibility {
         if is_foretold && state != self.state {
             return None;
         }
-        let is_refused = matches!(answer, Answer::Occupied | Answer::ReadOnly);
-        let has_no_receipt = is_refused || self.state.is_none() && state.is_none();
         let mut next = Self { state, is_foretold, ..self.clone() };
         next.owed.remove(&index);
         next.optional.remove(&index);
-        if has_no_receipt {
-            next.optional.extend(index.checked_sub(1).filter(|&it| is_earlier_attempt(events, it)));
-        } else {
-            // An abandoned attempt may take effect before its resend, but never after.
-            next.optional.retain(|&other| !events[index].is_resend_of(&events[other]));
-        }
+        // An abandoned attempt may take effect before its resend, but never after.
+        next.optional.retain(|&other| !events[index].is_resend_of(&events[other]));
         next.place_reads(events, |_| true);
         Some(next)
     }
@@ -201,12 +194,6 @@ impl Possibility {
         };
         self.owed.retain(|&index| !(is_candidate(index) && fits(&events[index])));
     }
-}
-
-/// Whether the event stands for attempts at the next one, under the same key. They can take effect
-/// only after it, and only if it left no receipt: it was refused, or found no namespace.
-fn is_earlier_attempt(events: &[Event], index: usize) -> bool {
-    events.get(index + 1).is_some_and(|next| next.began == events[index].began)
 }
 
 fn explain(events: &[Event], example: &Possibility, due: usize) -> String {

@@ -48,7 +48,6 @@ impl Sightings {
         match (&event.ended, &event.operation) {
             (Some((ended, _)), _) => Some(*ended),
             // The walk decides when such an attempt becomes possible at all.
-            (None, _) if super::is_earlier_attempt(events, index) => None,
             (None, Operation::Write(batch)) => self.first_seen.get(&batch.stamp).copied(),
             (None, _) => None,
         }

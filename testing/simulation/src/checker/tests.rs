@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::history::Numbered;
+use crate::reference::Answer;
 use crate::reference::{Batch, Query, Row};
 use crate::world::Dice;
 
@@ -10,11 +11,8 @@ fn is_linearizable(left: &[&Event], state: &State) -> bool {
     let can_be_next = |index: usize| {
         let (event, mut state, mut rest) = (left[index], state.clone(), left.to_vec());
         rest.remove(index);
-        let (existed, answer) = (state.is_some(), event.operation.apply(&mut state));
-        // A resend that finds no namespace and creates none leaves no receipt.
-        if existed || state.is_some() {
-            rest.retain(|other| !event.is_resend_of(other));
-        }
+        let answer = event.operation.apply(&mut state);
+        rest.retain(|other| !event.is_resend_of(other));
         rest.iter().flat_map(|other| &other.ended).all(|(ended, _)| *ended > event.began)
             && event.ended.as_ref().is_none_or(|(_, given)| *given == answer)
             && is_linearizable(&rest, &state)
@@ -126,19 +124,23 @@ fn a_write_that_never_takes_effect_excuses_no_listing() {
 }
 
 #[test]
-fn an_attempt_may_follow_its_retry_only_if_that_found_no_namespace() {
+fn an_attempt_may_not_follow_its_retry_even_if_that_found_no_namespace() {
     let remove = Operation::Write(Batch { delete_where: Some(0), ..Batch::default() });
     let upsert = Operation::Write(Batch { upserts: vec![1], ..Batch::default() });
+    let numbered = |retry_count, event| Event {
+        numbered: Some(Numbered { request: 1, retry_count }),
+        ..event
+    };
     let created_at = |began| {
         check(&[
             create(began),
-            unknown(remove.clone(), 20),
-            event(remove.clone(), 20, 25, Answer::Affected(Default::default())),
+            numbered(0, unknown(remove.clone(), 20)),
+            numbered(1, event(remove.clone(), 21, 25, Answer::Affected(Default::default()))),
             event(upsert.clone(), 40, 45, Answer::Affected([[1].into(), [].into(), [].into()])),
             event(Operation::Read(Query::All), 50, 55, Answer::Rows(vec![])),
         ])
     };
-    assert!(created_at(30).is_ok() && created_at(10).is_err());
+    assert!(created_at(30).is_err() && created_at(10).is_err());
 }
 
 #[test]

@@ -21,12 +21,18 @@ fn retry_count_header(retry_count: u64) -> Option<Header> {
 }
 
 impl Client {
-    /// Sends a change until it is answered or the retries run out. Each attempt that may have been
-    /// applied is recorded, since nothing stops one from landing just before its resend.
+    /// Sends a change until it is answered or the retries run out. The whole call is recorded as one
+    /// operation, so it may take effect only once.
     pub async fn perform_as_sdk(&self, namespace: &str, operation: Operation) -> Option<Answer> {
-        let (dice, request) = (&self.fleet.world.dice, self.unique());
+        let (dice, request, began) = (&self.fleet.world.dice, self.unique(), self.moment());
+        let record = |began, retry_count, answer: Option<Answer>| {
+            let ended = answer.map(|answer| (self.moment(), answer));
+            let numbered = Some(Numbered { request, retry_count });
+            self.push(namespace, Event { operation: operation.clone(), began, ended, numbered });
+        };
+        let mut had_doubt = false;
         for retry_count in 0..=MAX_RETRIES {
-            let (node, began) = (self.any_node(), self.moment());
+            let (node, sent) = (self.any_node(), self.moment());
             let attempt = if dice.chance(if retry_count == 0 { 0.5 } else { 0.1 }) {
                 self.hold_back(node, Call::of(namespace, &operation), retry_count);
                 Attempt::Unknown
@@ -34,23 +40,24 @@ impl Client {
                 let patience = dice.millis(200..=8_000);
                 self.send_numbered(node, namespace, &operation, retry_count, patience).await
             };
-            let record = |answer: Option<Answer>| {
-                let ended = answer.map(|answer| (self.moment(), answer));
-                let numbered = Some(Numbered { request, retry_count });
-                self.push(
-                    namespace,
-                    Event { operation: operation.clone(), began, ended, numbered },
-                );
-            };
             match attempt {
+                // This changed nothing, and says only that the namespace is gone by now.
+                Attempt::Answered(Answer::Absent) if had_doubt => {
+                    record(began, 0, None);
+                    record(sent, retry_count, Some(Answer::Absent));
+                    return Some(Answer::Absent);
+                }
                 Attempt::Answered(answer) => {
-                    record(Some(answer.clone()));
+                    record(began, retry_count, Some(answer.clone()));
                     return Some(answer);
                 }
-                Attempt::Unknown => record(None),
+                Attempt::Unknown => had_doubt = true,
                 Attempt::Refused(_) => {}
             }
             sleep(dice.span(ms(500))).await;
+        }
+        if had_doubt {
+            record(began, 0, None);
         }
         None
     }

@@ -60,10 +60,6 @@ impl Workload {
         for retry_count in 0..=MAX_RETRY_COUNT {
             let (node, began) = (client.any_node(), client.moment());
             match client.send_numbered(node, backup, copy, retry_count, patience).await {
-                // An earlier attempt got there first.
-                Attempt::Answered(Answer::Occupied | Answer::ReadOnly) if had_doubt => {
-                    return (Answer::Yes, first_began);
-                }
                 Attempt::Answered(Answer::Yes)
                     if self.plan().deletes_namespaces()
                         && self.generation_of(source) != generation =>
@@ -72,6 +68,12 @@ impl Workload {
                 }
                 Attempt::Answered(answer) => return (answer, began),
                 Attempt::Refused(_) => {}
+                // If an earlier attempt got there first, no resend is given a definite answer.
+                Attempt::Unknown if had_doubt => {
+                    if client.insist(0, backup, &Operation::Exists).await.0 != Answer::Absent {
+                        return (Answer::Yes, first_began);
+                    }
+                }
                 Attempt::Unknown => had_doubt = true,
             }
             if world.now() >= first_began.time + RESEND_LIMIT {

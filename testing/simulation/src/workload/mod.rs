@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::Plan;
-use crate::client::{Attempt, CALM_PATIENCE, Client, RESEND_LIMIT, leaves_receipt};
+use crate::client::{Attempt, CALM_PATIENCE, Client, RESEND_LIMIT};
 use crate::fleet::Fleet;
 use crate::reference::{Answer, Batch, Contents, Operation, Query, State, TEMPLATE_STAMP};
 use crate::wire::{BALLAST_ID, Call};
@@ -271,8 +271,6 @@ impl Workload {
             Action::Duplicate => return self.duplicate().await,
             // These are rarer, to leave a namespace time to grow.
             _ if !dice.chance(self.plan().replacement_chance) => return,
-            // And even under a key they can be left in doubt.
-            _ if self.client.writes_in_doubt(namespace) >= 2 * MAX_IN_DOUBT => return,
             Action::DeleteNamespace => return self.submit(namespace, Operation::Delete, via).await,
             Action::Restore => {
                 self.submit(namespace, Operation::Delete, via).await;
@@ -302,12 +300,7 @@ impl Workload {
     }
 
     /// True if it was answered.
-    async fn send_change(
-        &self,
-        namespace: &str,
-        mut operation: Operation,
-        via: Option<usize>,
-    ) -> bool {
+    async fn send_change(&self, namespace: &str, operation: Operation, via: Option<usize>) -> bool {
         let (client, dice) = (&self.client, self.dice());
         let may_be_left_in_doubt = self.may_be_left_in_doubt(namespace);
         if may_be_left_in_doubt && (via.is_some() || dice.chance(0.5)) {
@@ -315,23 +308,13 @@ impl Workload {
                 Some(node) => (node, CALM_PATIENCE),
                 None => (self.choose_node(namespace), dice.millis(200..=8_000)),
             };
-            // Only an upsert is sure to leave a receipt, which stops the router's earlier attempts.
-            let upserts =
-                matches!(&operation, Operation::Write(batch) if !batch.upserts.is_empty());
-            let key = (upserts && dice.chance(0.4)).then(|| client.unique());
+            let key = dice.chance(0.4).then(|| client.unique());
             let attempt = client.try_once_under(key, node, namespace, operation, patience).await;
             return matches!(attempt, Attempt::Answered(_));
         }
         if may_be_left_in_doubt && dice.chance(0.4) {
             client.perform_as_sdk(namespace, operation).await;
             return true;
-        }
-        if let Operation::Write(batch) = &mut operation
-            && !may_be_left_in_doubt
-            && batch.upserts.is_empty()
-        {
-            // With an upsert it is sure to leave a receipt.
-            batch.upserts.push(self.plan().ids);
         }
         let (key, sent) = (client.unique(), client.fleet.world.now());
         let answer = if dice.chance(self.plan().belief_chance) {
@@ -340,10 +323,8 @@ impl Workload {
             Some(client.perform_under(key, namespace, operation.clone()).await)
         };
         let Some(answer) = answer else { return false };
-        if leaves_receipt(&operation, &answer) {
-            let namespace = namespace.into();
-            self.acknowledged.lock().push(Acknowledged { key, sent, namespace, operation, answer });
-        }
+        let namespace = namespace.into();
+        self.acknowledged.lock().push(Acknowledged { key, sent, namespace, operation, answer });
         true
     }
 

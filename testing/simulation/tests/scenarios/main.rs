@@ -9,6 +9,7 @@ mod copy_sources;
 mod damage;
 mod followers;
 mod health;
+mod keys;
 mod links;
 
 mod lookups;

@@ -1,4 +1,4 @@
-//! Attempts that an SDK abandoned, and that arrive after their resends.
+//! One call of an SDK, or one key, takes effect at most once, whichever attempt arrives first.
 
 use super::*;
 
@@ -16,6 +16,10 @@ async fn apply(client: &Client, operation: &Operation, retry_count: u64) -> Answ
         Attempt::Answered(answer) => answer,
         other => panic!("attempt {retry_count} at {operation:?} came to {other:?}"),
     }
+}
+
+async fn send_keyed(client: &Client, key: u64, operation: &Operation) -> Answer {
+    client.insist(key, OTHER, operation).await.0
 }
 
 async fn ids(client: &Client) -> Option<Vec<u64>> {
@@ -163,6 +167,137 @@ fn first_attempts_neither_read_nor_write_receipts() {
             client.await_index(OTHER).await;
             apply(client, &Operation::Delete, 0).await;
             assert!(storage.take_requests().iter().all(|it| !it.key.contains("/receipts/")));
+        },
+    );
+}
+
+#[test]
+fn a_resend_does_not_undo_what_followed_its_applied_attempt() {
+    for (meanwhile, indexers) in Meanwhile::ALL.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let adjust = |plan: &mut Plan| {
+            plan.indexers = indexers;
+            meanwhile.adjust(plan);
+        };
+        tell(adjust, async |client| {
+            let write = upsert(client, [1, 2], 0);
+            apply(client, &write, 0).await;
+            apply(client, &remove(1), 0).await;
+            if indexers > 0 {
+                client.await_index(OTHER).await;
+            }
+            meanwhile.happen(client).await;
+            assert_eq!(send(client, &write, 1).await, Attempt::Unknown, "{meanwhile:?}");
+            assert_eq!(ids(client).await, Some(vec![2]));
+            // The application may then write the same bytes again, on purpose.
+            apply(client, &write, 0).await;
+            assert_eq!(ids(client).await, Some(vec![1, 2]));
+        });
+    }
+}
+
+#[test]
+fn a_resend_that_changes_nothing_succeeds_even_if_its_rows_must_be_fetched() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = upsert(client, [1, 2, BALLAST_ID], 0);
+            let answer = apply(client, &write, 0).await;
+            assert_eq!(apply(client, &write, 1).await, answer);
+            client.await_index(OTHER).await;
+            client.fleet.replace_all().await;
+            assert_eq!(apply(client, &write, 2).await, answer);
+        },
+    );
+}
+
+#[test]
+fn a_resend_does_not_report_that_a_condition_failed_if_it_may_have_held() {
+    tell(
+        |_| {},
+        async |client| {
+            apply(client, &upsert(client, [1], 0), 0).await;
+            let Operation::Write(batch) = upsert(client, [1], 2) else { unreachable!() };
+            let conditional = Operation::Write(Batch { only_below: Some(1), ..batch });
+            apply(client, &conditional, 0).await;
+            assert_eq!(send(client, &conditional, 1).await, Attempt::Unknown);
+        },
+    );
+}
+
+#[test]
+fn a_resend_neither_deletes_the_next_namespace_nor_lifts_the_next_hold() {
+    tell(
+        |_| {},
+        async |client| {
+            apply(client, &upsert(client, [1], 0), 0).await;
+            apply(client, &Operation::Delete, 0).await;
+            assert_eq!(apply(client, &Operation::Delete, 1).await, Answer::Absent);
+            apply(client, &upsert(client, [2], 0), 0).await;
+            assert_eq!(send(client, &Operation::Delete, 2).await, Attempt::Unknown);
+
+            for is_read_only in [true, false, true] {
+                apply(client, &Operation::SetReadOnly(is_read_only), 0).await;
+            }
+            assert_eq!(send(client, &Operation::SetReadOnly(false), 1).await, Attempt::Unknown);
+            assert_eq!(apply(client, &Operation::SetReadOnly(true), 1).await, Answer::Yes);
+            assert_eq!(apply(client, &remove(2), 0).await, Answer::ReadOnly);
+        },
+    );
+}
+
+#[test]
+fn a_change_that_found_no_namespace_stops_its_earlier_attempts() {
+    let changes = [remove(1), Operation::Delete, Operation::SetReadOnly(true)];
+    for meanwhile in Meanwhile::ALL {
+        tell(
+            |plan| meanwhile.adjust(plan),
+            async |client| {
+                let mut answers = Vec::new();
+                for (key, change) in (1_001..).zip(&changes) {
+                    apply(client, change, 1).await;
+                    answers.push((key, change, send_keyed(client, key, change).await));
+                }
+                meanwhile.happen(client).await;
+                apply(client, &upsert(client, [1], 0), 0).await;
+                for (key, change, answer) in answers {
+                    assert_eq!(send(client, change, 0).await, REFUSED, "{meanwhile:?}");
+                    assert_eq!(send_keyed(client, key, change).await, answer, "{meanwhile:?}");
+                }
+                assert_eq!(ids(client).await, Some(vec![1]));
+                assert_eq!(client.insist(0, OTHER, &Operation::Exists).await.0, Answer::Yes);
+            },
+        );
+    }
+}
+
+#[test]
+fn a_change_that_was_refused_stops_its_earlier_attempts() {
+    tell(
+        |_| {},
+        async |client| {
+            let copy = Operation::Copy(NAME.into(), Default::default());
+            let changes = [upsert(client, [1], 0), Operation::Delete, copy];
+            create(client).await;
+            apply(client, &upsert(client, [2], 0), 0).await;
+            apply(client, &Operation::SetReadOnly(true), 0).await;
+            let metadata = || format!("/v1/namespaces/{OTHER}/metadata");
+            let before = client.manage("GET", metadata(), ().into()).await;
+            sleep(ms(2_000)).await;
+            for (key, change) in (1_001..).zip(&changes) {
+                assert_eq!(apply(client, change, 1).await, Answer::ReadOnly);
+                assert_eq!(send_keyed(client, key, change).await, Answer::ReadOnly);
+            }
+            client.fleet.replace_all().await;
+            let after = client.manage("GET", metadata(), ().into()).await;
+            assert_eq!(before["updated_at"].as_str().unwrap(), after["updated_at"]);
+
+            apply(client, &Operation::SetReadOnly(false), 0).await;
+            apply(client, &remove(2), 0).await;
+            for (key, change) in (1_001..).zip(&changes) {
+                assert_eq!(send(client, change, 0).await, REFUSED);
+                assert_eq!(send_keyed(client, key, change).await, Answer::ReadOnly);
+            }
+            assert_eq!(ids(client).await, Some(vec![]));
         },
     );
 }

@@ -1,0 +1,41 @@
+//! What the reply to an update of a schema or of settings says of the namespace.
+//!
+//! Once the update is committed, every later state of the owner's replica was the current one at
+//! some moment of the request. So the reply needs no second proof. A replica also keeps the summary
+//! of its last state, since a handover may stop it between the commit and the reply.
+
+use freshet_format::ObjectId;
+use freshet_model::{Error, Metadata};
+
+use crate::state::{Live, State};
+
+#[derive(Clone)]
+pub(crate) struct Summary {
+    /// It says nothing of pinning or of recall, which the state does not hold.
+    pub metadata: Metadata,
+    pub with_hidden_rows: Vec<ObjectId>,
+}
+
+/// `None` if the namespace does not exist.
+pub(crate) type Summarised = Result<Option<Summary>, Error>;
+
+impl Summary {
+    pub fn of(state: &State) -> Summarised {
+        let Some(Live { snapshot, created_at, updated_at }) = state.documents.existing()? else {
+            return Ok(None);
+        };
+        let schema = snapshot.schema();
+        let metadata = Metadata {
+            schema: schema.clone(),
+            size: snapshot.size(),
+            up_to_date: state.tail.is_empty()
+                && !snapshot.segments().any(|(it, _)| it.needs_text_index(schema)),
+            created_at: *created_at,
+            updated_at: *updated_at,
+            pinning: None,
+            recall: Vec::new(),
+            properties: state.properties.clone(),
+        };
+        Ok(Some(Self { metadata, with_hidden_rows: state.documents.with_hidden_rows() }))
+    }
+}

@@ -1,0 +1,73 @@
+//! Reading the receipts that earlier owners saved, and saving those that have no log entry to go in.
+
+use std::sync::Arc;
+
+use freshet_format::ObjectId;
+use freshet_host::{Lane, planted};
+use freshet_model::Error;
+use freshet_storage::receipts::{Receipt, read_receipts};
+use futures::future::try_join_all;
+
+use super::receipt_table::ReceiptTable;
+use crate::collect::Collector;
+use crate::head_change::{HeadChange, change_head};
+use crate::replica::Update;
+use crate::tenure::Tenure;
+
+/// The receipts in the tail, and in all the head's objects but the `lost`. The caller holds the
+/// sequencer's lock, and no receipt is on its way to the bucket.
+pub(super) async fn load_receipts(
+    tenure: &Tenure,
+    lost: &[ObjectId],
+) -> Result<ReceiptTable, Error> {
+    let context = &tenure.context;
+    let mut table = ReceiptTable::new(context.settings.idempotency_window);
+    // Held while reading, so that none expires and is collected, or leaves the tail, meanwhile.
+    let saved = tenure.head.lock().await;
+    let (objects, now) = (saved.head.receipts.iter(), tenure.age());
+    let reads = objects
+        .filter(|info| !table.is_expired(info.last_issued, now) && !lost.contains(&info.object))
+        .map(|info| read_receipts(&context.bucket, &tenure.name, info.object));
+    let mut lists = try_join_all(reads).await?;
+    lists.push(tenure.replica.read(|state| state.tail_receipts().cloned().collect())?);
+    drop(saved);
+    if planted("successor-forgets-resends") {
+        lists.iter_mut().for_each(|list| list.retain(|receipt| !receipt.is_numbered()));
+    }
+    if lists.iter().all(Vec::is_empty) {
+        return Ok(table);
+    }
+    let fill = move || {
+        lists.into_iter().flatten().for_each(|receipt| table.remember(receipt));
+        table
+    };
+    Ok(context.host.compute(Lane::Write, fill).await)
+}
+
+/// The head's objects of receipts that are missing or damaged.
+pub(super) async fn find_lost_receipts(tenure: &Tenure) -> Result<Vec<ObjectId>, Error> {
+    let objects = tenure.head.lock().await.head.receipts.clone();
+    let check = async |id| match read_receipts(&tenure.context.bucket, &tenure.name, id).await {
+        Ok(_) => Ok(None),
+        Err(Error::Damaged(_)) => Ok(Some(id)),
+        Err(error) => Err(error),
+    };
+    let checked = try_join_all(objects.iter().map(|info| check(info.object))).await?;
+    Ok(checked.into_iter().flatten().collect())
+}
+
+/// Makes the head name `receipts`, which is how a namespace that does not exist keeps them.
+pub(super) async fn save_receipts(
+    tenure: &Tenure,
+    collector: &Arc<Collector>,
+    receipts: Vec<Receipt>,
+) -> Result<(), Error> {
+    let mut saved = tenure.head.lock().await;
+    tenure.context.persist(|| collector.ensure_marker()).await?;
+    let (info, output) =
+        tenure.context.persist(|| collector.store_receipts(receipts.clone())).await?;
+    let mut head = tenure.revise(&saved);
+    head.receipts.push(info);
+    let change = HeadChange { head, outputs: vec![output], update: Update::Publish(Vec::new()) };
+    change_head(tenure, collector, &mut saved, change).await
+}

@@ -1,0 +1,31 @@
+# One lost reply let an official SDK's resend bring a deleted row back
+
+- **Status:** fixed
+- **Harm:** wrong answer
+- **Test:** `a_resend_does_not_undo_what_followed_its_applied_attempt`, `a_resend_neither_deletes_the_next_namespace_nor_lifts_the_next_hold`, `a_resend_does_not_report_that_a_condition_failed_if_it_may_have_held` in `testing/simulation/tests/scenarios/resends.rs`; `test_a_row_deleted_after_a_lost_reply_stays_deleted` in `tests/clients/resends/test_late_attempts.py`
+
+## How it showed
+
+An upsert was applied and its reply lost. Another client read the row and deleted it, and the SDK's resend wrote it again. A resend could lift a later legal hold in the same way. Both cases that showed it now pass.
+
+## Cause
+
+A first attempt left no receipt, so nothing tied its resend to it.
+
+## Fix
+
+Every applied attempt with a retry count leaves a receipt. A higher count of the same request is then either its resend or a new call, and is never applied. It is resolved and compared with the stored rows.
+If it would change nothing, and its answer is the one that the first got, it gets a 200. Otherwise it gets a 503 with `x-should-retry: false`, which leaves no receipt, so the application can write the same bytes again at once.
+The simulation now checks a whole SDK call as one operation.
+
+## Cost
+
+- Every SDK write is hashed, and takes about 72 bytes of memory for five and a half minutes. A namespace has room for 11,000 such writes a second, and beyond that answers 429. That memory is not counted against `--memory`.
+- Each fold stores an object of receipts, whose expiry takes a swap of the head and a DELETE. A new owner reads those objects before its first SDK write, and a lost one fails SDK writes as it did keyed ones.
+- After a lost reply, a copy, a delete by filter or a conditional write usually ends in "outcome unknown", where it used to give a misleading 400 or count.
+- If a resend and its earlier attempt were both answered, a new call of the same bytes that would change something is "outcome unknown" for up to five minutes. A key avoids all of this.
+
+## What failed
+
+Letting a resend through when its lower counts had just been refused would spare that last cost. But the refused attempt may be another call's late one, so it is a guess, and was left out.
+Comparing only the number of rows affected was not enough: the simulation found a mixed batch whose resend patched as many more rows as it no longer deleted.

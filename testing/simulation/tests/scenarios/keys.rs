@@ -1,0 +1,189 @@
+//! Idempotency keys that are misused, requests that change nothing, and receipts that are lost.
+
+use bytes::Bytes;
+use serde_json::{Value, json};
+
+use super::*;
+
+const NAMESPACE: &str = "/v2/namespaces/keyed";
+const METADATA: &str = "/v1/namespaces/keyed/metadata";
+
+/// One request under `key`, made on the node itself.
+async fn call(client: &Client, node: usize, key: u64, (method, path, body): Request) -> u16 {
+    let request = http::Request::builder().method(method).uri(path).header("idempotency-key", key);
+    send(client, node, request, body).await
+}
+
+async fn send(client: &Client, node: usize, request: http::request::Builder, body: Value) -> u16 {
+    let (host, node) =
+        (client.fleet.computer(node).unwrap().host(), client.fleet.node(node).unwrap());
+    let request = request.body(Bytes::from(body.to_string())).unwrap();
+    host.spawn(async move { node.handle(request).await.status().as_u16() }).await
+}
+
+type Request = (&'static str, &'static str, Value);
+
+fn write(id: impl Into<Value>) -> Request {
+    ("POST", NAMESPACE, json!({"upsert_rows": [{"id": id.into()}]}))
+}
+
+fn deletion() -> Request {
+    ("DELETE", NAMESPACE, Value::Null)
+}
+
+fn without_a_lease(plan: &mut Plan) {
+    plan.lease = Duration::ZERO;
+}
+
+#[test]
+fn another_change_under_a_used_key_is_refused() {
+    tell(
+        |_| {},
+        async |client| {
+            assert_eq!(call(client, 0, 1, write(1)).await, 200);
+            for _ in 0..2 {
+                let others = [
+                    write(2),
+                    ("POST", NAMESPACE, json!({"deletes": [1]})),
+                    ("PATCH", METADATA, json!({"read_only": true})),
+                    deletion(),
+                ];
+                for other in others {
+                    assert_eq!(call(client, client.any_node(), 1, other).await, 422);
+                }
+                assert_eq!(call(client, client.any_node(), 1, write(1)).await, 200);
+                let metadata = client.manage("GET", METADATA.into(), Value::Null).await;
+                assert!(metadata["approx_row_count"] == 1 && metadata["read_only"] != true);
+                client.fleet.replace_all().await;
+                client.fleet.settle().await;
+            }
+        },
+    );
+}
+
+#[test]
+fn requests_that_change_nothing_do_not_hold_up_writes() {
+    let unpin = ("PATCH", METADATA, json!({"pinning": null}));
+    let cases = [(true, write("wrong type"), 400), (true, unpin, 200), (false, deletion(), 404)];
+    for (exists, request, status) in cases {
+        tell(without_a_lease, async |client| {
+            let world = &client.fleet.world;
+            if exists {
+                assert_eq!(call(client, 0, 1, write(1)).await, 200);
+            }
+            let refusals = join_all((0..300).map(async |index| {
+                sleep(ms(index * 40)).await;
+                let seen = call(client, 0, 1_000 + index, request.clone()).await;
+                assert!(seen == status || !exists && seen == 200, "{seen}");
+            }));
+            let sound = async {
+                sleep(ms(11_000)).await;
+                let began = world.now();
+                assert_eq!(call(client, 0, 2, write(2)).await, 200);
+                assert!(world.now() < began + ms(3_000), "it took {:?}", world.now() - began);
+            };
+            tokio::join!(biased; refusals, sound);
+        });
+    }
+}
+
+/// Leaves two objects of receipts, and gives their keys.
+async fn store_receipts(client: &Client) -> [String; 2] {
+    let mut objects = Vec::new();
+    for key in [1, 2] {
+        assert_eq!(call(client, 0, key, write(key)).await, 200);
+        client.await_index("keyed").await;
+        let mut all = client.fleet.world.storage.plain_contents().into_keys();
+        objects.extend(all.find(|it| it.contains("keyed/receipts/") && !objects.contains(it)));
+    }
+    objects.try_into().unwrap()
+}
+
+#[test]
+fn a_deletion_repairs_a_namespace_whose_receipts_are_lost() {
+    tell(
+        |_| {},
+        async |client| {
+            let [lost, _] = store_receipts(client).await;
+            client.fleet.world.storage.overwrite(&lost, None);
+            client.fleet.replace_all().await;
+            client.fleet.settle().await;
+            assert_eq!(call(client, 0, 3, write(3)).await, 500);
+            assert_eq!(call(client, 0, 4, deletion()).await, 200);
+            // The receipts that could be read still count.
+            assert_eq!(call(client, 0, 2, write(9)).await, 422);
+            assert_eq!(call(client, 0, 3, write(3)).await, 200);
+            assert_eq!(call(client, 0, 4, deletion()).await, 200);
+            assert_eq!(
+                client.manage("GET", METADATA.into(), Value::Null).await["approx_row_count"],
+                1
+            );
+        },
+    );
+}
+
+#[test]
+fn receipts_under_another_objects_name_are_damage() {
+    tell(
+        |_| {},
+        async |client| {
+            let ([first, second], storage) =
+                (store_receipts(client).await, &client.fleet.world.storage);
+            storage.overwrite(&first, storage.read(&second));
+            client.fleet.replace_all().await;
+            client.fleet.settle().await;
+            assert_eq!(call(client, 0, 1, write(1)).await, 500);
+        },
+    );
+}
+
+#[test]
+fn an_owner_that_wakes_after_its_receipts_were_collected_reports_no_damage() {
+    for request in
+        [write("wrong type"), deletion(), ("PATCH", METADATA, json!({"read_only": true}))]
+    {
+        tell(without_a_lease, async |client| {
+            let fleet = &client.fleet;
+            store_receipts(client).await;
+            fleet.replace_all().await;
+            client.insist(0, "keyed", &Operation::Exists).await;
+            let owner = fleet.holders("keyed")[0];
+            // It has the request in hand, and has yet to hear of its eviction when it wakes.
+            let frozen = fleet.computer(owner).unwrap().freeze();
+            let wake = async {
+                sleep(ms(5_000)).await;
+                let other = (owner + 1) % 3;
+                assert_eq!(call(client, other, 3, write(3)).await, 200);
+                sleep(ms(330_000)).await;
+                drop(frozen);
+            };
+            let (status, ()) = tokio::join!(biased; call(client, owner, 4, request.clone()), wake);
+            assert_ne!(status, 500);
+        });
+    }
+}
+
+#[test]
+fn an_orderly_stop_fails_no_update_of_a_schema_or_of_settings() {
+    tell(without_a_lease, async |client| {
+        let fleet = &client.fleet;
+        assert_eq!(call(client, 0, 1, write(1)).await, 200);
+        let owner = fleet.holders("keyed")[0];
+        let updates = [
+            ("POST", "/v1/namespaces/keyed/schema", json!({"court": {"type": "string"}})),
+            ("PATCH", METADATA, json!({"pinning": null})),
+            ("PATCH", "/v1/namespaces/keyed/purge", json!({"within_seconds": 7200})),
+        ];
+        let updating = join_all((0..300).map(async |index| {
+            sleep(ms(index * 50)).await;
+            let (method, path, body) = updates[index as usize % 3].clone();
+            let request = http::Request::builder().method(method).uri(path);
+            assert_eq!(send(client, (owner + 1) % 3, request, body).await, 200, "{path}");
+        }));
+        let stop = async {
+            sleep(ms(2_000)).await;
+            fleet.stop(owner).await;
+        };
+        tokio::join!(biased; updating, stop);
+    });
+}
