@@ -96,6 +96,11 @@ impl Namespaces {
         &self.registry.context.memory
     }
 
+    /// Whether this node owns `name`, and has opened it.
+    pub fn owns(&self, name: &Name) -> bool {
+        self.registry.is_opening(name) == Some(false)
+    }
+
     /// Whether this node owns `name` or is opening it.
     pub fn holds(&self, name: &Name) -> bool {
         self.registry.holds(name)

@@ -156,7 +156,12 @@ impl Router {
         remembered: Option<Incarnation>,
         view: &View,
     ) -> Option<Target> {
-        let here = || view.me.filter(|_| self.owner.namespaces.is_likely_owner(name));
+        let namespaces = &self.owner.namespaces;
+        // A newcomer's sweep opens namespaces only to find that they have owners.
+        let is_here = |_: &_| {
+            namespaces.owns(name) || namespaces.is_likely_owner(name) && !self.is_newcomer()
+        };
+        let here = || view.me.filter(is_here);
         let guess =
             told.unwrap_or_else(|| here().or(remembered).or_else(|| self.stand_in(name, view)));
         let preferred = view.preferred(name).map(|member| member.incarnation);
@@ -164,11 +169,14 @@ impl Router {
         Some(Target { node, may_claim: Some(node) == preferred, known_replicas: None })
     }
 
+    fn is_newcomer(&self) -> bool {
+        self.owner.host.now() < self.started + NEWCOMER_FOR
+    }
+
     /// A node that has just started is preferred for namespaces that the next in rank still owns.
     /// Asking that one takes a call between peers, where finding out from the head takes the bucket.
     fn stand_in(&self, name: &Name, view: &View) -> Option<Incarnation> {
-        let is_newcomer = self.owner.host.now() < self.started + NEWCOMER_FOR;
-        if !is_newcomer || Some(view.preferred(name)?.incarnation) != view.me {
+        if !self.is_newcomer() || Some(view.preferred(name)?.incarnation) != view.me {
             return None;
         }
         let next = view.ranked(name, Role::Node).get(1)?.incarnation;
