@@ -248,7 +248,7 @@ fn a_resend_without_a_key_copies_only_the_segments_that_are_new() {
 }
 
 #[test]
-fn a_copy_is_refused_if_its_destination_was_written_meanwhile_and_its_key_is_then_free() {
+fn a_copy_is_refused_if_its_destination_was_written_meanwhile_and_its_key_stays_refused() {
     tell(adjust, async |client| {
         let (copy, stall) = Stalled::begin(client, Some(KEY)).await;
         drop(stall);
@@ -257,7 +257,8 @@ fn a_copy_is_refused_if_its_destination_was_written_meanwhile_and_its_key_is_the
         assert_eq!(refused, Attempt::Answered(Answer::Occupied));
         client.insist(KEY + 3, &copy.name, &Operation::Delete).await;
         client.perform(NAME, upsert(client, [30], 0)).await;
-        assert_eq!(copy.finish(Some(KEY)).await, client.perform(NAME, READ).await);
+        assert_eq!(copy.attempt(Some(KEY), CALM_PATIENCE).await, refused);
+        assert_eq!(copy.finish(Some(KEY + 4)).await, client.perform(NAME, READ).await);
         copy.leave_nothing().await;
     });
 }

@@ -147,14 +147,17 @@ fn a_new_write_of_the_same_bytes_is_only_delayed_and_only_for_five_minutes() {
                 apply(client, &write, 1).await;
                 assert_eq!(ids(client).await, Some(vec![1]));
             }
-            sleep(resent + ms(300_000) - world.now()).await;
+            // Each of those was a resend too, whose own first attempt might have been delayed.
+            sleep(ms(290_000)).await;
+            assert_eq!(send(client, &write, 0).await, REFUSED);
+            sleep(ms(10_000)).await;
             apply(client, &write, 0).await;
         },
     );
 }
 
 #[test]
-fn first_attempts_neither_read_nor_write_receipts() {
+fn writes_with_neither_header_neither_read_nor_write_receipts() {
     tell(
         |_| {},
         async |client| {
@@ -163,9 +166,11 @@ fn first_attempts_neither_read_nor_write_receipts() {
             client.await_index(OTHER).await;
             client.fleet.replace_all().await;
             storage.take_requests();
-            apply(client, &upsert(client, [2], 0), 0).await;
+            let write = upsert(client, [2], 0);
+            let written =
+                client.attempt(client.any_node(), OTHER, &write, None, CALM_PATIENCE).await;
+            assert!(matches!(written, Attempt::Answered(_)));
             client.await_index(OTHER).await;
-            apply(client, &Operation::Delete, 0).await;
             assert!(storage.take_requests().iter().all(|it| !it.key.contains("/receipts/")));
         },
     );
