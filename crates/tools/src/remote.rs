@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
@@ -11,9 +11,13 @@ use freshet_client::{Client, Reply};
 use freshet_host::Backoff;
 use freshet_model::Name;
 use serde_json::Value;
+use tokio::time::Instant;
 
 /// The waits when the node names none.
 const BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(10));
+
+/// A node remembers a write's key for five minutes, and may hold an attempt for half a minute.
+const MAX_DOUBT: Duration = Duration::from_secs(240);
 
 /// The flags that say where a cluster is.
 #[derive(clap::Args)]
@@ -28,7 +32,7 @@ pub(crate) struct Connection {
     /// PEM certificates to trust for https, in place of the system's.
     #[arg(long, env = "FRESHET_CA_CERTIFICATE", value_name = "FILE")]
     ca_certificate: Option<PathBuf>,
-    /// How long to go on resending one request. A node remembers a write's key for five minutes.
+    /// How long to go on resending one request. A write that may have been applied is resent for 240 at most.
     #[arg(long, value_name = "SECONDS", default_value_t = 240)]
     patience: u32,
 }
@@ -86,7 +90,9 @@ impl Remote {
     pub async fn write(&self, name: &Name, body: Bytes) -> Result<Reply> {
         let key = format!("{:032x}", rand::random::<u128>());
         let client = self.client.clone().with_header("idempotency-key", &key);
-        self.settle(&client, "POST", &format!("/v2/namespaces/{name}"), body).await
+        let path = format!("/v2/namespaces/{name}");
+        resend(self.patience, MAX_DOUBT, &self.resends, || client.send("POST", &path, body.clone()))
+            .await
     }
 
     /// How many times a request had to be sent again.
@@ -101,23 +107,43 @@ impl Remote {
         path: &str,
         body: Bytes,
     ) -> Result<Reply> {
-        let deadline = Instant::now() + self.patience;
-        let mut backoff = BACKOFF;
-        loop {
-            let (error, asked) = match client.send(method, path, body.clone()).await {
-                Ok(reply) if is_passing(reply.status) => (refusal(&reply), reply.retry_after()),
-                Ok(reply) => return Ok(reply),
-                Err(error) => (error, None),
-            };
-            // Spread out, so that requests refused together do not return together.
-            let pause = asked.unwrap_or(backoff.next_pause());
-            let wait = pause.min(self.patience).mul_f64(rand::random_range(1.0..1.5));
-            if Instant::now() + wait >= deadline {
-                return Err(error.context(format!("gave up within {:?}", self.patience)));
+        resend(self.patience, self.patience, &self.resends, || {
+            client.send(method, path, body.clone())
+        })
+        .await
+    }
+}
+
+/// Makes attempts until one has a final answer. Once one may have been applied, it goes on for no
+/// longer than `max_doubt`.
+async fn resend<F: Future<Output = Result<Reply>>>(
+    patience: Duration,
+    max_doubt: Duration,
+    resends: &AtomicU64,
+    attempt: impl Fn() -> F,
+) -> Result<Reply> {
+    let (began, mut backoff) = (Instant::now(), BACKOFF);
+    let mut deadline = began + patience;
+    loop {
+        let sent = Instant::now();
+        let (error, asked, is_in_doubt) = match attempt().await {
+            Ok(reply) if is_passing(reply.status) => {
+                (refusal(&reply), reply.retry_after(), reply.status >= 500)
             }
-            self.resends.fetch_add(1, Relaxed);
-            tokio::time::sleep(wait).await;
+            Ok(reply) => return Ok(reply),
+            Err(error) => (error, None, true),
+        };
+        if is_in_doubt {
+            deadline = deadline.min(sent + max_doubt);
         }
+        // Spread out, so that requests refused together do not return together.
+        let pause = asked.unwrap_or(backoff.next_pause());
+        let wait = pause.min(patience).mul_f64(rand::random_range(1.0..1.5));
+        if Instant::now() + wait >= deadline {
+            return Err(error.context(format!("gave up within {:?}", deadline - began)));
+        }
+        resends.fetch_add(1, Relaxed);
+        tokio::time::sleep(wait).await;
     }
 }
 
@@ -134,4 +160,17 @@ pub(crate) fn accepted(reply: Reply) -> Result<Bytes> {
 fn refusal(reply: &Reply) -> anyhow::Error {
     let body: Value = serde_json::from_slice(&reply.body).unwrap_or_default();
     anyhow!("{} (HTTP {})", body["error"].as_str().unwrap_or("no reason was given"), reply.status)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_in_doubt_is_not_resent_once_its_key_may_be_forgotten() {
+        let (began, patience) = (Instant::now(), Duration::from_secs(3600));
+        let unanswered = async || Err(anyhow!("the connection was lost"));
+        assert!(resend(patience, MAX_DOUBT, &AtomicU64::new(0), unanswered).await.is_err());
+        assert!(began.elapsed() <= MAX_DOUBT);
+    }
 }

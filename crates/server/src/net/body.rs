@@ -17,10 +17,30 @@ const GRACE: Duration = Duration::from_secs(15);
 const SLOWEST_BYTES_PER_SECOND: u64 = 64 << 10;
 /// However much time it has earned, a body may not stall for longer.
 const MAX_STALL: Duration = Duration::from_secs(30);
+/// A change must have arrived this long after it can have been sent. It is then judged within the
+/// five minutes for which the receipt of a resend that overtook it lasts.
+const MAX_CHANGE_TIME: Duration = Duration::from_secs(240);
 const GROWTH: usize = 32;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(super) async fn read(body: &mut Incoming, memory: &mut BodyMemory) -> Result<Bytes, Reply> {
+/// As [`read`], for a change that may have been on its way for `elapsed` already.
+pub(super) async fn read_change(
+    body: &mut (impl Body<Data = Bytes> + Unpin),
+    memory: &mut BodyMemory,
+    elapsed: Duration,
+) -> Result<Bytes, Reply> {
+    let left = MAX_CHANGE_TIME.checked_sub(elapsed).ok_or_else(too_slow)?;
+    timeout(left, read(body, memory)).await.map_err(|_| too_slow())?
+}
+
+fn too_slow() -> Reply {
+    Reply::refusal(StatusCode::REQUEST_TIMEOUT, "the body came too slowly")
+}
+
+pub(super) async fn read(
+    body: &mut (impl Body<Data = Bytes> + Unpin),
+    memory: &mut BodyMemory,
+) -> Result<Bytes, Reply> {
     let announced_bytes = body.size_hint().lower();
     memory.check_size(announced_bytes)?;
     let began = Instant::now();
@@ -28,9 +48,7 @@ pub(super) async fn read(body: &mut Incoming, memory: &mut BodyMemory) -> Result
     while !body.is_end_stream() {
         let earned = Duration::from_secs(whole.len() as u64 / SLOWEST_BYTES_PER_SECOND);
         let deadline = (began + GRACE + earned).min(Instant::now() + MAX_STALL);
-        let Ok(frame) = timeout_at(deadline, body.frame()).await else {
-            return Err(Reply::refusal(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"));
-        };
+        let frame = timeout_at(deadline, body.frame()).await.map_err(|_| too_slow())?;
         let Some(frame) = frame else { break };
         let frame = frame.map_err(|_| Error::Invalid("the request body is incomplete".into()))?;
         let Ok(part) = frame.into_data() else { continue };
@@ -55,5 +73,39 @@ pub(super) fn discard(mut body: Incoming) {
     if !body.is_end_stream() {
         let drain = async move { while let Some(Ok(_)) = body.frame().await {} };
         tokio::spawn(timeout(DISCARD_TIMEOUT, drain));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use freshet_governor::{Governor, Tenant};
+    use futures::{StreamExt, stream};
+    use http_body_util::StreamBody;
+    use hyper::body::Frame;
+
+    use super::*;
+    use crate::limits::Limits;
+
+    /// The status that refuses a change whose body comes at a sufficient pace for `seconds`.
+    async fn refusal(waited_seconds: u64, seconds: u64) -> Option<u16> {
+        let parts = stream::iter(0..seconds).then(async |_| {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            Ok::<_, Infallible>(Frame::data(Bytes::from(vec![b' '; 80 << 10])))
+        });
+        let governor = Governor::new(1 << 30, 1 << 30);
+        let mut memory = BodyMemory::new(&governor, Limits::default(), Tenant::NOBODY);
+        let (mut body, waited) =
+            (StreamBody::new(Box::pin(parts)), Duration::from_secs(waited_seconds));
+        read_change(&mut body, &mut memory, waited).await.err().map(|reply| reply.status)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_change_that_could_outlast_the_receipt_of_its_resend_is_refused() {
+        assert_eq!(refusal(0, 235).await, None);
+        assert_eq!(refusal(0, 245).await, Some(408));
+        assert_eq!(refusal(100, 145).await, Some(408));
+        assert_eq!(refusal(245, 0).await, Some(408));
     }
 }

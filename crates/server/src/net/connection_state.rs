@@ -39,6 +39,8 @@ pub(super) struct Connection {
 struct State {
     /// `None` while a request is being answered.
     idle_since: Option<Instant>,
+    /// When it was accepted or last answered. A client sends its next request after that.
+    ready_since: Instant,
     /// `None` once a request has shown a good key.
     stranger_since: Option<Instant>,
     /// Against the key of its last request.
@@ -52,6 +54,7 @@ impl Connection {
     pub(super) fn new(opened: Instant, binding: Binding, recheck: Recheck, now: Instant) -> Self {
         let state = State {
             idle_since: Some(now),
+            ready_since: now,
             stranger_since: Some(now),
             counted: None,
             is_over_limit: false,
@@ -68,7 +71,14 @@ impl Connection {
 
     /// `None` while a request is being answered.
     pub(super) fn set_idle_since(&self, time: Option<Instant>) {
-        self.state.lock().idle_since = time;
+        let mut state = self.state.lock();
+        state.idle_since = time;
+        state.ready_since = time.unwrap_or(state.ready_since);
+    }
+
+    /// The earliest that the request in hand can have begun.
+    pub(super) fn ready_since(&self) -> Instant {
+        self.state.lock().ready_since
     }
 
     /// Once HTTP has ended: the rest of the connection's life, if it has become a genuine peer's.

@@ -163,7 +163,11 @@ impl Site {
         let count = || node.count_connection(&authorized, self.settings.max_connections);
         connection.trust(authorized.tenant(), count)?;
         let mut memory = node.reserve_body(&authorized);
-        let body = body::read(body, &mut memory).await?;
+        let body = if authorized.changes_state() {
+            body::read_change(body, &mut memory, self.host.now() - connection.ready_since()).await?
+        } else {
+            body::read(body, &mut memory).await?
+        };
         // A body can take hours, in which its key may have been revoked or narrowed.
         let authorized = node.check_key(head)?;
         if authorized.changes_state() {
