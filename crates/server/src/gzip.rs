@@ -81,7 +81,7 @@ mod tests {
     #[test]
     fn inflating_stops_at_the_limit() {
         let governor = freshet_governor::Governor::new(1 << 30, 0);
-        let limits = Limits { max_body_bytes: 3 << 20 };
+        let limits = Limits { max_body_bytes: 3 << 20, ..Limits::default() };
         let inflate =
             |body: &[u8]| inflate(body, &mut BodyMemory::new(&governor, limits, Tenant(0)));
         let largest = vec![b' '; 3 << 20];

@@ -14,11 +14,13 @@ pub(crate) const SMALL_BODY_BYTES: usize = 32 << 10;
 pub struct Limits {
     /// The largest request body, after decompression.
     pub max_body_bytes: u64,
+    /// Whether a change is refused unless it has an `Idempotency-Key`.
+    pub requires_idempotency_key: bool,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { max_body_bytes: 512_000_000 }
+        Self { max_body_bytes: 512_000_000, requires_idempotency_key: false }
     }
 }
 

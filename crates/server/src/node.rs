@@ -171,6 +171,14 @@ impl Node {
     /// Checks all that can be checked before the body is read, the key first.
     pub(crate) fn authorize(&self, head: &Head) -> Result<Authorized, Reply> {
         let authorized = self.check_key(head)?;
+        if self.owner().limits.requires_idempotency_key
+            && authorized.changes_state()
+            && identity::idempotency_key(&head.headers).is_none()
+        {
+            let rule = "this cluster requires an `Idempotency-Key` header with every change: \
+                        make a new random one for each, and repeat it with each resend";
+            return Err(Error::Invalid(rule.into()).into());
+        }
         let grant = &authorized.grant;
         if let Some(rate) = grant.quotas.max_requests_per_second {
             self.0.usage.count_request(grant.tenant, rate, self.owner().host.now())?;

@@ -7,6 +7,7 @@ import gzip
 import http.client
 import json
 import os
+import re
 import signal
 import subprocess
 import threading
@@ -161,6 +162,35 @@ def test_a_lost_reply_costs_nothing_if_nothing_came_between(proxy, name, kind):
     schema = {"vector": {"type": f"[2]{kind}", "ann": True}}
     written = through(proxy.url, name).write(upsert_rows=[row], schema=schema, distance_metric="cosine_distance")
     assert written.rows_affected == 1 and len(proxy.requests) > 1
+
+
+def documented(language):
+    guide = Path(__file__).parents[3].joinpath("docs/api.md").read_text()
+    return re.search(rf"```{language}\n(.*Idempotency-Key.*)\n```", guide)[1]
+
+
+def write_under_key_with_python(url, name):
+    exec(documented("py"), {"namespace": through(url, name), "rows": ROWS, "uuid": uuid})
+
+
+def write_under_key_with_typescript(url, name):
+    script = f"""
+        const {{ Turbopuffer }} = require("@turbopuffer/turbopuffer");
+        const namespace = new Turbopuffer({{ baseURL: "{url}" }}).namespace("{name}");
+        const rows = {json.dumps(ROWS)};
+        (async () => {{ {documented("js")} }})();
+    """
+    subprocess.run(["node", "-e", script], check=True)
+
+
+@pytest.mark.parametrize("write", [write_under_key_with_python, write_under_key_with_typescript])
+def test_the_documented_key_makes_a_lost_reply_harmless(proxy, name, write):
+    url = NODES[1]["url"]
+    proxy.meanwhile = lambda: through(url, name).write(deletes=[1])
+    write(proxy.url, name)
+    assert ids(url, name) == [2]
+    write(proxy.url, name)
+    assert ids(url, name) == [1, 2]
 
 
 def test_a_new_write_of_the_same_rows_gets_through_by_the_sdks_own_retry(proxy, name):

@@ -80,6 +80,11 @@ pub struct NodeArguments {
     #[arg(long, env = "FRESHET_MAX_BODY", value_name = "BYTES", value_parser = units::bytes)]
     #[arg(default_value_t = Limits::default().max_body_bytes)]
     max_body: u64,
+    /// Refuse every change that has no Idempotency-Key header, so that no resend is applied twice.
+    #[arg(long, env = "FRESHET_REQUIRE_IDEMPOTENCY_KEY", value_name = "BOOL")]
+    #[arg(action = clap::ArgAction::Set, num_args = 0..=1)]
+    #[arg(default_value_t = false, default_missing_value = "true")]
+    require_idempotency_key: bool,
     /// The most threads that serve connections and run brief searches [default: --threads].
     #[arg(long, env = "FRESHET_NETWORK_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
     network_threads: Option<u16>,
@@ -130,7 +135,10 @@ impl NodeArguments {
         let cache = Cache::start(host.clone(), bucket.clone(), cache_bytes, self.open_disk()).await;
         cache.preload().await;
         let transport = Arc::new(Peers::new(host.clone(), threads.clone()));
-        let limits = Limits { max_body_bytes: self.max_body };
+        let limits = Limits {
+            max_body_bytes: self.max_body,
+            requires_idempotency_key: self.require_idempotency_key,
+        };
         let cluster = ClusterConfig { grace: self.grace, zone: self.zone.clone(), ..config };
         let settings = NodeSettings { cluster, namespaces: self.settings(&budget), keys, limits };
         let parts = Parts { host: host.clone(), bucket, cache: cache.clone(), transport };

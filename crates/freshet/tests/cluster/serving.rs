@@ -180,3 +180,26 @@ async fn a_node_stops_without_failing_a_request_through_the_others() {
     };
     tokio::join!(futures::future::join_all(traffic), stop);
 }
+
+#[tokio::test]
+async fn a_node_can_be_told_to_refuse_changes_without_an_idempotency_key() {
+    let cluster = Cluster::start(1, &["--require-idempotency-key=true"]).await;
+    let plain = cluster.clients().into_iter().next().unwrap();
+    let changes = [
+        ("POST", "/v2/namespaces/keyed", json!({"upsert_rows": [{"id": 1}]})),
+        ("POST", "/v1/namespaces/keyed/schema", json!({"court": {"type": "string"}})),
+        ("PATCH", "/v1/namespaces/keyed/metadata", json!({"read_only": false})),
+        ("POST", "/v1/namespaces/keyed/purge", json!({})),
+        ("DELETE", "/v2/namespaces/keyed", json!({})),
+    ];
+    for (method, path, body) in changes {
+        let counted = plain.clone().with_header("x-stainless-retry-count", "0");
+        let keyed = plain.clone().with_header("idempotency-key", &format!("{method} {path}"));
+        for (client, status) in [(&plain, 400), (&counted, 400), (&keyed, 200)] {
+            let send = async || client.send(method, path, body.to_string().into_bytes()).await;
+            assert_eq!(settled(send).await.status, status, "{method} {path}");
+        }
+    }
+    let query = json!({"rank_by": ["id", "asc"], "limit": 1});
+    assert_eq!(settled(async || plain.query("keyed", &query).await).await.status, 404);
+}

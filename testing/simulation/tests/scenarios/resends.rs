@@ -306,3 +306,23 @@ fn a_change_that_was_refused_stops_its_earlier_attempts() {
         },
     );
 }
+
+/// The node is sent the very same as by a client that writes the row again on purpose, which must succeed.
+#[test]
+#[should_panic(expected = "known bug plain_resend")]
+fn a_late_attempt_with_neither_header_does_not_bring_a_row_back() {
+    tell(
+        |_| {},
+        async |client| {
+            let write = upsert(client, [1], 0);
+            let [resend, delete, late_attempt] = [&write, &remove(1), &write];
+            for change in [resend, delete] {
+                let sent = client.attempt(0, OTHER, change, None, CALM_PATIENCE).await;
+                assert!(matches!(sent, Attempt::Answered(_)));
+            }
+            client.attempt(0, OTHER, late_attempt, None, CALM_PATIENCE).await;
+            let found = ids(client).await.unwrap();
+            assert!(found.is_empty(), "known bug plain_resend");
+        },
+    );
+}

@@ -1,0 +1,26 @@
+# A write that was resent with no header landed again after a later delete
+
+- **Status:** partly fixed
+- **Harm:** wrong answer
+- **Test:** `a_node_can_be_told_to_refuse_changes_without_an_idempotency_key` in `crates/freshet/tests/cluster/serving.rs`; `test_the_documented_key_makes_a_lost_reply_harmless` in `tests/clients/resends/test_late_attempts.py`
+- **Left:** Unless the nodes run with `--require-idempotency-key`, a delayed attempt from a client that sends neither a key nor a retry count can undo a later write. No server can prevent that. `a_late_attempt_with_neither_header_does_not_bring_a_row_back` is expected to fail.
+
+## How it showed
+
+A plain HTTP client timed out in a partition, resent its upsert, and later deleted the row. The first attempt then arrived, ahead of its hang-up, and the row came back.
+With default settings that case still fails, as it must. With the new setting its writes are refused.
+
+## Cause
+
+Take two clients that send no header. One upserts a row, deletes it, and upserts it again on purpose. The other's first upsert is delayed, so it resends that, deletes the row, and the delayed attempt arrives.
+The network can hold the second client's hang-up for as long as it likes. So the node receives the same bytes, on the same connections, at the same times. It must apply the first client's last request and must not apply the second's, and no rule does both.
+Nor does the age of a connection help, since a proxy or a delayed handshake opens a new one.
+
+## Fix
+
+The only complete fix is to refuse what cannot be judged. A node with `--require-idempotency-key` answers 400 to every change without a key, before it reads the body. docs/api.md shows how the Python and TypeScript SDKs send one, and a test runs those lines.
+The parts of the window that are the server's own are closed separately: a [slow body](slow_upload_outlasts_key.md), an unseen hang-up and a frozen router.
+
+## Cost
+
+None unless it is turned on. Every client must then send a key. It is off by default because the official SDKs send none by themselves.
