@@ -97,7 +97,14 @@ async fn a_deleted_namespace_leaves_the_bucket_and_spares_one_with_a_longer_name
     gone.until_indexed(&client).await;
     gone.upsert(&client, 1000..3000, 2).await;
     gone.delete_namespace(&client).await;
-    until_true("at most seals are left", async || cluster.stored_bytes("case").await < 200).await;
+    // The two writes' receipts stay for five minutes.
+    until_true("at most seals and receipts are left", async || {
+        let objects = cluster.objects("namespaces/case/").await.unwrap().into_iter();
+        let (receipts, others): (Vec<_>, _) = objects.partition(|it| it.0.contains("/receipts/"));
+        let bytes = |objects: Vec<(String, u64)>| objects.iter().map(|it| it.1).sum::<u64>();
+        bytes(others) <= 128 && bytes(receipts) < 300
+    })
+    .await;
     cluster.restart_nodes(|node| node.wipe().unwrap()).await;
     kept.check(&client).await;
     assert_eq!(settled(async || client.metadata("case").await).await.status, 404);
