@@ -62,7 +62,7 @@ that it ran on, so the regression tests are staged stories. Unless a row says ot
 | The first entry of a burst was sent beside the owner's marker, so it could land without one. | If the owner then died or was evicted and no request followed, no sweep found the unacknowledged entry, and it was neither indexed nor collected. | Simulation, in one seed of 100,000 | `an_owner_that_dies_before_its_marker_is_saved_leaves_no_entry_behind`, in `purging.rs` |
 | The first fix for that judged a cluster by its outer radius, which one outlying row makes wide. | Two of 14 seeds still missed 2 and 3 rows of 1,961. | The same benchmark, at more seeds | `a_cluster_in_a_town_is_blurred_though_it_has_an_outlying_farm`, in `crates/vector` |
 | Once writes had stopped, split merges started on runs that other merges cut short, and took places ahead of overdue purges. | With one small indexer the same rows were rewritten several times. Deleted rows left in time, but a merge still held second copies of live rows at the purge deadline. | Simulation, in one seed of 80,000 | `once_writes_stop_a_split_merge_waits_for_running_merges_and_a_purge_does_not`, in `crates/namespace` |
-| A router resent a keyed write after a broken connection, and passed on the reply that it had found no namespace. That leaves no receipt, and the first attempt was still in the network. | A client that sent one request, and was told that it deleted nothing, lost two rows that were written a second later. Such a reply is now a 503, outcome unknown. | Simulation: 1 of 280,000 seeds | `a_resend_that_finds_no_namespace_does_not_vouch_for_the_attempt_before_it`, in `crates/server/tests/routing.rs` |
+| A router resent a keyed write after a broken connection, and passed on the reply that it had found no namespace. That leaves no receipt, and the first attempt was still in the network. | A client that sent one request, and was told that it deleted nothing, lost two rows that were written a second later. Such a resend now leaves a receipt. | Simulation: 1 of 280,000 seeds | `a_resend_that_finds_no_namespace_stops_the_attempt_before_it`, in `crates/server/tests/routing.rs` |
 | A follower went by the roster's lease, where an owner takes the lesser of that and its own. | In a cluster that was restarted with `--lease 0`, a follower whose clock froze returned a deleted row, and healthy followers probed all the time. | Independent testing | `a_frozen_follower_is_never_stale_in_a_cluster_that_gave_its_lease_up_later`, in `followers.rs` |
 | A follower kept an announced segment until a head named it, though it might have skipped the only head that did. | Deleted rows stayed on its cache disk for as long as the namespace was quiet. | Independent testing | `deleted_rows_leave_the_disk_of_a_follower_that_skipped_heads` and the test after it, in `followers.rs` |
 | A claim and `verify` took the first empty slot for the end of the log, though the head showed that more had been applied. A claim also ignored what a seal shows. | In a copy of a live bucket, a deleted row was back and an acknowledged one was gone, and `verify` said "sound". | Independent testing | `a_log_that_ends_before_its_head_says_is_damaged_until_it_is_restored`, in `crates/freshet` |

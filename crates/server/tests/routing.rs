@@ -178,7 +178,7 @@ async fn a_refusal_after_a_lost_reply_does_not_claim_that_nothing_was_applied() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_resend_that_finds_no_namespace_does_not_vouch_for_the_attempt_before_it() {
+async fn a_resend_that_finds_no_namespace_stops_the_attempt_before_it() {
     let fixture = Fixture::start(Settings::default()).await;
     let deletion = Request::delete(WRITE).body(Bytes::new()).unwrap();
     let node = fixture.network.lock().nodes[&fixture.router].clone();
@@ -186,7 +186,10 @@ async fn a_resend_that_finds_no_namespace_does_not_vouch_for_the_attempt_before_
     let delete_row = json!({"deletes": [1]});
     assert_eq!(fixture.post(WRITE, &delete_row, Some("k")).await.status(), 200);
     fixture.network.lock().replies_to_lose = 1;
-    assert_eq!(fixture.post(WRITE, &delete_row, Some("l")).await.status(), 503);
+    assert_eq!(fixture.post(WRITE, &delete_row, Some("l")).await.status(), 200);
+    assert_eq!(fixture.post(WRITE, &insert(1), None).await.status(), 200);
+    assert_eq!(parsed(&fixture.post(WRITE, &delete_row, Some("l")).await)["rows_affected"], 0);
+    assert_eq!(fixture.count().await, 1);
 }
 
 #[tokio::test(start_paused = true)]
