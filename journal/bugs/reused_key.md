@@ -15,7 +15,7 @@ A receipt held only the hash of the key, so any request with that key was taken 
 ## Fix
 
 The receipt also holds a hash of the operation, the API key and the decompressed body. A mismatch gets a 422 and changes nothing.
-A receipt from an earlier build has no such hash, so for its last five minutes its key is answered "outcome unknown".
+A receipt from an earlier build has no such hash, so a repeat of its key is judged like an SDK's resend: it gets a 200 if it would change nothing, and otherwise "outcome unknown".
 
 ## Cost
 

@@ -42,8 +42,8 @@ pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
             }
             Some(Applied::Answered { .. }) => return Err(Error::KeyReused),
             // An earlier build did not record which request the key was used for.
-            Some(_) => return Err(ambiguous()),
-            None => Verdict::Apply,
+            Some(Applied::Keyed(outcome)) => Verdict::Ambiguous(Effect::of(outcome)),
+            Some(Applied::Resend(_) | Applied::Numbered { .. }) | None => Verdict::Apply,
         },
         Identity::Numbered { request, retry_count } => {
             judge_count(table.numbered(request, now), retry_count)?
@@ -235,7 +235,10 @@ mod tests {
         for (hash, applied) in [(2, Applied::Keyed(deleting(1))), (1, Applied::Resend(1))] {
             table.remember(Receipt { hash: RequestHash(hash), issued: age(0), applied });
         }
-        assert_eq!(judge(table, keyed(1), age(1)), Err(Error::Ambiguous));
+        assert_eq!(
+            judge(table, keyed(1), age(1)),
+            Ok(Verdict::Ambiguous(Effect::of(&deleting(1))))
+        );
         assert!(!is_applied(table, 0, 1) && !is_applied(table, 2, 1) && is_applied(table, 1, 1));
     }
 }

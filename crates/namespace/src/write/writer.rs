@@ -113,7 +113,7 @@ impl Writer {
             self.submit(call, identity, Content::Write(write))
         };
         // An ambiguous resend is compared with the stored rows, and is handed back if it lacks them.
-        let may_compare = matches!(identity, Identity::Numbered { retry_count: 1.., .. });
+        let may_compare = identity.may_be_resend();
         if !reads_documents(&write.batch) {
             match submit(None).await? {
                 Some(outcome) => return Ok(outcome),
