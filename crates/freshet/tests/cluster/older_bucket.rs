@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use freshet_local::Client;
 use serde_json::{Value, json};
 
-use crate::fixture::{Cluster, settled};
+use crate::fixture::{Cluster, settled, until};
 use crate::table::Table;
 use crate::tool::tool;
 use crate::verify::{final_status, plant};
@@ -65,7 +65,12 @@ async fn a_bucket_that_an_older_build_wrote_is_served_with_the_same_answers() {
         let text = |field: &str| resend[field].as_str().unwrap().to_owned();
         let client = client.clone().with_header("idempotency-key", &text("key"));
         let path = format!("/v2/namespaces/{}", text("namespace"));
-        settled(async || client.send("POST", &path, text("body")).await).await.ok().unwrap();
+        // Such a receipt does not say which request it was for, so a 200 could be untrue.
+        let reply = until("the resend is answered", async || {
+            let reply = client.send("POST", &path, text("body")).await.ok()?;
+            (reply.status < 429 || reply.headers.contains_key("x-should-retry")).then_some(reply)
+        });
+        assert_eq!(reply.await.status, 503);
     }
     assert!(settled(async || client.delete("held").await).await.ok().is_err());
     check_answers(&client).await;
