@@ -162,7 +162,7 @@ impl Search {
     /// Whether a search that has run may have missed a nearer row.
     pub fn is_approximate(&self) -> bool {
         match &self.work {
-            Work::Staged(work) => work.1.is_approximate(),
+            Work::Staged(work) if !work.0.is_filling() => work.1.is_approximate(),
             Work::Computing(work) => work.1.is_approximate(),
             _ => self.is_approximate,
         }
@@ -259,7 +259,10 @@ impl Search {
             Work::Nothing => return Ok(Answer::Rows(Vec::new())),
             Work::Aggregates(aggregates) => return aggregates.run(scope, reader),
             Work::Groups(groups) => return groups.run(scope, reader),
-            Work::Staged(work) => return Self::run_stages(work, scope, reader).map(Answer::Rows),
+            Work::Staged(work) => {
+                return Self::run_stages(work, scope, &mut self.is_approximate, reader)
+                    .map(Answer::Rows);
+            }
             Work::Computing(work) => return Self::compute(work, scope, reader).map(Answer::Rows),
             Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
             Work::Nearest(search, page) => {
@@ -285,12 +288,14 @@ impl Search {
     fn run_stages(
         (staged, search, effort): &mut (Staged, Self, Effort),
         scope: &Scope,
+        is_approximate: &mut bool,
         reader: &Reader,
     ) -> Result<Vec<Row>, ReadError> {
         loop {
             if let Some(rows) = staged.absorb(search.run(reader)?.into_rows()) {
                 return Ok(rows);
             }
+            *is_approximate = search.is_approximate();
             // The next search mostly reads other rows.
             if reader.pinned_bytes() > Window::MAX_BYTES {
                 reader.unpin_all();

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use freshet_format::{Damaged, ReadError, Reader, RowRecord};
-use freshet_governor::{hold, spend};
+use freshet_governor::{hold, release, spend};
 use freshet_model::{Document, Measure, Projection, Row, Schema, VectorId, Vectors};
 
 use super::scope::Scope;
@@ -229,6 +229,7 @@ impl Reading {
                         let _ = place.document(&scope.snapshot, projection, reader);
                     }
                 })?;
+            release(by_id.iter().map(|(_, document)| document.resident_bytes()).sum());
             let settled: Vec<_> = by_id.iter().map(|(ranked, _)| *ranked).collect();
             for tie in settled.chunk_by(|left, right| left.rank == right.rank) {
                 ranked[tie[0].rank..][..tie.len()].copy_from_slice(tie);

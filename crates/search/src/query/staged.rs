@@ -7,6 +7,7 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
+use freshet_governor::release;
 use freshet_model::request::limits::MAX_QUERY_ROWS;
 use freshet_model::{Field, Filter, Id, Output, Projection, Query, Ranking, Row, Scalar};
 
@@ -20,7 +21,7 @@ const MOST_ROWS_ASKED: usize = FIRST_SURPLUS * MAX_QUERY_ROWS;
 
 pub(super) struct Staged {
     page: ResultPage,
-    /// The page's, with the fields that the rule looks at.
+    /// What each stage reads, which includes the fields that the rule looks at.
     projection: Projection,
     /// The query's own filter, and what the rule has added.
     filters: Vec<Filter>,
@@ -33,6 +34,8 @@ enum Rule {
     /// The keys that are left. The rows still sought tie on all before them.
     SortKeys(Vec<(Field, bool)>),
     PerGroup(PerGroup),
+    /// The page's rows are known, and their attributes are still to be read.
+    Fill,
 }
 
 struct PerGroup {
@@ -67,7 +70,10 @@ impl Staged {
     }
 
     fn new(fields: Vec<Field>, rule: Rule, filter: Option<Filter>, page: ResultPage) -> Self {
-        let mut projection = page.projection.clone();
+        // A limit on groups may pass over thousands of rows for each that it keeps.
+        let is_thinned = matches!(rule, Rule::PerGroup(_));
+        let mut projection =
+            if is_thinned { Projection::default() } else { page.projection.clone() };
         projection.widen(fields);
         Self { page, projection, filters: Vec::from_iter(filter), rows: Vec::new(), rule }
     }
@@ -80,6 +86,7 @@ impl Staged {
                 (Ranking::Field { field, descending }, self.page.end() - self.rows.len())
             }
             Rule::PerGroup(rule) => (rule.ranking.clone(), rule.asked),
+            Rule::Fill => (Ranking::Field { field: Field::Id, descending: false }, self.rows.len()),
         };
         let filter = (!self.filters.is_empty()).then(|| Filter::And(self.filters.clone()));
         let projection = self.projection.clone();
@@ -89,10 +96,13 @@ impl Staged {
     /// Takes in the rows that [`Self::query`] returned, and gives the answer if that is now known.
     pub fn absorb(&mut self, found: Vec<Row>) -> Option<Vec<Row>> {
         let needed = self.page.end() - self.rows.len();
+        let found_bytes = resident_bytes(&found);
         let (rows, narrowing) = match &mut self.rule {
             Rule::SortKeys(keys) => sort(keys, found, needed),
             Rule::PerGroup(rule) => rule.thin(found, needed),
+            Rule::Fill => return Some(self.fill(found)),
         };
+        release(found_bytes - resident_bytes(&rows));
         self.rows.extend(rows);
         if let Some(narrowing) = narrowing {
             self.filters.push(narrowing);
@@ -107,9 +117,41 @@ impl Staged {
             self.rows.sort_by_cached_key(order);
         }
         let mut rows = self.rows.split_off(self.page.offset.min(self.rows.len()));
+        if !rows.is_empty() && self.lacks_some_of_the_page() {
+            let mut ids = Vec::from_iter(rows.iter().map(|row| row.document.id.0.clone()));
+            ids.sort_unstable();
+            (self.filters, self.projection) =
+                (vec![Filter::In(Field::Id, ids)], self.page.projection.clone());
+            (self.rows, self.rule) = (rows, Rule::Fill);
+            return None;
+        }
         rows.iter_mut().for_each(|row| self.page.projection.trim(&mut row.document));
         Some(rows)
     }
+
+    /// Whether the query that it asks next only reads rows that are already chosen.
+    pub fn is_filling(&self) -> bool {
+        matches!(self.rule, Rule::Fill)
+    }
+
+    fn lacks_some_of_the_page(&self) -> bool {
+        let (wanted, read) = (&self.page.projection, &self.projection);
+        wanted.vectors != read.vectors
+            || wanted.attributes.iter().any(|it| !read.attributes.contains(it))
+    }
+
+    /// The page, with the documents that were `found` for its ids.
+    fn fill(&mut self, found: Vec<Row>) -> Vec<Row> {
+        let by_id = found.into_iter().map(|row| (row.document.id.clone(), row.document));
+        let mut documents = BTreeMap::from_iter(by_id);
+        let filled = |row: Row| Some(Row { document: documents.remove(&row.document.id)?, ..row });
+        std::mem::take(&mut self.rows).into_iter().filter_map(filled).collect()
+    }
+}
+
+/// What reading `rows` was charged.
+fn resident_bytes(rows: &[Row]) -> u64 {
+    rows.iter().map(|row| row.document.resident_bytes()).sum()
 }
 
 /// `rows` are in order of the first key. Those that tie with the last may not be the right ones, so

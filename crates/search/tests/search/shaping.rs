@@ -192,3 +192,28 @@ fn folds_and_merges_leave_out_the_values_of_a_dropped_attribute() {
     let stored = table.objects.read(|reader| table.snapshot.documents(&ids, reader));
     assert!(stored.iter().flatten().eq(table.documents.values()));
 }
+
+#[test]
+fn a_limit_on_groups_takes_memory_for_its_answer_and_not_for_the_rows_that_it_passes_over() {
+    use freshet_model::{AttributeId, Document, Id, Schema, Vectors};
+
+    let attributes = [ScalarType::Uint, ScalarType::String]
+        .map(|it| attribute(it, false, it == ScalarType::Uint));
+    let mut table = Table::new(Schema::new(ScalarType::Uint, Vec::new(), attributes.into()));
+    let text = Value::Scalar(Scalar::String("x".repeat(1000).into()));
+    let document = |number: u64| {
+        let group = Value::Scalar(Scalar::Uint(number / 2000));
+        let attributes = vec![(AttributeId(0), group), (AttributeId(1), text.clone())];
+        Document { id: Id(Scalar::Uint(number)), vectors: Vectors::NONE, attributes }
+    };
+    table.write((0..120_000).map(document).collect(), Vec::new());
+    table.fold_all();
+
+    let ranking = Ranking::Fields(vec![(field(0), true), (Field::Id, true)]).into();
+    let mut query = rows(None, Ranking::PerGroup { ranking, fields: vec![field(0)], limit: 1 }, 60);
+    let Output::Rows { projection, .. } = &mut query.output else { unreachable!() };
+    projection.attributes = vec![AttributeId(1)];
+    let warm = || table.query_from(Arc::new(table.objects.blocks.clone()), &query).0;
+    let answer = freshet_governor::within(std::time::Duration::from_secs(3600), 8 << 20, warm);
+    oracle::check(&table.schema, &table.documents, &query, &answer.expect("room in 8 MiB"));
+}
