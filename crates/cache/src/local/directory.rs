@@ -32,9 +32,10 @@ impl Directory {
     pub(super) fn open(root: &Path, may_be_direct: bool) -> io::Result<Self> {
         let path = root.join("segments");
         fs::create_dir_all(&path)?;
-        let _lock = File::create(root.join("lock"))?;
+        // The folder may be shared, so no file is emptied or written whose name could be another's.
+        let _lock = File::options().append(true).create(true).open(root.join("lock"))?;
         _lock.try_lock().map_err(|_| io::Error::other("another process is using the directory"))?;
-        let direct_alignment = may_be_direct.then(|| probe(&root.join("probe"))).flatten();
+        let direct_alignment = may_be_direct.then(|| probe(&root.join("freshet-probe"))).flatten();
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let open_files = (descriptors / DESCRIPTOR_FRACTION).clamp(1, MAX_OPEN_FILES);
         let open_files = quick_cache::sync::Cache::new(open_files as usize);
@@ -50,7 +51,7 @@ impl Directory {
     }
 
     pub(super) fn usage_path(&self) -> PathBuf {
-        self.path.with_file_name("usage")
+        self.path.with_file_name("freshet-usage")
     }
 
     pub(super) fn is_direct(&self) -> bool {

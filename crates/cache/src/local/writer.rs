@@ -139,6 +139,9 @@ impl Drop for DraftHandle {
     }
 }
 
+/// With a number after it, the name of a [`Draft`].
+const DRAFT_PREFIX: &str = "partial-";
+
 /// A file that is being written, under a name that means nothing to a later process.
 struct Draft {
     name: FileName,
@@ -186,13 +189,17 @@ impl Files {
         self.capacity_bytes.store(capacity_bytes, Ordering::Relaxed);
     }
 
-    /// Also removes the drafts of an earlier process.
+    /// Also removes the drafts of an earlier process. Any other file is somebody else's.
     fn list(&mut self) -> io::Result<Vec<FileName>> {
         let mut names = Vec::new();
         for entry in fs::read_dir(self.directory.path())?.flatten() {
-            match entry.file_name().to_str().and_then(FileName::parse) {
+            let text = entry.file_name().into_string().unwrap_or_default();
+            let is_draft =
+                text.strip_prefix(DRAFT_PREFIX).is_some_and(|id| id.parse::<u64>().is_ok());
+            match FileName::parse(&text) {
                 Some(name) => names.push(name),
-                None => drop(fs::remove_file(entry.path())),
+                None if is_draft => drop(fs::remove_file(entry.path())),
+                None => {}
             }
         }
         self.finished_bytes = names.iter().map(FileName::stored_bytes).sum();
@@ -203,7 +210,7 @@ impl Files {
     fn create(&mut self, id: u64, name: FileName) -> io::Result<()> {
         // Somebody may have emptied the cache by hand.
         fs::create_dir_all(self.directory.path())?;
-        let path = self.directory.path().join(format!("partial-{id}"));
+        let path = self.directory.path().join(format!("{DRAFT_PREFIX}{id}"));
         let file = self.directory.options().write(true).create(true).truncate(true).open(&path)?;
         // This keeps the file in few extents. If it fails for lack of space, so will the writes.
         #[cfg(target_os = "linux")]

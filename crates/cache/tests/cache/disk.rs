@@ -239,6 +239,21 @@ async fn more_files_than_descriptors_are_all_read() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn files_that_the_cache_did_not_make_are_left_as_they_are() {
+    let machine = Machine::new(IoMode::Uring);
+    let root = machine.directory.path();
+    let names =
+        ["lock", "probe", "usage", "usage.partial", "segments/_0.cfs", "segments/partial-a"];
+    fs::create_dir(root.join("segments")).unwrap();
+    names.iter().for_each(|name| fs::write(root.join(name), "the only copy").unwrap());
+    let disk = LocalDisk::open(root, 32 * MIB, machine.mode).unwrap();
+    freshet_cache::Disk::list(&disk).await;
+    freshet_cache::Disk::save_usage(&disk, "usage".into()).await;
+    let is_intact = |name: &&str| fs::read(root.join(name)).is_ok_and(|it| it == b"the only copy");
+    assert_eq!(Vec::from_iter(names.into_iter().filter(is_intact)), names);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_directory_that_is_in_use_or_under_a_file_is_refused() {
     let machine = Machine::new(IoMode::Uring);
     let (root, _holder) = (machine.directory.path(), machine.start(32 * MIB).await);
