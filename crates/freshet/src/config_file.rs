@@ -3,14 +3,30 @@
 
 use std::ffi::OsString;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, anyhow, bail};
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
 use toml::{Table, Value};
 
+/// The variables that are read directly, and not as flags.
+const OTHER_VARIABLES: [&str; 3] =
+    ["FRESHET_EMULATOR_SECRET", "FRESHET_LAUNCHER_PID", "FRESHET_SIMD"];
+
+/// Those of every subcommand, since one environment often serves several.
+static FLAG_VARIABLES: OnceLock<Vec<OsString>> = OnceLock::new();
+
+/// Whether any part of the program reads this variable. It knows the flags once [`extend`] has run.
+pub fn is_known_variable(name: &str) -> bool {
+    OTHER_VARIABLES.contains(&name)
+        || FLAG_VARIABLES.get().into_iter().flatten().any(|it| it == name)
+}
+
 /// The command line, followed by the flags that its config file adds.
 pub fn extend(command: Command, mut line: Vec<OsString>) -> Result<Vec<OsString>> {
+    let flags = command.get_subcommands().flat_map(Command::get_arguments);
+    FLAG_VARIABLES.get_or_init(|| flags.filter_map(|flag| Some(flag.get_env()?.into())).collect());
     // Whatever is wrong with the line is reported when it is parsed in earnest.
     let Ok(matches) = command.clone().ignore_errors(true).try_get_matches_from(&line) else {
         return Ok(line);

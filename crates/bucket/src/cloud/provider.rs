@@ -67,6 +67,11 @@ impl Provider {
         bucket: &str,
         settings: &Settings,
     ) -> Result<Arc<dyn Client>, BadSettings> {
+        // The library quotes a request's URL in its errors, and those are logged.
+        let mut endpoints = settings.iter().filter(|(name, _)| is_endpoint(name));
+        if let Some((name, _)) = endpoints.find(|(_, url)| url.contains('@')) {
+            return Err(BadSettings(format!("{name} must not hold a user or a password")));
+        }
         let client = match self {
             Self::S3 => s3(bucket, settings),
             Self::Azure => azure(bucket, settings),
@@ -74,6 +79,11 @@ impl Provider {
         };
         client.map_err(|error| BadSettings(error.to_string()))
     }
+}
+
+fn is_endpoint(variable: &str) -> bool {
+    ["AWS_", "AZURE_", "GOOGLE_"].iter().any(|prefix| variable.starts_with(prefix))
+        && (variable.contains("_ENDPOINT") || variable.ends_with("_BASE_URL"))
 }
 
 /// The provider, the bucket's name, and the root of our keys in it.

@@ -33,6 +33,7 @@ pub(super) async fn find_or_create(
     let (grace, role) = (config.grace, config.role);
     let needs_corrections = config.features.contains(&CORRECTIONS);
     let mut upgrade = Upgrade::new(&host, &bucket, &*transport);
+    let uses_tls = is_encrypted(&config.address);
     let membership = Membership::new(config, host.random());
     // Known once listed. The roster is read again after that: another process may have founded the
     // cluster and written heads in between.
@@ -85,7 +86,18 @@ pub(super) async fn find_or_create(
         }
         host.sleep(host.jitter(RETRY_PAUSE)).await;
     };
+    // It is not refused, since this is also how a cluster turns TLS on, one process at a time.
+    if let Some(other) =
+        first.roster.members.iter().find(|it| is_encrypted(&it.address) != uses_tls)
+    {
+        let (member, address) = (&other.name, &other.address);
+        tracing::warn!(%member, %address, uses_tls, "a member differs from this process in TLS");
+    }
     Ok(Shared::new(host, bucket, transport, membership, lease, first))
+}
+
+fn is_encrypted(address: &str) -> bool {
+    address.starts_with("https://")
 }
 
 fn unreadable(location: &str, error: DecodeError) -> JoinError {

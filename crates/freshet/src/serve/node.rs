@@ -68,6 +68,7 @@ pub struct NodeArguments {
     /// Past this many open namespaces, the least recently used are released early.
     #[arg(long, env = "FRESHET_MAX_OPEN_NAMESPACES")]
     #[arg(default_value_t = Settings::default().max_open_namespaces)]
+    #[arg(value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(1..))]
     max_open_namespaces: usize,
     /// This node's share of the namespaces, relative to the others'. With 0 it only routes.
     #[arg(long, env = "FRESHET_WEIGHT", default_value_t = 100)]

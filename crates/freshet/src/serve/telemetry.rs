@@ -3,9 +3,10 @@
 use std::io::IsTerminal;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
 const SECONDS_BUCKETS: [f64; 17] = [
     0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.0, 5.0, 10.0,
@@ -48,6 +49,15 @@ pub struct Logging {
 
 impl Logging {
     pub fn start(&self) -> Result<()> {
+        // The library takes any bare word for a module's name, and then logs nothing else.
+        for word in self.log.split(',').filter(|directive| !directive.contains(['=', '['])) {
+            let is_known =
+                word.starts_with("freshet") || word.trim().parse::<LevelFilter>().is_ok();
+            ensure!(
+                is_known,
+                "--log: `{word}` is not a level: use error, warn, info, debug or trace"
+            );
+        }
         let filter = EnvFilter::try_new(&self.log).context("--log is not a valid filter")?;
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
         match self.log_format {

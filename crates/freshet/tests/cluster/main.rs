@@ -34,6 +34,7 @@ mod repairs;
 mod revocation;
 mod server;
 mod serving;
+mod settings;
 mod status_command;
 mod table;
 mod text_index;
