@@ -329,7 +329,9 @@ async fn a_newer_peers_fields_are_skipped_and_its_kinds_declined_on_a_link_that_
         super::handshake::connect(&threads, &fixture.member.address, &SECRET).await.unwrap();
     let frame = |kind: u8, call: u64, more: &[u8]| {
         let words = [call, i64::MAX as u64, ME.admitted.0, ME.token].map(u64::to_le_bytes);
-        [&[kind, 1, more.len() as u8, 4, 0, 0, 0], words.as_flattened(), more, b"body"].concat()
+        let header = [&[kind, 1, 4 + more.len() as u8, 4, 0, 0, 0], words.as_flattened()].concat();
+        let checksum = crc32fast::hash(&[&header, more, b"body"].concat()).to_le_bytes();
+        [&header, &checksum[..], more, b"body"].concat()
     };
     link.write_all(&[frame(200, 1, b""), frame(0, 2, b"new field")].concat()).await.unwrap();
     let mut inbox = Inbox::new(link);
