@@ -1,7 +1,8 @@
 //! Messages on a link, cut into frames so that a small one never waits for a large one to end.
 //!
 //! A frame is `kind (1) | last (1) | more (1) | length (4) | call (8) | stamp (8) | callee (16)`,
-//! then `more` bytes of fields that a later version may add and this one skips, then its bytes.
+//! then `more` bytes of further fields, then its bytes. The first of those fields is a CRC-32 of all
+//! the rest of the frame, and a mismatch ends the link. A later version may add others, which this one skips.
 //!
 //! Its stamp is when it became ready to send, **by the callee's clock**. The caller reckons that
 //! clock from the callee's own stamps, and can only err early. So the callee knows an upper
@@ -20,6 +21,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 const HEADER_BYTES: usize = 39;
+const CHECKSUM_BYTES: usize = 4;
 /// The most in one frame, and about the most in one write.
 pub(super) const FRAME_BYTES: usize = 64 << 10;
 
@@ -79,16 +81,25 @@ impl Message {
         let length = self.body.len().min(FRAME_BYTES);
         let last = length == self.body.len();
         let kind = KINDS.iter().position(|kind| *kind == self.kind).expect("every kind is listed");
-        buffer.put_slice(&[kind as u8, last.into(), 0]);
+        let start = buffer.len();
+        buffer.put_slice(&[kind as u8, last.into(), CHECKSUM_BYTES as u8]);
         buffer.put_u32_le(length as u32);
         buffer.put_u64_le(self.call.0);
         buffer.put_i64_le(stamp);
         buffer.put_u64_le(self.to.admitted.0);
         buffer.put_u64_le(self.to.token);
+        buffer.put_slice(&checksum(&buffer[start..], &self.body[..length]));
         buffer.put_slice(&self.body[..length]);
         self.body.advance(length);
         last
     }
+}
+
+fn checksum(header: &[u8], rest: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(header);
+    hasher.update(rest);
+    hasher.finalize().to_le_bytes()
 }
 
 /// Messages waiting to be written. Each is awaited by a request, whose own limits bound this.
@@ -170,11 +181,19 @@ pub(super) struct Inbox<R> {
     io: R,
     buffer: BytesMut,
     unfinished: HashMap<CallId, Vec<u8>>,
+    /// The other end may be a build that sends no checksums. A starting process asks those whether
+    /// they are alive, and nothing else.
+    may_be_older: bool,
 }
 
 impl<R: AsyncRead + Unpin> Inbox<R> {
     pub(super) fn new(io: R) -> Self {
-        Self { io, buffer: BytesMut::new(), unfinished: HashMap::default() }
+        Self { io, buffer: BytesMut::new(), unfinished: HashMap::default(), may_be_older: false }
+    }
+
+    /// For replies, which come from whomever we chose to call.
+    pub(super) fn of_replies(io: R) -> Self {
+        Self { may_be_older: true, ..Self::new(io) }
     }
 
     pub(super) async fn next(&mut self) -> io::Result<Frame> {
@@ -192,6 +211,7 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
             return Err(io::Error::other("unreadable frame"));
         }
         self.fill(start + length).await?;
+        self.check(start, length)?;
         // A cancellation ends an unfinished message here too, as if it were its last frame.
         let mut body = self.unfinished.remove(&call).unwrap_or_default();
         body.extend_from_slice(&self.buffer[start..][..length]);
@@ -203,6 +223,19 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
         Ok(Frame { stamp, call, message: Some(Message { kind, call, to, body: body.into() }) })
     }
 
+    /// Checks the frame at the front of the buffer, whose bytes begin at `start`.
+    fn check(&mut self, start: usize, length: usize) -> io::Result<()> {
+        self.may_be_older &= start == HEADER_BYTES;
+        let (header, rest) = self.buffer[..start + length].split_at(HEADER_BYTES);
+        let is_sound = start >= HEADER_BYTES + CHECKSUM_BYTES
+            && rest[..CHECKSUM_BYTES] == checksum(header, &rest[CHECKSUM_BYTES..]);
+        if is_sound || self.may_be_older {
+            return Ok(());
+        }
+        tracing::warn!("a frame from a peer was damaged on its way; closing that link");
+        Err(io::Error::other("damaged frame"))
+    }
+
     async fn fill(&mut self, bytes: usize) -> io::Result<()> {
         while self.buffer.len() < bytes {
             self.buffer.reserve(FRAME_BYTES);
@@ -211,5 +244,40 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frame(body: &'static str) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        Message::new(Kind::Reply, CallId(1), body.into()).put_frame(2, &mut bytes);
+        bytes
+    }
+
+    #[tokio::test]
+    async fn no_frame_with_a_flipped_bit_is_accepted() {
+        let (sound, behind) = (frame("amount: 1000"), vec![0; 2 * FRAME_BYTES]);
+        for bit in 0..8 * sound.len() {
+            let mut damaged = [&sound[..], &behind].concat();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(Inbox::new(&damaged[..]).next().await.is_err(), "bit {bit}");
+            let replies = [&sound[..], &damaged].concat();
+            let mut inbox = Inbox::of_replies(&replies[..]);
+            assert_eq!(inbox.next().await.unwrap().message.unwrap().body, "amount: 1000");
+            assert!(inbox.next().await.is_err(), "bit {bit} of a reply");
+        }
+    }
+
+    #[tokio::test]
+    async fn an_older_builds_replies_are_read_and_its_calls_are_not() {
+        let mut older = frame("alive");
+        older[2] = 0;
+        older.drain(HEADER_BYTES..HEADER_BYTES + CHECKSUM_BYTES);
+        let reply = Inbox::of_replies(&older[..]).next().await.unwrap();
+        assert_eq!(reply.message.unwrap().body, "alive");
+        assert!(Inbox::new(&older[..]).next().await.is_err());
     }
 }
