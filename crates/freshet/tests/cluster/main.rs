@@ -8,6 +8,7 @@ mod backpressure;
 mod bench;
 mod caches;
 mod collection;
+mod connections;
 mod dev_command;
 mod doctor;
 mod durability;

@@ -40,7 +40,7 @@ pub(super) async fn serve(
     place: OwnedSemaphorePermit,
 ) -> Option<()> {
     tune(&socket).ok()?;
-    let (socket, recheck) = site.settings.threads.adopt(socket).ok()?;
+    let (socket, lookout) = site.settings.threads.adopt(socket).ok()?;
     let accepted = site.host.now();
     let Stream { io, binding } = match &site.settings.tls {
         Some(tls) => {
@@ -49,7 +49,7 @@ pub(super) async fn serve(
         }
         None => Stream::plain(socket),
     };
-    let connection = Connection::new(opened, binding, recheck, site.host.now());
+    let connection = Connection::new(opened, binding, lookout, site.host.now());
     serve_http(&site, &connection, io, &mut sweeps).await;
     let link = unless_swept(connection.into_peer_link(), site.host.now(), &mut sweeps).await??;
     drop(place);

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use hyper::upgrade::OnUpgrade;
 use parking_lot::Mutex;
 
-use super::threads::Recheck;
+use super::threads::Lookout;
 use super::{Binding, peer};
 use crate::keys::Tenant;
 use crate::keys::quotas::CountedConnection;
@@ -32,7 +32,7 @@ pub(super) struct Connection {
     /// The earliest that the client can have connected.
     pub(super) opened: Instant,
     binding: Binding,
-    recheck: Recheck,
+    lookout: Lookout,
     state: Mutex<State>,
 }
 
@@ -51,7 +51,7 @@ struct State {
 }
 
 impl Connection {
-    pub(super) fn new(opened: Instant, binding: Binding, recheck: Recheck, now: Instant) -> Self {
+    pub(super) fn new(opened: Instant, binding: Binding, lookout: Lookout, now: Instant) -> Self {
         let state = State {
             idle_since: Some(now),
             ready_since: now,
@@ -60,13 +60,23 @@ impl Connection {
             is_over_limit: false,
             peer: None,
         };
-        Self { opened, binding, recheck, state: Mutex::new(state) }
+        Self { opened, binding, lookout, state: Mutex::new(state) }
     }
 
-    /// Lets hyper read the socket again. If the client has hung up, hyper then drops the request.
-    pub(super) async fn notice_hang_up(&self) {
-        self.recheck.request();
+    /// Runs `change` only for as long as its client has not hung up, since it may then have moved on.
+    /// hyper alone would miss a hang-up that comes behind bytes which it has yet to parse.
+    pub(super) async fn while_connected<T>(&self, change: impl Future<Output = T>) -> Option<T> {
+        // This lets hyper read the socket again, and drop the request if it finds the end there.
+        self.lookout.recheck();
         tokio::task::yield_now().await;
+        if self.lookout.has_hung_up() {
+            return None;
+        }
+        tokio::select! {
+            biased;
+            () = self.lookout.hung_up() => None,
+            outcome = change => Some(outcome),
+        }
     }
 
     /// `None` while a request is being answered.

@@ -170,10 +170,17 @@ impl Site {
         };
         // A body can take hours, in which its key may have been revoked or narrowed.
         let authorized = node.check_key(head)?;
-        if authorized.changes_state() {
-            connection.notice_hang_up().await;
+        let changes_state = authorized.changes_state();
+        let serve = node.serve(authorized, head, body, connection.opened);
+        if !changes_state {
+            return Ok(serve.await);
         }
-        Ok(node.serve(authorized, head, body, connection.opened).await)
+        let hung_up = || {
+            Error::Unsettled(
+                "the client hung up; the write may or may not have been applied".into(),
+            )
+        };
+        Ok(connection.while_connected(serve).await.ok_or_else(hung_up)?)
     }
 }
 

@@ -26,7 +26,7 @@ use freshet_host::{Host, Instant, Lane, Machine};
 use futures::future::BoxFuture;
 
 use self::pool::Pool;
-pub(super) use self::socket::Recheck;
+pub(super) use self::socket::Lookout;
 use super::Io;
 
 /// The threads that serve connections. Cheap to clone.
@@ -51,10 +51,10 @@ impl NetworkThreads {
     }
 
     /// Makes a connection usable by these threads' tasks.
-    pub(super) fn adopt(&self, stream: TcpStream) -> io::Result<(Box<dyn Io>, Recheck)> {
+    pub(super) fn adopt(&self, stream: TcpStream) -> io::Result<(Box<dyn Io>, Lookout)> {
         let socket = self.0.sockets.adopt(stream)?;
-        let recheck = socket.recheck();
-        Ok((Box::new(socket), recheck))
+        let lookout = socket.lookout();
+        Ok((Box::new(socket), lookout))
     }
 }
 

@@ -8,8 +8,8 @@ use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use foldhash::HashMap;
@@ -38,10 +38,11 @@ struct Readiness {
     has_ended: AtomicBool,
     reader: AtomicWaker,
     writer: AtomicWaker,
+    watcher: AtomicWaker,
 }
 
 pub(super) struct Socket {
-    stream: TcpStream,
+    stream: Arc<TcpStream>,
     sockets: Arc<Sockets>,
     readiness: Arc<Readiness>,
     /// The count of read events before the last read, if that left nothing.
@@ -49,13 +50,46 @@ pub(super) struct Socket {
     bytes_in_turn: usize,
 }
 
-/// Makes a socket's next read ask the kernel, although no event has come since it was found empty.
-pub(in crate::net) struct Recheck(Arc<Readiness>);
+/// Looks at a socket that somebody else reads and writes.
+pub(in crate::net) struct Lookout {
+    readiness: Arc<Readiness>,
+    stream: Weak<TcpStream>,
+}
 
-impl Recheck {
-    pub fn request(&self) {
-        self.0.read_events.fetch_add(1, SeqCst);
+impl Lookout {
+    /// Makes the next read ask the kernel, although no event has come since the socket was found empty.
+    pub fn recheck(&self) {
+        self.readiness.read_events.fetch_add(1, SeqCst);
     }
+
+    /// Whether the other end has hung up, even if some of its bytes are still unread. This asks the
+    /// kernel, which may know of an event that no thread has taken yet.
+    pub fn has_hung_up(&self) -> bool {
+        self.readiness.has_ended.load(SeqCst)
+            || self.stream.upgrade().is_none_or(|stream| is_hung_up(&stream))
+    }
+
+    /// Completes once the poller has seen that.
+    pub async fn hung_up(&self) {
+        let poll = |context: &mut Context<'_>| {
+            self.readiness.watcher.register(context.waker());
+            if self.readiness.has_ended.load(SeqCst) { Poll::Ready(()) } else { Poll::Pending }
+        };
+        std::future::poll_fn(poll).await
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn is_hung_up(stream: &TcpStream) -> bool {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    let mut asked = [PollFd::new(stream, PollFlags::RDHUP)];
+    poll(&mut asked, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+}
+
+/// Other systems tell only the poller.
+#[cfg(not(target_os = "linux"))]
+fn is_hung_up(_: &TcpStream) -> bool {
+    false
 }
 
 impl Sockets {
@@ -68,7 +102,7 @@ impl Sockets {
         let (descriptor, readiness) = (stream.as_raw_fd(), Arc::<Readiness>::default());
         let token = Token(descriptor as usize);
         self.readiness.write().insert(token, readiness.clone());
-        let sockets = self.clone();
+        let (sockets, stream) = (self.clone(), Arc::new(stream));
         let socket = Socket { stream, sockets, readiness, emptied_at: None, bytes_in_turn: 0 };
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.registry.register(&mut SourceFd(&descriptor), token, interest)?;
@@ -81,6 +115,7 @@ impl Sockets {
         let has_ended = event.is_read_closed() || event.is_write_closed() || event.is_error();
         if has_ended {
             readiness.has_ended.store(true, SeqCst);
+            readiness.watcher.wake();
         }
         if has_ended || event.is_readable() {
             readiness.read_events.fetch_add(1, SeqCst);
@@ -93,8 +128,8 @@ impl Sockets {
 }
 
 impl Socket {
-    pub fn recheck(&self) -> Recheck {
-        Recheck(self.readiness.clone())
+    pub fn lookout(&self) -> Lookout {
+        Lookout { readiness: self.readiness.clone(), stream: Arc::downgrade(&self.stream) }
     }
 
     /// Whether the task must give way now. If so, it is already set to run again.
@@ -170,11 +205,11 @@ impl AsyncWrite for Socket {
         let is_full = |result: &io::Result<usize>| {
             result.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
         };
-        let mut written = self.stream.write_vectored(slices);
+        let mut written = (&*self.stream).write_vectored(slices);
         if is_full(&written) {
             // Room may have been made, and its event handled, before the waker was in place.
             self.readiness.writer.register(context.waker());
-            written = self.stream.write_vectored(slices);
+            written = (&*self.stream).write_vectored(slices);
         }
         if is_full(&written) {
             return Poll::Pending;

@@ -127,10 +127,10 @@ fn a_recheck_finds_a_hang_up_whose_event_nobody_has_handled() {
     while !events.iter().any(|event| event.is_read_closed()) {
         poller.poll(&mut events, None).unwrap();
     }
-    let recheck = ours.recheck();
+    let lookout = ours.lookout();
     let mut read = || ours.read(&mut [0; 64]).now_or_never().map(Result::unwrap);
     assert_eq!([read(), read()], [Some(5), None]);
-    recheck.request();
+    lookout.recheck();
     assert_eq!(read(), Some(0));
 }
 
