@@ -41,3 +41,30 @@ async fn a_write_is_dropped_if_its_client_has_hung_up_whatever_bytes_follow_it()
         assert_eq!(found["rows"], json!([{"id": 2}]));
     }
 }
+
+#[tokio::test]
+async fn a_full_port_does_not_cut_off_a_reply_that_is_still_going_out() {
+    let cluster = Cluster::start(1, &["--max-connections=8"]).await;
+    let client = cluster.client(0);
+    let rows = Vec::from_iter((0..40).map(|id| json!({"id": id, "text": "x".repeat(1 << 20)})));
+    let schema = json!({"text": {"type": "string", "filterable": false}});
+    let write = json!({"schema": schema, "upsert_rows": rows});
+    settled(async || client.write("t", &write).await).await.ok().unwrap();
+
+    let url = &cluster.urls()[0];
+    let mut reader = Raw::connect(url).await;
+    let close = "Connection: close\r\n";
+    reader
+        .send(head("POST /v2/namespaces/t/query", cluster.api_key(), QUERY.len(), close) + QUERY)
+        .await;
+    assert_eq!(reader.status().await, Some(200));
+    // These come later, so by the time that one has had to make room, so would the reader have.
+    let mut strangers = Vec::new();
+    for _ in 0..16 {
+        strangers.push(Raw::connect(url).await);
+    }
+    assert_eq!(strangers[0].status().await, None);
+    let mut body = Vec::new();
+    reader.0.read_to_end(&mut body).await.unwrap();
+    assert!(serde_json::from_slice::<serde_json::Value>(&body).is_ok(), "{} bytes", body.len());
+}

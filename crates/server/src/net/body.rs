@@ -13,8 +13,8 @@ use crate::limits::BodyMemory;
 use crate::reply::Reply;
 
 /// A body may take this long, plus the time that it has earned at the slowest pace.
-const GRACE: Duration = Duration::from_secs(15);
-const SLOWEST_BYTES_PER_SECOND: u64 = 64 << 10;
+pub(super) const GRACE: Duration = Duration::from_secs(15);
+pub(super) const SLOWEST_BYTES_PER_SECOND: u64 = 64 << 10;
 /// However much time it has earned, a body may not stall for longer.
 const MAX_STALL: Duration = Duration::from_secs(30);
 /// A change must have arrived this long after it can have been sent. It is then judged within the

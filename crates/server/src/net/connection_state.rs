@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use hyper::upgrade::OnUpgrade;
 use parking_lot::Mutex;
 
+use super::body::{GRACE, SLOWEST_BYTES_PER_SECOND};
 use super::threads::Lookout;
 use super::{Binding, peer};
 use crate::keys::Tenant;
@@ -38,7 +39,7 @@ pub(super) struct Connection {
 
 struct State {
     /// `None` while a request is being answered.
-    idle_since: Option<Instant>,
+    lull: Option<Lull>,
     /// When it was accepted or last answered. A client sends its next request after that.
     ready_since: Instant,
     /// `None` once a request has shown a good key.
@@ -50,10 +51,39 @@ struct State {
     peer: Option<BoxFuture<'static, Option<BoxFuture<'static, ()>>>>,
 }
 
+/// The time between two requests, in which the reply to the first goes out.
+struct Lull {
+    began: Instant,
+    written_before: u64,
+    /// When the reply was last seen to move, and how many bytes had been written by then.
+    moved: (Instant, u64),
+    was_writing: bool,
+}
+
+impl Lull {
+    fn new(began: Instant, written_before: u64) -> Self {
+        Self { began, written_before, moved: (began, written_before), was_writing: false }
+    }
+
+    /// Since when a client with a key has kept the connection for nothing. A reply that is still going
+    /// out earns time as a body does, so that a slow reader gets all of it, and cannot hold its memory for ever.
+    fn idle_since(&mut self, now: Instant, written_bytes: u64, is_writing: bool) -> Instant {
+        let was_writing = std::mem::replace(&mut self.was_writing, is_writing);
+        if written_bytes > self.moved.1 && (is_writing || was_writing) {
+            self.moved = (now, written_bytes);
+        }
+        if !is_writing {
+            return self.moved.0;
+        }
+        let earned = (written_bytes - self.written_before) / SLOWEST_BYTES_PER_SECOND;
+        (self.began + Duration::from_secs(earned)).min(self.moved.0) + GRACE
+    }
+}
+
 impl Connection {
     pub(super) fn new(opened: Instant, binding: Binding, lookout: Lookout, now: Instant) -> Self {
         let state = State {
-            idle_since: Some(now),
+            lull: Some(Lull::new(now, 0)),
             ready_since: now,
             stranger_since: Some(now),
             counted: None,
@@ -82,7 +112,7 @@ impl Connection {
     /// `None` while a request is being answered.
     pub(super) fn set_idle_since(&self, time: Option<Instant>) {
         let mut state = self.state.lock();
-        state.idle_since = time;
+        state.lull = time.map(|time| Lull::new(time, self.lookout.written_bytes()));
         state.ready_since = time.unwrap_or(state.ready_since);
     }
 
@@ -123,10 +153,39 @@ impl Connection {
     }
 
     pub(super) fn has_overstayed(&self, now: Instant, sweep: Sweep) -> bool {
-        let state = self.state.lock();
-        let Some(idle_since) = state.idle_since else { return false };
-        let allowed = if state.stranger_since.is_some() { STRANGER_TIMEOUT } else { IDLE_TIMEOUT };
+        let State { lull: Some(lull), stranger_since, .. } = &mut *self.state.lock() else {
+            return false;
+        };
         // Requests that need no key must not keep a place in a full port, or anyone could fill it.
-        now - idle_since > allowed || state.stranger_since.unwrap_or(idle_since) < sweep.idle_before
+        if let Some(stranger_since) = *stranger_since {
+            return now - lull.began > STRANGER_TIMEOUT || stranger_since < sweep.idle_before;
+        }
+        let idle_since =
+            lull.idle_since(now, self.lookout.written_bytes(), self.lookout.is_writing());
+        idle_since + IDLE_TIMEOUT < now || idle_since < sweep.idle_before
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The second in which a connection is closed whose reply of `total` bytes is read at `pace`.
+    fn closed_at(total: u64, pace: impl Fn(u64) -> u64) -> u64 {
+        let at = |second| Instant::after_boot(Duration::from_secs(second));
+        let mut lull = Lull::new(at(0), 1000);
+        let is_closed = |second: &u64| {
+            let (now, read) = (at(*second), pace(*second).min(total));
+            lull.idle_since(now, 1000 + read, read < total) + IDLE_TIMEOUT < now
+        };
+        (1..).find(is_closed).unwrap()
+    }
+
+    #[test]
+    fn a_reply_may_take_as_long_as_it_keeps_its_pace() {
+        assert_eq!(closed_at(100, |_| 100), 121, "at once");
+        assert_eq!(closed_at(40_000_000, |second| second * 200_000), 200 + 121, "slowly");
+        assert_eq!(closed_at(40_000_000, |second| second * 100), 136, "a trickle");
+        assert_eq!(closed_at(40_000_000, |_| 39_000_000), 137, "a stall");
     }
 }

@@ -39,6 +39,9 @@ struct Readiness {
     reader: AtomicWaker,
     writer: AtomicWaker,
     watcher: AtomicWaker,
+    written_bytes: AtomicU64,
+    /// The last write could not be made yet.
+    is_writing: AtomicBool,
 }
 
 pub(super) struct Socket {
@@ -60,6 +63,16 @@ impl Lookout {
     /// Makes the next read ask the kernel, although no event has come since the socket was found empty.
     pub fn recheck(&self) {
         self.readiness.read_events.fetch_add(1, SeqCst);
+    }
+
+    /// How many bytes have been written.
+    pub fn written_bytes(&self) -> u64 {
+        self.readiness.written_bytes.load(SeqCst)
+    }
+
+    /// Whether more are waiting to be.
+    pub fn is_writing(&self) -> bool {
+        self.readiness.is_writing.load(SeqCst)
     }
 
     /// Whether the other end has hung up, even if some of its bytes are still unread. This asks the
@@ -199,6 +212,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        self.readiness.is_writing.store(true, SeqCst);
         if self.ends_turn(context) {
             return Poll::Pending;
         }
@@ -214,7 +228,10 @@ impl AsyncWrite for Socket {
         if is_full(&written) {
             return Poll::Pending;
         }
-        self.bytes_in_turn += written.as_ref().unwrap_or(&0);
+        let bytes = *written.as_ref().unwrap_or(&0);
+        self.bytes_in_turn += bytes;
+        self.readiness.written_bytes.fetch_add(bytes as u64, SeqCst);
+        self.readiness.is_writing.store(false, SeqCst);
         Poll::Ready(written)
     }
 
