@@ -111,13 +111,18 @@ impl From<CacheIo> for IoMode {
     }
 }
 
+/// How long past `--drain-limit` slow clients are waited for. The rest of the stop's margin is for leaving.
+const LAST_REPLIES_MARGIN: Duration = Duration::from_secs(10);
+
 /// Serves until SIGTERM or Ctrl-C, then hands every namespace over and leaves.
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let arguments = Arc::new(arguments);
     let task_threads = arguments.member.threads().div_ceil(CORES_FOR_A_TASK_THREAD).max(2);
     arguments.clone().member.run(task_threads, arguments.drain_limit, async move |stop| {
         let Some((server, node, cache)) = stop.or(arguments.start()).await? else { return Ok(()) };
-        server.run_node(node, stop.asked()).await;
+        server
+            .run_node(node, stop.asked(), arguments.drain_limit.saturating_add(LAST_REPLIES_MARGIN))
+            .await;
         cache.close().await;
         Ok(())
     })

@@ -68,3 +68,23 @@ async fn a_full_port_does_not_cut_off_a_reply_that_is_still_going_out() {
     reader.0.read_to_end(&mut body).await.unwrap();
     assert!(serde_json::from_slice::<serde_json::Value>(&body).is_ok(), "{} bytes", body.len());
 }
+
+#[tokio::test]
+async fn a_stopping_node_waits_for_a_write_that_is_still_arriving() {
+    const PIECE_BYTES: usize = 1 << 20;
+    const SECONDS: usize = 20;
+    let cluster = Cluster::start(2, &[]).await;
+    let (url, body_bytes) = (&cluster.urls()[0], SECONDS * PIECE_BYTES + WRITE.len());
+    let mut raw = Raw::begin(url, "POST /v2/namespaces/t", cluster.api_key(), body_bytes).await;
+    let upload = async {
+        for _ in 0..SECONDS {
+            raw.send(vec![b' '; PIECE_BYTES]).await;
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        }
+        raw.send(WRITE).await;
+        raw.status().await
+    };
+    let node = cluster.node(0);
+    let (status, _) = tokio::join!(upload, node.terminate());
+    assert_eq!(status, Some(200));
+}

@@ -28,7 +28,8 @@ const CROWDED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Before idle connections are closed, requests already on their way get this long to arrive.
 const CLOSING_NOTICE: Duration = Duration::from_millis(500);
 const LAST_REQUESTS_TIMEOUT: Duration = Duration::from_secs(3);
-const LAST_REPLIES_TIMEOUT: Duration = Duration::from_secs(10);
+/// Requests in hand get this long even if handing over has used up the time for stopping.
+const MIN_TIME_FOR_LAST_REPLIES: Duration = Duration::from_secs(10);
 
 /// An open port. It answers probes at once, and the rest once it has a node or an indexer.
 pub struct Server {
@@ -71,13 +72,15 @@ impl Server {
     }
 
     /// Serves `node` until `stop` completes, then stops it without failing a request in hand.
-    pub async fn run_node(self, node: Node, stop: impl Future<Output = ()>) {
+    /// Clients that are still sending or reading are waited for until `patience` after that.
+    pub async fn run_node(self, node: Node, stop: impl Future<Output = ()>, patience: Duration) {
         let (called, probed) = (self.called(node.cluster(), node.clone()), node.clone());
         let is_ready = Box::new(move || probed.is_ready());
         self.attach(Process { called, is_ready, node: Some(node.clone()) });
         stop.await;
+        let deadline = self.port.site.host.now() + patience;
         node.hand_over().await;
-        self.close().await;
+        self.close(deadline).await;
         node.leave().await;
     }
 
@@ -116,7 +119,7 @@ impl Server {
     }
 
     /// Sees the clients out. Peers' links stay up.
-    async fn close(self) {
+    async fn close(self, deadline: Instant) {
         let Self { port, accepting, .. } = self;
         drop(accepting);
         port.site.closing.store(true, Relaxed);
@@ -131,7 +134,8 @@ impl Server {
         let _ = timeout(LAST_REQUESTS_TIMEOUT, until_quiet).await;
         port.sweeps.send_modify(|sweep| sweep.opened_before = port.site.host.now());
         let all = port.places.acquire_many(port.site.settings.max_connections);
-        if timeout(LAST_REPLIES_TIMEOUT, all).await.is_err() {
+        let host = &port.site.host;
+        if host.until(deadline.max(host.now() + MIN_TIME_FOR_LAST_REPLIES), all).await.is_err() {
             tracing::warn!("some clients were still connected when the port closed");
         }
     }
