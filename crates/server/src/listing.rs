@@ -1,7 +1,7 @@
 //! Lists the namespaces that a key may see. Neither the names nor the cursor tell of any other.
 
 use freshet_api::ListRequest;
-use freshet_model::{Error, NamePage};
+use freshet_model::{Error, Name, NamePage};
 use freshet_ownership::Namespaces;
 
 use crate::keys::Grant;
@@ -15,6 +15,10 @@ pub(crate) async fn list(
     let mut names = Vec::new();
     for allowed in &grant.prefixes {
         let Some(prefix) = narrower(allowed, &request.prefix) else { continue };
+        // The store may refuse such a prefix, which would pass for an outage and be tried again and again.
+        if !may_begin_a_name(prefix) {
+            continue;
+        }
         if after.is_some_and(|after| after > prefix && !after.starts_with(prefix)) {
             continue;
         }
@@ -30,6 +34,10 @@ pub(crate) async fn list(
         }
     }
     Ok(NamePage { names, more: false })
+}
+
+fn may_begin_a_name(prefix: &str) -> bool {
+    ["", ".", ".."].contains(&prefix) || Name::new(prefix).is_ok()
 }
 
 /// The prefix of the names that have both.

@@ -220,6 +220,17 @@ async fn listing_and_copying_show_nothing_of_other_tenants() {
 }
 
 #[tokio::test]
+async fn a_prefix_that_no_name_can_have_lists_nothing_and_is_no_outage() {
+    let cluster = Cluster::start(1, &[]).await;
+    let client = cluster.client(0);
+    send(&client, "POST", "/v2/namespaces/..a", ROWS).await.ok().unwrap();
+    for (prefix, count) in [("!".repeat(30_000), 0), ("%00".into(), 0), ("..".into(), 1)] {
+        let page = send(&client, "GET", &format!("/v1/namespaces?prefix={prefix}"), "").await;
+        assert_eq!(page.ok().unwrap()["namespaces"].as_array().unwrap().len(), count);
+    }
+}
+
+#[tokio::test]
 async fn a_metrics_key_reads_the_metrics_and_nothing_else() {
     let tenants = Tenants::start().await;
     let from_file = tenants.mint("prometheus --access metrics").await;
