@@ -106,8 +106,8 @@ pub trait Store: Send + Sync + 'static {
     fn rewrite_interval(&self) -> Duration {
         Duration::ZERO
     }
-    /// The object, or a range that starts within it and is cut short at its end; `None` if the key
-    /// is absent.
+    /// The object, or a range of it that is cut short at its end; `None` if the key is absent. A range
+    /// that starts beyond the end is empty, and may have no tag.
     async fn get(&self, key: &str, range: Option<Range<u64>>)
     -> Result<Option<Object>, StoreError>;
     /// As `get`, reporting the body's size as soon as it is known, and its bytes as they arrive.

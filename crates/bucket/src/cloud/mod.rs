@@ -33,6 +33,9 @@ use upload::Upload;
 const UPLOAD_PARTS_IN_FLIGHT: usize = 16;
 /// The most memory that is set aside on the word of a reply's headers.
 const MAX_RESERVED_BYTES: u64 = 1 << 30;
+/// What the library quotes of a reply to a range beyond an object's end. The first is a 416. Azurite
+/// gives an empty 206 instead if the range starts just at the end, which fails in the other two ways.
+const BEYOND_THE_END: [&str; 3] = ["<Code>InvalidRange</Code>", "but object was only", "--1/0\""];
 /// Google may answer 429 to a key that is written more often.
 const GOOGLE_REWRITE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -119,7 +122,17 @@ impl CloudStore {
         range: Option<GetRange>,
         progress: &Progress,
     ) -> Result<Option<Object>, StoreError> {
-        let Some(reply) = self.open(key, range).await? else { return Ok(None) };
+        let reply = match self.open(key, range).await {
+            Ok(Some(reply)) => reply,
+            Ok(None) => return Ok(None),
+            // The object ends before the range. That is for the caller to judge, and no retry would help.
+            Err(StoreError::Failed(reason))
+                if BEYOND_THE_END.iter().any(|it| reason.contains(it)) =>
+            {
+                return Ok(Some(Object { body: Bytes::new(), tag: Tag(String::new()) }));
+            }
+            Err(error) => return Err(error),
+        };
         let size_bytes = reply.range.end - reply.range.start;
         progress.announce(size_bytes);
         let tag = self.tag(reply.meta.e_tag.clone(), reply.meta.version.clone())?;

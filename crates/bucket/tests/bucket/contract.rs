@@ -170,9 +170,21 @@ async fn keeps_the_contract(store: Arc<dyn Store>) {
     a_tag_repeats_only_if_the_body_does(&*store).await;
     a_race_has_one_winner(&bucket).await;
     objects_of_any_size_are_read_whole_and_by_range(&bucket).await;
+    a_range_beyond_the_end_is_empty_and_no_failure(&bucket).await;
     a_copy_outlives_its_original(&bucket).await;
     listings_take_any_prefix_and_resume_after_any_key(&bucket).await;
     many_keys_are_listed_and_deleted(&*store, &bucket).await;
+}
+
+/// As when a segment has been cut short, which is damage and must not pass for an outage.
+async fn a_range_beyond_the_end_is_empty_and_no_failure(bucket: &Bucket) {
+    for bytes in [0, 100] {
+        let key = format!("short/{bytes}");
+        bucket.put(&key, vec![7; bytes as usize].into()).await.unwrap();
+        for range in [bytes..bytes + 1, 1000..5 << 20] {
+            assert_eq!(bucket.get_range(&key, range).await.unwrap(), Some(Bytes::new()));
+        }
+    }
 }
 
 async fn a_copy_outlives_its_original(bucket: &Bucket) {
