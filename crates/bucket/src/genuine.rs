@@ -161,6 +161,8 @@ impl Dialect {
         let code = || parse::<ErrorDocument>("Error", body).map(|error| error.code);
         match (status, call) {
             (_, Call::Put) if status == self.saved => has_tag && body.trim_ascii().is_empty(),
+            // A restore from files guesses a type from each name, which for a head is a user's.
+            (200, Call::Get) => has_tag && is_envelope(body),
             // S3 sends its 200 before it copies, so a failure has that status too.
             (200, Call::Copy) => {
                 parse::<Copied>("CopyObjectResult", body).is_some_and(|it| !it.e_tag.is_empty())
@@ -181,6 +183,12 @@ fn is_object(response: &HttpResponse) -> bool {
     let content_type = header(response, "content-type").unwrap_or_default().to_ascii_lowercase();
     let is_page = PAGE_TYPES.iter().any(|page| content_type.contains(page));
     matches!(response.status().as_u16(), 200 | 206) && has_strong_tag(response) && !is_page
+}
+
+/// Whether it starts as all that we store whole does: with `FR`, two more letters, and a small
+/// version in two bytes. No page has that zero byte. The envelope's checksum decides the rest.
+fn is_envelope(body: &[u8]) -> bool {
+    matches!(body, [b'F', b'R', _, _, _, 0, ..])
 }
 
 /// Web frameworks put weak tags on their pages. A store's are strong, as `If-Match` requires.

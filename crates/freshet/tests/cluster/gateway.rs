@@ -150,3 +150,15 @@ async fn a_bare_200_with_a_tag_is_not_a_saved_write() {
     assert_eq!(store.put("saved", "body".into(), Precondition::None).await.unwrap(), tag);
     delete_during("/log/", EMPTY_FILE, true).await;
 }
+
+#[tokio::test]
+async fn a_head_is_read_whatever_type_a_restore_has_given_it() {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    let headers = "content-type: application/json\r\netag: \"1\"\r\n";
+    let body = "FRHD\x04\0 and the rest";
+    proxy.forge("", Forgery { status: 200, headers, body });
+    assert_eq!(store(&bucket).get("heads/cases.json", None).await.unwrap().unwrap().body, body);
+    proxy.forge("", Forgery { status: 200, headers, body: "FRIDAY: back soon" });
+    assert!(store(&bucket).get("heads/cases.json", None).await.is_err());
+}

@@ -1,0 +1,25 @@
+# A restored backup did not serve namespaces with names such as `cases.json`
+
+- **Status:** fixed
+- **Harm:** lost service
+- **Test:** `a_head_is_read_whatever_type_a_restore_has_given_it` in `crates/freshet/tests/cluster/gateway.rs`
+
+## How it showed
+
+`aws s3 sync` guesses each object's type from its name. After such a restore, `cases.json` and `notes.txt` answered 503, and `verify` called the bucket unreachable. The case now passes.
+
+## Cause
+
+A reply with the type of text, HTML, JSON or XML was taken for a proxy's page.
+
+## Fix
+
+Such a reply is accepted if its body begins as an envelope does, whose checksum then decides. Every object that is read, and whose key ends in a user's name, is an envelope.
+
+## Cost
+
+None.
+
+## What failed
+
+Nothing else was tried.
