@@ -12,6 +12,7 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use metrics::counter;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::attempts::{self, Attempts, Kind, NO_REPLY, Unreachable};
 use crate::health::{Access, Health};
@@ -26,6 +27,8 @@ pub const PART_BYTES: u64 = 2 << 20;
 const PARTS_IN_FLIGHT: usize = 64;
 /// An upload in parts takes two more round trips, in which one connection carries about this much.
 pub(crate) const LARGE_PUT_BYTES: usize = 32 << 20;
+/// Copies that may pass through a process at once. Each holds a part of 8 MiB for each of its attempts.
+const MAX_RELAYED_COPIES: usize = 8;
 /// S3's limit on the keys in one deletion or one page of a listing.
 pub(crate) const KEYS_PER_REQUEST: usize = 1000;
 pub(crate) const SINGLE_REQUEST_LIMIT: Duration = Duration::from_secs(5);
@@ -83,6 +86,7 @@ pub struct Bucket {
     pub(crate) kinds: Arc<Kinds>,
     pub(crate) link: Arc<Link>,
     run: Option<Arc<Run>>,
+    relays: Arc<Semaphore>,
     pub(crate) doubt: Doubt,
     pub(crate) recent_swaps: Arc<Mutex<RecentSwaps>>,
 }
@@ -110,6 +114,7 @@ impl Bucket {
             kinds: Arc::new(kinds),
             link: Arc::new(Link::new()),
             run: None,
+            relays: Arc::new(Semaphore::new(MAX_RELAYED_COPIES)),
             doubt: Doubt::default(),
             recent_swaps,
         }
@@ -264,6 +269,8 @@ impl Bucket {
 
     /// Has the store copy an immutable object of `bytes` to a fresh name. False if it is absent.
     pub async fn copy(&self, from: &str, to: &str, bytes: u64) -> Result<bool, Unreachable> {
+        let _relay =
+            if self.store.relays_copies() { self.relays.acquire().await.ok() } else { None };
         let attempt = || self.doubt.watch(self.store.copy(from, to));
         self.call(&self.kinds.copy, &Progress::of_size(bytes), attempt).await
     }

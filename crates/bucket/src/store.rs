@@ -106,6 +106,10 @@ pub trait Store: Send + Sync + 'static {
     fn rewrite_interval(&self) -> Duration {
         Duration::ZERO
     }
+    /// Whether [`copy`](Self::copy) passes the bytes through this process, a part at a time.
+    fn relays_copies(&self) -> bool {
+        false
+    }
     /// The object, or a range of it that is cut short at its end; `None` if the key is absent. A range
     /// that starts beyond the end is empty, and may have no tag.
     async fn get(&self, key: &str, range: Option<Range<u64>>)

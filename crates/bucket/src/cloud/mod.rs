@@ -216,6 +216,11 @@ impl Store for CloudStore {
         if self.provider == Provider::Google { GOOGLE_REWRITE_INTERVAL } else { Duration::ZERO }
     }
 
+    fn relays_copies(&self) -> bool {
+        // Azure's own copy is not atomic. It may empty the target, reply, and fill it in later.
+        self.provider == Provider::Azure
+    }
+
     async fn get(
         &self,
         key: &str,
@@ -303,8 +308,7 @@ impl Store for CloudStore {
     }
 
     async fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
-        // Azure's own copy is not atomic. It may empty the target, reply, and fill it in later.
-        if self.provider == Provider::Azure {
+        if self.relays_copies() {
             return self.relay(from, to).await;
         }
         let (from, to) = (self.path(from)?, self.path(to)?);

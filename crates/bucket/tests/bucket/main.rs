@@ -7,4 +7,5 @@ mod credentials;
 mod evidence;
 mod health;
 mod hedging;
+mod relaying;
 mod settling;
