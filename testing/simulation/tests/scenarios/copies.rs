@@ -286,7 +286,7 @@ fn a_deleted_row_leaves_a_copy_by_the_deadline_that_it_had_in_the_source() {
 }
 
 #[test]
-fn a_copy_rebuilds_no_segment_and_its_bytes_pass_through_no_process() {
+fn a_copy_rebuilds_no_segment_and_no_process_reads_the_originals() {
     tell(
         |_| {},
         async |client| {
