@@ -8,6 +8,7 @@ use freshet_cluster::Cluster;
 use freshet_governor::{Governor, Pool};
 use freshet_host::Host;
 use freshet_model::Error;
+use freshet_storage::scrub::Scrubber;
 
 use crate::Settings;
 use crate::effort::Budget;
@@ -40,6 +41,8 @@ pub struct Context {
     pub holds: Holds,
     /// Tells this process from every other. Unlike its incarnation, it outlasts an eviction.
     pub process_id: u64,
+    /// Checks the segments that the store has copied.
+    pub(crate) scrubber: Scrubber,
     pub(crate) pins: Pins,
     pub(crate) audit_budget: Budget,
     pub(crate) inherited_receipts: InheritedReceipts,
@@ -62,6 +65,7 @@ impl Context {
         let inherited_receipts = InheritedReceipts::default();
         Self {
             process_id: host.random(),
+            scrubber: Scrubber::new(host.clone(), bucket.clone()),
             host,
             bucket,
             cache,

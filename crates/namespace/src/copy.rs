@@ -1,7 +1,7 @@
 //! The two ends of a copy of a namespace: describing a snapshot, and storing it under another name.
 //!
-//! Segments are immutable, so the store copies them as they are, and their bytes pass through no
-//! node. Only the tail is built, into one more segment. Every copy gets a name in the destination's
+//! Segments are immutable, so the store copies them as they are, and each copy is then read once
+//! to check it. Only the tail is built, into one more segment. Every copy gets a name in the destination's
 //! epoch, so the two namespaces share no object, and the destination collects what it abandons like
 //! the output of any job. Hidden rows come along, and are purged when they would have been in the
 //! source. Nothing is visible until all of it is swapped in at once.
@@ -235,5 +235,7 @@ async fn copy_segment(
         collector.put_watched(copy).await
     };
     tenure.context.persist(attempt).await?;
+    // The store copies damage too, which the source's caches may hide until the original is gone.
+    tenure.context.persist(|| tenure.context.scrubber.scrub(to, original, from)).await?;
     Ok((original.object, output))
 }

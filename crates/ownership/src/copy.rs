@@ -241,8 +241,9 @@ async fn stage(
     }
     match staged {
         // A hold was lost, or a successor has swept our output. Neither is damage. The next attempt
-        // takes a new snapshot.
-        Err(Error::Damaged(reason)) => {
+        // takes a new snapshot, and if that meets the very same, the source is damaged.
+        Err(Error::Damaged(reason)) if progress.damage.as_ref() != Some(&reason) => {
+            progress.damage = Some(reason.clone());
             Err(unavailable(format!("the copy lost one of its objects: {reason}")))
         }
         staged => staged,

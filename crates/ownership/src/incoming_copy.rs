@@ -30,6 +30,8 @@ pub(crate) struct Progress {
     pub taken_for: Option<(CopyRequest, Option<RequestHash>)>,
     /// That snapshot, until all of it is staged.
     pub unstaged: Option<HeldSnapshot>,
+    /// What the last staging found damaged or missing, if anything.
+    pub damage: Option<String>,
     /// When it was first found with nobody at work on it.
     idle_since: Option<Instant>,
 }

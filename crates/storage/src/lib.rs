@@ -21,6 +21,7 @@ pub mod paths;
 pub mod position;
 pub mod purging;
 pub mod receipts;
+pub mod scrub;
 #[cfg(test)]
 mod stored_tests;
 pub mod verify;

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::Round;
 use crate::errors::{damaged, missing, unreachable, unreadable};
 use crate::paths::Part;
+use crate::scrub::pieces;
 
 /// A segment is read in pieces of about this size, so that it is never held twice.
 const PIECE_BYTES: u64 = 16 << 20;
@@ -55,7 +56,8 @@ impl Round<'_> {
         let read = async |piece: Range<u64>| {
             Ok::<_, Error>((piece.end, self.read_blocks(info, piece).await?))
         };
-        let mut pieces = stream::iter(pieces(&segment)).map(read).buffered(CONCURRENT_PIECES);
+        let mut pieces =
+            stream::iter(pieces(&segment, PIECE_BYTES)).map(read).buffered(CONCURRENT_PIECES);
         while let Some((end, blocks)) = pieces.try_next().await? {
             reader.pin(blocks);
             reached(end);
@@ -77,17 +79,4 @@ impl Round<'_> {
         let split = self.verifier.host.compute(Lane::Write, move || Block::split(start, &bytes));
         split.await.map_err(|error| damaged(&key, error))
     }
-}
-
-/// Ranges of whole blocks that cover all of the segment before its directory.
-fn pieces(segment: &Segment) -> Vec<Range<u64>> {
-    let mut starts: Vec<u64> = segment.blocks().iter().map(|block| block.offset).collect();
-    starts.sort_unstable();
-    let (mut pieces, mut start) = (Vec::new(), 0);
-    for end in starts {
-        if end - start >= PIECE_BYTES || end == segment.info().directory.offset {
-            pieces.push(std::mem::replace(&mut start, end)..end);
-        }
-    }
-    pieces
 }

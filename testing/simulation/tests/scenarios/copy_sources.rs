@@ -1,6 +1,6 @@
 //! Copies whose source is deleted while they run, is damaged, or is their own destination.
 
-use super::copies::{KEY, STALL, Stalled, adjust, choose_destination, copy};
+use super::copies::{KEY, STALL, Stalled, adjust, choose_destination, copy, segments};
 use super::*;
 
 #[test]
@@ -64,6 +64,37 @@ fn a_namespace_that_is_copied_onto_itself_gets_no_deleted_row_back() {
                     tokio::join!(client.status_of(owner, "POST", path, body), deletion);
                 assert_eq!((client.perform(NAME, READ).await, status), (Answer::Rows(vec![]), 400));
             }
+        },
+    );
+}
+
+#[test]
+fn a_damaged_source_gets_no_copy_until_it_is_repaired() {
+    tell(
+        |_| {},
+        async |client| {
+            let storage = &client.fleet.world.storage;
+            client.perform(NAME, upsert(client, (0..20).chain([BALLAST_ID]), 0)).await;
+            client.await_index(NAME).await;
+            let rows = client.perform(NAME, READ).await;
+            let [key] = &segments(client, NAME)[..] else { panic!("not one segment") };
+            let exact = storage.read(key).unwrap();
+            let flipped = |place: usize| {
+                let mut bytes = exact.to_vec();
+                bytes[place] ^= 1;
+                Some(bytes.into())
+            };
+            let (middle, last) = (exact.len() / 2, exact.len() - 1);
+            let damages = [flipped(middle), flipped(0), flipped(last), Some(exact.slice(..middle))];
+            for damaged in damages.into_iter().chain([None]) {
+                storage.overwrite(key, damaged);
+                let body = serde_json::json!({"copy_from_namespace": NAME});
+                let status = client.status_of(0, "POST", "/v2/namespaces/copy".into(), body).await;
+                assert_eq!(status, 500);
+            }
+            storage.overwrite(key, Some(exact));
+            assert_eq!(client.insist(KEY, "copy", &copy()).await.0, Answer::Yes);
+            assert_eq!(client.insist(0, "copy", &READ).await.0, rows);
         },
     );
 }

@@ -1,0 +1,26 @@
+# A copy of a damaged namespace was acknowledged, and was damaged too
+
+- **Status:** fixed
+- **Harm:** lost data
+- **Test:** `a_damaged_source_gets_no_copy_until_it_is_repaired` in `testing/simulation/tests/scenarios/copy_sources.rs`
+
+## How it showed
+
+One bit of a segment was flipped in the bucket, while its owner had the sound bytes cached. A copy got a 200, and stayed broken after the source was repaired. The case now passes.
+
+## Cause
+
+The store copies bytes as they are, and the destination read only the front of each copy.
+
+## Fix
+
+The destination's owner reads each copied segment and checks every block, before it counts as staged. If a second snapshot meets the same damaged or missing object, the copy gets a 500
+that names it, where it used to get a 503 for ever.
+
+## Cost
+
+One read of the whole copy, at about 200 MB a second for each node, which shares the link with cold queries. At least two more round trips for a copy, and up to about 64 MiB of a node's memory.
+
+## What failed
+
+Nothing else was tried.
