@@ -93,6 +93,10 @@ pub struct ReceiptsInfo {
     pub last_issued: Age,
     /// Whether any goes by a retry count. Only earlier builds read this.
     pub has_resends: bool,
+    /// None lists the ids of rows, or holds a refusal that may quote one. If any may, a purge that is
+    /// asked for waits until the object has gone.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub holds_no_ids: bool,
 }
 
 /// The indexed part of a namespace.

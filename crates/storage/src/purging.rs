@@ -30,7 +30,8 @@ pub struct Purging {
 pub enum PurgeRequest {
     /// The log ended here when it was made. That much must first be indexed.
     Index(Position),
-    /// These segments must be rewritten, and then all garbage deleted.
+    /// These segments must be rewritten, these objects of receipts must expire, and then all garbage
+    /// must be deleted.
     Rewrite(Vec<ObjectId>),
 }
 

@@ -8,7 +8,7 @@ use freshet_bucket::Bucket;
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{ObjectId, encoding};
 use freshet_host::planted;
-use freshet_model::{Error, Name, WriteOutcome};
+use freshet_model::{Error, Id, Name, WriteOutcome};
 use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
@@ -132,19 +132,34 @@ impl Receipt {
         matches!(self.applied, Applied::Resend(_) | Applied::Numbered { .. })
     }
 
+    fn may_hold_ids(&self) -> bool {
+        match &self.applied {
+            Applied::Keyed(outcome) | Applied::Answered { answer: Ok(outcome), .. } => {
+                ids_of(outcome).next().is_some()
+            }
+            Applied::Answered { answer: Err(refusal), .. } => {
+                matches!(refusal, Refusal::Invalid(_) | Refusal::WrongShape(_))
+            }
+            Applied::Resend(_) | Applied::Numbered { .. } => false,
+        }
+    }
+
     /// About the memory that it takes.
     pub fn memory_bytes(&self) -> usize {
         let held_bytes = match &self.applied {
             Applied::Keyed(outcome) | Applied::Answered { answer: Ok(outcome), .. } => {
-                let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
-                let ids = kinds.into_iter().flatten().flat_map(|affected| &affected.ids);
-                ids.map(|id| size_of_val(id) + id.0.logical_bytes() as usize).sum()
+                ids_of(outcome).map(|id| size_of_val(id) + id.0.logical_bytes() as usize).sum()
             }
             Applied::Answered { answer: Err(refusal), .. } => refusal.text().len(),
             Applied::Resend(_) | Applied::Numbered { .. } => 0,
         };
         size_of::<Self>() + held_bytes
     }
+}
+
+fn ids_of(outcome: &WriteOutcome) -> impl Iterator<Item = &Id> {
+    let kinds = [&outcome.upserted, &outcome.patched, &outcome.deleted];
+    kinds.into_iter().flatten().flat_map(|affected| &affected.ids)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -173,9 +188,10 @@ pub async fn put_receipts(
         last_issued = issued.min().unwrap_or_default();
     }
     let has_resends = receipts.iter().any(Receipt::is_numbered);
+    let holds_no_ids = !receipts.iter().any(Receipt::may_hold_ids);
     let body = envelope::encode(&ReceiptFile { receipts, object: Some(id) });
     bucket.put(&Part::Receipts(id).key(name), body).await.map_err(unreachable)?;
-    Ok(ReceiptsInfo { object: id, last_issued, has_resends })
+    Ok(ReceiptsInfo { object: id, last_issued, has_resends, holds_no_ids })
 }
 
 /// Reads an object of receipts that a head names.

@@ -34,8 +34,12 @@ fn schema() -> Arc<Schema> {
 fn head() -> Head {
     let contents = Contents { schema: schema(), segments: vec![], created_at: 1, updated_at: 2 };
     let head = Head::unwritten().claimed_by(OWNER).claimed_by(OWNER).revised(7);
-    let receipts =
-        vec![ReceiptsInfo { object: Epoch(1).object_id(3), last_issued: AGE, has_resends: true }];
+    let receipts = vec![ReceiptsInfo {
+        object: Epoch(1).object_id(3),
+        last_issued: AGE,
+        has_resends: true,
+        holds_no_ids: false,
+    }];
     Head { position: POSITION, contents: Some(contents), receipts, age: AGE, ..head }
 }
 

@@ -160,7 +160,9 @@ pub(super) async fn publish(
     let now = tenure.context.host.wall_time();
     head.purging.hidden_since = head.purging.dates_of(&with_hidden_rows, now);
     if indexed_request.is_some() && head.purging.request == indexed_request {
-        head.purging.request = Some(PurgeRequest::Rewrite(with_hidden_rows));
+        let with_ids = head.receipts.iter().filter(|info| !info.holds_no_ids);
+        let objects = with_hidden_rows.into_iter().chain(with_ids.map(|info| info.object));
+        head.purging.request = Some(PurgeRequest::Rewrite(objects.collect()));
     }
     // The swap takes long, and the state would keep a whole tail in memory.
     drop(state);

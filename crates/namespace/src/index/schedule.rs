@@ -254,6 +254,7 @@ impl Schedule {
             }
             Some(PurgeRequest::Rewrite(asked)) => {
                 let is_rewritten = facts.segments.iter().all(|(it, _)| !asked.contains(it))
+                    && facts.receipts.iter().all(|info| !asked.contains(&info.object))
                     && !policy::has_needless_tombstones(shapes)
                     // Such a segment may hold the values of an attribute that was dropped.
                     && shapes.iter().all(|shape| !shape.needs_text_index);
@@ -502,6 +503,7 @@ mod tests {
     #[test]
     fn receipts_last_one_window_unless_this_node_has_seen_them_for_that_long_before() {
         let info = |epoch| ReceiptsInfo {
+            holds_no_ids: true,
             object: Epoch(epoch).object_id(0),
             last_issued: Age::default(),
             has_resends: false,

@@ -187,3 +187,58 @@ fn an_orderly_stop_fails_no_update_of_a_schema_or_of_settings() {
         tokio::join!(biased; updating, stop);
     });
 }
+
+const SECRET_ID: &str = "jane.doe@example.com";
+
+/// Deletes a row by a keyed write that returns its id.
+async fn erase(client: &Client) {
+    assert_eq!(call(client, 0, 1, write(SECRET_ID)).await, 200);
+    let erasure = json!({"deletes": [SECRET_ID], "return_affected_ids": true});
+    assert_eq!(call(client, 0, 2, ("POST", NAMESPACE, erasure)).await, 200);
+}
+
+fn holders_of_the_id(client: &Client) -> Vec<String> {
+    let objects = client.fleet.world.storage.plain_contents().into_iter();
+    let holds = |body: &[u8]| body.windows(SECRET_ID.len()).any(|it| it == SECRET_ID.as_bytes());
+    objects.filter(|(_, body)| holds(body)).map(|(key, _)| key).collect()
+}
+
+#[test]
+fn a_purge_is_not_done_while_a_receipt_holds_a_deleted_id() {
+    tell(
+        |_| {},
+        async |client| {
+            erase(client).await;
+            let purge =
+                |method| client.manage(method, "/v1/namespaces/keyed/purge".into(), Value::Null);
+            purge("POST").await;
+            // Later receipts must not put it off for ever.
+            for key in 10.. {
+                if purge("GET").await["is_purging"] == false {
+                    break;
+                }
+                assert!(key < 50, "the purge did not end");
+                let later =
+                    json!({"upsert_rows": [{"id": key.to_string()}], "return_affected_ids": true});
+                assert_eq!(call(client, 0, key, ("POST", NAMESPACE, later)).await, 200);
+                sleep(ms(10_000)).await;
+            }
+            assert_eq!(holders_of_the_id(client), [""; 0]);
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug purge_leaves_ids")]
+fn a_receipt_keeps_no_deleted_id_past_a_deadline_of_under_five_minutes() {
+    tell(
+        |plan| plan.settings.purge_within = ms(20_000),
+        async |client| {
+            erase(client).await;
+            sleep(freshet_simulation::purge_deadline(&client.fleet.plan.settings)).await;
+            let holders = holders_of_the_id(client);
+            assert!(holders.iter().all(|key| key.contains("/receipts/")), "{holders:?}");
+            assert!(holders.is_empty(), "known bug purge_leaves_ids");
+        },
+    );
+}
