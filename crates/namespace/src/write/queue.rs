@@ -16,8 +16,9 @@ use super::duplicates::Answer;
 use super::identity::Identity;
 use super::lookups::{Fetched, Place};
 
-/// Batches that may wait for their turn: two seconds' worth at the reference load.
-pub(super) const MAX_WAITING_BATCHES: usize = 8192;
+/// Batches that may wait for their turn: eight seconds' worth at the reference load. That outlasts a
+/// handover together with the successor's reading of a million receipts.
+pub(super) const MAX_WAITING_BATCHES: usize = 32_768;
 
 pub(super) type Reply = oneshot::Sender<Answer>;
 

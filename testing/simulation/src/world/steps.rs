@@ -212,6 +212,12 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Likewise holds back its reads of receipts.
+    pub fn hold_receipt_reads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::ReceiptsRead];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
     /// Keeps the process at `sender` from changing the roster, until the result is dropped.
     pub fn refuse_roster_swaps(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::RosterSwap];

@@ -242,3 +242,27 @@ fn a_receipt_keeps_no_deleted_id_past_a_deadline_of_under_five_minutes() {
         },
     );
 }
+
+/// A new owner's first keyed write waits for all the receipts, which may be a million.
+#[test]
+fn writes_at_the_reference_rate_are_held_while_a_new_owner_reads_its_receipts() {
+    let told = world::run(0, async |world| {
+        let client = &Client::new(Fleet::launch(&world, Plan::default()));
+        client.fleet.settle().await;
+        store_receipts(client).await;
+        client.fleet.replace_all().await;
+        client.insist(0, "keyed", &Operation::Exists).await;
+        let owner = client.fleet.holders("keyed")[0];
+        let reading = world.hold_receipt_reads(owner);
+        let writes = (0..16_000).map(async |index| {
+            sleep(ms(index / 4)).await;
+            assert_eq!(call(client, owner, 10 + index, write(index % 100)).await, 200);
+        });
+        let finish_reading = async {
+            sleep(ms(4_000)).await;
+            drop(reading);
+        };
+        tokio::join!(biased; join_all(writes), finish_reading);
+    });
+    told.unwrap();
+}
