@@ -50,7 +50,7 @@ pub enum Pool {
 pub enum Refusal {
     /// No key can ever have more than this.
     Never {
-        /// The most that one reservation can come to.
+        /// The most that one request can hold.
         limit_bytes: u64,
     },
     /// The key has its share already.
@@ -78,9 +78,16 @@ impl Ledger {
         self.limit_bytes / (SHARE_OF_FREE + 1) * SHARE_OF_FREE
     }
 
-    /// Whether `tenant` may have `more`, for a reservation that then comes to `total_bytes`.
-    fn check(&self, tenant: Tenant, more: u64, total_bytes: u64) -> Result<(), Refusal> {
-        if total_bytes > self.largest_bytes() {
+    /// Whether `tenant` may have `more`, for a reservation that then comes to `total_bytes`, and whose
+    /// request holds `other_bytes` besides.
+    fn check(
+        &self,
+        tenant: Tenant,
+        more: u64,
+        total_bytes: u64,
+        other_bytes: u64,
+    ) -> Result<(), Refusal> {
+        if total_bytes.saturating_add(other_bytes) > self.largest_bytes() {
             return Err(Refusal::Never { limit_bytes: self.largest_bytes() });
         }
         let own_bytes = self.by_tenant.get(&tenant).unwrap_or(&0) + more;
@@ -115,7 +122,13 @@ impl Governor {
 
     /// A reservation of nothing yet.
     pub fn reserve(&self, pool: Pool, tenant: Tenant) -> Reservation {
-        Reservation { governor: self.clone(), pool, tenant, bytes: AtomicU64::new(0) }
+        Reservation {
+            governor: self.clone(),
+            pool,
+            tenant,
+            bytes: AtomicU64::new(0),
+            other_bytes: 0,
+        }
     }
 
     /// What all keys hold of `pool`.
@@ -151,9 +164,23 @@ pub struct Reservation {
     tenant: Tenant,
     /// Beyond what is uncharged, it changes only under the ledger's lock.
     bytes: AtomicU64,
+    /// What the same request holds in other reservations, for as long as this one grows.
+    other_bytes: u64,
 }
 
 impl Reservation {
+    /// Says that its request also holds `other_bytes`. Waiting cannot free those, so a request whose
+    /// parts together are too large is told that it can [never](Refusal::Never) fit.
+    pub fn beside(mut self, other_bytes: u64) -> Self {
+        self.other_bytes = other_bytes;
+        self
+    }
+
+    /// What its request holds: this, and all that it stands [beside](Self::beside).
+    pub fn request_bytes(&self) -> u64 {
+        self.other_bytes + self.bytes()
+    }
+
     /// Its size.
     pub fn bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
@@ -249,7 +276,7 @@ impl Reservation {
 
     fn check_in(&self, ledger: &Ledger, before: u64, more: u64) -> Result<(), Refusal> {
         let after = self.charged(before.saturating_add(more));
-        ledger.check(self.tenant, after - self.charged(before), after)?;
+        ledger.check(self.tenant, after - self.charged(before), after, self.other_bytes)?;
         if after > SMALL_BYTES && self.governor.is_short() { Err(Refusal::NotNow) } else { Ok(()) }
     }
 

@@ -14,4 +14,6 @@ pub struct Call {
     pub deadline: Instant,
     /// Placement chose this node, so it may claim a namespace that has no owner.
     pub may_claim: bool,
+    /// The memory that a write holds already, for its body and what that was parsed into.
+    pub held_bytes: u64,
 }

@@ -46,6 +46,11 @@ impl BodyMemory {
         Self { reservation, max_bytes: limits.max_body_bytes }
     }
 
+    /// See [`Reservation::beside`].
+    pub(crate) fn beside(self, other_bytes: u64) -> Self {
+        Self { reservation: self.reservation.beside(other_bytes), ..self }
+    }
+
     /// Refuses a body that could never be accepted.
     pub(crate) fn check_size(&self, bytes: u64) -> Result<(), Error> {
         if bytes > self.max_bytes {

@@ -73,6 +73,7 @@ impl Owner {
             arrived,
             deadline: began + attempt.time_left,
             may_claim: attempt.may_claim,
+            held_bytes: 0,
         };
         let share = Share::new(request.tenant, request.name.as_str());
         let work = Work { request, call, attempt, began, as_follower, share };
@@ -147,10 +148,10 @@ impl Owner {
 
     async fn query(&self, work: &Work<'_>) -> Result<Reply, Failure> {
         self.admission.admit(work.share, work.began)?;
-        let ((query, options), _memory) = self.parse(work, api::parse_query).await?;
+        let ((query, options), parsed) = self.parse(work, api::parse_query).await?;
         let mut is_long = false;
         loop {
-            let account = Account::new(self.reserve(work), is_long);
+            let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), is_long);
             let answer = pin!(self.answer(work, &query, &options, &account));
             match account.run(work.share, answer).await {
                 Err(Stop::TooLong) if !is_long => is_long = true,
@@ -188,14 +189,14 @@ impl Owner {
     }
 
     async fn write(&self, work: &Work<'_>) -> Result<Reply, Failure> {
-        let (write, _memory) = self.parse(work, api::parse_write).await?;
+        let (write, parsed) = self.parse(work, api::parse_write).await?;
         if let api::Write::Copy(CopyRequest { source, .. }) = &write
             && !work.request.grant.as_ref().is_some_and(|grant| grant.covers(source))
         {
             return Ok(Reply::forbidden());
         }
-        let (namespaces, call, identity) =
-            (&self.namespaces, &work.call, self.identity(work).await);
+        let call = &Call { held_bytes: parsed.request_bytes(), ..work.call.clone() };
+        let (namespaces, identity) = (&self.namespaces, self.identity(work).await);
         let refusal = self.check_quotas(work, &write).await?;
         self.check_writable(work)?;
         let is_branch = matches!(&write, api::Write::Copy(request) if request.is_branch);
@@ -299,18 +300,18 @@ impl Owner {
                 namespaces.purge_cache(call).await.map(|()| api::render_purged_cache())?
             }
             Operation::Explain => {
-                let ((request, _), _memory) = self.parse(work, api::parse_query).await?;
+                let ((request, _), parsed) = self.parse(work, api::parse_query).await?;
                 let metadata = namespaces.metadata(call).await?;
                 let explain = move || api::render_explanation(&request, &metadata);
                 // A few bytes of patterns can take long to compile, so the body's size says nothing.
-                let account = Account::new(self.reserve(work), true);
+                let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), true);
                 let explained = self.host.compute(Lane::Query, explain).boxed();
                 account.run(work.share, explained).await.map_err(refusal)??
             }
             Operation::Recall => {
                 self.admission.admit(work.share, work.began)?;
-                let (request, _memory) = self.parse(work, api::parse_recall).await?;
-                let account = Account::new(self.reserve(work), true);
+                let (request, parsed) = self.parse(work, api::parse_recall).await?;
+                let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), true);
                 let measure = async {
                     let recall = namespaces.recall(call, &request).await?;
                     let render = move || api::render_recall(&recall);
@@ -332,7 +333,9 @@ impl Owner {
         let Request { body, gzipped, operation, tenant, .. } = work.request;
         let (memory, is_write) = (self.reserve(work), *operation == Operation::Write);
         // Even a small body is charged, since thousands may be waiting for a proof or a thread.
-        let metered = move |body: &[u8]| {
+        let body_bytes = body.len() as u64;
+        let metered = move |body: &[u8], inflated_bytes: u64| {
+            let memory = memory.beside(body_bytes + inflated_bytes);
             let parse = || {
                 // A write's parser counts for itself. That of a query refuses a longer one, and says why.
                 match body.len() {
@@ -342,18 +345,20 @@ impl Owner {
                 }
                 parser(body)
             };
-            Ok((memory.cover(parse)??, memory))
+            let parsed = memory.cover(parse)??;
+            // An inflated body is dropped once it is parsed.
+            Ok((parsed, memory.beside(body_bytes)))
         };
         // A small gzipped body can inflate a thousandfold.
         if body.len() <= SMALL_BODY_BYTES && !gzipped {
-            return metered(body);
+            return metered(body, 0);
         }
         let (body, gzipped) = (body.clone(), *gzipped);
-        let mut inflated_memory = self.body_memory(*tenant);
+        let mut inflated_memory = self.body_memory(*tenant).beside(body_bytes);
         let parse = move || {
             let body =
                 if gzipped { gzip::inflate(&body, &mut inflated_memory)?.into() } else { body };
-            metered(&body)
+            metered(&body, if gzipped { body.len() as u64 } else { 0 })
         };
         let lane = if is_write { Lane::Write } else { Lane::Query };
         Box::pin(work.share.scope(self.host.compute(lane, parse))).await

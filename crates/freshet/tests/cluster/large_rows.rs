@@ -3,7 +3,8 @@
 use freshet_local::Client;
 use serde_json::json;
 
-use crate::fixture::{Cluster, settled};
+use crate::fixture::{Cluster, settled, until, until_true};
+use crate::serving::gzip;
 use crate::table::Table;
 use crate::tool::tool;
 
@@ -52,4 +53,45 @@ async fn an_export_asks_for_fewer_rows_when_a_page_is_too_large() {
     let starts = text.lines().skip(1).map(|line| line[..line.find(',').unwrap()].to_owned());
     let expected = (0..ROWS / 10).map(|id| format!(r#"{{"id":{id}"#));
     assert_eq!(Vec::from_iter(starts), Vec::from_iter(expected));
+}
+
+/// What all requests hold of the node's memory.
+async fn held_bytes(cluster: &Cluster) -> u64 {
+    let metrics = settled(async || cluster.client(0).get("/metrics").await).await.body;
+    let gauge = r#"freshet_reserved_memory_bytes{pool="requests"} "#;
+    let text = String::from_utf8_lossy(&metrics);
+    text.lines().find_map(|line| line.strip_prefix(gauge)).unwrap().parse().unwrap()
+}
+
+/// Each is alone on an idle node, and each of its parts would fit by itself.
+#[tokio::test]
+async fn a_request_whose_parts_together_can_never_fit_is_too_large() {
+    let cluster = Cluster::start(1, &SMALL_POOL).await;
+    let client = cluster.client(0);
+    let zipping = client.clone().with_header("content-encoding", "gzip");
+    let rows = |count| {
+        let row = |id| json!({"id": id, "text": "x".repeat(100_000)});
+        let schema = json!({"text": {"type": "string", "filterable": false}});
+        json!({"upsert_rows": Vec::from_iter((0..count).map(row)), "schema": schema})
+    };
+    let padded = |body: &str, mebibytes: usize| format!("{body}{}", " ".repeat(mebibytes << 20));
+    Table::new("large", 0).write(&client, &rows(100)).await;
+    let patch = r#"{"patch_by_filter": {"filters": ["And", []], "patch": {"seen": true}}}"#;
+    let query = r#"{"top_k": 100, "include_attributes": true}"#.to_owned() + &" ".repeat(1_800_000);
+    let mut statuses = Vec::new();
+    for (what, client, path, body) in [
+        ("a body and its rows", &client, "", rows(400).to_string().into_bytes()),
+        ("an inflated body and its rows", &zipping, "", gzip(rows(400).to_string().as_bytes())),
+        ("a body and what it inflates to", &zipping, "", gzip(padded(patch, 300).as_bytes())),
+        ("a body and the rows that it reads", &client, "", padded(patch, 58).into_bytes()),
+        ("a query and its answer", &client, "/query", query.into_bytes()),
+    ] {
+        let path = format!("/v2/namespaces/large{path}");
+        until_true("the node is idle", async || held_bytes(&cluster).await == 0).await;
+        let answered = async || {
+            client.send("POST", &path, body.clone()).await.ok().filter(|it| it.status < 500)
+        };
+        statuses.push((what, until("it is answered", answered).await.status));
+    }
+    assert!(statuses.iter().all(|(_, status)| *status == 413), "{statuses:?}");
 }

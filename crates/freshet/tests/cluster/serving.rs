@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use crate::fixture::{Cluster, pause, settled, until_true};
 use crate::table::{Table, page_from, versions};
 
-fn gzip(bytes: &[u8]) -> Vec<u8> {
+pub fn gzip(bytes: &[u8]) -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
     encoder.write_all(bytes).unwrap();
     encoder.finish().unwrap()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_format::{ReadError, Reader};
-use freshet_governor::{Governor, Pool, Tenant, hold, spend, within};
+use freshet_governor::{Governor, Pool, Reservation, Tenant, hold, spend, within};
 use freshet_host::{Lane, Share};
 use freshet_model::{Affected, Batch, Condition, Document, Error, Id, Selection, WriteOutcome};
 use freshet_search::{Snapshot, TestedRows};
@@ -78,6 +78,8 @@ pub(super) struct Resolution {
     tenant: Tenant,
     /// `None` for a write that reads no rows.
     tested: Option<Arc<Tested>>,
+    /// Likewise. It covers the blocks that the write has fetched.
+    blocks_memory: Option<Arc<Reservation>>,
     is_comparing: bool,
 }
 
@@ -103,6 +105,7 @@ impl Resolution {
             governor,
             tenant,
             tested: None,
+            blocks_memory: None,
             is_comparing: false,
         }
     }
@@ -121,6 +124,7 @@ impl Resolution {
         let reader = Loader::new(&tenure.context, &tenure.name).reader();
         reader.pin(fetched.into_iter().flat_map(|fetched| fetched.blocks.iter().cloned()));
         self.tested = fetched.map(|fetched| fetched.tested.clone());
+        self.blocks_memory = fetched.map(|fetched| fetched.memory.clone());
         let Batch { upserts, patches, deletes, .. } = &*self.batch;
         let is_small = upserts.len() + patches.len() + deletes.len() <= INLINE_ROWS
             && self.batch.delete_by_filter.is_none()
@@ -149,6 +153,7 @@ impl Resolution {
         let (reader, committed) = (loader.reader(), self.before.committed.clone());
         reader.pin(std::mem::take(&mut fetched.blocks));
         self.tested = Some(fetched.tested.clone());
+        self.blocks_memory = Some(fetched.memory.clone());
         let step = move |reader: &Reader| Ok((keep(self.metered(reader)?), reader.pinned()));
         match (loader.run_with(reader, Some(Lane::Write), step).await, committed) {
             (Err(Error::Damaged(_)), Some(old))
@@ -167,7 +172,8 @@ impl Resolution {
     /// The rows that it reads and makes are charged until it returns. From then on the backlog
     /// stands for them, or they are dropped.
     fn metered(&self, reader: &Reader) -> Attempted {
-        let memory = self.governor.reserve(Pool::Requests, self.tenant);
+        let held_bytes = self.blocks_memory.as_ref().map_or(0, |memory| memory.request_bytes());
+        let memory = self.governor.reserve(Pool::Requests, self.tenant).beside(held_bytes);
         memory.cover(|| self.resolve(reader)).unwrap_or_else(|refusal| Ok(Err(refusal.into())))
     }
 

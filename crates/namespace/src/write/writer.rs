@@ -123,6 +123,7 @@ impl Writer {
         }
         let place = Arc::new(self.lookups.join(host.now())?);
         let memory = tenure.context.memory.reserve(Pool::Requests, Share::current().tenant);
+        let memory = memory.beside(call.held_bytes);
         let mut fetched =
             Fetched { blocks: Vec::new(), memory: Arc::new(memory), tested: Arc::default() };
         for hand_backs in 0..=MAX_HAND_BACKS {

@@ -98,7 +98,13 @@ impl Strike {
         let (host, name) = (computer.host(), Name::new(&self.namespace).expect("it is valid"));
         computer.host().detach(async move {
             let arrived = host.now();
-            let call = Call { name, arrived, deadline: arrived + MAX_WAIT, may_claim: true };
+            let call = Call {
+                name,
+                arrived,
+                deadline: arrived + MAX_WAIT,
+                may_claim: true,
+                held_bytes: 0,
+            };
             let _ = node.namespaces().metadata(&call).await;
         });
     }

@@ -1,0 +1,21 @@
+# A write that could never fit in memory got a 429 for ever
+
+- **Status:** fixed
+- **Harm:** lost service
+- **Test:** `a_request_whose_parts_together_can_never_fit_is_too_large` in `crates/freshet/tests/cluster/large_rows.rs`
+
+## How it showed
+
+Alone on an idle node of 1 GiB, 120 MB of rows got a 429 every time, and so did a gzipped body that inflated too far. A client that obeys `Retry-After` never ended. Both now get a 413, and the case passes.
+
+## Cause
+
+A request has several reservations: for its body, its inflated body, its rows, the blocks that it reads and its answer. Only one that passed the limit by itself was told that it could never fit. Their sum reached the key's share first.
+
+## Fix
+
+Each reservation is told what its request already holds, and the sum is compared with the most that a key can have. That covers queries, and writes that read rows, too.
+
+## Cost
+
+Eight bytes in each reservation and each call.
