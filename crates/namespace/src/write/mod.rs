@@ -22,6 +22,7 @@ mod receipt_table;
 mod resolve;
 mod saved_receipts;
 mod sequencer;
+mod turned_away;
 mod unlogged;
 mod writer;
 

@@ -26,6 +26,7 @@ use super::queue::{Content, MAX_WAITING_BATCHES, Reading, Reply, Submission, Tic
 use super::receipt_table::ReceiptTable;
 use super::resolve::{Resolution, Sequenced, reads_documents};
 use super::sequencer::Sequencer;
+use super::turned_away::TurnedAway;
 use crate::call::Call;
 use crate::collect::Collector;
 use crate::failure::{Failure, no_longer_owner, unsettled};
@@ -40,6 +41,7 @@ pub(crate) struct Writer {
     pub(super) tenure: Arc<Tenure>,
     queue: mpsc::Sender<(Submission, Reply)>,
     lookups: Lookups,
+    turned_away: TurnedAway,
     group_commit: Arc<AsyncMutex<GroupCommit>>,
 }
 
@@ -55,6 +57,7 @@ impl Writer {
             tenure: tenure.clone(),
             queue,
             lookups: Lookups::default(),
+            turned_away: TurnedAway::default(),
             group_commit: group_commit.clone(),
         };
         writer.tenure.run_until_ended(async move {
@@ -88,8 +91,13 @@ impl Writer {
         let answer = match bound {
             Ok(Some(batch)) => match self.check_room(&batch, identity) {
                 Ok(()) => {
-                    let write = Write { request, batch, bound_to, reading: None };
-                    return Ok(self.sequence(call, identity, write).await?);
+                    let write = Write { request, batch: batch.clone(), bound_to, reading: None };
+                    let judged = self.turned_away.identify(identity, call.arrived);
+                    let answer = self.sequence(call, judged, write).await;
+                    if let Err(Error::Overloaded { .. }) = answer {
+                        self.turned_away.note(&batch, identity, judged, host.now());
+                    }
+                    return Ok(answer?);
                 }
                 Err(refusal @ Error::TooLarge(_)) => Err(refusal),
                 Err(error) => return Err(error.into()),

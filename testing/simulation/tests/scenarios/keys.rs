@@ -266,3 +266,43 @@ fn writes_at_the_reference_rate_are_held_while_a_new_owner_reads_its_receipts() 
     });
     told.unwrap();
 }
+
+#[test]
+fn an_sdks_loop_of_partial_deletes_goes_on_through_backpressure() {
+    tell(
+        |plan| plan.settings.backlog_limit_bytes = 8_192,
+        async |client| {
+            for batch in 0..40 {
+                let rows =
+                    Vec::from_iter((batch * 20..batch * 20 + 20).map(|id| json!({"id": id})));
+                let load = ("POST", NAMESPACE, json!({"upsert_rows": rows}));
+                while call(client, 0, batch, load.clone()).await != 200 {
+                    sleep(ms(500)).await;
+                }
+            }
+            let delete = json!({"delete_by_filter": ["id", "Gte", 0], "delete_by_filter_allow_partial": true});
+            let attempt = |count: u64| {
+                let request =
+                    http::Request::post(NAMESPACE).header("x-stainless-retry-count", count);
+                send(client, 0, request, delete.clone())
+            };
+            let mut refusals = 0;
+            while client.manage("GET", METADATA.into(), Value::Null).await["approx_row_count"] != 0
+            {
+                for count in 0.. {
+                    match attempt(count).await {
+                        200 => break,
+                        status => assert_eq!(status, 429),
+                    }
+                    refusals += 1;
+                    sleep(ms(500)).await;
+                }
+            }
+            assert!(refusals > 0);
+            // The resend of one that was applied is still not applied again.
+            client.await_index("keyed").await;
+            assert_eq!(call(client, 0, 100, write(1)).await, 200);
+            assert_eq!(attempt(1).await, 503);
+        },
+    );
+}
