@@ -14,7 +14,7 @@ A replay read the log in windows, and looked for evidence of a loss only within 
 
 ## Fix
 
-A replay accepts an end only once it has read the 26 slots after it, which is more than an owner has in flight. Longer runs of lost entries are caught by the [floor](wrong_head.md).
+A replay seals an empty slot only once it has read the 26 slots after it, which is more than an owner has in flight. Longer runs of lost entries are caught by the [floor](wrong_head.md).
 Should both fail, a sweep reads the last entry beyond a seal before it discards any, and keeps them and raises the alert if that one was committed. `verify` looks beyond a seal likewise.
 A follower that probes the log refuses if the head or the floor says that its empty slot was filled.
 
@@ -22,4 +22,8 @@ The case that first showed it now passes.
 
 ## Cost
 
-26 more GETs for each open epoch of a takeover, in the same round trip, and none after a tidy release. A log of 4 to 29 entries still takes two round trips.
+26 more GETs in each round trip that a takeover spends on the last epoch, and none after a tidy release.
+
+## What failed
+
+Looking beyond every epoch's end, sealed or not, made seven times the GETs. With 400 namespaces opening at once on a busy machine, queries ran out of time.

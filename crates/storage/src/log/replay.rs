@@ -5,7 +5,7 @@
 //!
 //! An empty slot is normally the end of its epoch. But if a later entry, a seal or the head shows that
 //! it was filled, the bucket has lost something. That is reported as damage, and the slot is left
-//! unsealed so that the object can be put back. So a replay always reads some way beyond the end.
+//! unsealed so that the object can be put back. So a replay reads some way beyond an empty slot.
 
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ use crate::position::{Epoch, Position};
 
 /// Slots read at once. Most logs are empty, so the first window is small; a full backlog then
 /// takes a handful of round trips.
-const WINDOWS: [u64; 4] = [4 + LOOKAHEAD_SLOTS, 64 + LOOKAHEAD_SLOTS, 256, 1024];
+const WINDOWS: [u64; 4] = [4, 64, 256, 1024];
 
 /// More than an owner has entries in flight, so an entry this far beyond a slot says that it was filled.
 pub const LOOKAHEAD_SLOTS: u64 = 26;
@@ -54,6 +54,8 @@ struct EpochLog {
     applied: Position,
     sealed: bool,
     skips_entries: bool,
+    /// Only the last epoch is likely to lack a seal, and so to need a look beyond its end.
+    is_last: bool,
 }
 
 impl Replay {
@@ -90,10 +92,17 @@ impl Replay {
         let starts = (from.epoch.0..head.epoch.0).map(|epoch| from.max(Epoch(epoch).start()));
         let confirmed = head.confirmed_end();
         let read = |next: Position| async move {
-            let entries = Vec::new();
+            let (entries, is_last) = (Vec::new(), next.epoch.next() == head.epoch);
             let applied = if confirmed.epoch == next.epoch { confirmed } else { next };
-            let mut log =
-                EpochLog { entries, next, confirmed, applied, sealed: false, skips_entries };
+            let mut log = EpochLog {
+                entries,
+                next,
+                confirmed,
+                applied,
+                sealed: false,
+                skips_entries,
+                is_last,
+            };
             log.read_on(host, bucket, name).await.map(|()| log)
         };
         stream::iter(starts).map(read).buffered(CONCURRENT_EPOCHS).try_collect().await.map(Self)
@@ -144,7 +153,8 @@ impl EpochLog {
             }
         };
         for round in 0.. {
-            let window = 0..WINDOWS[round.min(WINDOWS.len() - 1)];
+            let beyond = if self.is_last { LOOKAHEAD_SLOTS } else { 0 };
+            let window = 0..WINDOWS[round.min(WINDOWS.len() - 1)] + beyond;
             let slots = Vec::from_iter(window.map(|index| self.next.advance(index)));
             let records = read_slots(host, &slots, read, !self.entries.is_empty()).await?;
             self.take_evidence(&records);
@@ -161,8 +171,8 @@ impl EpochLog {
                         self.skip_loss(name, end.is_some());
                         break;
                     }
-                    // The next window starts here, and shows what lies beyond.
-                    Ok(_) if self.next.advance(LOOKAHEAD_SLOTS) >= window_end => break,
+                    // The next window starts here, and shows what lies beyond. Whoever put a seal has looked.
+                    Ok(None) if self.next.advance(LOOKAHEAD_SLOTS) >= window_end => break,
                     Ok(end) => {
                         self.sealed = end.is_some();
                         return Ok(());
