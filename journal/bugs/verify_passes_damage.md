@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `with_no_names_it_misses_neither_a_lost_head_nor_a_damaged_roster` in `crates/freshet/tests/cluster/verify.rs`; `another_namespaces_entry_or_seal_is_damage` in `testing/simulation/tests/scenarios/damage/log.rs`
+- **Test:** `with_no_names_it_misses_neither_a_lost_head_nor_a_damaged_roster`, `a_roster_that_is_older_than_a_head_is_reported` in `crates/freshet/tests/cluster/verify.rs`; `another_namespaces_entry_or_seal_is_damage` in `testing/simulation/tests/scenarios/damage/log.rs`
 
 ## How it showed
 
@@ -14,7 +14,7 @@ It took its names from `heads/` alone and never read the roster. An entry held i
 
 ## Fix
 
-It lists `floors/` and `namespaces/` too, reads the roster, and judges heads and logs by the rules that a node uses. Entries and seals hold a hash of the name. Those that an earlier build wrote do not, and are believed.
+It lists `floors/` and `namespaces/` too, reads the roster and checks that it knows every owner, and judges heads and logs by the rules that a node uses. Entries and seals hold a hash of the name. Those that an earlier build wrote do not, and are believed.
 
 The case that first showed it now passes.
 

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
 use freshet_bucket::{Bucket, CloudStore, Listed};
-use freshet_cluster::read_roster;
+use freshet_cluster::{Incarnation, read_roster};
 use freshet_host::Host;
 use freshet_model::Name;
 use freshet_storage::verify::{Verification, Verifier};
@@ -49,10 +49,6 @@ async fn verify(arguments: Arguments) -> Result<()> {
         }
     };
     let verifier = Verifier { host: &host, bucket: &bucket, progress: &progress };
-    let roster = read_roster(&bucket).await;
-    if let Err(error) = &roster {
-        writeln!(std::io::stdout(), "roster: NOT SOUND: {error}")?;
-    }
     let names = match namespaces[..] {
         [] => verifier.names().await.with_context(|| format!("listing {url}"))?,
         _ => namespaces,
@@ -62,9 +58,10 @@ async fn verify(arguments: Arguments) -> Result<()> {
 
     let verify = async |name| (name, verifier.verify(name).await);
     let mut results = stream::iter(&names).map(verify).buffered(concurrency.into());
-    let (mut damaged, mut unchecked) = (0, 0);
+    let (mut damaged, mut unchecked, mut newest_owner) = (0, 0, None);
     while let Some((name, result)) = results.next().await {
         damaged += usize::from(result.as_ref().is_ok_and(|found| !found.damage.is_empty()));
+        newest_owner = newest_owner.max(result.as_ref().ok().and_then(|found| found.owner));
         unchecked += usize::from(result.is_err());
         let report = result.map_or_else(
             |error| format!("NOT CHECKED: {error}"),
@@ -73,12 +70,26 @@ async fn verify(arguments: Arguments) -> Result<()> {
         bar.suspend(|| writeln!(std::io::stdout(), "{name}: {report}"))?;
         bar.inc(1);
     }
+    let roster = check_roster(&bucket, newest_owner).await;
+    if let Err(error) = &roster {
+        bar.suspend(|| writeln!(std::io::stdout(), "roster: NOT SOUND: {error}"))?;
+    }
     let all = names.len();
     ensure!(
         damaged + unchecked == 0,
         "of {all} namespaces, {damaged} damaged and {unchecked} not checked"
     );
-    ensure!(roster.is_ok(), "no node can start without the roster");
+    ensure!(roster.is_ok(), "the roster is not sound");
+    Ok(())
+}
+
+/// Call it after reading the heads, so that the roster must know every owner that they name.
+async fn check_roster(bucket: &Bucket, newest_owner: Option<Incarnation>) -> Result<()> {
+    let (roster, _) = read_roster(bucket).await?;
+    // A copy that is still to be adopted gets a version beyond them all.
+    let is_copy = roster.location != bucket.location();
+    let is_current = newest_owner.is_none_or(|owner| owner.admitted <= roster.version);
+    ensure!(is_current || is_copy, "it is older than an owner that a head names");
     Ok(())
 }
 

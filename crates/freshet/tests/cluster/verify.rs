@@ -100,6 +100,17 @@ async fn with_no_names_it_misses_neither_a_lost_head_nor_a_damaged_roster() {
 }
 
 #[tokio::test]
+async fn a_roster_that_is_older_than_a_head_is_reported() {
+    let cluster = stilled().await;
+    let older = read(&cluster, "freshet/roster").await;
+    cluster.node(0).start().await.unwrap();
+    Table::new("still", 16).upsert(&cluster.client(0), 0..10, 5).await;
+    cluster.node(0).kill().await;
+    plant(&cluster, "freshet/roster", Some(older)).await;
+    tool(&cluster, "verify").await.failed("roster: NOT SOUND: it is older");
+}
+
+#[tokio::test]
 async fn a_seal_ends_an_epoch_and_vouches_for_the_entries_before_it() {
     let cluster = stilled().await;
     cluster.node(0).start().await.unwrap();

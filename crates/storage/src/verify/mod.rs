@@ -10,6 +10,7 @@ mod segment;
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_bucket::{Bucket, Listed, parse_upload_note};
+use freshet_cluster::Incarnation;
 use freshet_host::Host;
 use freshet_model::{Error, Name};
 
@@ -31,6 +32,8 @@ const MAX_ROUNDS: usize = 32;
 pub struct Verification {
     /// False if the namespace was deleted, and not written since.
     pub exists: bool,
+    /// Who the head names.
+    pub owner: Option<Incarnation>,
     /// How many segments the head names.
     pub segments: usize,
     /// How many committed entries follow them in the log.
@@ -165,6 +168,7 @@ impl Round<'_> {
     fn conclude(self, listed: Vec<Listed>) -> Verification {
         let mut found = Verification {
             exists: self.head.contents.is_some(),
+            owner: self.head.owner,
             segments: self.head.segments().len(),
             receipt_objects: self.head.receipts.len(),
             ..Verification::default()
