@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost data
-- **Test:** `this_build_never_joins_a_live_older_member_and_names_it`, `this_build_takes_over_once_the_older_members_have_left_or_died`, `an_older_member_that_cannot_be_called_but_is_alive_keeps_its_cluster`, `an_older_member_that_slept_through_the_upgrade_stays_out` in `testing/simulation/tests/membership/features.rs`
+- **Test:** `this_build_never_joins_a_live_older_member_and_names_it`, `this_build_takes_over_once_the_older_members_have_left_or_died`, `an_older_member_that_cannot_be_called_but_is_alive_keeps_its_cluster`, `an_older_member_that_slept_through_the_upgrade_stays_out` in `testing/simulation/tests/membership/features.rs`; `a_bucket_that_an_older_build_wrote_is_served_with_the_same_answers` in `crates/freshet/tests/cluster/older_bucket.rs`
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Segments, heads and messages had changed with no stored feature, so nothing kept
 ## Fix
 
 One feature, `corrections-1`, stands for those changes and for all that the corrections brought. A new cluster has it on. This build joins only where it is on,
-and turns it on by itself once no older member is alive. The roster then requires it, so an older build's tools refuse the cluster too.
+and turns it on by itself once no older member is alive. The roster and every head that this build claims then require it, so an older build's tools refuse the cluster too.
 
 That step cannot be undone, so a silent member is not at once taken for dead: it is evicted with the feature still off, and has six seconds to return.
 A new process that merely cannot call its peers therefore leaves a running cluster as it was.

@@ -14,10 +14,11 @@ The parity of a head's size says whether the namespace exists, and the listing b
 
 ## Fix
 
-A floor's size has the same parity. A name is left out only if both say that it is deleted, or else once its head has been read. A head that is damaged, lost, old or another's is listed, so that whoever goes through all namespaces gets its error.
+A floor's size has the same parity. A name is left out only if both say that it is deleted, or else once its head has been read. For a head that is damaged, lost, old or another's, the floor decides, and without one the name is listed, so that whoever goes through all namespaces gets its error.
+The write that creates a namespace waits for its floor.
 
 The case that first showed it now passes.
 
 ## Cost
 
-Two listings, side by side, in place of one. Two GETs for each deleted name that has no floor, as those that an earlier build deleted.
+A namespace's first write takes one more round trip. Two listings, side by side, in place of one. Two GETs for each deleted name that has no floor, as those that an earlier build deleted.

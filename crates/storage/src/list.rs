@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 
 use crate::current_head::read_current_head;
 use crate::errors::{unavailable, unreachable};
+use crate::floor::Floor;
 use crate::head::Head;
 use crate::paths;
 
@@ -74,7 +75,8 @@ async fn read_page(
     for name in listed.filter_map(|name| Name::new(name).ok()) {
         match (says(&heads, &name), says(&floors, &name)) {
             (Some(false), Some(false)) => {}
-            (head, _) => candidates.push((name, head == Some(true))),
+            (Some(true), Some(true) | None) => candidates.push((name, true)),
+            _ => candidates.push((name, false)),
         }
     }
     let judge = |(name, is_certain): (Name, bool)| async move {
@@ -100,12 +102,19 @@ async fn list_sizes(
     Ok(page.into_iter().filter_map(size).collect())
 }
 
-/// A namespace whose head cannot be believed is listed, so that whoever goes through all gets its error.
+/// A namespace whose head cannot be believed is listed unless its floor says that it was deleted, so
+/// that whoever goes through all gets its error.
 async fn may_exist(bucket: &Bucket, name: &Name) -> Result<bool, Error> {
-    match read_current_head(&bucket.replaying(), name).await {
-        Ok(saved) => Ok(saved.is_some_and(|saved| saved.head.contents.is_some())),
+    let bucket = &bucket.replaying();
+    let exists = match read_current_head(bucket, name).await {
+        Err(Error::Damaged(_)) => {
+            Floor::read(bucket, name).await.map(|it| it.is_none_or(|it| it.exists))
+        }
+        saved => saved.map(|it| it.is_some_and(|saved| saved.head.contents.is_some())),
+    };
+    match exists {
         Err(Error::Damaged(_) | Error::Unsupported(_)) => Ok(true),
-        Err(error) => Err(error),
+        exists => exists,
     }
 }
 

@@ -201,5 +201,9 @@ async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> 
     }));
     head.applied = Some(committed.entry.position.next());
     let creation = HeadChange { head, outputs: vec![], update: Update::Append(committed) };
-    change_head(tenure, collector, &mut saved, creation).await
+    change_head(tenure, collector, &mut saved, creation).await?;
+    drop(saved);
+    // Should the head be damaged, listing goes by the floor.
+    tenure.await_floor(tenure.context.host.now() + PROOF_LIMIT).await;
+    Ok(())
 }

@@ -132,7 +132,7 @@ async fn use_and_put_back(rig: &Rig, sound: &Sound, shape: Shape, key: &str) {
     assert_eq!(&rig.rows(TWIN).await, twins);
     let rows = rig.rows(NAME).await;
     assert!(rows == *expected || rows == Err(500) && !damage.is_empty(), "{rows:?} {damage:?}");
-    assert!(rig.is_listed(NAME).await || shape == Shape::Deleted);
+    assert_eq!(rig.is_listed(NAME).await, shape != Shape::Deleted);
     let has_extra =
         shape != Shape::Deleted && rig.try_write(NAME, &[EXTRA], &[], None).await == 200;
     assert!(!(has_extra && shape == Shape::Held), "the hold was lifted");

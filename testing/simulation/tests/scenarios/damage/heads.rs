@@ -118,6 +118,17 @@ fn a_head_that_is_cut_short_stays_in_the_listing_and_a_deleted_namespace_does_no
     });
 }
 
+#[test]
+fn a_namespace_whose_head_is_lost_is_listed_from_the_moment_that_its_creation_is_acknowledged() {
+    tell_afresh(async |rig| {
+        rig.write(NAME, &[1], &[]).await;
+        rig.kill_all();
+        rig.replace(HEAD, None);
+        rig.restart_node().await;
+        assert!(rig.is_listed(NAME).await);
+    });
+}
+
 /// The bucket is then exactly what it would be had the second write's fold never been published.
 #[test]
 #[should_panic(expected = "known bug wrong_head")]
