@@ -8,6 +8,7 @@ use super::*;
 /// Has the same history as `NAME`, so that its objects fit the same places.
 const TWIN: &str = "twin";
 const EXTRA: u64 = 999;
+const FIRST_IDS: std::ops::Range<u64> = 0..40;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Shape {
@@ -40,7 +41,7 @@ async fn build(rig: &Rig, shape: Shape) -> Sound {
     if shape == Shape::Folded {
         both(&|name| Step::Ballast(name)).await;
     }
-    both(&|name| Step::Fold(name, 0..40)).await;
+    both(&|name| Step::Fold(name, FIRST_IDS)).await;
     if shape == Shape::Reborn {
         both(&|name| Step::Delete(name)).await;
     }
@@ -80,8 +81,7 @@ impl Step<'_> {
                 rig.index(name).await;
             }
             Self::Fold(name, ids) => {
-                let (key, ids) = (ids.end.to_string(), Vec::from_iter(ids));
-                assert_eq!(rig.try_write(name, &ids, &[ids[0] / 2 + 1_000], Some(&key)).await, 200);
+                assert_eq!(write_with_key(rig, name, ids).await, 200);
                 rig.index(name).await;
             }
             Self::Append(name, ids) => rig.append(name, ids).await,
@@ -89,6 +89,12 @@ impl Step<'_> {
             Self::Delete(name) => assert_eq!(rig.delete(name).await, 200),
         }
     }
+}
+
+/// It also deletes the row before its first.
+async fn write_with_key(rig: &Rig, name: &str, ids: std::ops::Range<u64>) -> u16 {
+    let (key, deletes) = (ids.end.to_string(), Vec::from_iter(ids.start.checked_sub(1)));
+    rig.try_write(name, &Vec::from_iter(ids), &deletes, Some(&key)).await
 }
 
 /// `heads`, `floors`, `chores`, `log`, `segments`, `receipts` or `checkpoints`.
@@ -133,11 +139,15 @@ async fn use_and_put_back(rig: &Rig, sound: &Sound, shape: Shape, key: &str) {
     let rows = rig.rows(NAME).await;
     assert!(rows == *expected || rows == Err(500) && !damage.is_empty(), "{rows:?} {damage:?}");
     assert_eq!(rig.is_listed(NAME).await, shape != Shape::Deleted);
+    // Applied a second time, it would bring a deleted row back.
+    let resent = write_with_key(rig, NAME, FIRST_IDS).await;
+    assert!(resent == 200 || resent == 500, "{resent}");
     let has_extra =
         shape != Shape::Deleted && rig.try_write(NAME, &[EXTRA], &[], None).await == 200;
     assert!(!(has_extra && shape == Shape::Held), "the hold was lifted");
     sleep(SWEEPING_TIME).await;
-    assert!(rows == *expected || rig.keys("namespaces/tenant/").is_superset(&before));
+    // One that takes writes also replaces objects. The repair then shows that none was needed.
+    assert!(rows == *expected || has_extra || rig.keys("namespaces/tenant/").is_superset(&before));
 
     rig.kill_all();
     rig.replace(key, Some(sound.objects[key].clone()));
@@ -151,7 +161,8 @@ async fn delete_and_load_again(rig: &Rig, shape: Shape) {
         rig.set_read_only(NAME, false).await;
     }
     assert!(matches!(rig.delete(NAME).await, 200 | 404));
-    rig.write(NAME, &[EXTRA], &[]).await;
+    // An import sends a key with each batch.
+    assert_eq!(rig.try_write(NAME, &[EXTRA], &[], Some("load")).await, 200);
     rig.restart_node().await;
     assert_eq!(old_rows(rig, true).await, Ok(json!([])));
 }
