@@ -147,18 +147,24 @@ fn an_owner_that_dies_before_its_marker_is_saved_leaves_no_entry_behind() {
 #[test]
 fn a_failed_attempt_that_lands_after_its_entry_was_collected_is_collected_too() {
     tell(purge_soon, async |client| {
-        let storage = &client.fleet.world.storage;
-        create(client).await;
-        storage.set_weather(Weather { late_landing: 0.5, ..Weather::fair(100..=200) });
-        join_all((0..20).map(async |turn| {
-            sleep(ms(50 * turn)).await;
-            // Unrecorded, since the deletion hides the order in which they were applied.
-            client.insist(client.unique(), NAME, &upsert(client, [7], 0)).await
-        }))
-        .await;
-        storage.set_weather(Weather::fair(100..=200));
-        client.perform(NAME, Operation::Delete).await;
-        sleep(ms(1_000)).await;
+        let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
+        // It is chance whether an attempt is late enough, so the story is staged until one is.
+        for _ in 0..5 {
+            create(client).await;
+            storage.set_weather(Weather { late_landing: 0.5, ..Weather::fair(100..=200) });
+            join_all((0..20).map(async |turn| {
+                sleep(ms(50 * turn)).await;
+                // Unrecorded, since the deletion hides the order in which they were applied.
+                client.insist(client.unique(), NAME, &upsert(client, [7], 0)).await
+            }))
+            .await;
+            storage.set_weather(Weather::fair(100..=200));
+            client.perform(NAME, Operation::Delete).await;
+            sleep(ms(1_000)).await;
+            if world.wait_for(ms(20_000), || !traces(client).is_empty()).await.is_some() {
+                break;
+            }
+        }
         await_late_arrival(client).await;
         expect_purge(client).await;
     });
