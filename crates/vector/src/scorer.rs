@@ -25,6 +25,8 @@ const BATCH_NANOS: u64 = 20_000;
 /// A cluster is sifted if one of its rows in this many matches. Otherwise their codes are fewer
 /// lines of memory than its signs.
 const SIFTED_SHARE_DIVISOR: u32 = 5;
+/// With this much widening, signs are allowed as many deviations as codes are.
+const MIN_SIGN_WIDENING: f32 = 2.0;
 /// Every row is a contender until there is a cutoff, so at first they are offered this few at a time.
 const FIRST_OFFER_ROWS: usize = 48;
 
@@ -157,7 +159,10 @@ impl<'a, 't> Scorer<'a, 't> {
         }
         if sifted > 0 {
             let bounds = Bounds::new(target, self.tally, floats::largest(distances));
-            let margin = bounds.margin_for(signs::allowed_error(directory));
+            // The allowance counts on the widening that an answer's first row brings. A first row that
+            // is far nearer than the others brings none.
+            let lacking = (MIN_SIGN_WIDENING / self.tally.shortlist.cutoff().widening()).max(1.0);
+            let margin = bounds.margin_for(lacking * signs::allowed_error(directory));
             let threshold = Threshold { margin, limit: bounds.limit };
             sieve.sift(target.tables(), threshold, &mut self.tally.spans.words);
             RowCounts::add(|counts| &mut counts.sifted, sifted);

@@ -15,8 +15,7 @@ use crate::index::Directory;
 use crate::kernels::{floats, sieve};
 
 /// The error that is allowed for in signs, in units of their scale. It is half of the typical error of
-/// normally distributed values, which rotation provides. That loses no recall, since the cutoff with
-/// which they are compared is cautious already, and is lowest only when the search ends.
+/// normally distributed values, which rotation provides. The [scorer](crate::scorer) allows twice that at least.
 pub fn allowed_error(directory: &Directory) -> f32 {
     let signs = directory.sign_dimensions() as f32;
     let share = signs / directory.code_shape().dimensions() as f32;
