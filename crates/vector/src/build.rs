@@ -17,7 +17,7 @@ use crate::kmeans::Cluster;
 use crate::mapping::MappingPages;
 use crate::paged_array::PagedArray;
 use crate::points::{Points, map_tasks};
-use crate::rotation::rotate;
+use crate::rotation::Rotation;
 use crate::signs::Signs;
 use crate::{home, kmeans};
 
@@ -84,6 +84,15 @@ pub struct IndexBuilder<'a> {
 impl<'a> IndexBuilder<'a> {
     /// Clusters `vectors` (there may be none), each of the attribute's length and precision.
     pub fn new(attribute: &VectorAttribute, vectors: &[&'a [f32]], seed: u64) -> Self {
+        Self::with_rotation(attribute, vectors, seed, Rotation::Mixing)
+    }
+
+    pub(crate) fn with_rotation(
+        attribute: &VectorAttribute,
+        vectors: &[&'a [f32]],
+        seed: u64,
+        rotation: Rotation,
+    ) -> Self {
         let frame = Frame::around(attribute.metric, attribute.dimensions as usize, vectors);
         let points = Points::new(&frame, vectors);
         let width = code_width(vectors.len(), attribute.dimensions as usize);
@@ -94,6 +103,7 @@ impl<'a> IndexBuilder<'a> {
             width,
             beyond_codes: beyond_codes(&frame, vectors),
             frame,
+            rotation,
             code_error: 0.0,
             worst_code_error: Some(0.0),
             inner_radii: Vec::new(),
@@ -314,7 +324,7 @@ impl<'a> IndexBuilder<'a> {
             cluster += usize::from(row == starts[cluster + 1]);
             let centroid = &self.centroids[cluster];
             let extra_distance = frame.place(self.vector(row), &mut point);
-            rotate(&mut point);
+            self.directory.rotation.apply(&mut point);
             floats::add_scaled(&mut point, centroid, -1.0);
             visit(&point, centroid, extra_distance);
         }
@@ -332,7 +342,7 @@ fn encode_centroids<'c>(
     let decode = |centroid: &Vec<f32>| {
         let (mut rotated, mut decoded) = (centroid.clone(), vec![0.0; shape.dimensions()]);
         rotated.resize(shape.dimensions(), 0.0);
-        rotate(&mut rotated);
+        directory.rotation.apply(&mut rotated);
         codes.push(&rotated, |_, scale, odd| {
             floats::add_scaled(&mut decoded, odd, scale);
             floats::dot(&decoded, &decoded)

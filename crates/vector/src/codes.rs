@@ -11,10 +11,9 @@
 
 use zerocopy::IntoBytes;
 
-use crate::frame::Frame;
+use crate::index::Directory;
 use crate::kernels::{Batch, CodeLayout, CodeRows, Factors, Weights, Width, floats};
 use crate::recycled::Recycled;
-use crate::rotation::rotate;
 
 /// A vector shorter than this is coded as zero, since its squares would underflow.
 pub const NEGLIGIBLE_LENGTH: f32 = 1e-15;
@@ -55,9 +54,15 @@ impl RoundedQuery {
 
     /// Becomes the rotated point of `vector`, whose [normalizer](crate::frame::normalizer) is `scale`.
     /// It is worked out in `point`, which has the codes' dimensions.
-    pub fn set_vector(&mut self, frame: &Frame, vector: &[f32], scale: f64, point: &mut [f32]) {
-        frame.place_scaled(vector, scale, point);
-        rotate(point);
+    pub fn set_vector(
+        &mut self,
+        directory: &Directory,
+        vector: &[f32],
+        scale: f64,
+        point: &mut [f32],
+    ) {
+        directory.frame.place_scaled(vector, scale, point);
+        directory.rotation.apply(point);
         self.set(point);
     }
 

@@ -99,9 +99,9 @@ impl<'a> Homes<'a> {
     }
 
     fn of(&mut self, vector: &[f32]) -> Option<u32> {
-        let Self { directory: Directory { frame, groups, .. }, centroids, point, query, start } =
-            self;
-        query.set_vector(frame, vector, normalizer(frame.metric, vector), point);
+        let Self { directory, centroids, point, query, start } = self;
+        let Directory { frame, groups, .. } = directory;
+        query.set_vector(directory, vector, normalizer(frame.metric, vector), point);
         let clusters =
             (centroids.bytes.len() / centroids.shape.row_bytes()) as u32 - groups.count();
         let Ok(()) = start.find(groups, clusters, |numbers, distances| {

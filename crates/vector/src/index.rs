@@ -27,6 +27,7 @@ use crate::kernels::sieve::PAIR_DIMENSIONS;
 use crate::kernels::{CodeLayout, Width, sieve};
 use crate::mapping::{Mapping, MappingPages};
 use crate::paged_array::PagedArray;
+use crate::rotation::Rotation;
 
 /// Large, because a query looks up each block that it touches, and scans much of it.
 const CODE_BLOCK_BYTES: usize = 320 << 10;
@@ -45,6 +46,8 @@ const FEW_SHORT_ROWS: u32 = 1024;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Directory {
     pub(crate) frame: Frame,
+    #[serde(default)]
+    pub(crate) rotation: Rotation,
     pub(crate) precision: Precision,
     pub(crate) width: Width,
     /// Whether the vectors are too large or too small for codes to tell them apart.
@@ -117,7 +120,12 @@ impl Directory {
     /// Whether even an approximate search should read the full vectors and leave the codes.
     pub(crate) fn is_better_scanned(&self) -> bool {
         self.beyond_codes
+            || !self.is_well_rotated()
             || self.frame.center.len() <= SHORT_DIMENSIONS && self.rows() <= FEW_SHORT_ROWS
+    }
+
+    fn is_well_rotated(&self) -> bool {
+        self.rotation.spreads(self.code_shape().dimensions())
     }
 
     /// Where its full vector lies in each row's record of vectors.
@@ -245,6 +253,12 @@ impl Index {
             Some(mapping) => mapping.want_rows_at(positions),
             None => self.rows.want_locations(positions, reader),
         }
+    }
+
+    /// Whether it has an earlier version's codes that cannot be trusted. It is searched exactly, which
+    /// is slow, so it should be built again.
+    pub fn is_outdated(&self) -> bool {
+        !self.directory.is_well_rotated()
     }
 
     /// Where its codes are to be had.

@@ -1,7 +1,7 @@
 //! Divides the clusters of several segments among *regions* of the space that weigh about the same.
 //!
 //! It is k-means over the centroids, in which a region takes no more than its capacity. How well it
-//! does affects only how many regions a search has to look into.
+//! does affects only speed, so it may be poor among segments whose rotations differ.
 
 use std::ops::Range;
 
@@ -12,7 +12,6 @@ use rand::seq::IndexedRandom;
 
 use crate::index::Index;
 use crate::kernels::{CodeRows, floats};
-use crate::rotation::rotate;
 
 const PASSES: usize = 10;
 
@@ -25,7 +24,7 @@ impl Index {
         let shape = self.directory.centroid_shape();
         let mut origin = self.directory.frame.center.clone();
         origin.resize(shape.dimensions(), 0.0);
-        rotate(&mut origin);
+        self.directory.rotation.apply(&mut origin);
         let (mut round, mut clusters) = (Round::default(), Vec::new());
         for numbers in self.centroids.ranges() {
             let block = round.attempt(self.block(&self.centroids, numbers.start, reader))?;

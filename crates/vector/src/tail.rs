@@ -20,9 +20,11 @@ use crate::frame::{Frame, MAX_COORDINATE};
 use crate::kernels::MAX_DIMENSIONS;
 use crate::kernels::{Batch, CodeLayout, Width, floats, prefetch, select};
 use crate::recycled::Recycled;
-use crate::rotation::rotate;
+use crate::rotation::Rotation;
 use crate::top_k::TopK;
 
+/// The bound allows for each code's worst error, so it holds under any rotation. This one rounds less.
+pub const ROTATION: Rotation = Rotation::Overlapping;
 /// A window's fine codes are at most this large, so that they stay in the processor's cache for
 /// the other searches that share a pass.
 const MAX_WINDOW_BYTES: usize = 512 << 10;
@@ -64,7 +66,7 @@ impl TailVectors {
         let mut point = vec![0.0; fine.dimensions()];
         for vector in floats {
             let extra_distance = frame.place(vector, &mut point);
-            rotate(&mut point);
+            ROTATION.apply(&mut point);
             for codes in &mut prefilters {
                 codes.push(&point, |squared_length, _, _| {
                     discounted(squared_length + extra_distance, point.len())
@@ -95,7 +97,7 @@ impl Rotated {
     fn new(vector: &[f32], scale: f64, shape: CodeLayout) -> Self {
         let mut values = vec![0.0; shape.dimensions()];
         floats::center_into(vector, scale, &vec![0.0; vector.len()], MAX_COORDINATE, &mut values);
-        rotate(&mut values);
+        ROTATION.apply(&mut values);
         let length = floats::dot(&values, &values).sqrt();
         let error =
             if length < MAX_COORDINATE / 4.0 { ROTATION_ERROR * length } else { f32::INFINITY };

@@ -243,10 +243,11 @@ impl Segment {
         self.holds(attribute) && self.indexes.texts.get(attribute, analysis).is_none()
     }
 
-    /// Whether a merge must bring it up to `schema`: it lacks a text index that is asked for, or holds
-    /// values of a dropped attribute.
+    /// Whether a merge must bring it up to `schema`: it lacks a text index that is asked for, holds
+    /// values of a dropped attribute, or has vector codes that searches cannot use.
     pub fn needs_text_index(&self, schema: &Schema) -> bool {
         self.directory.attributes.iter().any(|attribute| schema.is_dropped(*attribute))
+            || self.indexes.vectors.are_outdated()
             || searchable(schema)
                 .any(|(attribute, analysis)| self.lacks_text_index(attribute, &analysis))
     }

@@ -12,6 +12,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 
+use crate::rotation::Rotation;
 use crate::*;
 
 pub const METRICS: [Metric; 2] = [Metric::EuclideanSquared, Metric::Cosine];
@@ -135,12 +136,21 @@ pub struct Found {
 impl Fixture {
     /// The first vectors go to segments of `segment_rows`, and the rest to chunks of 500.
     pub fn new(attribute: VectorAttribute, vectors: Vec<Vec<f32>>, segment_rows: &[usize]) -> Self {
+        Self::with_rotation(attribute, vectors, segment_rows, Rotation::Mixing)
+    }
+
+    pub fn with_rotation(
+        attribute: VectorAttribute,
+        vectors: Vec<Vec<f32>>,
+        segment_rows: &[usize],
+        rotation: Rotation,
+    ) -> Self {
         let (mut blocks, mut fronts) = (Blocks::default(), Blocks::default());
         let mut start = 0;
         let mut segments = Vec::new();
         for (object, rows) in (0..).map(ObjectId).zip(segment_rows) {
             let inputs: Vec<&[f32]> = vectors[start..][..*rows].iter().map(|v| &v[..]).collect();
-            let mut builder = IndexBuilder::new(&attribute, &inputs, 7);
+            let mut builder = IndexBuilder::with_rotation(&attribute, &inputs, 7, rotation);
             let positions = builder.order().iter().map(|&input| start + input as usize).collect();
             let mut writer = BlockWriter::new(object);
             let mut table = RowWriter::new(builder.place_in_record(0), &writer);

@@ -6,6 +6,7 @@ mod fixture;
 mod large;
 mod long;
 mod recall;
+mod rotation;
 mod storage;
 mod tail;
 mod uneven;

@@ -14,7 +14,7 @@ use super::fixture::{METRICS, attribute, noise};
 use crate::codes::Codes;
 use crate::frame::Frame;
 use crate::kernels::{CodeLayout, Width, for_each_instruction_set};
-use crate::rotation::rotate;
+use crate::tail::ROTATION;
 use crate::top_k::TopK;
 use crate::{Candidates, Nearest, Neighbor, Part, Parts, TailVectors, dot};
 
@@ -164,13 +164,13 @@ fn error_directions(rows: &Rows, width: Width) -> Rows {
     let rotated_axes = Vec::from_iter((0..dimensions).map(|axis| {
         let mut point = vec![0.0; dimensions];
         point[axis] = 1.0;
-        rotate(&mut point);
+        ROTATION.apply(&mut point);
         point
     }));
     let direction = |row: &Vec<f32>| {
         let (mut point, mut error) = (vec![0.0; dimensions], Vec::new());
         frame.place(row, &mut point);
-        rotate(&mut point);
+        ROTATION.apply(&mut point);
         Codes::with_capacity(CodeLayout::new(width, dimensions), 1).push(
             &point,
             |_, scale, code| {

@@ -47,6 +47,11 @@ impl VectorIndexes {
         schema.vectors.iter().skip(self.0.len()).map(bytes).sum()
     }
 
+    /// Whether an earlier version's codes leave any of them to be searched exactly.
+    pub fn are_outdated(&self) -> bool {
+        self.0.iter().any(Index::is_outdated)
+    }
+
     /// The index whose clusters the segment's rows follow.
     pub fn first(&self) -> Option<&Index> {
         self.0.first()
