@@ -93,6 +93,19 @@ pub enum Ranking {
 }
 
 impl Ranking {
+    /// The same ranking, with `kNN` in place of `ANN`.
+    #[must_use]
+    pub fn made_exact(mut self) -> Self {
+        let ranking = match &mut self {
+            Self::PerGroup { ranking, .. } => &mut **ranking,
+            ranking => ranking,
+        };
+        if let Self::Nearest { exact, .. } = ranking {
+            *exact = true;
+        }
+        self
+    }
+
     /// The order, before any limit on groups thins it.
     pub fn ungrouped(&self) -> &Self {
         if let Self::PerGroup { ranking, .. } = self { ranking } else { self }

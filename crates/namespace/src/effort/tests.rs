@@ -48,7 +48,7 @@ impl Trial {
     }
 
     fn effort(&self, target: RecallTarget) -> Effort {
-        self.tuning.effort(VectorId::FIRST, self.class, target)
+        self.tuning.effort(VectorId::FIRST, target)
     }
 
     /// From 0 to 1.

@@ -1,4 +1,6 @@
-//! One replica's efforts, for each vector attribute, target and class of query.
+//! One replica's efforts, for each vector attribute and target.
+//!
+//! All classes of query get what the hardest needs, so that the pages of one ranking get the same.
 //!
 //! A query waits for no lock here and allocates nothing: it reads an atomic number, and adds
 //! to a few others. Audits publish it from behind a lock. An attribute takes no memory until it
@@ -44,8 +46,8 @@ pub(crate) struct Tuning {
 }
 
 struct Attribute {
-    /// By target, and then by class.
-    steps: [[AtomicU8; QueryClass::COUNT]; RecallTarget::COUNT],
+    /// By target.
+    steps: [AtomicU8; RecallTarget::COUNT],
     classes: [Class; EXACT + 1],
     learned: Mutex<Learned>,
 }
@@ -72,9 +74,9 @@ struct Learned {
 
 impl Tuning {
     /// What a search of `attribute` should make, to hold `target`.
-    pub fn effort(&self, attribute: VectorId, class: QueryClass, target: RecallTarget) -> Effort {
+    pub fn effort(&self, attribute: VectorId, target: RecallTarget) -> Effort {
         self.known(attribute).map_or(Effort::for_target(target.share()), |attribute| {
-            Effort::from_step(attribute.steps[target.number()][class.number()].load(Relaxed).into())
+            Effort::from_step(attribute.steps[target.number()].load(Relaxed).into())
         })
     }
 
@@ -156,7 +158,7 @@ impl Tuning {
 impl Attribute {
     fn new() -> Box<Self> {
         let attribute = Box::new(Self {
-            steps: std::array::from_fn(|_| std::array::from_fn(|_| AtomicU8::default())),
+            steps: Default::default(),
             classes: std::array::from_fn(|_| Class::default()),
             learned: Mutex::default(),
         });
@@ -173,11 +175,13 @@ impl Attribute {
 
     /// Lets queries see what has been learned.
     fn publish(&self, Learned { classes, cost, .. }: &Learned) {
-        for (number, evidence) in classes.iter().enumerate() {
-            for (steps, target) in self.steps.iter().zip(RecallTarget::all()) {
-                steps[number].store(evidence.effort(target).step() as u8, Relaxed);
-            }
-            self.classes[number].bid.store(bid(evidence.eagerness(), *cost).to_bits(), Relaxed);
+        for (step, target) in self.steps.iter().zip(RecallTarget::all()) {
+            let effort =
+                classes.iter().map(|it| it.effort(target)).fold(Effort::LEAST, Effort::max);
+            step.store(effort.step() as u8, Relaxed);
+        }
+        for (class, evidence) in self.classes.iter().zip(classes) {
+            class.bid.store(bid(evidence.eagerness(), *cost).to_bits(), Relaxed);
         }
     }
 

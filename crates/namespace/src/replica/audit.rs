@@ -16,7 +16,7 @@ use freshet_cache::State as Cached;
 use freshet_governor::Tenant;
 use freshet_host::{Instant, Lane, Share};
 use freshet_model::request::Subquery;
-use freshet_model::{Error, Output, Projection, Query, Ranking, VectorId};
+use freshet_model::{Error, Output, Projection, Query, VectorId};
 use freshet_search::{Effort, Search, Snapshot};
 use freshet_storage::errors::unavailable;
 use parking_lot::Mutex;
@@ -114,13 +114,7 @@ fn only_distances(mut query: Query) -> Query {
 /// The query, with `kNN` in place of `ANN`.
 fn made_exact(mut query: Query) -> Query {
     if let Output::Rows { ranking, .. } = &mut query.output {
-        let ranking = match ranking {
-            Ranking::PerGroup { ranking, .. } => &mut **ranking,
-            ranking => ranking,
-        };
-        if let Ranking::Nearest { exact, .. } = ranking {
-            *exact = true;
-        }
+        *ranking = ranking.clone().made_exact();
     }
     query
 }

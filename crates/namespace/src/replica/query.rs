@@ -180,7 +180,7 @@ impl Replica {
         let served = query.approximated().and_then(|attribute| {
             let target = target.unwrap_or(snapshot.schema().vector(attribute)?.target());
             let class = audit::class_of(&query);
-            let effort = self.tuning.effort(attribute, class, target);
+            let effort = self.tuning.effort(attribute, target);
             Some(Served { attribute, class, effort, is_approximate: false })
         });
         let mut search = plan(&self.context, snapshot.clone(), query).await;

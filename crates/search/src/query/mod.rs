@@ -10,6 +10,7 @@ mod highlight;
 mod lookup;
 mod nearest;
 mod ordered;
+mod pages;
 mod rows;
 mod scope;
 mod scored;
@@ -31,10 +32,11 @@ use self::groups::Groups;
 pub use self::lookup::TestedRows;
 use self::nearest::ByDistance;
 use self::ordered::ByField;
+use self::pages::Pages;
 use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
 use self::scored::{ByScore, text_nanos};
-use self::staged::Staged;
+use self::staged::{Staged, Stages};
 use crate::Snapshot;
 use crate::predicate::{Prepared, Test};
 use crate::scan::Window;
@@ -69,7 +71,7 @@ enum Work {
     Aggregates(Aggregates),
     Groups(Box<Groups>),
     /// A ranking that takes several simpler searches, the one in progress, and the effort for the rest.
-    Staged(Box<(Staged, Search, Effort)>),
+    Staged(Box<(Box<dyn Stages>, Search, Effort)>),
     /// Attributes to compute, the search for the rows, and those once it has found them.
     Computing(Box<(Computing, Search, Option<Vec<Row>>)>),
     /// No rows are asked for, or the namespace has no vectors to rank.
@@ -91,6 +93,7 @@ impl Search {
     /// Plans `query`.
     pub fn new(snapshot: Snapshot, query: Query) -> Self {
         let (schema, segments) = (snapshot.schema(), snapshot.live_segments().len());
+        let is_approximate = query.approximated().is_some();
         // Work that makes searches of its own takes the filter for those.
         let mut filter = query.filter;
         let work = match query.output {
@@ -110,6 +113,9 @@ impl Search {
                 let page = ResultPage { offset, limit, projection };
                 match ranking {
                     _ if limit == 0 => Work::Nothing,
+                    _ if offset > 0 && is_approximate => {
+                        Self::stage(&snapshot, Pages::new(ranking, filter.take(), page))
+                    }
                     Ranking::Nearest { attribute, vector, exact } => {
                         if let Some(present) =
                             schema.vector(attribute).and_then(|it| it.filter_for_presence())
@@ -140,9 +146,9 @@ impl Search {
         Self { scope: Scope::new(snapshot, filter), work, is_approximate: false }
     }
 
-    fn stage(snapshot: &Snapshot, staged: Staged) -> Work {
+    fn stage(snapshot: &Snapshot, staged: impl Stages + 'static) -> Work {
         let first = Self::new(snapshot.clone(), staged.query());
-        Work::Staged(Box::new((staged, first, Effort::LEAST)))
+        Work::Staged(Box::new((Box::new(staged), first, Effort::LEAST)))
     }
 
     /// Sets how hard an approximate search tries, before it is run.
@@ -162,7 +168,6 @@ impl Search {
     /// Whether a search that has run may have missed a nearer row.
     pub fn is_approximate(&self) -> bool {
         match &self.work {
-            Work::Staged(work) if !work.0.is_filling() => work.1.is_approximate(),
             Work::Computing(work) => work.1.is_approximate(),
             _ => self.is_approximate,
         }
@@ -260,7 +265,7 @@ impl Search {
             Work::Aggregates(aggregates) => return aggregates.run(scope, reader),
             Work::Groups(groups) => return groups.run(scope, reader),
             Work::Staged(work) => {
-                return Self::run_stages(work, scope, &mut self.is_approximate, reader)
+                return Self::run_stages(work, &mut self.is_approximate, scope, reader)
                     .map(Answer::Rows);
             }
             Work::Computing(work) => return Self::compute(work, scope, reader).map(Answer::Rows),
@@ -286,16 +291,17 @@ impl Search {
     }
 
     fn run_stages(
-        (staged, search, effort): &mut (Staged, Self, Effort),
-        scope: &Scope,
+        (staged, search, effort): &mut (Box<dyn Stages>, Self, Effort),
         is_approximate: &mut bool,
+        scope: &Scope,
         reader: &Reader,
     ) -> Result<Vec<Row>, ReadError> {
         loop {
-            if let Some(rows) = staged.absorb(search.run(reader)?.into_rows()) {
+            let found = search.run(reader)?.into_rows();
+            *is_approximate |= search.is_approximate();
+            if let Some(rows) = staged.absorb(found) {
                 return Ok(rows);
             }
-            *is_approximate = search.is_approximate();
             // The next search mostly reads other rows.
             if reader.pinned_bytes() > Window::MAX_BYTES {
                 reader.unpin_all();

@@ -19,6 +19,15 @@ const LEAST_ROWS_ASKED: usize = 32;
 /// It then asks for twice as many each time, up to this.
 const MOST_ROWS_ASKED: usize = FIRST_SURPLUS * MAX_QUERY_ROWS;
 
+/// An answer that takes several searches, one after another.
+pub(super) trait Stages: Send {
+    /// What to ask next.
+    fn query(&self) -> Query;
+
+    /// Takes in the rows that [`Self::query`] returned, and gives the answer if that is now known.
+    fn absorb(&mut self, found: Vec<Row>) -> Option<Vec<Row>>;
+}
+
 pub(super) struct Staged {
     page: ResultPage,
     /// What each stage reads, which includes the fields that the rule looks at.
@@ -77,9 +86,10 @@ impl Staged {
         projection.widen(fields);
         Self { page, projection, filters: Vec::from_iter(filter), rows: Vec::new(), rule }
     }
+}
 
-    /// What to ask next.
-    pub fn query(&self) -> Query {
+impl Stages for Staged {
+    fn query(&self) -> Query {
         let (ranking, limit) = match &self.rule {
             Rule::SortKeys(keys) => {
                 let (field, descending) = keys[0];
@@ -93,8 +103,7 @@ impl Staged {
         Query { filter, output: Output::Rows { ranking, offset: 0, limit, projection } }
     }
 
-    /// Takes in the rows that [`Self::query`] returned, and gives the answer if that is now known.
-    pub fn absorb(&mut self, found: Vec<Row>) -> Option<Vec<Row>> {
+    fn absorb(&mut self, found: Vec<Row>) -> Option<Vec<Row>> {
         let needed = self.page.end() - self.rows.len();
         let found_bytes = resident_bytes(&found);
         let (rows, narrowing) = match &mut self.rule {
@@ -128,12 +137,9 @@ impl Staged {
         rows.iter_mut().for_each(|row| self.page.projection.trim(&mut row.document));
         Some(rows)
     }
+}
 
-    /// Whether the query that it asks next only reads rows that are already chosen.
-    pub fn is_filling(&self) -> bool {
-        matches!(self.rule, Rule::Fill)
-    }
-
+impl Staged {
     fn lacks_some_of_the_page(&self) -> bool {
         let (wanted, read) = (&self.page.projection, &self.projection);
         wanted.vectors != read.vectors
@@ -150,7 +156,7 @@ impl Staged {
 }
 
 /// What reading `rows` was charged.
-fn resident_bytes(rows: &[Row]) -> u64 {
+pub(super) fn resident_bytes(rows: &[Row]) -> u64 {
     rows.iter().map(|row| row.document.resident_bytes()).sum()
 }
 

@@ -7,6 +7,7 @@ mod following;
 mod generate;
 mod operations;
 mod oracle;
+mod paging;
 mod shaping;
 mod splitting;
 mod stored_format;
