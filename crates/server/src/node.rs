@@ -102,7 +102,8 @@ impl Node {
         let Parts { host, bucket, cache, transport } = parts;
         let cluster =
             Cluster::join(host.clone(), bucket.clone(), transport, settings.cluster).await?;
-        let admission = Admission::new(&host, settings.namespaces.search_threads);
+        let admission =
+            Admission::new(&host, settings.namespaces.search_threads, cluster.has_lease());
         let host = Host::new(admission.clone());
         let namespaces =
             Namespaces::start(host.clone(), bucket, cache, cluster.clone(), settings.namespaces);

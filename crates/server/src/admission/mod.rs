@@ -83,9 +83,10 @@ struct Searching {
 }
 
 impl Admission {
-    pub(crate) fn new(host: &Host, cores: usize) -> Arc<Self> {
+    /// Without a lease, queries come to the threads in bursts.
+    pub(crate) fn new(host: &Host, cores: usize, has_lease: bool) -> Arc<Self> {
         let searching = Arc::new(Searching {
-            delay: SearchDelay::default(),
+            delay: SearchDelay::new(!has_lease),
             busy_microseconds: AtomicU64::new(0),
             busy: metrics::counter!("freshet_search_microseconds_total"),
         });

@@ -152,7 +152,7 @@ impl Machine for Stalled {
 #[tokio::test(start_paused = true)]
 async fn a_query_that_is_shed_is_refused_and_the_first_is_still_served() {
     let machine = Arc::new(Stalled(Host::virtual_time(1), Mutex::default()));
-    let admission = Admission::new(&Host::new(machine.clone()), 1);
+    let admission = Admission::new(&Host::new(machine.clone()), 1, true);
     let (host, share) = (Host::new(admission.clone()), Share::new(Tenant(1), "a"));
     let query = async |after| {
         host.sleep(after).await;
@@ -182,7 +182,7 @@ async fn work_that_never_ends_keeps_no_other_key_or_namespace_from_a_thread() {
     const CORES: usize = 4;
     for lane in [Lane::Query, Lane::Write] {
         let machine = Arc::new(Stalled(Host::virtual_time(1), Mutex::default()));
-        let admission = Admission::new(&Host::new(machine.clone()), CORES);
+        let admission = Admission::new(&Host::new(machine.clone()), CORES, true);
         let threads_given = async |tenant, namespaces: std::ops::Range<u64>| {
             let before = machine.1.lock().len();
             for namespace in namespaces.cycle().take(100) {
@@ -214,7 +214,7 @@ async fn work_that_never_ends_keeps_no_other_key_or_namespace_from_a_thread() {
 }
 
 fn real_host() -> Host {
-    Host::new(Admission::new(&Host::system(1), 1))
+    Host::new(Admission::new(&Host::system(1), 1, true))
 }
 
 fn work_for_ever() {
