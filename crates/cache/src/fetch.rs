@@ -5,6 +5,7 @@
 //!
 //! A request first waits for its turn in the devices' [queues](freshet_bucket::queue). Whenever a part of its
 //! namespace reaches a faster tier meanwhile, it looks again, and may then need no turn at all.
+//! A query's wait is [limited](crate::patience).
 //!
 //! Records are not admitted to memory: the next query will want others, and they would only push
 //! out the index blocks that every query reads. The exception is a [dry run](dry_run).
@@ -26,6 +27,7 @@ use crate::entry::Entry;
 use crate::fetched::{Blocks, FetchError, Fetched};
 use crate::holdings::Arrival;
 use crate::part::{FileName, Part, length};
+use crate::patience::{Patience, Unbegun};
 use crate::read::{Accepted, Read, Run, verify};
 use crate::runs::{BUCKET_GAP_BYTES, DISK_GAP_BYTES, runs, span};
 use crate::single_flight::{Load, Offer, Wanted};
@@ -33,6 +35,8 @@ use crate::tiers::count_loaded;
 
 /// A drive that cannot keep up leaves its excess to the bucket, which answers sooner than this.
 const MAX_DISK_QUEUEING: Duration = Duration::from_millis(500);
+/// A dry run only saves time, which it no longer does after this long.
+const DRY_RUN_PATIENCE: Duration = Duration::from_secs(1);
 /// An audit wants thousands of rows. Sent at once, they would be ahead of every query in the drive.
 const UNHURRIED_BATCH: usize = 16;
 
@@ -64,8 +68,9 @@ pub(crate) async fn fetch(
     entry: &Arc<Entry>,
     blocks: &[(ObjectId, BlockRef)],
     records: &[(ObjectId, RecordRef)],
+    patience: Option<Duration>,
 ) -> Result<Fetched, FetchError> {
-    read_in_turn(entry, |at_hand| locate(entry, blocks, records, at_hand)).await
+    read_in_turn(entry, patience, |at_hand| locate(entry, blocks, records, at_hand)).await
 }
 
 /// As [`fetch`], from memory and the disk alone. No client waits for it, so it hurries no fill, and
@@ -108,7 +113,7 @@ pub(crate) async fn dry_run(
         groups.iter_mut().for_each(|group| group.are_records &= group.file.is_some());
         groups
     };
-    read_in_turn(entry, locate_as_blocks).await
+    read_in_turn(entry, Some(DRY_RUN_PATIENCE), locate_as_blocks).await
 }
 
 /// As [`fetch`], on this thread, if that takes only one batch of reads which can start at once.
@@ -135,8 +140,10 @@ pub(crate) fn fetch_in_place(
 
 async fn read_in_turn(
     entry: &Arc<Entry>,
+    patience: Option<Duration>,
     locate: impl Fn(&mut Blocks) -> Vec<Group>,
 ) -> Result<Fetched, FetchError> {
+    let patience = Patience::new(&entry.tiers.host, patience);
     let mut filled = entry.filled.subscribe();
     let disk_ticket = entry.tiers.disk_queue.ticket(0);
     let bucket_ticket = entry.tiers.bucket_queue.ticket(0);
@@ -147,15 +154,16 @@ async fn read_in_turn(
         note_misses(&groups);
         let turn = async {
             // In this order, so that no turn at the disk is held while waiting for the bucket.
-            let bucket = enter_bucket(entry, bucket_ticket, &groups).await;
-            Permits { disk: enter_disk(entry, disk_ticket, disk_deadline, &groups).await, bucket }
+            let bucket = enter_bucket(entry, bucket_ticket, patience, &groups).await?;
+            let entering = enter_disk(entry, disk_ticket, disk_deadline, patience, &groups);
+            Ok::<_, FetchError>(Permits { disk: entering.await?, bucket })
         };
         let permits = tokio::select! {
             biased;
-            permits = turn => permits,
+            permits = turn => permits?,
             _ = filled.changed() => continue,
         };
-        return read(entry, groups, permits, fetched).await;
+        return read(entry, groups, permits, patience.renewed(), fetched).await;
     }
 }
 
@@ -168,25 +176,35 @@ async fn enter_disk(
     entry: &Entry,
     ticket: Ticket,
     deadline: Instant,
+    patience: Patience<'_>,
     groups: &[Group],
-) -> Option<Permit> {
+) -> Result<Option<Permit>, FetchError> {
     let groups = groups.iter().filter(|group| group.file.is_some());
-    let cost = disk_cost(groups.clone())?;
+    let Some(cost) = disk_cost(groups.clone()) else { return Ok(None) };
     let priority = priority(groups);
     let entering = entry.tiers.disk_queue.enter(priority, ticket, cost);
     // Such reads wait on purpose, for a fill.
     if priority == Priority::Deferrable {
-        return Some(entering.await);
+        return patience.deferred().wait_for(entering).await.map(Some);
     }
-    entry.tiers.host.until(deadline, entering).await.ok()
+    Ok(entry.tiers.host.until(deadline, entering).await.ok())
 }
 
 /// Waits until the records that are only in the bucket may be read, if there are any.
-async fn enter_bucket(entry: &Entry, ticket: Ticket, groups: &[Group]) -> Option<Permit> {
+async fn enter_bucket(
+    entry: &Entry,
+    ticket: Ticket,
+    patience: Patience<'_>,
+    groups: &[Group],
+) -> Result<Option<Permit>, FetchError> {
     let groups = groups.iter().filter(|group| group.file.is_none() && group.are_records);
     let runs = groups.clone().flat_map(|group| runs(&group.pieces, BUCKET_GAP_BYTES));
-    let cost = runs.map(|run| read_cost(length(&span(run)))).reduce(Cost::add)?;
-    Some(entry.tiers.bucket_queue.enter(priority(groups), ticket, cost).await)
+    let Some(cost) = runs.map(|run| read_cost(length(&span(run)))).reduce(Cost::add) else {
+        return Ok(None);
+    };
+    let priority = priority(groups);
+    let patience = if priority == Priority::Deferrable { patience.deferred() } else { patience };
+    patience.wait_for(entry.tiers.bucket_queue.enter(priority, ticket, cost)).await.map(Some)
 }
 
 fn disk_cost<'a>(groups: impl Iterator<Item = &'a Group>) -> Option<Cost> {
@@ -217,6 +235,7 @@ async fn read(
     entry: &Arc<Entry>,
     groups: Vec<Group>,
     permits: Permits,
+    patience: Patience<'_>,
     mut fetched: Fetched,
 ) -> Result<Fetched, FetchError> {
     let (on_disk, in_bucket): (Vec<_>, _) = groups.into_iter().partition(|it| it.file.is_some());
@@ -226,11 +245,12 @@ async fn read(
             None => (Vec::new(), on_disk),
         };
         lost.iter_mut().for_each(|group| group.file = None);
-        let permit = enter_bucket(entry, entry.tiers.bucket_queue.ticket(0), &lost).await;
-        Ok((found, read_bucket(entry, lost, permit).await?))
+        let permit =
+            enter_bucket(entry, entry.tiers.bucket_queue.ticket(0), patience, &lost).await?;
+        Ok((found, read_bucket(entry, lost, permit, patience).await?))
     };
     let ((found, replaced), from_bucket) =
-        try_join(from_disk, read_bucket(entry, in_bucket, permits.bucket)).await?;
+        try_join(from_disk, read_bucket(entry, in_bucket, permits.bucket, patience)).await?;
     fetched.blocks.extend(found);
     fetched.add_from_bucket(replaced);
     fetched.add_from_bucket(from_bucket);
@@ -253,7 +273,7 @@ pub(crate) async fn read_ahead(
         if !range.is_empty() {
             let (wanted, start) = (Wanted::Range(object, range.clone()), range.start);
             let split = move |body: &[u8]| Block::split(BlockKey { object, offset: start }, body);
-            let load = |offer| load(entry, object, range, offer, split);
+            let load = |offer| load(entry, object, range, offer, Unbegun::default(), split);
             let mut table = entry.loads.lock();
             loads.push(table.join(&wanted).unwrap_or_else(|| table.start(vec![wanted], load)).1);
         }
@@ -377,14 +397,16 @@ async fn read_bucket(
     entry: &Arc<Entry>,
     groups: Vec<Group>,
     permit: Option<Permit>,
+    patience: Patience<'_>,
 ) -> Result<Blocks, FetchError> {
+    let unbegun = Unbegun::default();
     let (mut loads, mut of_records) = (Vec::new(), Vec::new());
     for mut group in groups {
-        loads.extend(share_loads(entry, &mut group));
+        loads.extend(share_loads(entry, &mut group, &unbegun));
         of_records.extend(group.are_records.then_some(group));
     }
-    let (blocks, records) =
-        try_join(try_join_all(loads), read_records(entry, &of_records, permit)).await?;
+    let loads = patience.wait_for_loads(try_join_all(loads), &unbegun);
+    let (blocks, records) = try_join(loads, read_records(entry, &of_records, permit)).await?;
     Ok(blocks.into_iter().chain(records).flatten().collect())
 }
 
@@ -408,7 +430,7 @@ async fn read_records(
 
 /// Joins the loads under way that will bring any of the group's pieces, and takes those pieces out of
 /// it. If the rest are blocks, it starts loads for them too.
-fn share_loads(entry: &Arc<Entry>, group: &mut Group) -> Vec<Load> {
+fn share_loads(entry: &Arc<Entry>, group: &mut Group, unbegun: &Unbegun) -> Vec<Load> {
     let (segment, mut awaited) = (group.segment, BTreeMap::new());
     let wanted = |block: &BlockRef| Wanted::Block(segment, block.offset);
     let mut table = entry.loads.lock();
@@ -417,7 +439,9 @@ fn share_loads(entry: &Arc<Entry>, group: &mut Group) -> Vec<Load> {
         |piece: &BlockRef| table.join(&wanted(piece)).map(|(id, it)| awaited.insert(id, it));
     group.pieces.retain(|piece| join(piece).is_none());
     for run in runs(&group.pieces, BUCKET_GAP_BYTES).filter(|_| !group.are_records) {
-        let load = |offer| load(entry, segment, span(run), offer, verifier(segment, run.to_vec()));
+        unbegun.set(true);
+        let split = verifier(segment, run.to_vec());
+        let load = |offer| load(entry, segment, span(run), offer, unbegun.clone(), split);
         awaited.extend([table.start(run.iter().map(wanted).collect(), load)]);
     }
     drop(table);
@@ -431,6 +455,7 @@ fn load(
     segment: ObjectId,
     range: Range<u64>,
     offer: Offer,
+    unbegun: Unbegun,
     split: impl FnOnce(&[u8]) -> Result<Blocks, Damaged> + Send + 'static,
 ) -> BoxFuture<'static, Result<Blocks, FetchError>> {
     let entry = entry.clone();
@@ -438,6 +463,7 @@ fn load(
         let queue = &entry.tiers.bucket_queue;
         let permit =
             queue.enter(Priority::Blocks, queue.ticket(0), read_cost(length(&range))).await;
+        unbegun.set(false);
         let (sender, receiver) = oneshot::channel();
         entry.tiers.host.clone().detach(async move {
             let loaded = read_verified(&entry, &permit, segment, range, split).await;

@@ -13,6 +13,9 @@ pub enum FetchError {
     /// Try later.
     #[error(transparent)]
     Unreachable(#[from] Unreachable),
+    /// So many reads are waiting that this one would not have had its turn in time.
+    #[error("too many queries are waiting to read what is not cached")]
+    Crowded,
     /// The bucket has no object with this key.
     #[error("object {0} is missing")]
     Gone(Arc<str>),

@@ -24,6 +24,7 @@ mod local;
 mod memory;
 mod namespace;
 mod part;
+mod patience;
 mod plan;
 mod read;
 mod report;

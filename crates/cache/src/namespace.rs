@@ -122,7 +122,18 @@ impl NamespaceCache {
         blocks: &[(ObjectId, BlockRef)],
         records: &[(ObjectId, RecordRef)],
     ) -> Result<Fetched, FetchError> {
-        fetch::fetch(&self.0, blocks, records).await
+        fetch::fetch(&self.0, blocks, records, None).await
+    }
+
+    /// As `fetch`, but it fails with [`FetchError::Crowded`] rather than wait for its turn for longer
+    /// than `patience`. Once its reads have begun, they take as long as they take.
+    pub async fn fetch_within(
+        &self,
+        blocks: &[(ObjectId, BlockRef)],
+        records: &[(ObjectId, RecordRef)],
+        patience: Duration,
+    ) -> Result<Fetched, FetchError> {
+        fetch::fetch(&self.0, blocks, records, Some(patience)).await
     }
 
     /// As `fetch`, but it fails rather than read the bucket.

@@ -1,5 +1,7 @@
 //! Why a call to a namespace failed.
 
+use std::time::Duration;
+
 use freshet_cache::FetchError;
 use freshet_cluster::{Incarnation, NoProof};
 use freshet_model::Error;
@@ -38,6 +40,9 @@ pub(crate) fn unsettled() -> Error {
 pub(crate) fn fetch_failed(error: FetchError) -> Error {
     match error {
         FetchError::Unreachable(error) => unreachable(error),
+        FetchError::Crowded => {
+            Error::Overloaded { reason: error.to_string(), retry_after: Duration::from_secs(1) }
+        }
         FetchError::Gone(key) => missing(&key),
         FetchError::Damaged(key, error) => damaged(&key, error),
     }

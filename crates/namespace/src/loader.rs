@@ -1,6 +1,7 @@
 //! The async shell around synchronous work on segments: run it, fetch what it lacked, run it again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_cache::{FetchError, Fetched, NamespaceCache, SegmentRef};
 use freshet_format::{ReadError, Reader, Tier};
@@ -19,6 +20,13 @@ use crate::pins::{Charge, MAX_UNCHARGED_BYTES};
 const MAX_ROUNDS: usize = 1 << 20;
 /// A usual query reads the disk two or three times. One that goes on must queue for a thread again.
 const MAX_ROUNDS_IN_PLACE: usize = 6;
+/// A query waits this long for a turn at the bucket, and is then refused. Longer queues would leave it
+/// too little time for its other rounds.
+const BUCKET_PATIENCE: Duration = Duration::from_secs(2);
+/// One that has read the bucket already waits longer, since to refuse it would waste those reads.
+const LATER_BUCKET_PATIENCE: Duration = Duration::from_secs(4);
+/// It waits this long for a turn to pin much memory. Those who have one keep it for all their rounds.
+const MEMORY_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Task {
@@ -174,7 +182,9 @@ impl<'a> Loader<'a> {
                 || wanted().any(|(id, it)| reader.tier(id, it.offset) == Tier::Bucket);
             if !charge.try_raise(reader.pinned_bytes(), wanted_bytes, needs_bucket) {
                 reader.unpin_all();
-                charge.wait_for_turn(wanted_bytes).await;
+                let turn =
+                    self.context.host.timeout(MEMORY_PATIENCE, charge.wait_for_turn(wanted_bytes));
+                turn.await.map_err(|_| fetch_failed(FetchError::Crowded))?;
             }
         }
         let cache = self.cache.clone();
@@ -183,7 +193,13 @@ impl<'a> Loader<'a> {
             Task::Audit => {
                 self.fetch_round(&mut reader, cache.fetch_cached(&blocks, &records)).await?
             }
-            _ => self.fetch_round(&mut reader, cache.fetch(&blocks, &records)).await?,
+            Task::Query => {
+                let patience =
+                    if self.from_bucket == 0 { BUCKET_PATIENCE } else { LATER_BUCKET_PATIENCE };
+                self.fetch_round(&mut reader, cache.fetch_within(&blocks, &records, patience))
+                    .await?
+            }
+            Task::Other => self.fetch_round(&mut reader, cache.fetch(&blocks, &records)).await?,
         }
         Ok(reader)
     }

@@ -2,7 +2,7 @@
 //!
 //! Most queries that miss memory pin a few dozen rows, and pass here without waiting. One that needs
 //! more, such as a scan or a cold query, must have a *turn*. So must one that would hold its blocks
-//! through a round trip to the bucket while many others do. Nobody is refused.
+//! through a round trip to the bucket while many others do. Its loader refuses one that waits too long.
 //!
 //! A query lets go of its blocks before it waits for a turn, and once it has one it never waits
 //! again, however much more it fetches. So queries cannot deadlock, and what one takes beyond the
