@@ -34,6 +34,8 @@ pub(super) fn list_bits_on(
         #[cfg(target_arch = "x86_64")]
         Simd::Avx512 => unsafe { avx512::list_bits(words, firsts, rows, note_start) },
         _ => {
+            // As much room as the wide kernel makes, so that both allocate alike.
+            rows.reserve(words.iter().map(|word| word.count_ones() as usize).sum::<usize>() + 16);
             for (place, (mut word, first)) in words.iter().copied().zip(firsts).enumerate() {
                 note_start(place, rows.len() as u32);
                 rows.extend((0..word.count_ones()).map(|_| {
