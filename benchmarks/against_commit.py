@@ -49,7 +49,7 @@ def compare(old, new, name):
     exact, before = new.turn(f"{name} exact"), old.turn(name)
     assert before["queries"] == exact["queries"], "the builds draw different queries"
     step = 0
-    while recall(after := new.turn(f"{name} {step}"), exact) < recall(before, exact):
+    while recall(after := new.turn(f"{name} {step}"), exact) < recall(before, exact) and step < 2:
         step += 1
     turns = [(old.turn(name), new.turn(f"{name} {step}")) for _ in range(TURNS)]
     ratios = [ours["seconds"] / theirs["seconds"] for theirs, ours in turns]

@@ -192,7 +192,7 @@ def change():
             cluster.recalls(10_000, "easy", depth, name)
             hard, _ = cluster.recalls(1000, "hard", depth, name)
             worst = np.convolve(hard, np.ones(20) / 20, "valid").min()
-            print(f"{name:6} top {depth:<3} {worst:.2f}", *(f"{part.mean():.3f}" for part in np.split(hard, [100, 300])), "drifts noticed:", cluster.counter("query_drifts"))
+            print(f"{name:6} top {depth:<3} {worst:.2f}", *(f"{part.mean():.3f}" for part in np.split(hard, [100, 300])))
 
 
 def targets():

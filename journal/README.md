@@ -32,6 +32,8 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [Copying a namespace](copies.md)
 
 ## Vector search and recall
+
+Searches [no longer stop early](bugs/starting_effort.md). The pages on stopping rules and on learning an effort tell what was tried before.
 - [Vector codes: how many bits, and in what layout](vector-codes.md)
 - [Clustering, and ranking the centroids](clustering.md)
 - [The size of clusters, and what a scored row costs](cluster-size.md)

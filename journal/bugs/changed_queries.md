@@ -1,0 +1,21 @@
+# After the queries changed, the next ones got the old ones' effort
+
+- **Status:** fixed
+- **Harm:** wrong answer
+- **Test:** `a_rare_name_is_found_after_easy_queries_and_among_them_and_by_the_next_owner` in `crates/freshet/tests/cluster/rare_names.rs`, `no_run_of_easy_audits_lowers_an_effort` in `crates/namespace/src/effort/tests.rs`
+
+## How it showed
+
+After 2,000 easy queries, the next 25 hard ones had a recall of 0.53. That case now passes. The test had 0.71 before the fix.
+
+## Cause
+
+Audits lowered the effort, and only audits of queries that were already answered could raise it again.
+
+## Fix
+
+A search [scores every cluster](starting_effort.md), and nothing lowers its effort.
+
+## Cost
+
+See [starting_effort](starting_effort.md).

@@ -1,0 +1,21 @@
+# After a burst, queries that read the bucket were never answered again
+
+- **Status:** fixed
+- **Harm:** lost service
+- **Test:** `queries_that_the_link_cannot_carry_are_refused_and_the_others_answered_in_time` and `a_large_query_is_not_refused_for_waiting_behind_its_own_reads` in `crates/cache/tests/cache/crowding.rs`
+
+## How it showed
+
+Clients used half of a node's link to the bucket, and resent as the SDKs do. After a burst of 45 s, every query waited 12 s and got a 503, for good. In that case the node now answers through the burst, and is normal within 15 s of its end.
+
+## Cause
+
+Reads waited in order of arrival with no limit. Once the queue was 12 s long, each query had its turn just before it was dropped, and its resends kept the queue that long.
+
+## Fix
+
+A query gets a 429 once it has waited 2 s for a turn to read records or blocks, or 4 s if it has read the bucket already. A read that waits on purpose for a fill has three times as long. The wait for memory to pin is limited to 4 s. Writes' look-ups and opening a namespace are not refused.
+
+## Cost
+
+Some queries that would have been answered after a long wait are refused. The refusal comes after that wait, not on arrival.

@@ -1,0 +1,26 @@
+# Pages of one ANN ranking overlapped though nothing had changed
+
+- **Status:** partly fixed
+- **Harm:** wrong answer
+- **Test:** `pages_neither_repeat_nor_skip_a_row` in `crates/search/tests/search/paging.rs`
+- **Left:** If a namespace is cached or evicted between two pages, or they are answered by nodes that cache different parts of it, a row can still repeat or be skipped; so can one, in under 1 ranking in 100, when pages of one or two rows follow larger ones. `pages_repeat_no_row_though_the_namespace_is_cached_between_them` is expected to fail.
+
+## How it showed
+
+Five pages of ten repeated a row for 67 of 500 queries on real passages, with no write and no audit. That case now has none.
+
+## Cause
+
+Each page was cut by position from a search for `offset + limit` rows. A deeper search finds rows that the last one missed, which shifts the others.
+
+## Fix
+
+A page has the nearest rows of its search that the earlier pages did not have. It works out the three pages before it one by one, and takes one search for all before those.
+
+## Cost
+
+A page with an offset takes up to five searches and a look-up. A row of a later page can be nearer than one of an earlier page.
+
+## What failed
+
+A ranking that depends on neither depth nor caching would have to do without signs and corrections, which are used only when they are cached. That would be about three times the cost of every warm search, and was not built.
