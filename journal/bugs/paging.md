@@ -15,7 +15,7 @@ Each page was cut by position from a search for `offset + limit` rows. A deeper 
 
 ## Fix
 
-A page has the nearest rows of its search that the earlier pages did not have. It works out the three pages before it one by one, and takes one search for all before those.
+A page has the nearest rows of its search that the earlier pages did not have. It works out the three pages before it one by one, and takes one search for all before those. Corrections that are in memory are now used however long the shortlist is, since leaving them out made a deeper search miss rows that a shallower one had found.
 
 ## Cost
 

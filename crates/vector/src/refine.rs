@@ -18,7 +18,8 @@ use crate::recycled::Recycled;
 use crate::shortlist::Entry;
 use crate::target::Target;
 
-/// A longer shortlist is of copies, which no code tells apart. This also bounds what is read for it.
+/// Corrections are not read from the disk for a longer shortlist, which bounds what one round reads. From
+/// memory they are always used, or a deeper search could miss a row that a shallower one found.
 const MAX_ENTRIES: usize = 4096;
 
 /// Improves the estimates of those `entries` whose corrections can be had, and says if there were any.
@@ -28,15 +29,16 @@ pub fn refine(
     entries: &mut [Entry],
     deviations: f32,
 ) -> Result<bool, ReadError> {
-    if entries.len() > MAX_ENTRIES || targets.iter().all(|it| it.index.corrections.is_none()) {
+    if targets.iter().all(|it| it.index.corrections.is_none()) {
         return Ok(false);
     }
+    let may_read = entries.len() <= MAX_ENTRIES;
     let (mut round, mut found) = (Round::default(), Vec::with_capacity(entries.len()));
     for (number, target) in targets.iter().enumerate() {
         // A row that may equal the query keeps the estimate by which it is sure to stay.
         let is_refined = |it: &Entry| it.segment == target.segment && it.estimate > it.slack;
         let mut own = entries.iter().enumerate().filter(|(_, entry)| is_refined(entry)).peekable();
-        if own.peek().map_or(Ok(false), |(_, first)| is_at_hand(target, first.row))? {
+        if own.peek().map_or(Ok(false), |(_, first)| is_at_hand(target, first.row, may_read))? {
             for (place, entry) in own {
                 let correction = round.attempt(read(target, entry.row))?;
                 found.extend(correction.map(|correction| (number, place, correction)));
@@ -69,10 +71,15 @@ pub fn refine(
 }
 
 /// Whether the corrections of `target` are worth using, judging by that of `row`.
-fn is_at_hand(Target { index, reader, .. }: &Target<'_>, row: u32) -> Result<bool, ReadError> {
+fn is_at_hand(
+    Target { index, reader, .. }: &Target<'_>,
+    row: u32,
+    may_read: bool,
+) -> Result<bool, ReadError> {
     let Some(array) = &index.corrections else { return Ok(false) };
     Ok(reader.find(index.object, array.block_of(row)?)?.is_some()
-        || reader.tier(index.object, array.offset) == Tier::Disk
+        || may_read
+            && reader.tier(index.object, array.offset) == Tier::Disk
             && index.rows.tier(reader) == Tier::Bucket)
 }
 
