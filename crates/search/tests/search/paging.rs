@@ -49,7 +49,7 @@ fn page(table: &Table, memory: &Arc<Memory>, number: u64, start: usize, size: us
 
 #[test]
 fn pages_neither_repeat_nor_skip_a_row() {
-    for (copies, sizes) in [(1, [10; 5]), (1, [5, 20, 8, 7, 10]), (12, [10; 5])] {
+    for (copies, sizes) in [(1, [10; 5]), (1, [3, 20, 1, 16, 10]), (12, [10; 5])] {
         let table = table(copies);
         let memory = Arc::new(table.objects.blocks.clone());
         for number in 0..300 {
