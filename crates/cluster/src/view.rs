@@ -25,6 +25,8 @@ pub struct View {
     /// Oldest first, ending with this roster's. Only the first can have run out when the view was
     /// made: it stands for all before it, so memory is bounded by the changes in one quarantine.
     sightings: Vec<Sighting>,
+    /// The last two nodes that left without giving up their weight first, and when we saw that.
+    pub lost_nodes: Vec<(Incarnation, Instant)>,
     nodes: Placement,
 }
 
@@ -79,9 +81,20 @@ impl View {
             quarantine_ends: earlier_end.max(now + quarantine(&roster)),
             departed: departed.collect(),
         });
+        let lost_nodes = previous.map_or_else(Vec::new, |view| view.lost_by(&roster, now));
         let nodes = Placement::new(&roster.members, Role::Node);
         let latest_me = me.or(previous.and_then(|view| view.latest_me));
-        Self { roster, me, latest_me, sightings, nodes }
+        Self { roster, me, latest_me, sightings, lost_nodes, nodes }
+    }
+
+    /// [`Self::lost_nodes`], once `next` has been seen.
+    fn lost_by(&self, next: &Roster, now: Instant) -> Vec<(Incarnation, Instant)> {
+        let serving =
+            self.roster.members.iter().filter(|it| it.role == Role::Node && it.weight > 0);
+        let gone = serving.map(|it| it.incarnation).filter(|it| next.member(*it).is_none());
+        let mut lost = self.lost_nodes.clone();
+        lost.extend(gone.map(|node| (node, now)));
+        lost.split_off(lost.len().saturating_sub(2))
     }
 
     /// What this roster says of `incarnation`.

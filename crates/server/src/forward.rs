@@ -3,6 +3,7 @@
 //! A message is `length of the fields (4) | fields | body`. The fields are in the same
 //! [`encoding`] as stored objects, so they can change in the same ways.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,7 +71,40 @@ pub(crate) enum Message {
     Probe,
     /// Answered with the node's report for the cluster's status.
     Report,
+    /// Answered with what the witness has [`Recalled`].
+    Note(Note),
 }
+
+/// Tells a witness what has become of a resend at one node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Note {
+    pub(crate) fingerprint: u64,
+    pub(crate) node: Incarnation,
+    pub(crate) stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    /// It is going there.
+    Sent,
+    /// That node seems dead already, so the router only asks what the witness recalls.
+    NotSent,
+    /// It has come back, or was withdrawn.
+    Back,
+    /// The node has died, and the client has been told not to send it again.
+    GivenUp,
+}
+
+/// What a witness knows that bears on one request.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Recalled {
+    /// The nodes that a resend of it went to, and has not come back from.
+    pub(crate) holders: BTreeSet<Incarnation>,
+    /// The last nodes that were lost, if that was lately.
+    pub(crate) lost: BTreeSet<Incarnation>,
+}
+
+impl Wire for Recalled {}
 
 /// How an attempt ended.
 #[derive(Debug, Serialize, Deserialize)]
@@ -141,7 +175,7 @@ impl Wire for Message {
     fn body(&mut self) -> Option<&mut Bytes> {
         match self {
             Self::Request { request, .. } => Some(&mut request.body),
-            Self::Probe | Self::Report => None,
+            Self::Probe | Self::Report | Self::Note(_) => None,
         }
     }
 }

@@ -312,6 +312,7 @@ impl Node {
         let (request, attempt, onward) = match message {
             Message::Request { request, attempt, onward } => (request, attempt, onward),
             Message::Probe => return Some(Bytes::new()),
+            Message::Note(note) => return Some(self.0.router.suspects.witness(note).encode()),
             Message::Report => return Some(self.report(now).encode()),
         };
         let _in_flight = InFlight::new(&self.0.in_flight);

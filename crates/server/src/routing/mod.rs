@@ -6,11 +6,14 @@
 //!
 //! The router only guesses where the owner is: the head decides, so a wrong guess costs time and
 //! nothing else. Its one guarantee is that it never sends a change again unless the last attempt
-//! certainly did nothing or the client gave an idempotency key.
+//! certainly did nothing or the client gave an idempotency key. Nor does it send a request on that two nodes
+//! have [died with](suspects).
 
 mod peers;
+mod progress;
 mod relay;
 mod routes;
+mod suspects;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -18,39 +21,37 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Role, Standing, View};
-use freshet_host::{Backoff, Instant, planted};
-use freshet_model::{Error, Name};
+use freshet_host::{Instant, planted};
+use freshet_model::Name;
 use futures::FutureExt;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use self::peers::{Choice, Here, Peers};
+pub(crate) use self::progress::Arrival;
+use self::progress::{Next, Progress};
 use self::relay::Relay;
 use self::routes::{Route, Routes};
+use self::suspects::{Suspects, Verdict};
 use crate::admission::{Refusals, too_many_queries};
 use crate::endpoint::Operation;
 use crate::forward::{Attempt, Outcome, Request};
 use crate::owner::Owner;
 use crate::reply::Reply;
 
-/// How long a read is held: several takeovers' worth.
-const READ_DEADLINE: Duration = Duration::from_secs(10);
-/// No change starts later than this. SDKs give up and resend after 60 s.
-const CHANGE_DEADLINE: Duration = Duration::from_secs(25);
 /// How long past its deadline a query may still be answered, if the owner has begun on it.
 const QUERY_OVERRUN: Duration = Duration::from_secs(2);
 /// The same for work that may be long, such as a copy. The sum stays under the SDKs' 60 s.
 const LONG_OVERRUN: Duration = Duration::from_secs(30);
-/// Redirections followed without a pause: remembered owner, then preferred node, then true owner.
-const PROMPT_REDIRECTIONS: u32 = 2;
 /// By then its busy namespaces have moved to a new node, or it follows them and knows their owners.
 const NEWCOMER_FOR: Duration = Duration::from_secs(3);
-/// A roster change ends a back-off at once, so this bounds only waits that it does not explain.
-const BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(200));
+
+const DEADLY: &str = "two nodes died while they had this request, so it is not sent to a third";
 
 pub(crate) struct Router {
     pub(crate) owner: Owner,
     pub(crate) relay: Relay,
+    pub(crate) suspects: Suspects,
     /// The process has been told to stop.
     pub(crate) is_stopping: AtomicBool,
     started: Instant,
@@ -68,20 +69,12 @@ struct Target {
     known_replicas: Option<u64>,
 }
 
-/// When a request came, by this node's clock.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Arrival {
-    /// When its connection may have been opened. A change is dropped if the node has slept since.
-    pub(crate) connected: Instant,
-    /// When its body was complete.
-    pub(crate) received: Instant,
-}
-
 impl Router {
     pub(crate) fn new(owner: Owner) -> Self {
         let peers = Arc::<Mutex<Peers>>::default();
         Self {
             relay: Relay::new(owner.host.clone(), owner.cluster.clone(), peers.clone()),
+            suspects: Suspects::new(owner.host.clone(), owner.cluster.clone()),
             started: owner.host.now(),
             owner,
             is_stopping: AtomicBool::new(false),
@@ -98,7 +91,7 @@ impl Router {
         if is_query && self.refusals.refuses(request.tenant, &request.name, arrival.received) {
             return too_many_queries().into();
         }
-        let mut progress = Progress::new(request, arrival.received);
+        let mut progress = Progress::new(request, arrival);
         let mut may_spread = is_query;
         let reply = loop {
             // Before the check, so that a change never goes out under an incarnation newer than it.
@@ -218,6 +211,7 @@ impl Router {
                 break second;
             }
         };
+        progress.is_hedged.store(true, Ordering::Relaxed);
         let is_answer = |reply: &Option<Reply>| reply.as_ref().is_some_and(|it| it.status != 429);
         let (reply, winner) = match select(first, Box::pin(ask(second))).await {
             Either::Left((reply, _)) if is_answer(&reply) => (reply, "first"),
@@ -258,6 +252,83 @@ impl Router {
     }
 
     async fn attempt(
+        &self,
+        request: &Request,
+        progress: &Progress,
+        target: Target,
+        view: &View,
+    ) -> Outcome {
+        if request.retry_count > Some(0) || !progress.silent.lock().is_empty() {
+            return self.resend(request, progress, target, view).boxed().await;
+        }
+        if progress.is_hedged.load(Ordering::Relaxed) {
+            return self.send_and_probe(request, progress, target, view).boxed().await;
+        }
+        let outcome = self.send(request, progress, target, view).await;
+        progress.note_silence(target.node, &outcome);
+        outcome
+    }
+
+    /// Sends a request that may have killed the nodes that had it before.
+    async fn resend(
+        &self,
+        request: &Request,
+        progress: &Progress,
+        target: Target,
+        view: &View,
+    ) -> Outcome {
+        let silent = progress.silent.lock().clone();
+        let noted = match self.suspects.judge(request, &silent, target.node).await {
+            Verdict::Send(noted) => noted,
+            Verdict::Wait => return Outcome::Unavailable("two nodes failed to reply".into()),
+            Verdict::GiveUp => {
+                tracing::warn!(request = request.id, namespace = %request.name, "{DEADLY}");
+                return Outcome::Replied(Reply {
+                    is_final: true,
+                    ..progress.give_up(DEADLY.into())
+                });
+            }
+        };
+        // Judging took time, in which this process may have been paused.
+        let mut is_change = request.operation.changes_state();
+        if planted("route-after-pause") {
+            is_change = false;
+        }
+        if is_change
+            && let Err(error) =
+                self.owner.cluster.last_pause().check_change_held_since(progress.connected)
+        {
+            return error.into();
+        }
+        let outcome = self.send_and_probe(request, progress, target, view).await;
+        if let Some(noted) = noted.filter(|_| progress.silent.lock().contains(&target.node)) {
+            noted.keep();
+        }
+        outcome
+    }
+
+    /// Holds a node's silence against the request only if the node was alive to take it. When many
+    /// lose power together, an innocent request may go to several that are dead already.
+    async fn send_and_probe(
+        &self,
+        request: &Request,
+        progress: &Progress,
+        target: Target,
+        view: &View,
+    ) -> Outcome {
+        let probe = pin!(self.suspects.answers_probe(target.node));
+        let (was_alive, outcome) =
+            match select(probe, pin!(self.send(request, progress, target, view))).await {
+                Either::Left((was_alive, sending)) => (was_alive, sending.await),
+                Either::Right((outcome, _)) => (false, outcome),
+            };
+        if was_alive {
+            progress.note_silence(target.node, &outcome);
+        }
+        outcome
+    }
+
+    async fn send(
         &self,
         request: &Request,
         progress: &Progress,
@@ -349,93 +420,5 @@ impl Router {
             }
             _ => {}
         }
-    }
-}
-
-#[derive(Debug, PartialEq, Eq)]
-enum Next {
-    Reply(Reply),
-    Retry,
-    BackOff(Duration),
-}
-
-/// What the attempts at one request have shown so far.
-struct Progress {
-    received: Instant,
-    deadline: Instant,
-    changes_state: bool,
-    has_key: bool,
-    /// The last redirection, which outranks what this node thinks.
-    told: Option<Option<Incarnation>>,
-    redirections: u32,
-    backoff: Backoff,
-    /// An attempt at a change may have been applied.
-    unsettled: bool,
-}
-
-impl Progress {
-    fn new(request: &Request, received: Instant) -> Self {
-        let changes_state = request.operation.changes_state();
-        Self {
-            received,
-            deadline: received + if changes_state { CHANGE_DEADLINE } else { READ_DEADLINE },
-            changes_state,
-            has_key: request.idempotency_key.is_some(),
-            told: None,
-            redirections: 0,
-            backoff: BACKOFF,
-            unsettled: false,
-        }
-    }
-
-    fn after(&mut self, outcome: Outcome, now: Instant, is_hopeless: impl Fn() -> bool) -> Next {
-        let reason = match outcome {
-            Outcome::Replied(reply) if planted("refusal-after-doubt") && reply.status != 200 => {
-                return Next::Reply(reply);
-            }
-            // A 4xx promises that nothing was applied, which is no longer known.
-            Outcome::Replied(reply) if self.unsettled && reply.status != 200 && !reply.is_final => {
-                return Next::Reply(self.give_up("the write was refused when resent".into()));
-            }
-            Outcome::Replied(reply) => return Next::Reply(reply),
-            Outcome::Elsewhere(owner) => {
-                self.told = Some(owner);
-                self.redirections += 1;
-                if self.redirections <= PROMPT_REDIRECTIONS && now < self.deadline {
-                    return Next::Retry;
-                }
-                "the namespace is changing owners".into()
-            }
-            Outcome::Unavailable(reason) => reason,
-            Outcome::NotAReplica => "the node does not have the namespace".into(),
-            Outcome::Unsettled(reason) => {
-                self.unsettled = self.changes_state;
-                if planted("forget-doubt") && self.has_key {
-                    self.unsettled = false;
-                }
-                let mut may_resend = self.has_key || !self.changes_state;
-                if planted("resend-without-key") {
-                    may_resend = true;
-                }
-                if !may_resend {
-                    return Next::Reply(self.give_up(reason));
-                }
-                reason
-            }
-        };
-        let pause = self.backoff.next_pause();
-        // Jitter may lengthen the pause by half.
-        if now + pause * 2 >= self.deadline || is_hopeless() {
-            return Next::Reply(self.give_up(reason));
-        }
-        Next::BackOff(pause)
-    }
-
-    fn give_up(&self, reason: String) -> Reply {
-        if self.unsettled {
-            tracing::debug!(reason, "a change ended with an unknown outcome");
-            return Error::Unsettled("the write may or may not have been applied".into()).into();
-        }
-        Error::Unavailable(reason).into()
     }
 }

@@ -7,6 +7,7 @@ mod containment;
 mod copies;
 mod copy_sources;
 mod damage;
+mod deadly_requests;
 mod followers;
 mod health;
 mod keys;

@@ -1,0 +1,137 @@
+//! What the attempts at one request have shown, and whether to make another.
+
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use freshet_cluster::Incarnation;
+use freshet_host::{Backoff, Instant, planted};
+use freshet_model::Error;
+use parking_lot::Mutex;
+
+use crate::forward::{Outcome, Request};
+use crate::reply::Reply;
+
+/// How long a read is held: several takeovers' worth.
+const READ_DEADLINE: Duration = Duration::from_secs(10);
+/// No change starts later than this. SDKs give up and resend after 60 s.
+const CHANGE_DEADLINE: Duration = Duration::from_secs(25);
+/// Redirections followed without a pause: remembered owner, then preferred node, then true owner.
+const PROMPT_REDIRECTIONS: u32 = 2;
+/// A roster change ends a back-off at once, so this bounds only waits that it does not explain.
+const BACKOFF: Backoff = Backoff::new(Duration::from_millis(5), Duration::from_millis(200));
+
+/// When a request came, by this node's clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    /// When its connection may have been opened. A change is dropped if the node has slept since.
+    pub(crate) connected: Instant,
+    /// When its body was complete.
+    pub(crate) received: Instant,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Next {
+    Reply(Reply),
+    Retry,
+    BackOff(Duration),
+}
+
+/// What the attempts at one request have shown so far.
+pub(super) struct Progress {
+    pub connected: Instant,
+    pub received: Instant,
+    pub deadline: Instant,
+    changes_state: bool,
+    has_key: bool,
+    /// The last redirection, which outranks what this node thinks.
+    pub told: Option<Option<Incarnation>>,
+    redirections: u32,
+    backoff: Backoff,
+    /// An attempt at a change may have been applied.
+    unsettled: bool,
+    /// The nodes that took an attempt, and did not say how it ended.
+    pub silent: Mutex<Vec<Incarnation>>,
+    /// Two attempts have run at once.
+    pub is_hedged: AtomicBool,
+}
+
+impl Progress {
+    pub(super) fn new(request: &Request, Arrival { connected, received }: Arrival) -> Self {
+        let changes_state = request.operation.changes_state();
+        Self {
+            connected,
+            received,
+            deadline: received + if changes_state { CHANGE_DEADLINE } else { READ_DEADLINE },
+            changes_state,
+            has_key: request.idempotency_key.is_some(),
+            told: None,
+            redirections: 0,
+            backoff: BACKOFF,
+            unsettled: false,
+            silent: Mutex::default(),
+            is_hedged: AtomicBool::new(false),
+        }
+    }
+
+    pub(super) fn note_silence(&self, node: Incarnation, outcome: &Outcome) {
+        if matches!(outcome, Outcome::Unsettled(_)) && !self.silent.lock().contains(&node) {
+            self.silent.lock().push(node);
+        }
+    }
+
+    pub(super) fn after(
+        &mut self,
+        outcome: Outcome,
+        now: Instant,
+        is_hopeless: impl Fn() -> bool,
+    ) -> Next {
+        let reason = match outcome {
+            Outcome::Replied(reply) if planted("refusal-after-doubt") && reply.status != 200 => {
+                return Next::Reply(reply);
+            }
+            // A 4xx promises that nothing was applied, which is no longer known.
+            Outcome::Replied(reply) if self.unsettled && reply.status != 200 && !reply.is_final => {
+                return Next::Reply(self.give_up("the write was refused when resent".into()));
+            }
+            Outcome::Replied(reply) => return Next::Reply(reply),
+            Outcome::Elsewhere(owner) => {
+                self.told = Some(owner);
+                self.redirections += 1;
+                if self.redirections <= PROMPT_REDIRECTIONS && now < self.deadline {
+                    return Next::Retry;
+                }
+                "the namespace is changing owners".into()
+            }
+            Outcome::Unavailable(reason) => reason,
+            Outcome::NotAReplica => "the node does not have the namespace".into(),
+            Outcome::Unsettled(reason) => {
+                self.unsettled = self.changes_state;
+                if planted("forget-doubt") && self.has_key {
+                    self.unsettled = false;
+                }
+                let mut may_resend = self.has_key || !self.changes_state;
+                if planted("resend-without-key") {
+                    may_resend = true;
+                }
+                if !may_resend {
+                    return Next::Reply(self.give_up(reason));
+                }
+                reason
+            }
+        };
+        let pause = self.backoff.next_pause();
+        // Jitter may lengthen the pause by half.
+        if now + pause * 2 >= self.deadline || is_hopeless() {
+            return Next::Reply(self.give_up(reason));
+        }
+        Next::BackOff(pause)
+    }
+
+    pub(super) fn give_up(&self, reason: String) -> Reply {
+        if self.unsettled {
+            tracing::debug!(reason, "a change ended with an unknown outcome");
+            return Error::Unsettled("the write may or may not have been applied".into()).into();
+        }
+        Error::Unavailable(reason).into()
+    }
+}

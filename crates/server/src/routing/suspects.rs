@@ -1,0 +1,245 @@
+//! Keeps a request that kills its node from being resent until it has killed them all.
+//!
+//! A router knows which nodes took a request from it and never replied. But an SDK's resend may come to
+//! another router, and the router may itself be the node that dies. So before a resend goes to a node,
+//! a few *witnesses* note that, and they forget it once that node has replied. A note that outlives its
+//! node shows that a resend was running there when it died.
+//!
+//! A request is given up once two nodes have died with it. For an SDK's resend the first of those
+//! may have left no note, so the recent loss of any other node stands in for it. A first attempt is
+//! never refused for what another request did, and costs nothing here.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_cluster::{Cluster, Incarnation, Role, Service};
+use freshet_host::{Host, Instant};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+
+use crate::forward::{Message, Note, Recalled, Request, Stage, Wire};
+
+/// The namespace's best-ranked nodes. Enough that some outlive the request's two victims.
+const WITNESSES: usize = 4;
+/// For a witness to answer, or a node to show that it is alive.
+const CALL_LIMIT: Duration = Duration::from_millis(250);
+/// Longer than all the attempts of one call of an SDK.
+const REMEMBERED_FOR: Duration = Duration::from_secs(300);
+/// The same once the request has been given up. The SDKs stop at once, and a client that goes on for
+/// longer than this means to, so an innocent request is not shut out for minutes.
+const REFUSED_FOR: Duration = Duration::from_secs(10);
+/// Beyond so many notes, no more are kept until some have expired.
+const MAX_NOTES: usize = 10_000;
+/// How much of each end of a body tells it from others.
+const SAMPLE_BYTES: usize = 4 << 10;
+
+/// A node's part in this, as a router and as a witness.
+pub(crate) struct Suspects {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    host: Host,
+    cluster: Cluster,
+    memory: Mutex<Memory>,
+}
+
+#[derive(Default)]
+struct Memory {
+    /// When each expires, by the request's fingerprint and its node.
+    notes: BTreeMap<(u64, Incarnation), Instant>,
+    next_pruning: Instant,
+}
+
+/// Whether an attempt may go to a node.
+pub(super) enum Verdict {
+    /// It may. The witnesses forget it when this is dropped.
+    Send(Option<Noted>),
+    /// Not before it is known whether the nodes that had it are dead.
+    Wait,
+    /// It has cost two nodes.
+    GiveUp,
+}
+
+/// A note that the witnesses hold.
+pub(super) struct Noted {
+    shared: Arc<Shared>,
+    witnesses: Vec<Incarnation>,
+    note: Note,
+}
+
+impl Suspects {
+    pub(super) fn new(host: Host, cluster: Cluster) -> Self {
+        Self { shared: Arc::new(Shared { host, cluster, memory: Mutex::default() }) }
+    }
+
+    /// The witness's side.
+    pub(crate) fn witness(&self, note: Note) -> Recalled {
+        self.shared.witness(note)
+    }
+
+    /// Whether `node` is a member, and shows that it is alive.
+    pub(super) async fn answers_probe(&self, node: Incarnation) -> bool {
+        let (cluster, view) = (&self.shared.cluster, self.shared.cluster.view());
+        if view.latest_me == Some(node) {
+            return true;
+        }
+        view.member(node).is_some()
+            && cluster.call(node, Service::Forward, Message::Probe.encode()).await.is_ok()
+    }
+
+    async fn is_alive(&self, node: Incarnation) -> bool {
+        self.shared.host.timeout(CALL_LIMIT, self.answers_probe(node)).await.unwrap_or(false)
+    }
+
+    /// Judges an attempt at `target`, after the `silent` nodes took this request and gave no answer.
+    pub(super) async fn judge(
+        &self,
+        request: &Request,
+        silent: &[Incarnation],
+        target: Incarnation,
+    ) -> Verdict {
+        if silent.contains(&target) {
+            return Verdict::Send(None);
+        }
+        // Without a retry count, a client's resend could not be told from a new request anyway.
+        let (noted, mut recalled) = match request.retry_count {
+            Some(_) => self.note(request, silent, target).await,
+            None => (None, Recalled::default()),
+        };
+        if request.retry_count == Some(0) {
+            recalled = Recalled::default();
+        }
+        recalled.holders.remove(&target);
+        if silent.len() < 2 && recalled.holders.is_empty() {
+            return Verdict::Send(noted);
+        }
+        let suspects = BTreeSet::from_iter(silent.iter().chain(&recalled.holders).copied());
+        let check = |node| async move { (!self.is_alive(node).await).then_some(node) };
+        let dead = join_all(suspects.into_iter().map(check)).await;
+        let dead = BTreeSet::from_iter(dead.into_iter().flatten());
+        let was_a_resend = !dead.is_disjoint(&recalled.holders);
+        let losses = if was_a_resend { dead.union(&recalled.lost).count() } else { dead.len() };
+        let view = self.shared.cluster.view();
+        match losses {
+            0 | 1 => Verdict::Send(noted),
+            _ if dead.iter().any(|node| view.member(*node).is_some()) => Verdict::Wait,
+            _ => {
+                noted.inspect(|noted| dead.iter().for_each(|it| noted.send(*it, Stage::GivenUp)));
+                Verdict::GiveUp
+            }
+        }
+    }
+
+    /// Tells the witnesses that the request is going to `node`, and gathers what they recall.
+    async fn note(
+        &self,
+        request: &Request,
+        silent: &[Incarnation],
+        node: Incarnation,
+    ) -> (Option<Noted>, Recalled) {
+        let view = self.shared.cluster.view();
+        let ranked = view.ranked(&request.name, Role::Node).into_iter().map(|it| it.incarnation);
+        let witnesses = ranked.filter(|it| !silent.contains(it)).take(WITNESSES).collect();
+        // A node that is dead already must not be noted even for a moment, in which it would count.
+        let stage = if self.is_alive(node).await { Stage::Sent } else { Stage::NotSent };
+        let note = Note { fingerprint: fingerprint(request), node, stage };
+        // Made first, so that the note is taken back even if the client hangs up meanwhile.
+        let noted = Noted { shared: self.shared.clone(), witnesses, note };
+        let recalled = self.shared.tell(&noted.witnesses, note).await;
+        (Some(noted), recalled)
+    }
+}
+
+impl Noted {
+    /// Leaves the note with the witnesses, since its node gave no answer.
+    pub(super) fn keep(mut self) {
+        self.witnesses.clear();
+    }
+
+    /// Tells the witnesses more of the same request, without waiting for them.
+    fn send(&self, node: Incarnation, stage: Stage) {
+        let (shared, witnesses) = (self.shared.clone(), self.witnesses.clone());
+        let note = Note { node, stage, ..self.note };
+        if !witnesses.is_empty() {
+            self.shared.host.detach(async move { drop(shared.tell(&witnesses, note).await) });
+        }
+    }
+}
+
+impl Drop for Noted {
+    fn drop(&mut self) {
+        if matches!(self.note.stage, Stage::Sent) {
+            self.send(self.note.node, Stage::Back);
+        }
+    }
+}
+
+impl Shared {
+    fn witness(&self, Note { fingerprint, node, stage }: Note) -> Recalled {
+        let (now, mut memory) = (self.host.now(), self.memory.lock());
+        if now >= memory.next_pruning {
+            memory.notes.retain(|_, expiry| *expiry > now);
+            memory.next_pruning = now + Duration::from_secs(1);
+        }
+        let key = (fingerprint, node);
+        match stage {
+            Stage::Sent if memory.notes.len() >= MAX_NOTES => {}
+            Stage::Sent => drop(memory.notes.insert(key, now + REMEMBERED_FOR)),
+            Stage::Back => drop(memory.notes.remove(&key)),
+            Stage::NotSent => {}
+            Stage::GivenUp => {
+                memory.notes.entry(key).and_modify(|it| *it = (*it).min(now + REFUSED_FOR));
+            }
+        }
+        let is_alike = |(noted, _): &&(u64, Incarnation)| *noted == fingerprint;
+        let from_here = memory.notes.range(key..).map(|(key, _)| key);
+        let before = memory.notes.range(..key).rev().map(|(key, _)| key);
+        let alike = from_here.take_while(is_alike).chain(before.take_while(is_alike));
+        let view = self.cluster.view();
+        let lately = view.lost_nodes.iter().filter(|(_, seen)| now < *seen + REMEMBERED_FOR);
+        Recalled {
+            holders: alike.map(|(_, holder)| *holder).collect(),
+            lost: lately.map(|(node, _)| *node).collect(),
+        }
+    }
+
+    /// All that those of the witnesses recall who answer in time.
+    async fn tell(&self, witnesses: &[Incarnation], note: Note) -> Recalled {
+        let me = self.cluster.view().me;
+        let tell = |witness: Incarnation| async move {
+            if Some(witness) == me {
+                return Some(self.witness(note));
+            }
+            let call = self.cluster.call(witness, Service::Forward, Message::Note(note).encode());
+            Recalled::decode(&self.host.timeout(CALL_LIMIT, call).await.ok()?.ok()?).ok()
+        };
+        let mut all = Recalled::default();
+        for recalled in join_all(witnesses.iter().copied().map(tell)).await.into_iter().flatten() {
+            all.holders.extend(recalled.holders);
+            all.lost.extend(recalled.lost);
+        }
+        all
+    }
+}
+
+/// The same for every attempt at a request, and cheap however large that is. A wrong match costs at
+/// most a refusal, and only of a resend of the same tenant's after two nodes have died.
+fn fingerprint(request: &Request) -> u64 {
+    let Request { name, operation, tenant, idempotency_key, body, .. } = request;
+    let (operation, tenant, key) = (operation.label(), tenant.0, idempotency_key.map(|key| key.0));
+    let mut hasher = Sha256::new_with_prefix(format!("{operation} {name} {tenant} {key:?}"));
+    let end = |bytes: usize| &body[body.len().saturating_sub(bytes)..];
+    if request.gzipped {
+        // Each attempt is compressed anew, but ends with the checksum and the size of the same text.
+        hasher.update(end(8));
+    } else {
+        hasher.update(body.len().to_le_bytes());
+        hasher.update(&body[..body.len().min(SAMPLE_BYTES)]);
+        hasher.update(end(SAMPLE_BYTES));
+    }
+    let digest = hasher.finalize();
+    u64::from_le_bytes(std::array::from_fn(|index| digest[index]))
+}

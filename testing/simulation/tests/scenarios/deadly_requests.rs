@@ -1,0 +1,104 @@
+//! A request that kills whichever node runs it. Here that is a copy, since its work shows in the bucket.
+
+use super::copies::{KEY, copy};
+use super::*;
+
+const DEADLY: &str = "deadly";
+const NODES: usize = 7;
+
+/// Runs `requests`, kills each node that starts to copy a segment, and counts those.
+async fn count_victims(client: &Client, requests: impl Future<Output = ()>) -> usize {
+    let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+    create(client).await;
+    client.await_index(NAME).await;
+    let stalls = Vec::from_iter((0..NODES).map(|node| fleet.world.hold_uploads(node)));
+    let mut victims = 0;
+    let kill = async {
+        loop {
+            sleep(ms(20)).await;
+            let mut sent = storage.take_requests().into_iter();
+            let copying =
+                sent.find(|it| it.verb == Verb::Put && it.key.contains("deadly/segments/"));
+            if let Some(request) = copying {
+                fleet.kill(request.from);
+                victims += 1;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = kill => {}
+        () = requests => {}
+    }
+    drop(stalls);
+    victims
+}
+
+/// The living nodes, in the order in which they would own the copy.
+fn ranked(client: &Client) -> Vec<usize> {
+    let cluster = (0..NODES).find_map(|node| client.fleet.cluster(node)).unwrap();
+    let (view, name) = (cluster.view(), DEADLY.to_owned().try_into().unwrap());
+    let members = view.ranked(&name, freshet_cluster::Role::Node);
+    let nodes = members.iter().map(|member| member.address.parse().unwrap());
+    nodes.filter(|node| client.fleet.node(*node).is_some()).collect()
+}
+
+#[test]
+fn a_router_sends_a_request_that_has_killed_two_nodes_to_no_third() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            let request = async {
+                let door = ranked(client)[NODES - 1];
+                let attempt = client.attempt(door, DEADLY, &copy(), Some(KEY), ms(60_000)).await;
+                assert_eq!(attempt, Attempt::Unknown);
+            };
+            assert_eq!(count_victims(client, request).await, 2);
+        },
+    );
+}
+
+#[test]
+fn an_sdks_resends_kill_no_third_node_whichever_nodes_they_come_to() {
+    // Each attempt comes to the owner itself, to its successor, or to a node that is neither.
+    for doors in [[0; 5], [1; 5], [4, 3, 2, 1, 0], [0, 2, 0, 2, 0]] {
+        tell(
+            |plan| plan.nodes = NODES,
+            async |client| {
+                let requests = async {
+                    for (count, door) in (0..).zip(doors) {
+                        let door = ranked(client)[door];
+                        client.send_numbered(door, DEADLY, &copy(), count, ms(60_000)).await;
+                        sleep(ms(500)).await;
+                    }
+                };
+                assert_eq!(count_victims(client, requests).await, 2, "{doors:?}");
+                // If it was innocent after all, it can be sent anew.
+                let door = ranked(client)[0];
+                let anew = client.send_numbered(door, DEADLY, &copy(), 0, ms(60_000)).await;
+                assert_eq!(anew, Attempt::Answered(Answer::Yes));
+            },
+        );
+    }
+}
+
+#[test]
+fn a_resend_is_not_refused_for_deaths_that_it_had_no_part_in() {
+    tell(
+        |plan| plan.nodes = NODES,
+        async |client| {
+            create(client).await;
+            for _ in 0..3 {
+                let owner = client.fleet.holders(NAME)[0];
+                let door = ranked(client).into_iter().find(|node| *node != owner).unwrap();
+                let resend = client.send_numbered(door, NAME, &READ, 2, CALM_PATIENCE).await;
+                assert!(matches!(resend, Attempt::Answered(_)), "{resend:?}");
+                client.perform(NAME, Operation::Read(Query::Size)).await;
+                sleep(ms(100)).await;
+                client.fleet.kill(client.fleet.holders(NAME)[0]);
+                client.fleet.settle().await;
+                client.perform(NAME, Operation::Read(Query::Size)).await;
+            }
+        },
+    );
+}
