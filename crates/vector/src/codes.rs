@@ -11,9 +11,10 @@
 
 use zerocopy::IntoBytes;
 
-use crate::index::Directory;
+use crate::frame::Frame;
 use crate::kernels::{Batch, CodeLayout, CodeRows, Factors, Weights, Width, floats};
 use crate::recycled::Recycled;
+use crate::rotation::Rotation;
 
 /// A vector shorter than this is coded as zero, since its squares would underflow.
 pub const NEGLIGIBLE_LENGTH: f32 = 1e-15;
@@ -56,13 +57,13 @@ impl RoundedQuery {
     /// It is worked out in `point`, which has the codes' dimensions.
     pub fn set_vector(
         &mut self,
-        directory: &Directory,
+        (frame, rotation): (&Frame, Rotation),
         vector: &[f32],
         scale: f64,
         point: &mut [f32],
     ) {
-        directory.frame.place_scaled(vector, scale, point);
-        directory.rotation.apply(point);
+        frame.place_scaled(vector, scale, point);
+        rotation.apply(point);
         self.set(point);
     }
 

@@ -100,8 +100,8 @@ impl<'a> Homes<'a> {
 
     fn of(&mut self, vector: &[f32]) -> Option<u32> {
         let Self { directory, centroids, point, query, start } = self;
-        let Directory { frame, groups, .. } = directory;
-        query.set_vector(directory, vector, normalizer(frame.metric, vector), point);
+        let Directory { frame, rotation, groups, .. } = directory;
+        query.set_vector((frame, *rotation), vector, normalizer(frame.metric, vector), point);
         let clusters =
             (centroids.bytes.len() / centroids.shape.row_bytes()) as u32 - groups.count();
         let Ok(()) = start.find(groups, clusters, |numbers, distances| {

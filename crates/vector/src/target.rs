@@ -49,7 +49,12 @@ impl<'a> Target<'a> {
         let mut query = RoundedQuery::default();
         let mut point = Recycled::<f32>::default();
         point.resize(index.directory.code_shape().dimensions(), 0.0);
-        query.set_vector(&index.directory, &best.query.0, best.query_scale, &mut point);
+        query.set_vector(
+            (&index.directory.frame, index.directory.rotation),
+            &best.query.0,
+            best.query_scale,
+            &mut point,
+        );
         let sign_blocks = index.signs.map_or(0, |signs| signs.block_count());
         let blocks = vec![OnceCell::new(); index.codes.block_count() + sign_blocks];
         let matches = candidates.estimate() as usize;
