@@ -116,12 +116,17 @@ fn a_follower_whose_owner_is_gone_does_not_take_a_lost_entry_for_the_end_of_the_
         sleep(ms(2_000)).await;
         let _no_takeover = [0, 1, 2].map(|node| world.refuse_roster_swaps(node));
         let _unfed = world.sever(Place::Process(owner), Place::Process(follower));
+        // The follower does answer from a probe while nothing is lost.
+        let ask = || client.try_follower(follower, NAME, READ, ms(3_000));
+        assert!(matches!(ask().await, Attempt::Answered(_)));
         succeed(&client, owner, remove(1)).await;
-        sleep(ms(2_000)).await;
+        assert!(world.storage.read(&slot(NAME, 1, 1)).is_some());
         world.storage.overwrite(&slot(NAME, 1, 1), None);
+        sleep(ms(2_000)).await;
         let _gone = world.sever(Place::Process(owner), Place::Processes);
         assert_eq!(fleet.followers(NAME), [follower]);
-        client.try_once(follower, NAME, READ, ms(3_000)).await;
+        let attempt = ask().await;
+        assert!(!matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
         client.check();
     });
     told.unwrap();
