@@ -17,6 +17,8 @@ use crate::postings::Postings;
 pub(crate) const PAGE_KEYS: usize = 1024;
 /// Ends a page of long strings early.
 const PAGE_BYTES: usize = 64 << 10;
+/// That is a 128th of a page of strings.
+const MAX_MEAN_FENCE_BYTES: u64 = 512;
 /// The greatest key is cut to this length in the directory.
 const MAX_UPPER_BOUND_BYTES: usize = 64;
 
@@ -199,6 +201,22 @@ impl Dictionary {
             Ok(Page { keys: Keys::Bytes { ends, bytes }, starts, span })
         }
     }
+}
+
+/// Whether the fences of these ascending `keys` would be short, as they are unless long strings begin
+/// alike. Fences stay in memory for as long as a segment is open, outside every budget.
+pub(crate) fn has_short_fences<'a>(keys: impl Iterator<Item = Key<'a>>) -> bool {
+    let (mut pages, mut fence_bytes, mut previous) = (0, 0, None);
+    let (mut page_keys, mut page_bytes) = (PAGE_KEYS, 0);
+    for key in keys {
+        if page_keys == PAGE_KEYS || page_bytes >= PAGE_BYTES {
+            (pages, page_keys, page_bytes) = (pages + 1, 0, 0);
+            fence_bytes += fence(previous, key).heap_bytes();
+        }
+        (page_keys, previous) = (page_keys + 1, Some(key));
+        page_bytes += key.heap_bytes() as usize;
+    }
+    fence_bytes <= pages * MAX_MEAN_FENCE_BYTES
 }
 
 /// The shortest key above `previous` and not above `key`.

@@ -16,6 +16,11 @@ impl Postings {
     /// Inverts `(key, row)` pairs given in order of id, which each key's rows then keep.
     pub fn new(mut pairs: Vec<(Key<'_>, u32)>) -> Self {
         pairs.sort_by_key(|(key, _)| *key);
+        Self::of_sorted(pairs)
+    }
+
+    /// The same for pairs that have had a stable sort by key.
+    pub fn of_sorted(mut pairs: Vec<(Key<'_>, u32)>) -> Self {
         // An array may repeat an element.
         pairs.dedup();
         let mut keys = KeyList::default();

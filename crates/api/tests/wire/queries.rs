@@ -193,3 +193,16 @@ fn top_k_cuts_a_fusion_as_limit_does() {
     assert_eq!(options(r#", "top_k": 2"#).unwrap(), options(r#", "limit": 2"#).unwrap());
     assert_refusals(r#"400 | give only one | , "top_k": 2, "limit": 3"#, options);
 }
+
+#[test]
+fn a_given_token_may_be_stored_at_any_length_but_searched_for_only_up_to_the_limit() {
+    let schema =
+        r#"{"type": "[]string", "full_text_search": {"tokenizer": "pre_tokenized_array"}}"#;
+    let row = format!(r#"{{"id": 1, "a": ["{}"]}}"#, "x".repeat(5000));
+    let namespace =
+        Namespace::with(&format!(r#"{{"schema": {{"a": {schema}}}, "upsert_rows": [{row}]}}"#));
+    let ask =
+        |bytes| format!(r#"{{"top_k": 1, "rank_by": ["a", "BM25", ["{}"]]}}"#, "x".repeat(bytes));
+    assert!(namespace.query(ask(1024)).is_ok());
+    assert!(namespace.query(ask(1025)).unwrap_err().to_string().contains("at most 1024 bytes"));
+}

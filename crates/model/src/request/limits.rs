@@ -70,6 +70,9 @@ pub const MAX_STRING_TEXT_BYTES: usize = 48 << 20;
 /// What Unicode's NFKC may add to one string. Any string can be given the `legal` tokenizer later,
 /// which holds two copies of the result, and a few characters grow elevenfold.
 pub const MAX_NORMALIZED_GROWTH_BYTES: usize = 8 << 20;
+/// A token that a query gives for a `pre_tokenized_array`. Stored ones may be longer, but an index
+/// keeps only enough of them to tell that they are, since its directory stays in memory.
+pub const MAX_GIVEN_TOKEN_BYTES: usize = 1024;
 /// Elements in an array: as many of the shortest strings as fit the 8 MiB that a value may hold.
 pub const MAX_ARRAY_ELEMENTS: usize = 2 << 20;
 /// Rows in one list of upserts, patches or deletes.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::binder::{Binder, Purpose};
-use super::limits::{MAX_NEAR_PHRASES, MAX_NEAR_TOKENS, MAX_NEAR_WITHIN, MAX_QUERY_TEXT_CHARS};
+use super::limits::{
+    MAX_GIVEN_TOKEN_BYTES, MAX_NEAR_PHRASES, MAX_NEAR_TOKENS, MAX_NEAR_WITHIN, MAX_QUERY_TEXT_CHARS,
+};
 use super::{Literal, excerpt};
 use crate::text::{
     Analysis, Fragmenting, Phrase, Position, Proximity, TextOptions, TokenRule, TokenTest,
@@ -348,6 +350,12 @@ impl<'a> TextField<'a> {
         {
             refuse!(
                 "{context}: a text to search for may have at most {MAX_QUERY_TEXT_CHARS} characters"
+            );
+        }
+        let is_long = |token: &&str| token.len() > MAX_GIVEN_TOKEN_BYTES;
+        if analysis.is_pre_tokenized() && elements.iter().any(is_long) {
+            refuse!(
+                "{context}: a token to search for may be at most {MAX_GIVEN_TOKEN_BYTES} bytes long"
             );
         }
         let mut tokens = Vec::new();

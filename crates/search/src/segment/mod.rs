@@ -130,7 +130,7 @@ pub(crate) enum Access<'a> {
     /// No row holds it.
     Null,
     Column(&'a Column),
-    /// It was not filterable when the segment was built, so only the row table has it.
+    /// It was not filterable when the segment was built, or its strings are too alike, so only the row table has it.
     Rows,
 }
 

@@ -12,11 +12,11 @@ use std::sync::Arc;
 
 use freshet_format::{ReadError, Reader, Round};
 use freshet_host::planted;
-use freshet_model::Schema;
+use freshet_model::{AttributeId, Field, Schema};
 use freshet_vector::{WeightedPoint, divide};
 
 use super::live::LiveSegment;
-use super::{Segment, SegmentInfo};
+use super::{Access, Segment, SegmentInfo};
 use crate::index::Kind;
 use crate::index::text::searchable;
 use crate::{Hidden, prorate};
@@ -27,6 +27,9 @@ const LIST_BYTES_PER_ENTRY: u64 = 170;
 /// What a text index is taken to need for each byte of its rows, until there is one to go by. Prose
 /// needs under two.
 const NEW_TEXT_INDEX_FACTOR: u64 = 3;
+/// The same for a column, whose keys are copied twice. Each short element of an array is a posting too.
+const NEW_COLUMN_FACTOR: u64 = 2;
+const NEW_ARRAY_COLUMN_FACTOR: u64 = 12;
 
 /// Shares are planned to take this much of a job's memory on average, and this much more than the
 /// average at most. The slack lets a boundary go around a dense region.
@@ -69,6 +72,7 @@ impl Segment {
         if searchable(schema).any(|(id, _)| self.holds(id) && !self.indexes.texts.has_any(id)) {
             all += self.info.index_offset * NEW_TEXT_INDEX_FACTOR;
         }
+        all += self.new_column_bytes(schema);
         // A column of arrays has a bit for every row, whichever input the arrays come from.
         let arrays = schema.attributes.iter().filter(|it| it.array && it.filterable).count() as u64;
         let each = LIST_BYTES_PER_ENTRY
@@ -76,6 +80,20 @@ impl Segment {
             + self.indexes.texts.merge_bytes_lacking(schema)
             + arrays / 4;
         prorate(all, rows, self.rows()) + u64::from(rows) * each
+    }
+
+    /// For the columns that it lacks, such as that of an attribute which was made filterable since.
+    fn new_column_bytes(&self, schema: &Schema) -> u64 {
+        let attributes = schema.attributes.iter().zip((0..=u16::MAX).map(AttributeId));
+        let lacking = attributes.filter(|(it, id)| {
+            it.filterable && matches!(self.access(Field::Attribute(*id)), Access::Rows)
+        });
+        let factor = |is_array| if is_array { NEW_ARRAY_COLUMN_FACTOR } else { NEW_COLUMN_FACTOR };
+        let dimensions = schema.vectors.iter().filter(|it| it.presence.is_none());
+        let dimensions: u64 = dimensions.map(|it| u64::from(it.dimensions)).sum();
+        let vector_bytes = u64::from(self.rows()) * dimensions * size_of::<f32>() as u64;
+        let factor = lacking.map(|(it, _)| factor(it.array)).max().unwrap_or(0);
+        self.logical_bytes().saturating_sub(vector_bytes) * factor
     }
 }
 

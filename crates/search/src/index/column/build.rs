@@ -4,6 +4,7 @@ use freshet_format::{BlockWriter, Damaged};
 use freshet_model::{Attribute, AttributeId};
 
 use super::stored::Column;
+use crate::dictionary::has_short_fences;
 use crate::index::kind::{Benefit, Builder, NewRows, Prefetch, cover};
 use crate::postings::Postings;
 use crate::row::{Cell, Items};
@@ -30,7 +31,9 @@ impl Builder for ColumnsBuilder<'_> {
             if !declared.filterable {
                 continue;
             }
-            let column = write_column(declared, cells, stored.len() as u32, writer)?;
+            let Some(column) = write_column(declared, cells, stored.len() as u32, writer)? else {
+                continue;
+            };
             // A filter estimates its matches from a dictionary's fences, unless it has just one page.
             if let [only] = column.dictionary.pages[..] {
                 prefetches.push(Prefetch { benefit: Benefit::SavesRound, range: only.range() });
@@ -60,12 +63,13 @@ fn take_cells<'a>(
     Ok(cells)
 }
 
+/// `None` if the column would make the directory large. Queries then read the rows.
 fn write_column(
     declared: &Attribute,
     cells: Vec<(Cell<'_>, u32)>,
     rows: u32,
     writer: &mut BlockWriter,
-) -> Result<Column, Damaged> {
+) -> Result<Option<Column>, Damaged> {
     let (mut pairs, mut arrays) = (Vec::with_capacity(cells.len()), Vec::new());
     let mut keys = Vec::new();
     for (cell, row) in cells {
@@ -83,5 +87,10 @@ fn write_column(
             pairs.push((cell.scalar()?.key(declared.element)?, row));
         }
     }
-    Column::write(rows, &Postings::new(pairs), declared.array.then_some(&arrays), writer)
+    pairs.sort_by_key(|(key, _)| *key);
+    if !has_short_fences(pairs.chunk_by(|left, right| left.0 == right.0).map(|it| it[0].0)) {
+        return Ok(None);
+    }
+    let postings = Postings::of_sorted(pairs);
+    Column::write(rows, &postings, declared.array.then_some(&arrays), writer).map(Some)
 }

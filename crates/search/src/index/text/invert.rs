@@ -12,6 +12,7 @@ use std::collections::BinaryHeap;
 
 use foldhash::HashMap;
 use freshet_format::Damaged;
+use freshet_model::request::limits::MAX_GIVEN_TOKEN_BYTES;
 use freshet_model::text::{Analysis, Position};
 
 use super::extent::{Extent, StreamWriter};
@@ -87,6 +88,13 @@ impl Inverter {
         let elements = elements.into_iter().inspect(|text| self.text_bytes += text.len());
         self.analysis.tokenize(elements, |token, position| {
             length += 1;
+            // No query asks for a longer one, and every prefix that one can ask for is kept.
+            let is_cut = token.len() > MAX_GIVEN_TOKEN_BYTES && self.analysis.is_pre_tokenized();
+            let token = if is_cut {
+                &token[..token.ceil_char_boundary(MAX_GIVEN_TOKEN_BYTES + 1)]
+            } else {
+                token
+            };
             if let Some(sightings) = self.table.get_mut(token) {
                 return sightings.add(row, position);
             }

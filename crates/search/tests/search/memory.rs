@@ -1,0 +1,106 @@
+//! A merge takes about the memory that it was forecast to, and an open segment little, whatever the rows.
+
+use std::sync::Arc;
+
+use freshet_format::{ObjectId, Reader};
+use freshet_model::text::TextOptions;
+use freshet_model::{
+    Attribute, AttributeId, Document, Field, Filter, Id, Ranking, Scalar, ScalarType, Schema,
+    Value, Vectors,
+};
+use freshet_search::merge;
+
+use crate::generate::{attribute, field, rows};
+use crate::table::Table;
+
+fn table(attributes: Vec<Attribute>) -> Table {
+    Table::new(Schema::new(ScalarType::Uint, vec![], attributes))
+}
+
+/// It has the first attributes, one for each of `values`.
+fn document(id: u64, values: impl IntoIterator<Item = Value>) -> Document {
+    let attributes = (0..).map(AttributeId).zip(values).collect();
+    Document { id: Id(Scalar::Uint(id)), vectors: Vectors::NONE, attributes }
+}
+
+fn text(text: &str) -> Value {
+    Value::Scalar(Scalar::String(text.into()))
+}
+
+fn change_attributes(table: &mut Table, change: impl Fn(&mut Attribute)) {
+    Arc::make_mut(&mut table.schema).attributes.iter_mut().for_each(change);
+    table.write(vec![], vec![]);
+}
+
+#[track_caller]
+fn assert_merge_keeps_to_its_forecast(table: &Table) {
+    let share = table.snapshot.merge_of(0..table.segment_count()).share(0);
+    let reader = Reader::new(Arc::new(table.objects.blocks.clone()));
+    let taken = allocation_counter::measure(|| {
+        merge(ObjectId(u128::MAX), &table.schema, &share.inputs, false, &reader).unwrap();
+    });
+    // This also counts room that is reserved and never touched.
+    let (taken, forecast) = (taken.bytes_max, share.memory_bytes);
+    assert!(taken < 3 * forecast, "it took {taken} bytes, and was forecast to take {forecast}");
+}
+
+#[test]
+fn a_merge_does_not_list_the_repeats_in_arrays() {
+    let mut table = table(vec![attribute(ScalarType::Bool, true, true)]);
+    let flags = || Value::Array(vec![Scalar::Bool(true); 2000].into());
+    table.write((0..500).map(|id| document(id, [flags()])).collect(), vec![]);
+    table.fold_all();
+    assert_merge_keeps_to_its_forecast(&table);
+}
+
+#[test]
+fn a_merge_is_forecast_with_the_lengths_of_texts_that_became_searchable() {
+    let mut table = table(vec![attribute(ScalarType::String, false, false); 1000]);
+    let bare = (1..10_000).map(|id| document(id, []));
+    table.write(bare.chain([document(0, vec![text("a"); 1000])]).collect(), vec![]);
+    table.fold_all();
+    let setting = TextOptions::parse("true", None).unwrap().to_setting();
+    change_attributes(&mut table, |it| it.full_text_search = Some(setting.clone()));
+    assert_merge_keeps_to_its_forecast(&table);
+}
+
+#[test]
+fn a_merge_is_forecast_with_the_column_of_arrays_that_became_filterable() {
+    let mut table = table(vec![attribute(ScalarType::Uint, true, false)]);
+    let pages = || Value::Array((0..100).map(Scalar::Uint).collect());
+    table.write((0..5000).map(|id| document(id, [pages()])).collect(), vec![]);
+    table.fold_all();
+    change_attributes(&mut table, |it| it.filterable = true);
+    assert_merge_keeps_to_its_forecast(&table);
+}
+
+#[test]
+fn long_strings_that_begin_alike_stay_out_of_the_directory_and_are_still_found_and_ordered() {
+    let mut table = table(vec![attribute(ScalarType::String, false, true)]);
+    let draft = |id: u64| format!("{}{:03}", "The tenant shall pay. ".repeat(4000), 99 - id);
+    table.write((0..100).map(|id| document(id, [text(&draft(id))])).collect(), vec![]);
+    table.fold_all();
+    let (segment, _) = table.snapshot.segments().next().unwrap();
+    assert!(segment.info().directory.payload_bytes < 64 << 10);
+
+    let ids = |filter, field| {
+        let found = table.query(&rows(filter, Ranking::Field { field, descending: false }, 2));
+        Vec::from_iter(found.into_rows().into_iter().map(|row| row.document.id.0))
+    };
+    let seventh = Filter::In(field(0), vec![Scalar::String(draft(7).into())]);
+    assert_eq!(ids(Some(seventh), Field::Id), [Scalar::Uint(7)]);
+    assert_eq!(ids(None, field(0)), [99, 98].map(Scalar::Uint));
+}
+
+#[test]
+fn long_tokens_that_begin_alike_stay_out_of_the_directory() {
+    let mut table = table(vec![attribute(ScalarType::String, true, false)]);
+    let draft = |id: u64| Scalar::String(format!("{}{id:03}", "x".repeat(70_000)).into());
+    let drafts = (0..20).map(|id| document(id, [Value::Array([draft(id)].into())]));
+    table.write(drafts.collect(), vec![]);
+    let options = TextOptions::parse(r#"{"tokenizer":"pre_tokenized_array"}"#, None).unwrap();
+    change_attributes(&mut table, |it| it.full_text_search = Some(options.to_setting()));
+    table.fold_all();
+    let (segment, _) = table.snapshot.segments().next().unwrap();
+    assert!(segment.info().directory.payload_bytes < 64 << 10);
+}
