@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `no_query_copies_one_value_until_the_node_is_full`, `a_reply_is_charged_for_the_names_in_its_rows` in `crates/freshet/tests/cluster/greedy.rs`
+- **Test:** `no_query_copies_one_value_until_the_node_is_full`, `a_reply_is_charged_for_the_names_in_its_rows`, `a_score_is_charged_for_each_of_its_terms_in_each_entry_of_the_tail` in `crates/freshet/tests/cluster/greedy/mod.rs`; `no_request_at_the_limits_is_deadly_beside_one_long_text` in `crates/freshet/tests/cluster/greedy/generated.rs`
 
 ## How it showed
 
@@ -12,7 +12,7 @@ now refused, at a peak of 0.8 GiB.
 ## Cause
 
 A long key was copied into each of 10,000 groups, and each position was listed once for every phrase. Neither was counted. Nor were `Min` and `Max`,
-the lists that highlights make, or the names and escapes in a reply.
+the lists that highlights make, or the names and escapes in a reply. Generated requests and reading found more: each word of a phrase copied its positions, and each term of a score had a list in every segment and chunk.
 
 ## Fix
 
@@ -21,4 +21,4 @@ charged for its largest. A reply is charged as its text is written.
 
 ## Cost
 
-`group_by` is now charged 16 bytes for each matching row and field, so one over tens of millions of rows needs a node with that memory, or gets a 413.
+`group_by` is now charged 16 bytes for each matching row and field, and `Attribute` in a score 8 for each row, so one over tens of millions of rows needs a node with that memory, or gets a 413.

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use freshet_format::Damaged;
+use freshet_governor::Scratch;
 use freshet_model::text::Position;
 
 use super::cursor::Cursor;
@@ -15,6 +16,8 @@ pub(super) struct ListPositions<'a> {
     /// The group that is being read, and its positions.
     group: Option<usize>,
     bytes: Cow<'a, [u8]>,
+    /// They are a copy if they span pages, and each word of a long phrase has its own.
+    copy: Scratch,
     /// Its first unread posting, and where that one's positions start.
     posting: usize,
     offset: usize,
@@ -23,7 +26,7 @@ pub(super) struct ListPositions<'a> {
 impl<'a> ListPositions<'a> {
     pub fn new(list: &'a List, stored: &'a Extent) -> Self {
         let (cursor, bytes) = (Cursor::new(list), Cow::default());
-        Self { cursor, stored, group: None, bytes, posting: 0, offset: 0 }
+        Self { cursor, stored, group: None, bytes, copy: Scratch::default(), posting: 0, offset: 0 }
     }
 
     /// Appends the positions of `row`, if it is in the list. It must be after any read before.
@@ -40,7 +43,9 @@ impl<'a> ListPositions<'a> {
         mut visit: impl FnMut(Position),
     ) -> Result<(), Damaged> {
         if self.group != Some(group) {
-            self.bytes = self.stored.get(self.cursor.list().positions_of(group))?;
+            let range = self.cursor.list().positions_of(group);
+            self.copy = Scratch::of(range.len().min(self.stored.len()) as u64);
+            self.bytes = self.stored.get(range)?;
             (self.group, self.posting, self.offset) = (Some(group), 0, 0);
         }
         let (_, frequencies) = self.cursor.decode(group)?;

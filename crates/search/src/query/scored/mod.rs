@@ -12,6 +12,7 @@ mod terms;
 mod ties;
 
 use freshet_format::{ReadError, Reader, Round};
+use freshet_governor::hold;
 use freshet_model::text::Analysis;
 use freshet_model::{AttributeId, Scalar, Score};
 use freshet_vector::Part;
@@ -61,7 +62,9 @@ struct Worths {
 impl Worths {
     fn prepare(&mut self, function: &Function, scope: &mut SegmentScope) -> Result<(), ReadError> {
         let scalar_type = type_of_field(scope.schema, function.field);
-        self.by_row.resize(scope.live.segment.rows() as usize, function.worth(None));
+        let rows = scope.live.segment.rows() as usize;
+        hold(((rows - self.by_row.len()) * size_of::<f64>()) as u64);
+        self.by_row.resize(rows, function.worth(None));
         // A column gives the rows of one value together.
         let mut last = (None, function.worth(None));
         self.scan.run(function.field, scope, |key, row| {
@@ -159,6 +162,8 @@ impl ByScore {
             terms.push((TermScorer::for_query(query, *weight, &parts), parts));
         }
         let allowed = Sets::new(snapshot, scope.filter.as_ref(), &scope.selections)?;
+        // Each filter has its matches twice, as a bit for every row.
+        hold(self.filters.len() as u64 * snapshot.size().rows / 4);
         let boosted =
             self.filters.iter().map(|(it, selections)| Sets::new(snapshot, Some(it), selections));
         let boosted: Vec<_> = boosted.collect::<Result<_, _>>()?;

@@ -2,6 +2,7 @@
 //! the live rows. So no fold, merge or delete changes a score except by changing the documents.
 
 use freshet_format::{Damaged, ReadError, Reader, Round};
+use freshet_governor::{Scratch, hold, spend};
 use freshet_model::Bm25;
 
 use crate::index::text::{Extent, Lengths, List, Posting, Terms, Totals};
@@ -39,8 +40,17 @@ impl Gathering {
             SegmentTerms::Ready(terms) => Ok(terms),
             _ => unreachable!("it has been prepared"),
         });
-        segments.chain(snapshot.tail().chunks().iter().map(|it| of_chunk(query, it))).collect()
+        let chunks = snapshot.tail().chunks().iter();
+        segments.chain(chunks.map(|it| of_chunk(query, it).inspect(count_lists))).collect()
     }
+}
+
+/// A score may have a million terms in all, and each has a list in every part.
+fn count_lists(terms: &Terms) {
+    let bytes = |list: &List| (size_of::<List>() + size_of_val(list.groups())) as u64;
+    let bytes = terms.lists.iter().map(bytes).sum();
+    hold(bytes);
+    spend(bytes);
 }
 
 fn of_chunk(query: &Bm25, LiveChunk { chunk, hidden }: &LiveChunk) -> Result<Terms, ReadError> {
@@ -96,6 +106,7 @@ impl SegmentTerms {
             }
         };
         window.consume(terms.lists.iter().map(List::stored_bytes).sum());
+        count_lists(&terms);
         *self = Self::Ready(terms);
         Ok(())
     }
@@ -107,9 +118,10 @@ pub(super) fn count_terms<'a>(
     elements: impl IntoIterator<Item = &'a str>,
 ) -> (u32, Vec<(usize, u32)>) {
     let mut length = 0;
-    let mut found = Vec::new();
+    let (mut found, mut memory) = (Vec::new(), Scratch::default());
     query.analysis.tokenize(elements, |token, _| {
         length += 1;
+        memory.grow(size_of::<usize>() as u64);
         found.extend(query.terms.binary_search_by(|(term, _)| term.as_str().cmp(token)));
     });
     found.sort_unstable();
@@ -125,6 +137,8 @@ struct Tally {
 
 impl Tally {
     fn new(query: &Bm25, rows: u32) -> Self {
+        // The lengths stay until the query ends, once for each keyword query of a score.
+        hold(u64::from(rows) * size_of::<u32>() as u64);
         Self { lengths: vec![0; rows as usize], postings: vec![Vec::new(); query.terms.len()] }
     }
 
@@ -135,6 +149,7 @@ impl Tally {
         }
         let (length, frequencies) = count_terms(query, elements);
         self.lengths[row as usize] = length;
+        hold((frequencies.len() * size_of::<Posting>()) as u64);
         for (term, frequency) in frequencies {
             self.postings[term].push(Posting { row, frequency, length, position_bytes: 0 });
         }
