@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `no_pattern_keeps_a_thread_from_other_requests` in `crates/freshet/tests/cluster/greedy.rs`; `a_match_can_be_stopped_in_the_middle_of_a_text` in `crates/model/src/text/automaton.rs`; `a_pattern_that_would_fold_the_case_of_too_many_code_points_is_refused` in `crates/model/src/text/compiling.rs`
+- **Test:** `no_pattern_keeps_a_thread_from_other_requests` in `crates/freshet/tests/cluster/greedy/mod.rs`; `a_match_can_be_stopped_in_the_middle_of_a_text` in `crates/model/src/text/automaton.rs`; `a_pattern_that_would_fold_the_case_of_too_many_code_points_is_refused` in `crates/model/src/text/compiling.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `no_body_is_parsed_into_more_than_the_node_has` in `crates/freshet/tests/cluster/greedy.rs`
+- **Test:** `no_body_is_parsed_into_more_than_the_node_has` in `crates/freshet/tests/cluster/greedy/mod.rs`
 
 ## How it showed
 

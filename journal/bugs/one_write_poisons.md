@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `many_rows_beside_many_rare_attributes_are_written_replayed_and_indexed`, `no_text_is_analysed_into_more_than_the_node_has` in `crates/freshet/tests/cluster/greedy.rs`
+- **Test:** `many_rows_beside_many_rare_attributes_are_written_replayed_and_indexed`, `no_text_is_analysed_into_more_than_the_node_has` in `crates/freshet/tests/cluster/greedy/mod.rs`
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** crash or hang
-- **Test:** `small_queries_are_charged_while_they_wait` in `crates/freshet/tests/cluster/greedy.rs`
+- **Test:** `small_queries_are_charged_while_they_wait` in `crates/freshet/tests/cluster/greedy/mod.rs`
 
 ## How it showed
 

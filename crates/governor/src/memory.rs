@@ -21,6 +21,9 @@ const SHARE_OF_FREE: u64 = 3;
 /// out the modest ones that have the same key.
 const SMALL_BYTES: u64 = 1 << 20;
 const SHARE_OF_FREE_IF_SMALL: u64 = 15;
+/// While memory is tight, a key's backlogs grow only up to one part in this many of their pool.
+const TIGHT_BACKLOG_ONE_IN: u64 = 8;
+
 /// So much of each request is not charged, so that a small one takes no lock. The limit on
 /// connections bounds the sum.
 const UNCHARGED_REQUEST_BYTES: u64 = 64 << 10;
@@ -64,6 +67,7 @@ pub struct Governor(Arc<Shared>);
 struct Shared {
     /// By [`Pool`].
     ledgers: [Mutex<Ledger>; 2],
+    is_tight: AtomicBool,
     is_short: AtomicBool,
 }
 
@@ -117,7 +121,11 @@ impl Governor {
         let ledger =
             |limit_bytes| Ledger { limit_bytes, held_bytes: 0, by_tenant: BTreeMap::new() };
         let ledgers = [request_bytes, backlog_bytes].map(ledger).map(Mutex::new);
-        Self(Arc::new(Shared { ledgers, is_short: AtomicBool::new(false) }))
+        Self(Arc::new(Shared {
+            ledgers,
+            is_tight: AtomicBool::new(false),
+            is_short: AtomicBool::new(false),
+        }))
     }
 
     /// A reservation of nothing yet.
@@ -145,6 +153,17 @@ impl Governor {
     /// and some memory is not charged at all. So while it is, only small reservations may grow.
     pub fn set_short(&self, is_short: bool) {
         self.0.is_short.store(is_short, Relaxed);
+    }
+
+    /// Says whether the process is well on its way to being [short](Self::set_short). While it is, the
+    /// node gives back what it can do without, and the keys with the largest backlogs cannot add to them.
+    pub fn set_tight(&self, is_tight: bool) {
+        self.0.is_tight.store(is_tight, Relaxed);
+    }
+
+    /// See [`Self::set_tight`].
+    pub fn is_tight(&self) -> bool {
+        self.0.is_tight.load(Relaxed)
     }
 
     /// See [`Self::set_short`].
@@ -277,7 +296,13 @@ impl Reservation {
     fn check_in(&self, ledger: &Ledger, before: u64, more: u64) -> Result<(), Refusal> {
         let after = self.charged(before.saturating_add(more));
         ledger.check(self.tenant, after - self.charged(before), after, self.other_bytes)?;
-        if after > SMALL_BYTES && self.governor.is_short() { Err(Refusal::NotNow) } else { Ok(()) }
+        let has_large_backlogs = || {
+            let own_bytes = ledger.by_tenant.get(&self.tenant).copied().unwrap_or(0);
+            self.pool == Pool::Backlogs && own_bytes > ledger.limit_bytes / TIGHT_BACKLOG_ONE_IN
+        };
+        let is_refused = (after > SMALL_BYTES && self.governor.is_short())
+            || (self.governor.is_tight() && has_large_backlogs());
+        if is_refused { Err(Refusal::NotNow) } else { Ok(()) }
     }
 
     fn add_in(&self, ledger: &mut Ledger, more: u64) {

@@ -94,3 +94,13 @@ fn a_bounded_attempt_obeys_its_own_terms_and_no_others() {
     assert_eq!(attempt(MILLISECOND, MIB), Some(true));
     assert_eq!([attempt(3 * MILLISECOND, 0), attempt(0, MIB + 1)], [Some(false); 2]);
 }
+
+#[test]
+fn while_memory_is_tight_only_keys_with_small_backlogs_can_add_to_them() {
+    let governor = Governor::new(0, 1024 * MIB);
+    let greedy = governor.reserve(Pool::Backlogs, Tenant(1));
+    greedy.grow(200 * MIB).unwrap();
+    governor.set_tight(true);
+    assert_eq!(greedy.grow(1), Err(Refusal::NotNow));
+    assert_eq!(fill(&governor, 2, 2 * MIB).len(), 65);
+}

@@ -35,6 +35,8 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(5);
 pub(crate) struct Backlog {
     limit_bytes: u64,
     memory: Reservation,
+    /// For what the tail has turned out to take beyond that. It counts only against the node's limit.
+    excess: Reservation,
     is_closed: bool,
     entries: usize,
     upserts: usize,
@@ -57,6 +59,7 @@ impl Backlog {
         Self {
             limit_bytes: settings.backlog_limit_bytes.min(largest_bytes),
             memory,
+            excess: governor.reserve(Pool::Backlogs, Tenant::NOBODY),
             is_closed: false,
             entries: tail.len(),
             upserts: tail.iter().map(|entry| entry.upserts).sum(),
@@ -86,6 +89,16 @@ impl Backlog {
 
     pub fn set_tenant(&mut self, tenant: Tenant) {
         self.memory.transfer(tenant);
+        self.excess.transfer(tenant);
+    }
+
+    /// Charges for the [excess](crate::State::excess_tail_bytes) of the tail, in place of any earlier one.
+    pub fn set_excess(&mut self, bytes: u64) {
+        match bytes.checked_sub(self.excess.bytes()) {
+            Some(_) if self.is_closed => {}
+            Some(more) => self.excess.force(more),
+            None => self.excess.shrink(self.excess.bytes() - bytes),
+        }
     }
 
     /// Whether `bytes` more would fit now.
@@ -142,6 +155,7 @@ impl Backlog {
     /// Returns everything to the node, and takes no more from it.
     pub fn close(&mut self) {
         self.memory.shrink(u64::MAX);
+        self.excess.shrink(u64::MAX);
         self.is_closed = true;
     }
 

@@ -1,12 +1,12 @@
 //! The two ends of a copy of a namespace: describing a snapshot, and storing it under another name.
 //!
 //! Segments are immutable, so the store copies them as they are, and each copy is then read once
-//! to check it. Only the tail is built, into one more segment. Every copy gets a name in the destination's
+//! to check it. Only the tail is built, into a few more segments. Every copy gets a name in the destination's
 //! epoch, so the two namespaces share no object, and the destination collects what it abandons like
 //! the output of any job. Hidden rows come along, and are purged when they would have been in the
 //! source. Nothing is visible until all of it is swapped in at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::ready;
 use std::sync::Arc;
 
@@ -21,7 +21,6 @@ use freshet_storage::indexer::Indexer;
 use freshet_storage::job::{Inputs, Work};
 use freshet_storage::paths::{self, Part};
 use freshet_storage::purging::{AT_ONCE, Purging, wait_ms};
-use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +33,8 @@ use crate::write::Replacement;
 
 /// Segments that the store copies at once, for one namespace. Most have fewer than this.
 const CONCURRENT_COPIES: usize = 32;
+/// A fold of the tail takes no more entries past this size.
+const FULL_FOLD_BYTES: u64 = 64 << 20;
 
 /// A namespace at one instant.
 #[derive(Clone, Serialize, Deserialize)]
@@ -47,8 +48,8 @@ pub struct Description {
     hidden: Checkpoint,
     /// When each of those that have hidden rows is due to be purged, as a time of day.
     purge_times: Vec<(ObjectId, i64)>,
-    /// `None` if there is no tail.
-    fold: Option<Work>,
+    /// The tail, oldest first.
+    folds: Vec<Work>,
 }
 
 impl Description {
@@ -66,13 +67,17 @@ impl Description {
         if planted("copy-drops-tombstones") {
             keep_tombstones = false;
         }
-        let entries = tail.iter().map(TailEntry::position_and_bytes);
+        let fold = |(place, entries): (usize, Vec<&TailEntry>)| {
+            let entries = entries.into_iter().map(TailEntry::position_and_bytes);
+            // The segments of the earlier folds are older too.
+            Work::fold(schema.clone(), entries, keep_tombstones || place > 0)
+        };
         Ok(Self {
             size: snapshot.size(),
             segments: snapshot.segments().map(|(segment, _)| segment.info().clone()).collect(),
             hidden: snapshot.checkpoint(),
             purge_times,
-            fold: (!tail.is_empty()).then(|| Work::fold(schema.clone(), entries, keep_tombstones)),
+            folds: divide(&tail).into_iter().enumerate().map(fold).collect(),
             schema,
             properties,
         })
@@ -81,11 +86,32 @@ impl Description {
     /// The source's objects that a copy reads.
     pub fn parts(&self) -> Vec<Part> {
         let mut parts = Vec::from_iter(self.segments.iter().map(|info| Part::Segment(info.object)));
-        if let Some(Work { inputs: Inputs::Log { positions, .. }, .. }) = &self.fold {
-            parts.extend(positions.iter().copied().map(Part::Log));
+        for fold in &self.folds {
+            if let Inputs::Log { positions, .. } = &fold.inputs {
+                parts.extend(positions.iter().copied().map(Part::Log));
+            }
         }
         parts
     }
+}
+
+/// Cuts `tail` into runs that an indexer can fold. A run that reached across the adding of a vector
+/// would give each earlier row a stand-in, which nothing has counted.
+fn divide(tail: &VecDeque<TailEntry>) -> Vec<Vec<&TailEntry>> {
+    let (mut runs, mut run_bytes, mut vectors) = (Vec::<Vec<_>>::new(), 0, None);
+    for entry in tail {
+        let adds_vector = entry.may_add_vector && entry.vectors > vectors;
+        vectors = vectors.max(entry.vectors);
+        match runs.last_mut() {
+            Some(run) if !adds_vector && run_bytes < FULL_FOLD_BYTES => run.push(entry),
+            _ => {
+                runs.push(vec![entry]);
+                run_bytes = 0;
+            }
+        }
+        run_bytes += entry.backlog_bytes;
+    }
+    runs
 }
 
 /// The source's side. Like a query's answer, the description has every acknowledged write.
@@ -131,22 +157,28 @@ impl StagedCopy {
         tenure: &Tenure,
         collector: &Arc<Collector>,
         request: &CopyRequest,
-        Description { mut schema, properties, size, segments, hidden, purge_times, fold }: Description,
+        Description { mut schema, properties, size, segments, hidden, purge_times, folds }: Description,
         fallback: &Indexer,
     ) -> Result<(), Error> {
         let Tenure { context, name, .. } = tenure;
         let source = &request.source;
         self.rest = None;
         self.segments.retain(|object, _| segments.iter().any(|info| info.object == *object));
-        let fold =
-            fold.map(|work| run_job(tenure, collector, source, work, RunOn::AnyOr(fallback)));
+        // One at a time, since with no indexer they take this node's memory.
+        let folds = async {
+            let mut done = (Vec::new(), Vec::new());
+            for work in folds {
+                done.extend([
+                    run_job(tenure, collector, source, work, RunOn::AnyOr(fallback)).await?
+                ]);
+            }
+            Ok::<_, Error>(done)
+        };
         // A fold that fails does not cancel the copying, whose results serve the next attempt too.
-        let (copied, folded) = futures::join!(
-            self.copy_segments(tenure, collector, source, &segments),
-            OptionFuture::from(fold),
-        );
+        let (copied, folded) =
+            futures::join!(self.copy_segments(tenure, collector, source, &segments), folds,);
         copied?;
-        let (folded, fold_output) = folded.transpose()?.unzip();
+        let (folded, outputs) = folded?;
 
         let rename = |object| self.segments.get(&object).map(Output::id);
         let renamed = |info: SegmentInfo| SegmentInfo {
@@ -154,7 +186,7 @@ impl StagedCopy {
             ..info
         };
         let mut segments = Vec::from_iter(segments.into_iter().map(renamed));
-        segments.extend(folded.flatten());
+        segments.extend(folded.into_iter().flatten());
         if request.shards.is_some() {
             Arc::make_mut(&mut schema).shards = request.shards;
         }
@@ -174,7 +206,7 @@ impl StagedCopy {
         self.rest = Some(Replacement {
             hidden_since,
             documents: Documents::Live(live),
-            outputs: Vec::from_iter(fold_output),
+            outputs,
             properties: properties.of_copy(request),
             outcome: outcome(request, size),
         });

@@ -67,6 +67,7 @@ pub(crate) async fn change_head(
     }
     if !entries.is_empty() {
         tenure.backlog.lock().drain(&entries, tenure.context.host.now());
+        tenure.charge_excess();
     }
     Ok(())
 }

@@ -22,6 +22,7 @@ use futures::future::try_join_all;
 
 use crate::context::Context;
 use crate::loader::Loader;
+use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
 use crate::warming::load_built;
 
 /// Tiny rows still cost time and memory. Counting each as at least this bounds their number.
@@ -75,6 +76,8 @@ pub struct TailEntry {
     pub(crate) upserts: usize,
     /// If so, earlier entries were not counted for that vector, and are not folded together with it.
     pub(crate) may_add_vector: bool,
+    /// How many vectors its schema has, if it has one.
+    pub(crate) vectors: Option<usize>,
     pub(crate) committed_at: Instant,
     pub(crate) receipts: Arc<[Receipt]>,
 }
@@ -259,6 +262,7 @@ impl TailEntry {
                 .iter()
                 .flat_map(|it| &it.vectors)
                 .any(|it| it.presence.is_some()),
+            vectors: schema.as_ref().map(|it| it.vectors.len()),
             committed_at,
             receipts: receipts[..].into(),
         }
@@ -276,6 +280,17 @@ impl State {
         let Head { generation, revision, epoch, .. } = *head;
         let properties = head.properties.clone();
         Self { documents, tail, properties, end: epoch.start(), generation, revision }
+    }
+
+    /// About the memory that its tail takes.
+    pub fn tail_resident_bytes(&self) -> u64 {
+        let backlog_bytes: u64 = self.tail.iter().map(|entry| entry.backlog_bytes).sum();
+        backlog_bytes * RESIDENT_PER_BACKLOG_BYTE + self.excess_tail_bytes()
+    }
+
+    /// The part of that which could not be foreseen when its entries were admitted.
+    pub(crate) fn excess_tail_bytes(&self) -> u64 {
+        self.documents.snapshot().map_or(0, Snapshot::excess_tail_bytes)
     }
 
     /// The first slot that is not applied.

@@ -116,6 +116,8 @@ impl Tenure {
         if state.documents.existing().is_ok() {
             floor.note_head(&saved.head);
         }
+        let mut backlog = Backlog::new(&context.settings, &context.memory, &state.tail, now);
+        backlog.set_excess(state.excess_tail_bytes());
         Self {
             floor,
             first_revision: saved.head.revision,
@@ -131,7 +133,7 @@ impl Tenure {
             pinned_replicas: saved.head.pinned_replicas.into(),
             purge_within: Mutex::new(saved.head.purging.within),
             head: AsyncMutex::new(saved),
-            backlog: Mutex::new(Backlog::new(&context.settings, &context.memory, &state.tail, now)),
+            backlog: Mutex::new(backlog),
             ending: watch::Sender::new(None),
             context,
         }
@@ -160,6 +162,12 @@ impl Tenure {
     /// The share of the node's threads for the namespace's own tasks.
     pub(crate) fn share(&self) -> Share {
         Share::new(self.backlog.lock().tenant(), self.name.as_str())
+    }
+
+    /// Brings the backlog's charge in line with the tail, after that has changed.
+    pub(crate) fn charge_excess(&self) {
+        let mut backlog = self.backlog.lock();
+        backlog.set_excess(self.replica.read(State::excess_tail_bytes).unwrap_or(0));
     }
 
     /// Shows that whatever was read of the replica *before* the call was fresh.

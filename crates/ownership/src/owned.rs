@@ -95,6 +95,7 @@ impl Owned {
             usage: plan.usage(),
             duty,
             owner_fullness: self.owner.replica().context().cache.load().fullness(),
+            tail_bytes: self.owner.replica().read(|state| state.tail_resident_bytes()).unwrap_or(0),
         }
     }
 

@@ -240,6 +240,10 @@ impl Registry {
         if held.len() >= 2 * self.context.settings.max_open_namespaces {
             return Err(unavailable("this node has too many namespaces open").into());
         }
+        // Nobody is charged for an open namespace. The controller is releasing some meanwhile.
+        if self.context.memory.is_short() {
+            return Err(unavailable("this node is short of memory").into());
+        }
         let (sender, receiver) = oneshot::channel();
         let (show, preview) = oneshot::channel();
         let (intent, preview) =

@@ -207,6 +207,11 @@ impl Snapshot {
         self.0.size
     }
 
+    /// The memory that the tail's indexes take beyond what the size of its rows would suggest.
+    pub fn excess_tail_bytes(&self) -> u64 {
+        self.tail().chunks().iter().map(|live| live.chunk.excess_bytes()).sum()
+    }
+
     /// The vectors that up to `count` live documents have for `attribute`, chosen by `seed`.
     pub fn sample_vectors(
         &self,

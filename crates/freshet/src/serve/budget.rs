@@ -1,19 +1,20 @@
 //! Divides a node's one limit on memory, and watches that the process stays within it.
 //!
 //! What the cache leaves is split in three: for requests, for unindexed writes, and slack. The slack is
-//! for all that nobody is charged for: connections, open namespaces, followers' tails, bytes on their
+//! for all that nobody is charged for: connections, open namespaces, followers' tails (up to half of it), bytes on their
 //! way to and from the bucket, and what the allocator has not yet given back.
 
 use std::time::Duration;
 
 use freshet_governor::Governor;
-use freshet_host::Host;
+use freshet_host::{Host, Lane};
 use freshet_namespace::Settings;
 
 use crate::process;
 
 /// Memory is touched at a few gigabytes a second at most, so little comes between two looks.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+const TRIM_INTERVAL: Duration = Duration::from_millis(250);
 /// The backlogs' memory for four full ones, as a multiple of one's limit. A successor has to replay
 /// them all, so more memory than this would only make takeovers longer.
 const BACKLOG_MEMORY_PER_LIMIT_BYTE: u64 = 16;
@@ -32,7 +33,8 @@ pub fn max_connections(memory_bytes: u64) -> u32 {
 pub struct Budget {
     pub request_bytes: u64,
     pub backlog_bytes: u64,
-    /// With this much resident, the process is short of memory.
+    /// With this much resident, memory is tight. With the next, the process is short of it.
+    tight_from_bytes: u64,
     short_from_bytes: u64,
 }
 
@@ -50,14 +52,18 @@ impl Budget {
         Self {
             request_bytes: rest_bytes / 3,
             backlog_bytes: (rest_bytes / 3).min(useful_bytes.max(usual_bytes)),
+            tight_from_bytes: cache_bytes + rest_bytes / 8 * 6,
             short_from_bytes: cache_bytes + rest_bytes / 8 * 7,
         }
     }
 
     /// Tells `governor` whenever the slack is nearly used up. Runs for as long as that can be measured.
     pub async fn watch(self, host: Host, governor: Governor) {
+        let (tidier, pressed) = (host.clone(), governor.clone());
+        let _returning = host.spawn(return_freed_memory(tidier, pressed, crate::allocator::trim));
         let is_short_gauge = metrics::gauge!("freshet_short_of_memory");
         while let Some(resident_bytes) = process::resident_bytes() {
+            governor.set_tight(resident_bytes >= self.tight_from_bytes);
             let is_short = resident_bytes >= self.short_from_bytes;
             if is_short && !governor.is_short() {
                 tracing::warn!(resident_bytes, "short of memory: refusing large requests");
@@ -65,6 +71,17 @@ impl Budget {
             governor.set_short(is_short);
             is_short_gauge.set(u8::from(is_short));
             host.sleep(WATCH_INTERVAL).await;
+        }
+    }
+}
+
+/// The allocator returns freed memory only while it is being used, and a node that refuses its work
+/// hardly uses it. This is a task of its own, so that the watch never waits for a thread.
+async fn return_freed_memory(host: Host, governor: Governor, trim: fn()) {
+    loop {
+        host.sleep(TRIM_INTERVAL).await;
+        if governor.is_tight() {
+            host.compute(Lane::Write, trim).await;
         }
     }
 }

@@ -365,6 +365,7 @@ mod tests {
             backlog_bytes: size << 20,
             upserts: 1,
             may_add_vector: false,
+            vectors: None,
             committed_at: at(0),
             receipts: [].into(),
         };

@@ -83,6 +83,7 @@ impl Namespace {
             backlog_bytes: (rows * LOGGED_BYTES) as u64,
             upserts: rows as usize,
             may_add_vector: false,
+            vectors: None,
             committed_at: now,
             receipts: [].into(),
         });

@@ -99,6 +99,7 @@ pub(super) async fn run(
             tracing::warn!(namespace = %tenure.name, %error, "an entry was not committed");
             return Err(error);
         }
+        tenure.charge_excess();
         // The entry got in before any seal, which proves these replies fresh.
         for (reply, result) in commit.replies {
             let _ = reply.send(result);

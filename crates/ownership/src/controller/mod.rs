@@ -28,6 +28,7 @@ use crate::release::release;
 /// A change of the roster brings the next tick forward.
 const TICK: Duration = Duration::from_secs(1);
 const TICK_WHILE_MOVING: Duration = Duration::from_millis(100);
+const TAIL_CHECK: Duration = Duration::from_millis(200);
 /// A follower that takes longer to reply is heard again at a later tick.
 const MAX_REPLY_TIME: Duration = Duration::from_secs(3);
 
@@ -75,6 +76,24 @@ pub(crate) async fn run(registry: Arc<Registry>) {
         let elapsed = host.now() - std::mem::replace(&mut last_tick, host.now());
         is_moving = tick(&registry, elapsed);
     }
+}
+
+/// Gives up followers whose tails outgrow their memory. A tail can grow by hundreds of megabytes
+/// between two ticks, so this looks more often.
+pub(crate) async fn limit_followed_tails(registry: Arc<Registry>) {
+    loop {
+        registry.context.host.sleep(TAIL_CHECK).await;
+        let at_least = usize::from(registry.context.memory.is_tight());
+        let limit_bytes = followed_tail_limit(&registry);
+        if at_least > 0 || registry.followed.read().tail_bytes() > limit_bytes {
+            registry.followed.write().shed_tails(limit_bytes, at_least);
+        }
+    }
+}
+
+/// They come out of the node's slack, which is at least as large as the backlogs' pool.
+fn followed_tail_limit(registry: &Registry) -> u64 {
+    registry.context.settings.backlog_memory_bytes / 2
 }
 
 /// Waits until this node owns nothing and no owner needs it as a follower, for as long as that makes
@@ -349,7 +368,10 @@ pub(crate) fn obey(registry: &Arc<Registry>, Orders { follow, unfollow }: Orders
     let load = node_load(registry);
     let is_closed =
         matches!(node_state(registry, &context.cluster.view()), Node::Stopping | Node::Closed);
-    let mut room = Room { cache: context.cache.load(), is_busy: load.is_busy(), is_closed };
+    // Less than the limit, so that a follower which was just dropped is not taken on again at once.
+    let tail_bytes = (!context.memory.is_tight()).then(|| followed_tail_limit(registry) / 4 * 3);
+    let mut room =
+        Room { cache: context.cache.load(), tail_bytes, is_busy: load.is_busy(), is_closed };
     registry.followed.read().reserve(&mut room);
     for (name, epoch) in unfollow {
         registry.followed.write().dismiss(&name, epoch);

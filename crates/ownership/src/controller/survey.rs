@@ -23,6 +23,11 @@ const MIN_SWEEP_STAY: Duration = Duration::from_secs(1);
 /// A namespace that has been unused for this long may have to give its place to a sweep.
 const YIELD_AFTER: Duration = Duration::from_secs(10);
 
+/// While memory is tight, a namespace that has been unused for this long may be released to make room.
+/// One tick releases at most one in so many.
+const SPARE_AFTER: Duration = Duration::from_secs(1);
+const SPARED_ONE_IN: usize = 8;
+
 /// One namespace, as a tick found it.
 pub(super) struct Surveyed {
     pub owned: Arc<Owned>,
@@ -45,6 +50,7 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
         |record: &Record| !record.is_pinned && record.is_unused_for(YIELD_AFTER, now) == Some(true);
     let yielding = all.iter().rposition(|(record, _)| may_yield(record));
     let yielding = yielding.filter(|_| registry.is_sweep_waiting());
+    let spared = if registry.context.memory.is_tight() { spare(&all, now) } else { Vec::new() };
 
     let judge = |(rank, (record, owned)): (usize, (Record, Arc<Owned>))| {
         let (places, mut idle_from) = match record.last_used {
@@ -57,7 +63,7 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
         let is_idle = now >= idle_from && !record.is_pinned;
         let is_finished =
             is_idle && (now >= idle_from + COMPACTION_LIMIT || owned.owner.is_compacted());
-        let recency = if rank >= places || is_finished {
+        let recency = if rank >= places || is_finished || spared.contains(&rank) {
             Recency::Finished
         } else if record.is_pinned || record.is_unused_for(UNUSED_AFTER, now) == Some(false) {
             Recency::InUse
@@ -72,4 +78,16 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
         Surveyed { residency: owned.owner.replica().residency(), owned, record, recency, is_moving }
     };
     all.into_iter().enumerate().map(judge).collect()
+}
+
+/// The places in `all`, which has the least recently used last, of those to release for their memory.
+/// One with a backlog would only be opened again by a sweep.
+fn spare(all: &[(Record, Arc<Owned>)], now: Instant) -> Vec<usize> {
+    let can_be_spared = |(record, owned): &(Record, Arc<Owned>)| {
+        !record.is_pinned
+            && record.is_unused_for(SPARE_AFTER, now) == Some(true)
+            && owned.owner.replica().read(|state| state.tail.is_empty()) == Ok(true)
+    };
+    let places = (0..all.len()).rev().filter(|place| can_be_spared(&all[*place]));
+    places.take(all.len().div_ceil(SPARED_ONE_IN)).collect()
 }

@@ -1,7 +1,7 @@
 //! The namespaces that this node follows, and which offers it takes on.
 //!
 //! A follower is a convenience, so it gives way to the node's own namespaces: it is declined if the
-//! caches lack room, and given up if they overflow. An assignment that its owner does not renew runs
+//! caches lack room, and given up if they overflow. The same goes for the memory of its tail. An assignment that its owner does not renew runs
 //! out, so a crash leaves nothing behind. Losing a follower costs only time.
 
 use std::collections::BTreeMap;
@@ -12,6 +12,7 @@ use freshet_cache::Load;
 use freshet_host::Instant;
 use freshet_model::Name;
 use freshet_namespace::Follower;
+use freshet_namespace::state::State;
 
 use super::messages::{Assignment, Duty, Report, Usage};
 
@@ -34,10 +35,20 @@ struct Entry {
     usage: Usage,
 }
 
+impl Entry {
+    /// One that is still loading counts for what its owner has said.
+    fn tail_bytes(&self) -> u64 {
+        let announced = self.assignment.as_ref().map_or(0, |(it, _)| it.tail_bytes);
+        self.follower.replica().read(State::tail_resident_bytes).unwrap_or(announced)
+    }
+}
+
 /// What this node has to spare.
 #[derive(Clone, Copy)]
 pub(crate) struct Room {
     pub cache: Load,
+    /// The memory for followers' tails. `None` while the node's memory is tight.
+    pub tail_bytes: Option<u64>,
     pub is_busy: bool,
     /// The node is stopping, unhealthy, or only routes.
     pub is_closed: bool,
@@ -53,8 +64,16 @@ impl Room {
         }
         let lacks_cores = self.is_busy && offer.duty == Duty::Load;
         let lacks_room = cache.fullness() > ACCEPTED_SHARE * max_fullness(offer);
-        let fits = !self.is_closed && !lacks_cores && !lacks_room;
+        let tail_bytes = self.tail_bytes.and_then(|bytes| bytes.checked_sub(offer.tail_bytes));
+        // An heir's tail is about to be a backlog, which has a pool of its own.
+        let lacks_memory = match offer.duty {
+            Duty::Load | Duty::Standby => tail_bytes.is_none(),
+            Duty::Heir => self.tail_bytes.is_none(),
+            Duty::LastResort => false,
+        };
+        let fits = !self.is_closed && !lacks_cores && !lacks_room && !lacks_memory;
         if fits {
+            self.tail_bytes = self.tail_bytes.map(|_| tail_bytes.unwrap_or(0));
             self.cache = cache;
         }
         fits
@@ -107,6 +126,32 @@ impl Followed {
         let warming = self.0.values().filter(|entry| !entry.follower.is_ready());
         for (assignment, _) in warming.filter_map(|entry| entry.assignment.as_ref()) {
             room.cache.add(&assignment.residency);
+        }
+        room.tail_bytes = room.tail_bytes.map(|bytes| bytes.saturating_sub(self.tail_bytes()));
+    }
+
+    /// The memory that all their tails take.
+    pub(crate) fn tail_bytes(&self) -> u64 {
+        self.0.values().map(Entry::tail_bytes).sum()
+    }
+
+    /// Drops the followers with the largest tails until the rest fit `limit_bytes`, and `at_least` so
+    /// many. Heirs stay, since a move must be able to end.
+    pub(crate) fn shed_tails(&mut self, limit_bytes: u64, at_least: usize) {
+        let is_heir =
+            |entry: &Entry| entry.assignment.as_ref().is_some_and(|it| it.0.duty.is_heir());
+        let spare = self.0.iter().filter(|(_, entry)| !is_heir(entry));
+        let mut spare =
+            Vec::from_iter(spare.map(|(name, entry)| (entry.tail_bytes(), name.clone())));
+        spare.sort_unstable();
+        let mut held_bytes: u64 = spare.iter().map(|(bytes, _)| bytes).sum();
+        for (dropped, (bytes, name)) in spare.into_iter().rev().enumerate() {
+            if held_bytes <= limit_bytes && dropped >= at_least {
+                break;
+            }
+            held_bytes -= bytes;
+            self.0.remove(&name);
+            count_change("dropped");
         }
     }
 
@@ -196,6 +241,7 @@ mod tests {
             residency: Residency { row_bytes, heat: 100.0, ..Residency::default() },
             duty,
             owner_fullness,
+            tail_bytes: 10,
         }
     }
 
@@ -204,7 +250,7 @@ mod tests {
         let mut cache = Load::default();
         cache.disk.capacity_bytes = 100;
         cache.disk.demand_bytes = used_bytes;
-        Room { cache, is_busy: false, is_closed: false }
+        Room { cache, tail_bytes: Some(100), is_busy: false, is_closed: false }
     }
 
     #[test]
@@ -223,6 +269,17 @@ mod tests {
         for (mut room, offer, fits) in table {
             assert_eq!(room.take(&offer), fits, "{offer:?}");
         }
+    }
+
+    #[test]
+    fn a_follower_whose_tail_does_not_fit_is_declined_unless_a_move_needs_it() {
+        let accepted = |tail_bytes| {
+            let duties = [Duty::Standby, Duty::Heir, Duty::LastResort];
+            duties.map(|duty| Room { tail_bytes, ..room(0) }.take(&offer(duty, 1, 0.0)))
+        };
+        assert_eq!(accepted(Some(10)), [true, true, true]);
+        assert_eq!(accepted(Some(9)), [false, true, true]);
+        assert_eq!(accepted(None), [false, false, true]);
     }
 
     #[test]

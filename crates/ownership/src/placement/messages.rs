@@ -68,6 +68,9 @@ pub(crate) struct Assignment {
     pub duty: Duty,
     /// See [`freshet_cache::Load::fullness`].
     pub owner_fullness: f64,
+    /// The memory that its tail takes.
+    #[serde(default)]
+    pub tail_bytes: u64,
 }
 
 impl Assignment {

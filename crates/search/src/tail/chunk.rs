@@ -15,6 +15,9 @@ use crate::index::{Indexes, Kind, TailIndexes};
 use crate::predicate::{Predicate, Prepared};
 use crate::{bitmap, validate};
 
+/// An id's entry in the tail's map of latest changes.
+const LATEST_BYTES: u64 = 48;
+
 /// One entry's changes, prepared for scanning. Built once, while the entry's PUT is in flight.
 #[derive(Clone)]
 pub struct Chunk(Arc<Contents>);
@@ -27,6 +30,7 @@ struct Contents {
     indexes: TailIndexes,
     document_bytes: u64,
     delete_bytes: u64,
+    excess_bytes: u64,
 }
 
 impl Chunk {
@@ -41,9 +45,13 @@ impl Chunk {
             && documents.iter().all(|document| deletes.binary_search(&document.id).is_err());
         ensure(distinct, "an entry changes an id twice")?;
 
+        let indexes = Indexes::tail(schema, &documents)?;
+        let document_bytes = documents.iter().map(Document::logical_bytes).sum();
         Ok(Self(Arc::new(Contents {
-            indexes: Indexes::tail(schema, &documents)?,
-            document_bytes: documents.iter().map(Document::logical_bytes).sum(),
+            excess_bytes: indexes.texts.resident_bytes().saturating_sub(document_bytes)
+                + (documents.len() + deletes.len()) as u64 * LATEST_BYTES,
+            indexes,
+            document_bytes,
             delete_bytes: deletes.iter().map(|id| id.0.logical_bytes()).sum(),
             documents,
             deletes,
@@ -67,6 +75,11 @@ impl Chunk {
 
     pub(crate) fn indexes(&self) -> &TailIndexes {
         &self.0.indexes
+    }
+
+    /// What it takes beyond a few times its rows: for each id, and for text whose words hardly repeat.
+    pub(crate) fn excess_bytes(&self) -> u64 {
+        self.0.excess_bytes
     }
 
     pub(super) fn document_bytes(&self) -> u64 {

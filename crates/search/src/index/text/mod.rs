@@ -91,6 +91,10 @@ impl Texts {
 }
 
 impl TailTexts {
+    pub fn resident_bytes(&self) -> u64 {
+        self.0.iter().map(|(_, index)| index.resident_bytes()).sum()
+    }
+
     pub fn get(&self, attribute: AttributeId, analysis: &Analysis) -> Option<TextView<'_>> {
         let found =
             self.0.iter().find(|(id, it)| *id == attribute && it.index.analysis == *analysis);

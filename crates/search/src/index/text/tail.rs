@@ -11,7 +11,7 @@ use hashbrown::HashTable;
 
 use super::invert::Inverted;
 use super::list::List;
-use crate::key::Key;
+use crate::key::{Key, Keys};
 
 pub(crate) struct TailText {
     pub(super) index: Inverted,
@@ -32,6 +32,18 @@ impl TailText {
             places.insert_unique(hash(&place), place, hash);
         }
         Self { index, places, hasher }
+    }
+
+    /// About the memory that it takes.
+    pub(super) fn resident_bytes(&self) -> u64 {
+        let Inverted { terms, starts, lists, positions, rows, .. } = &self.index;
+        let term_bytes = match terms.view() {
+            Keys::Bytes { ends, bytes } => size_of_val(ends) + bytes.len(),
+            Keys::Numbers(_) => 0,
+        };
+        let tables = size_of_val(&starts[..]) + self.places.allocation_size();
+        let lengths = *rows as usize * size_of::<u16>();
+        (size_of::<Self>() + term_bytes + tables + lists.len() + positions.len() + lengths) as u64
     }
 
     pub(super) fn list(&self, term: &[u8]) -> Result<List, Damaged> {
