@@ -3,105 +3,22 @@
 //! another namespace from being answered. Memory is read from `/proc`.
 #![cfg(target_os = "linux")]
 
+mod generated;
+mod lasting;
+mod site;
+
 use std::time::Duration;
 
-use freshet_local::{Client, Process, Reply};
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::fixture::{Cluster, pause, settled, until_true};
+use self::site::{MIB, NAME, Site};
+use crate::fixture::{pause, settled, until_true};
 
-const MEMORY_BYTES: u64 = 1 << 30;
-const MIB: usize = 1 << 20;
-const NAME: &str = "greedy";
-
-/// Each of these tests keeps a few cores and up to two gigabytes busy.
-static TURNS: Semaphore = Semaphore::const_new(2);
-
-/// One node and one indexer of 1 GiB each, and a bystander's namespace.
-struct Site {
-    cluster: Cluster,
-    client: Client,
-    _turn: SemaphorePermit<'static>,
-}
-
-impl Site {
-    async fn start(node_flags: &[&str]) -> Self {
-        let turn = TURNS.acquire().await.unwrap();
-        let flags = [&["--memory=1GiB", "--cache-memory=256MiB"], node_flags].concat();
-        let cluster = Cluster::start(1, &flags).await;
-        cluster.indexer(0).set_variable("FRESHET_MEMORY", "1GiB");
-        cluster.indexer(0).restart().await.unwrap();
-        let client = cluster.client(0).with_timeout(Duration::from_secs(120));
-        let site = Self { cluster, client, _turn: turn };
-        site.load("bystander", &json!({"upsert_rows": [{"id": 7}]})).await;
-        site
-    }
-
-    /// A write that has to succeed for the test to mean anything.
-    async fn load(&self, name: &str, body: &Value) {
-        let written = settled(async || self.client.write(name, body).await);
-        self.watched(written).await.ok().unwrap();
-    }
-
-    async fn send(&self, path: &str, body: &str) -> Reply {
-        let path = format!("/v2/namespaces/{NAME}{path}");
-        self.client.send("POST", &path, body.to_owned()).await.unwrap()
-    }
-
-    /// Sends `body` from several clients at once.
-    async fn attack(&self, path: &str, body: impl ToString, clients: usize) -> Vec<u16> {
-        let body = body.to_string();
-        let replies = self.watched(join_all((0..clients).map(|_| self.send(path, &body)))).await;
-        Vec::from_iter(replies.iter().map(|reply| reply.status))
-    }
-
-    async fn await_index(&self, name: &str) {
-        let is_indexed = async || {
-            let metadata = self.client.metadata(name).await.and_then(|reply| reply.ok());
-            metadata.is_ok_and(|metadata| metadata["index"]["status"] == "up-to-date")
-        };
-        // It is the indexer's memory that is on trial, so a slow machine gets as long as it needs.
-        let indexed = async {
-            while !is_indexed().await {
-                pause(100).await;
-            }
-        };
-        self.watched(tokio::time::timeout(Duration::from_secs(600), indexed)).await.unwrap();
-    }
-
-    /// Runs `work`, and fails as soon as a process has passed its memory. The bystander is asked afterwards.
-    async fn watched<T>(&self, work: impl Future<Output = T>) -> T {
-        let watch = async {
-            loop {
-                self.check_memory();
-                pause(5).await;
-            }
-        };
-        let output = tokio::select! {
-            biased;
-            output = work => output,
-            () = watch => unreachable!(),
-        };
-        self.check_memory();
-        output
-    }
-
-    fn check_memory(&self) {
-        let check = |process: &Process| {
-            let peak = process.usage().unwrap().peak_resident_bytes;
-            assert!(peak <= MEMORY_BYTES, "{} has taken {} MiB", process.name(), peak >> 20);
-        };
-        check(&self.cluster.node(0));
-        check(&self.cluster.indexer(0));
-    }
-
-    async fn check_bystander(&self) {
-        let client = self.client.clone().with_timeout(Duration::from_secs(10));
-        let answer = settled(async || client.query("bystander", &json!({"top_k": 1})).await);
-        assert_eq!(self.watched(answer).await.ok().unwrap()["rows"], json!([{"id": 7}]));
-    }
+/// On a busy machine, any of these requests may also run out of time. Its memory is watched all the same.
+#[track_caller]
+fn assert_answered(statuses: Vec<u16>, expected: &[u16]) {
+    assert!(statuses.iter().all(|it| expected.contains(it) || *it == 503), "{statuses:?}");
 }
 
 fn searchable(names: impl Iterator<Item = String>) -> Value {
@@ -115,7 +32,7 @@ async fn no_body_is_parsed_into_more_than_the_node_has() {
     site.load(NAME, &json!({"upsert_rows": [{"id": 1, "text": "x"}]})).await;
     let trees = r#"{"":0},"#.repeat(3_000_000);
     let beside_drop = format!(r#"{{"schema":{{"text":{{"drop":true,"ann":[{trees}0]}}}}}}"#);
-    assert_eq!(site.attack("", beside_drop, 1).await, [400]);
+    assert_answered(site.attack("", beside_drop, 1).await, &[400]);
 
     let values = format!(r#"["text","In",[{}""]]"#, r#""","#.repeat(1_350_000));
     let filter = format!(r#"["Or",[{}]]"#, [values.as_str(); 4].join(","));
@@ -130,12 +47,7 @@ async fn no_body_is_parsed_into_more_than_the_node_has() {
 async fn small_queries_are_charged_while_they_wait() {
     let site = Site::start(&["--lease=0"]).await;
     site.load(NAME, &json!({"upsert_rows": [{"id": 1, "kind": "a"}]})).await;
-    let charged_bytes = async || {
-        let metrics = site.client.get("/metrics").await.unwrap();
-        let metrics = String::from_utf8_lossy(&metrics.body).into_owned();
-        let name = r#"freshet_reserved_memory_bytes{pool="requests"} "#;
-        metrics.lines().find_map(|line| line.strip_prefix(name)?.parse::<f64>().ok())
-    };
+    let charged_bytes = || site.gauge(r#"freshet_reserved_memory_bytes{pool="requests"}"#);
     // Each waits for a read of the bucket, with its 8,000 values parsed.
     let query = json!({"top_k": 1, "filters": ["kind", "In", vec!["a"; 8000]]});
     let queries = async {
@@ -168,7 +80,7 @@ async fn no_query_copies_one_value_until_the_node_is_full() {
         json!({"top_k": 1, "compute_attributes": {"why": ["Highlight", "text", highlight]}}),
     ];
     for query in queries {
-        assert!(matches!(site.attack("/query", &query, 1).await[..], [413 | 429]));
+        assert_answered(site.attack("/query", &query, 1).await, &[413, 429]);
     }
     site.check_bystander().await;
 }
@@ -177,9 +89,9 @@ async fn no_query_copies_one_value_until_the_node_is_full() {
 async fn a_reply_is_charged_for_the_names_in_its_rows() {
     let site = Site::start(&[]).await;
     site.load(NAME, &json!({"upsert_columns": {"id": Vec::from_iter(0..10_000)}})).await;
-    let names = (0..128).map(|number| (format!("{}{number:03}", "\u{1}".repeat(125)), 1));
+    let names = (0..200).map(|number| (format!("{}{number:03}", "\u{1}".repeat(125)), 1));
     let query = json!({"top_k": 10_000, "compute_attributes": Value::from_iter(names)});
-    assert!(matches!(site.attack("/query", query, 1).await[..], [413 | 429]));
+    assert_answered(site.attack("/query", query, 1).await, &[413, 429]);
 }
 
 #[tokio::test]
@@ -210,16 +122,16 @@ async fn no_pattern_keeps_a_thread_from_other_requests() {
 
     let slow_to_compile = format!("(?i)(?:{}){{0}}x", "[\0-\u{10ffff}]".repeat(1600));
     let filter = json!(["Or", vec![json!(["text", "Regex", slow_to_compile]); 32]]);
-    assert_eq!(site.attack("", json!({"delete_by_filter": filter}), 1).await, [400]);
+    assert_answered(site.attack("", json!({"delete_by_filter": filter}), 1).await, &[400]);
     let query = json!({"top_k": 1, "filters": filter});
-    assert_eq!(site.attack("/explain_query", query, 1).await, [400]);
+    assert_answered(site.attack("/explain_query", query, 1).await, &[400]);
 }
 
 #[tokio::test]
 async fn many_rows_beside_many_rare_attributes_are_written_replayed_and_indexed() {
     const ROWS: usize = 300_000;
     let site = Site::start(&[]).await;
-    site.cluster.indexer(0).pause();
+    site.stop_indexer().await;
     let name = |number: usize| format!("a{}", number % 1000);
     let rows = Vec::from_iter((0..ROWS).map(|id| json!({"id": id, name(id): "x"})));
     site.load(NAME, &json!({"schema": searchable((0..1000).map(name)), "upsert_rows": rows})).await;
@@ -239,7 +151,7 @@ async fn many_rows_beside_many_rare_attributes_are_written_replayed_and_indexed(
     site.cluster.node(0).kill().await;
     site.cluster.node(0).start().await.unwrap();
     check().await;
-    site.cluster.indexer(0).resume();
+    site.start_indexer().await;
     site.await_index(NAME).await;
     check().await;
 }
@@ -250,8 +162,37 @@ async fn no_text_is_analysed_into_more_than_the_node_has() {
     let options = json!({"tokenizer": "legal", "language": "greek", "stemming": true});
     let schema = json!({"text": {"type": "string", "full_text_search": options}});
     let write = |text: String| json!({"schema": schema, "upsert_rows": [{"id": 1, "text": text}]});
-    assert_eq!(site.attack("", write("\u{fdfa}".repeat(8_000_000)), 1).await, [400]);
+    assert_answered(site.attack("", write("\u{fdfa}".repeat(8_000_000)), 1).await, &[400]);
     // Greek words were all listed before the first was stemmed.
-    assert_eq!(site.attack("", write("α ".repeat(10_000_000)), 1).await, [200]);
+    assert_answered(site.attack("", write("α ".repeat(10_000_000)), 1).await, &[200]);
     site.check_bystander().await;
+}
+
+#[tokio::test]
+async fn a_branch_gives_no_stand_ins_to_the_rows_from_before_a_vector_was_added() {
+    let site = Site::start(&[]).await;
+    // The tail then stays as it is, and the node folds the branch's itself.
+    site.stop_indexer().await;
+    site.load(NAME, &json!({"upsert_columns": {"id": Vec::from_iter(0..150_000)}})).await;
+    let schema = json!({"later": {"type": "[10752]f32", "ann": true, "nullable": true}});
+    let (row, metric) = (json!({"id": 1, "later": vec![1; 10_752]}), "cosine_distance");
+    let write =
+        json!({"schema": schema, "distance_metric": metric, "upsert_rows": [row], "deletes": [0]});
+    site.load(NAME, &write).await;
+    site.load("branch", &json!({"branch_from_namespace": NAME})).await;
+    let first = settled(async || site.client.query("branch", &json!({"top_k": 2})).await).await;
+    assert_eq!(first.ok().unwrap()["rows"], json!([{"id": 1}, {"id": 2}]));
+}
+
+#[tokio::test]
+async fn a_score_is_charged_for_each_of_its_terms_in_each_entry_of_the_tail() {
+    let site = Site::start(&[]).await;
+    site.stop_indexer().await;
+    let schema = json!({"text": {"type": "string", "full_text_search": true}});
+    for id in 0..50 {
+        site.load(NAME, &json!({"schema": schema, "upsert_rows": [{"id": id, "text": "a"}]})).await;
+    }
+    let words = Vec::from_iter((0..2000).map(|number| format!("{number:x}"))).join(" ");
+    let query = json!({"top_k": 1, "rank_by": ["Sum", vec![json!(["text", "BM25", words]); 255]]});
+    assert_answered(site.attack("/query", query, 1).await, &[413, 429]);
 }

@@ -1,0 +1,93 @@
+//! What writes leave in a node's memory: backlogs, open namespaces, and what the allocator keeps.
+
+use futures::{StreamExt, stream};
+use serde_json::{Value, json};
+
+use super::site::{MIB, NAME, Site};
+use crate::fixture::{settled, until_true};
+
+/// One row of so many MiB, which takes an indexer next to no time.
+fn ballast(id: usize, mib: usize) -> Value {
+    let schema = json!({"text": {"type": "string", "filterable": false}});
+    json!({"schema": schema, "upsert_rows": [{"id": id, "text": "x".repeat(mib * MIB)}]})
+}
+
+#[tokio::test]
+async fn a_namespace_does_not_keep_its_last_write_once_that_is_indexed() {
+    let site = Site::start(&["--cache-memory=16MiB"]).await;
+    let (before, write) = (site.resident_bytes(), ballast(0, 16));
+    let names = Vec::from_iter((0..20).map(|number| format!("loaded-{number}")));
+    for name in &names {
+        site.load(name, &write).await;
+    }
+    for name in &names {
+        site.await_index(name).await;
+    }
+    let is_freed = async || site.resident_bytes() < before + 200 * MIB as u64;
+    until_true("the 320 MiB of rows are freed", is_freed).await;
+}
+
+#[tokio::test]
+async fn backlogs_of_deletes_and_of_distinct_words_take_about_what_they_are_charged() {
+    let deletes = |batch: usize| json!({"deletes": Vec::from_iter((0..50_000).map(|it| format!("{batch}-{it}")))});
+    let words = |batch: usize| {
+        let text = Vec::from_iter((0..200_000).map(|it| format!("{it:x}"))).join(" ");
+        let schema = json!({"text": {"type": "string", "full_text_search": true}});
+        json!({"schema": schema, "upsert_rows": [{"id": batch.to_string(), "text": text}]})
+    };
+    for batch in [&deletes as &dyn Fn(usize) -> Value, &words] {
+        let site = Site::start(&[]).await;
+        site.load(NAME, &json!({"upsert_rows": [{"id": "kept"}]})).await;
+        site.stop_indexer().await;
+        let (before, mut number) = (site.resident_bytes(), 0);
+        while site.attack("", batch(number), 1).await != [429] {
+            number += 1;
+            assert!(number < 200, "no limit was reached");
+        }
+        // One key may be charged 192 MiB.
+        let is_within = async || site.resident_bytes() < before + 450 * MIB as u64;
+        until_true("the backlog takes little more than its charge", is_within).await;
+        site.check_bystander().await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_stops_being_short_of_memory_once_that_is_freed() {
+    let site = Site::start(&["--cache-memory=16MiB"]).await;
+    site.stop_indexer().await;
+    let node = site.cluster.node(0);
+    node.set_variable("FRESHET_MEMORY", "4GiB");
+    node.restart().await.unwrap();
+    for id in 0..24 {
+        site.load(NAME, &ballast(id, 8)).await;
+    }
+    // A smaller node has to take that backlog over, and its allocator would keep it for an hour.
+    node.kill().await;
+    node.set_variable("FRESHET_MEMORY", "200MiB");
+    node.set_variable("MIMALLOC_PURGE_DELAY", 3_600_000);
+    node.start().await.unwrap();
+    settled(async || site.client.metadata(NAME).await).await.ok().unwrap();
+    let is_short = async || site.gauge("freshet_short_of_memory").await;
+    until_true("it is short of memory", async || is_short().await == Some(1.0)).await;
+    site.start_indexer().await;
+    site.await_index(NAME).await;
+    until_true("it has room again", async || is_short().await == Some(0.0)).await;
+}
+
+#[tokio::test]
+async fn open_namespaces_are_released_before_they_fill_the_node() {
+    let site = Site::start(&["--cache-memory=16MiB"]).await;
+    site.cluster.node(0).set_variable("FRESHET_MEMORY", "256MiB");
+    site.cluster.node(0).restart().await.unwrap();
+    let text = json!({"type": "string", "full_text_search": true});
+    let attributes = (0..1024).map(|number| (format!("{number:0128}"), text.clone()));
+    let schema = Value::from_iter(attributes.chain([("id".into(), "uint".into())]));
+    let write = json!({"create_namespace": true, "schema": schema});
+    // Each takes half a megabyte for as long as it is open.
+    let create = async |number| site.load(&format!("empty-{number}"), &write).await;
+    stream::iter(0..700).for_each_concurrent(16, create).await;
+    let peak = site.cluster.node(0).usage().unwrap().peak_resident_bytes;
+    assert!(peak < 300 * MIB as u64, "with its program, the node has taken {} MiB", peak >> 20);
+    site.load("bystander", &ballast(8, 2)).await;
+    site.check_bystander().await;
+}
