@@ -15,8 +15,8 @@ The sequencer keeps an entry's rows until the replica has them, and looked for t
 
 ## Fix
 
-While it waits for a write, the group commit also watches the replica, and frees each entry that has been applied.
+The sequencer's copy is also freed after each commit.
 
 ## Cost
 
-One more wake-up for each entry of a namespace that is otherwise idle.
+None.

@@ -16,7 +16,7 @@ Followers' tails and open namespaces came out of the slack with no limit, and a 
 ## Fix
 
 - Followers' tails together may take half of what the backlogs' pool has. An offer says how large its tail is, and is declined if that does not fit.
-  Five times a second, the largest are dropped until the rest fit.
+  At each tick, ten a second while tails are large, the largest are dropped until the rest fit.
 - From three quarters of the memory beside the cache, memory is *tight*. The node then drops followers and takes on none. Each second it releases up
   to an eighth of its namespaces: the least recently used of those that are idle, indexed and not pinned.
 - A node that is short of memory opens no further namespace, and the router waits for it.

@@ -81,7 +81,6 @@ impl Namespaces {
         let registry = Registry::new(Context::new(host.clone(), bucket, cache, cluster, settings));
         let sweeper = Sweeper::new(registry.clone());
         host.detach(controller::run(registry.clone()));
-        host.detach(controller::limit_followed_tails(registry.clone()));
         host.detach(freshet_namespace::audit_cache(registry.context.clone()));
         host.detach(sweeper.clone().run());
         Self { registry, sweeper, local_indexer }

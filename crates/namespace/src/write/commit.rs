@@ -79,8 +79,10 @@ pub(super) async fn run(
     tenure: &Arc<Tenure>,
     collector: &Collector,
     mut commits: mpsc::Receiver<Commit>,
+    forget_applied: impl Fn(),
 ) -> Result<Infallible, Error> {
     loop {
+        forget_applied();
         let mut commit = commits.recv().await.ok_or_else(no_longer_owner)?;
         let Some(append) = commit.append.take() else {
             reply_once_proved(tenure, commit.replies);

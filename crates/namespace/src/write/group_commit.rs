@@ -80,11 +80,7 @@ pub(super) async fn run(
     let (host, interval) = (&tenure.context.host, tenure.context.settings.commit_interval);
     let mut next_turn = Instant::default();
     loop {
-        let first = tokio::select! {
-            biased;
-            first = queue.recv() => first.ok_or_else(no_longer_owner)?,
-            Err(error) = forget_applied(tenure, group_commit) => return Err(error),
-        };
+        let first = queue.recv().await.ok_or_else(no_longer_owner)?;
         if host.now() < next_turn {
             host.sleep_until(next_turn).await;
         }
@@ -135,20 +131,14 @@ pub(super) async fn run(
     }
 }
 
-/// Frees each entry's rows once the replica has them. The next write would too, but none may come.
-async fn forget_applied(
-    tenure: &Tenure,
-    group_commit: &AsyncMutex<GroupCommit>,
-) -> Result<Infallible, Error> {
-    let mut updates = tenure.replica.watch();
-    loop {
-        let mut turn = group_commit.lock().await;
-        let is_settled = turn.sequencer.is_settled(tenure.replica.read(|state| state.end)?);
-        drop(turn);
-        if is_settled {
-            return std::future::pending().await;
-        }
-        updates.changed().await.map_err(|_| no_longer_owner())?;
+/// Frees the rows of the entries that the replica has. The next write would too, but none may come.
+/// Whoever has the lock is making another commit, after which this is called again, or is pausing
+/// writes, which frees them as well.
+pub(super) fn forget_applied(tenure: &Tenure, group_commit: &AsyncMutex<GroupCommit>) {
+    if let Ok(mut turn) = group_commit.try_lock()
+        && let Ok(applied) = tenure.replica.read(|state| state.end)
+    {
+        turn.sequencer.is_settled(applied);
     }
 }
 

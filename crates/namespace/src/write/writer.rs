@@ -62,9 +62,10 @@ impl Writer {
         };
         writer.tenure.run_until_ended(async move {
             let (sender, receiver) = mpsc::channel(MAX_ENTRIES_IN_FLIGHT);
+            let forget_applied = || group_commit::forget_applied(&tenure, &group_commit);
             tokio::select! {
                 biased;
-                Err(error) = commit::run(&tenure, &collector, receiver) => error,
+                Err(error) = commit::run(&tenure, &collector, receiver, forget_applied) => error,
                 Err(error) = group_commit::run(&tenure, &group_commit, submissions, sender) => error,
             }
         });

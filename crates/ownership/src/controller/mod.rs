@@ -28,7 +28,6 @@ use crate::release::release;
 /// A change of the roster brings the next tick forward.
 const TICK: Duration = Duration::from_secs(1);
 const TICK_WHILE_MOVING: Duration = Duration::from_millis(100);
-const TAIL_CHECK: Duration = Duration::from_millis(200);
 /// A follower that takes longer to reply is heard again at a later tick.
 const MAX_REPLY_TIME: Duration = Duration::from_secs(3);
 
@@ -74,21 +73,19 @@ pub(crate) async fn run(registry: Arc<Registry>) {
         }
         roster.mark_unchanged();
         let elapsed = host.now() - std::mem::replace(&mut last_tick, host.now());
-        is_moving = tick(&registry, elapsed);
+        is_moving = limit_followed_tails(&registry) | tick(&registry, elapsed);
     }
 }
 
-/// Gives up followers whose tails outgrow their memory. A tail can grow by hundreds of megabytes
-/// between two ticks, so this looks more often.
-pub(crate) async fn limit_followed_tails(registry: Arc<Registry>) {
-    loop {
-        registry.context.host.sleep(TAIL_CHECK).await;
-        let at_least = usize::from(registry.context.memory.is_tight());
-        let limit_bytes = followed_tail_limit(&registry);
-        if at_least > 0 || registry.followed.read().tail_bytes() > limit_bytes {
-            registry.followed.write().shed_tails(limit_bytes, at_least);
-        }
+/// Gives up followers whose tails outgrow their memory. True if the rest are large enough to need
+/// watching, since a tail can grow by hundreds of megabytes between two ordinary ticks.
+fn limit_followed_tails(registry: &Registry) -> bool {
+    let at_least = usize::from(registry.context.memory.is_tight());
+    let (limit_bytes, mut followed) = (followed_tail_limit(registry), registry.followed.write());
+    if at_least > 0 || followed.tail_bytes() > limit_bytes {
+        followed.shed_tails(limit_bytes, at_least);
     }
+    followed.tail_bytes() > limit_bytes / 8
 }
 
 /// They come out of the node's slack, which is at least as large as the backlogs' pool.
