@@ -25,7 +25,7 @@ const SETTLED_MEMBERSHIP: Duration = Duration::from_secs(15);
 #[derive(Clone, Copy)]
 enum Phase {
     Applying,
-    In { me: Incarnation, since: Instant, joined_with_weight: bool },
+    In { me: Incarnation, since: Instant, has_had_weight: bool },
     Out { since: Instant },
 }
 
@@ -43,6 +43,8 @@ pub(crate) struct Membership {
     newest_answer: RosterVersion,
     is_leaving: bool,
     pub(crate) verdict: Verdict,
+    /// Peers that have withdrawn, but that the bucket serves. They return if they are the last.
+    pub(crate) reserves: Vec<Incarnation>,
 }
 
 impl Membership {
@@ -58,6 +60,7 @@ impl Membership {
             newest_answer: RosterVersion(0),
             is_leaving: false,
             verdict: Verdict::Work,
+            reserves: Vec::new(),
         }
     }
 
@@ -79,10 +82,13 @@ impl Membership {
             Phase::Applying => {
                 let &Member { incarnation: me, weight, .. } =
                     roster.member_with_token(self.token)?;
-                self.phase = Phase::In { me, since: now, joined_with_weight: weight > 0 };
+                self.phase = Phase::In { me, since: now, has_had_weight: weight > 0 };
                 Some(me)
             }
-            Phase::In { me, .. } if roster.member(me).is_some() => Some(me),
+            Phase::In { me, ref mut has_had_weight, .. } if roster.member(me).is_some() => {
+                *has_had_weight |= roster.member(me).is_some_and(|it| it.weight > 0);
+                Some(me)
+            }
             Phase::In { since, .. } => {
                 self.count_membership(now - since, roster.version);
                 self.phase = Phase::Out { since: now };
@@ -109,7 +115,12 @@ impl Membership {
         let may_apply = || !self.is_leaving && self.lacking_feature(roster).is_none();
         let ClusterConfig { ref name, ref address, role, weight, memory_bytes, .. } = self.config;
         // A sick process is better than none.
-        let can_stand_in = |it: &Member| it.role == role && it.weight > 0 && it.name != *name;
+        // And one that is slow, or on probation, is better than one that the bucket refuses.
+        let is_reserve = |it: &Member| {
+            self.verdict == Verdict::Resign && self.reserves.contains(&it.incarnation)
+        };
+        let can_stand_in =
+            |it: &Member| it.role == role && it.name != *name && (it.weight > 0 || is_reserve(it));
         let verdict =
             if roster.members.iter().any(can_stand_in) { self.verdict } else { Verdict::Work };
         let weight = if verdict == Verdict::Work { weight } else { 0 };
@@ -127,11 +138,16 @@ impl Membership {
                 unknown: Default::default(),
             })),
             Phase::In { me, .. } if self.is_leaving => Some(Change::Evict { member: me, by: me }),
-            Phase::In { me, joined_with_weight: true, .. } if verdict == Verdict::Resign => {
+            Phase::In { me, has_had_weight: true, .. } if verdict == Verdict::Resign => {
                 Some(Change::Evict { member: me, by: me })
             }
             Phase::In { me, .. } if roster.member(me)?.weight != weight => {
-                Some(Change::Weigh { member: me, weight })
+                let is_withdrawal = weight != self.config.weight;
+                Some(if is_withdrawal {
+                    Change::Withdraw { member: me }
+                } else {
+                    Change::Weigh { member: me, weight }
+                })
             }
             _ => None,
         }

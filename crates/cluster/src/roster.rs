@@ -148,6 +148,8 @@ pub(crate) enum Change {
     Evict { member: Incarnation, by: Incarnation },
     /// Sets a member's weight.
     Weigh { member: Incarnation, weight: u32 },
+    /// Takes a member's weight away, unless by then it is the last of its role to have any.
+    Withdraw { member: Incarnation },
     /// Lowers the roster's lease to what the members of the version `seen` need. Its author has known
     /// that version for a quarantine. That says nothing of a later one, so only that one is changed.
     ShortenLease { seen: RosterVersion, lease: Duration },
@@ -230,6 +232,15 @@ impl Roster {
             Change::Weigh { member, weight } => {
                 if let Some(line) = self.members.iter_mut().find(|it| it.incarnation == member) {
                     line.weight = weight;
+                }
+            }
+            Change::Withdraw { member } => {
+                let role = self.member(member).map(|it| it.role);
+                let can_stand_in = |it: &Member| {
+                    Some(it.role) == role && it.weight > 0 && it.incarnation != member
+                };
+                if self.members.iter().any(can_stand_in) {
+                    self.apply(&Change::Weigh { member, weight: 0 });
                 }
             }
             Change::ShortenLease { seen, lease } => {
@@ -359,6 +370,13 @@ pub(crate) mod tests {
             assert_eq!(second.after(&both, 0, 0).unwrap().lease, Duration::from_secs(5));
             both.reverse();
         }
+    }
+
+    #[test]
+    fn of_two_members_that_withdraw_at_once_one_keeps_its_weight() {
+        let both = [0, 1].map(|token| Change::Withdraw { member: founder(token) });
+        let next = roster_of(2).after(&both, 0, 0).unwrap();
+        assert_eq!(Vec::from_iter(next.members.iter().map(|it| it.weight)), [0, 1]);
     }
 
     #[test]

@@ -6,6 +6,7 @@
 //!
 //! It compares itself with the peers that it pings, since trouble that they share is not its own. It
 //! does not withdraw while one of them has, which leaves about two thirds of the ring at work.
+//! If the bucket refuses it, it resigns all the same, since it can then serve nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -118,6 +119,12 @@ impl SelfCheck {
         self.returns_at.is_some()
     }
 
+    /// The peers that have withdrawn, but that the bucket serves.
+    pub(crate) fn reserves(&self) -> Vec<Incarnation> {
+        let is_reserve = |it: &Peer| it.signs.is_withdrawn && !it.signs.is_bucket_failing;
+        self.peers.iter().filter(|(_, peer)| is_reserve(peer)).map(|(peer, _)| *peer).collect()
+    }
+
     /// Whether a peer that seems silent may be so only to us.
     pub(crate) fn is_ailing(&self) -> bool {
         self.ailing_since.is_some()
@@ -135,8 +142,9 @@ impl SelfCheck {
         let own = self.signs(bucket);
         let peers = self.peers.values().map(|peer| peer.signs);
         let may_withdraw = own.is_withdrawn || peers.clone().all(|peer| !peer.is_withdrawn);
-        let worst = peers.map(|peer| compare(own, peer)).max().filter(|_| may_withdraw);
-        let mut verdict = worst.unwrap_or_default();
+        let worst = peers.map(|peer| compare(own, peer)).max();
+        let mut verdict =
+            worst.filter(|it| may_withdraw || *it == Verdict::Resign).unwrap_or_default();
 
         self.ailing_since = (verdict > Verdict::Work).then(|| self.ailing_since.unwrap_or(now));
         if self.ailing_since.is_none_or(|since| now - since < MIN_AILING) {
@@ -238,6 +246,7 @@ mod tests {
             (SLOW, [1, 1], Signs { bucket_delay: ms(900), ..WELL }, Work),
             (SLOW, [1, 1], Signs { is_withdrawn: true, ..WELL }, Work),
             (FAILING, [1, 1], WELL, Resign),
+            (FAILING, [1, 1], Signs { is_withdrawn: true, ..WELL }, Resign),
             (FAILING, [1, 1], Signs { is_bucket_failing: true, ..WELL }, Work),
             (SOUND, [300, 300], WELL, Withdraw),
             (SOUND, [300, 1], WELL, Work),

@@ -189,6 +189,7 @@ impl Namespaces {
         call: &Call,
         request: &QueryRequest,
     ) -> Result<QueryOutcome, Failure> {
+        self.registry.context.cluster.check_no_outage()?;
         let answer = async {
             let intent = Intent { purpose: Purpose::Query, ..Intent::existing(call.may_claim) };
             let owned = self.registry.open(&call.name, intent, call.deadline).await?;
@@ -360,6 +361,7 @@ impl Namespaces {
         limit: usize,
     ) -> Result<NamePage, Error> {
         let context = &self.registry.context;
+        context.cluster.check_no_outage()?;
         list::list(&context.host, &context.bucket, prefix, after, limit).await
     }
 
@@ -405,6 +407,9 @@ impl Namespaces {
     }
 
     async fn open(&self, call: &Call) -> Result<Arc<Owned>, Failure> {
+        if self.registry.serving(&call.name).is_none() {
+            self.registry.context.cluster.check_no_outage()?;
+        }
         self.registry.open(&call.name, Intent::existing(call.may_claim), call.deadline).await
     }
 

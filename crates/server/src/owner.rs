@@ -383,10 +383,7 @@ impl Owner {
             let reason = "the node that held the request is out of the roster; send it again";
             return Err(Failure::Error(Error::Unavailable(reason.into())));
         }
-        if self.cluster.is_in_outage() {
-            return Err(Failure::Error(Error::Unavailable("the bucket is unreachable".into())));
-        }
-        Ok(())
+        Ok(self.cluster.check_no_outage()?)
     }
 }
 

@@ -20,6 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_host::{Host, Instant, Task};
+use freshet_model::Error;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -160,7 +161,10 @@ impl Cluster {
     /// Whether this process has given up its weight, because its network or its path to the bucket
     /// is much worse than its peers'.
     pub fn is_withdrawn(&self) -> bool {
-        self.shared.lock().0.self_check.is_withdrawn()
+        // The last of its kind takes its weight back, and must then be sent requests.
+        let view = self.view();
+        let has_weight = view.me.and_then(|me| view.member(me)).is_some_and(|me| me.weight > 0);
+        !has_weight && self.shared.lock().0.self_check.is_withdrawn()
     }
 
     /// Says whether work is waiting for cores here, so that slow pings are not blamed on the network.
@@ -172,6 +176,14 @@ impl Cluster {
     pub fn is_in_outage(&self) -> bool {
         let (state, now) = self.shared.lock();
         state.lease.reach(Duration::ZERO, now).cut_off_for.is_some_and(|it| it > OUTAGE_AFTER)
+    }
+
+    /// Refuses a request that would only wait for the bucket.
+    pub fn check_no_outage(&self) -> Result<(), Error> {
+        if self.is_in_outage() {
+            return Err(Error::Unavailable("the bucket is unreachable".into()));
+        }
+        Ok(())
     }
 
     /// This process's last long pause. Changes that it accepted earlier are dropped.

@@ -56,6 +56,11 @@ fn check_self(shared: &Shared, state: &mut State, now: Instant) {
     let bucket = shared.bucket.health();
     state.self_check.lacks_cpu = state.is_busy || state.stalls.extra_timeout.left(now) >= STALLED;
     let verdict = state.self_check.update(bucket, has_weight, now);
+    let reserves = state.self_check.reserves();
+    if state.membership.reserves != reserves {
+        state.membership.reserves = reserves;
+        shared.write_wanted.notify_one();
+    }
     if std::mem::replace(&mut state.membership.verdict, verdict) != verdict {
         let signs = state.self_check.signs(bucket);
         tracing::warn!(?verdict, ?signs, "this process's health has changed");

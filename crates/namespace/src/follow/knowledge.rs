@@ -51,6 +51,7 @@ pub(super) struct Knowledge {
     pub waiting: watch::Sender<BTreeMap<Position, Committed>>,
     announced: Mutex<VecDeque<Announced>>,
     is_ready: AtomicBool,
+    pub last_missed_owner: Mutex<Instant>,
 }
 
 #[derive(Clone, Default)]
@@ -64,6 +65,7 @@ pub(super) struct Heard {
 impl Knowledge {
     pub fn new(replica: Replica, owner: Incarnation) -> Self {
         Self {
+            last_missed_owner: Mutex::default(),
             replica: Arc::new(replica),
             changing: AsyncMutex::new(()),
             heard: watch::Sender::default(),

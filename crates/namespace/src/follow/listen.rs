@@ -83,6 +83,9 @@ pub(super) async fn read_feed(knowledge: Arc<Knowledge>, upstream: Arc<dyn Upstr
                 Ok(news) => return Some(news),
                 Err(_) => knowledge.suspect_head(),
             }
+            if owner.is_some() {
+                *knowledge.last_missed_owner.lock() = host.now();
+            }
             host.sleep(host.jitter(backoff.next_pause())).await;
             None
         };

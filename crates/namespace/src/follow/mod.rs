@@ -30,6 +30,7 @@ use freshet_model::{Error, QueryOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::Head;
 use freshet_storage::position::Position;
+use parking_lot::Mutex;
 
 use self::knowledge::Knowledge;
 pub use self::listen::Upstream;
@@ -57,6 +58,7 @@ pub struct Follower {
     knowledge: Arc<Knowledge>,
     questions: Arc<Rounds<Applied>>,
     probes: Arc<Rounds<Arc<Probe>>>,
+    last_probed: Mutex<Instant>,
     _tasks: [Task<()>; 5],
 }
 
@@ -93,7 +95,7 @@ impl Follower {
             host.spawn(catch_up::follow_heads(knowledge.clone())),
             host.spawn(Prober::new(knowledge.clone()).run(probes.clone())),
         ];
-        Self { knowledge, questions, probes, _tasks: tasks }
+        Self { knowledge, questions, probes, last_probed: Mutex::default(), _tasks: tasks }
     }
 
     /// Its copy of the namespace.
@@ -104,6 +106,16 @@ impl Follower {
     /// Who it last heard to be the owner.
     pub fn owner(&self) -> Option<Incarnation> {
         self.knowledge.owner()
+    }
+
+    /// When a query last had to rely on a probe, since no owner answered.
+    pub fn last_probed(&self) -> Instant {
+        *self.last_probed.lock()
+    }
+
+    /// When the head last named an owner that did not serve its feed.
+    pub fn last_missed_owner(&self) -> Instant {
+        *self.knowledge.last_missed_owner.lock()
     }
 
     /// Whether it has warmed its caches and caught up, at least once.
@@ -153,6 +165,7 @@ impl Follower {
                 ("owner", self.replica().query(&freshness, deadline, request, false).await)
             }
             Ok(Proof::Probed(probe)) => {
+                *self.last_probed.lock() = self.replica().context().host.now();
                 ("probe", Box::pin(doubt::answer(self.replica(), &probe, deadline, request)).await)
             }
             Err(error) => ("none", Err(error.into())),
@@ -186,6 +199,7 @@ impl Follower {
         if let Some(applied) = self.await_answer(&mut question, deadline).await {
             return Ok(Proof::Confirmed(applied));
         }
+        self.replica().context().cluster.check_no_outage()?;
         let either = Box::pin(async {
             tokio::select! {
                 biased;

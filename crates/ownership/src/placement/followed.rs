@@ -18,6 +18,8 @@ use super::messages::{Assignment, Duty, Report, Usage};
 
 /// Several takeovers' worth, so that followers outlast their owner and the next one finds them.
 const KEPT_FOR: Duration = Duration::from_secs(10);
+/// How long a follower that gets no queries waits for an owner that it cannot reach.
+const MAX_WAIT_FOR_OWNER: Duration = Duration::from_secs(600);
 /// An owner that has not renewed an assignment for this long is not waiting for its follower.
 const NEEDED_FOR: Duration = Duration::from_millis(1500);
 const MAX_FOLLOWED: usize = 2048;
@@ -198,10 +200,17 @@ impl Followed {
 
     /// Drops the followers that have run out, and if the caches overflow, the one that does least for
     /// its size. False if there was none to drop.
+    ///
+    /// A next owner renews nothing until it serves, which may take long. So a follower does not run
+    /// out while it is waiting for one, or answers queries in its place.
     pub(crate) fn drop_unwanted(&mut self, cache: Load, now: Instant) -> bool {
-        let assigned = self.0.values().filter_map(|entry| entry.assignment.as_ref());
+        let assigned = self.0.values().filter_map(|Entry { follower, assignment, .. }| {
+            let (assignment, renewed) = assignment.as_ref()?;
+            let waited = follower.last_missed_owner().min(*renewed + MAX_WAIT_FOR_OWNER);
+            Some((assignment, waited.max(*renewed).max(follower.last_probed())))
+        });
         let (expired, current): (Vec<_>, Vec<_>) =
-            assigned.partition(|(_, at)| now - *at >= KEPT_FOR);
+            assigned.partition(|(_, at)| now >= *at + KEPT_FOR);
         let in_the_way = current.into_iter().filter(|(it, _)| cache.fullness() > max_fullness(it));
         let least = in_the_way.min_by(|(a, _), (b, _)| a.density().total_cmp(&b.density()));
         let unwanted =

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_cluster::LastPause;
-use freshet_host::Host;
+use freshet_host::{Host, Instant};
 use freshet_model::Error;
 use http::header::{CONNECTION, CONTENT_TYPE};
 use http::request::Parts as Head;
@@ -47,6 +47,7 @@ static OPENAPI: LazyLock<Vec<u8>> = LazyLock::new(freshet_api::openapi);
 pub(super) struct Site {
     pub(super) host: Host,
     pub(super) settings: ServerSettings,
+    opened: Instant,
     /// Unset until the process has joined the cluster.
     pub(super) process: OnceLock<Process>,
     /// Clients are to go elsewhere.
@@ -65,7 +66,14 @@ pub(super) struct Process {
 impl Site {
     pub(super) fn new(host: Host, settings: ServerSettings) -> Self {
         let (closing, has_late_request) = Default::default();
-        Self { host, settings, process: OnceLock::new(), closing, has_late_request }
+        Self {
+            opened: host.now(),
+            host,
+            settings,
+            process: OnceLock::new(),
+            closing,
+            has_late_request,
+        }
     }
 
     pub(super) fn last_pause(&self) -> LastPause {
@@ -157,6 +165,10 @@ impl Site {
         body: &mut Incoming,
         connection: &Connection,
     ) -> Result<Response<Bytes>, Reply> {
+        // One that has been joining for so long is probably waiting for the bucket, as would the request.
+        if self.process.get().is_none() && self.host.now() - self.opened > MAX_WAIT_FOR_JOINING {
+            return Err(not_ready());
+        }
         let process = self.joined().await.ok_or_else(not_ready)?;
         let node = process.node.as_ref().ok_or_else(no_such_path)?;
         let authorized = node.authorize(head)?;

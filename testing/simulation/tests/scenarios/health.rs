@@ -114,3 +114,58 @@ fn nobody_gives_way_when_the_bucket_refuses_them_all() {
         },
     );
 }
+
+/// The bucket refuses `victim` all but the roster, and `other` must then be able to write.
+async fn lose_the_bucket_for_a_while(client: &Client, victim: usize, other: usize) {
+    let _refusal = client.fleet.world.refuse_all_but_the_roster(victim);
+    client.try_once(other, NAME, remove(1), ms(1_000)).await;
+    use_for(client, other, 20).await;
+    succeed(client, other, upsert(client, [2], 0)).await;
+}
+
+#[test]
+fn a_node_that_loses_the_bucket_a_second_time_gives_way_again() {
+    tell(
+        |_| {},
+        async |client| {
+            let (owner, other) = create(client).await;
+            for _ in 0..2 {
+                assert_eq!(client.fleet.holders(NAME), [owner]);
+                lose_the_bucket_for_a_while(client, owner, other).await;
+                use_for(client, other, 60).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn a_node_that_loses_the_bucket_gives_way_to_the_only_other_though_that_is_on_probation() {
+    tell(
+        |plan| plan.nodes = 2,
+        async |client| {
+            let (first, _) = create(client).await;
+            lose_the_bucket_for_a_while(client, first, 1 - first).await;
+            // All this takes less than the first's 30 s of probation.
+            let _refusal = client.fleet.world.refuse_all_but_the_roster(1 - first);
+            client.try_once(first, NAME, remove(1), ms(1_000)).await;
+            use_for(client, first, 15).await;
+            let attempt = client.try_once(first, NAME, upsert(client, [3], 0), ms(3_000)).await;
+            assert!(matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+        },
+    );
+}
+
+#[test]
+fn a_node_on_probation_is_ready_once_it_is_the_last() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+            lose_the_bucket_for_a_while(client, owner, other).await;
+            sleep(ms(3_000)).await;
+            (0..3).filter(|node| *node != owner).for_each(|node| fleet.kill(node));
+            succeed(client, owner, upsert(client, [2], 0)).await;
+            assert!(is_ready(client, owner));
+        },
+    );
+}

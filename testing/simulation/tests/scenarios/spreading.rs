@@ -33,6 +33,70 @@ async fn update_metadata(client: &Client, node: usize, body: Value) -> (u16, Val
     (reply.status().as_u16(), serde_json::from_slice(reply.body()).unwrap())
 }
 
+/// Pins `NAME` to all three nodes, and lets every router learn of that. Gives its owner and another node.
+async fn create_pinned(client: &Client) -> (usize, usize) {
+    let (owner, other) = create(client).await;
+    assert_eq!(update_metadata(client, owner, json!({"pinning": {"replicas": 3}})).await.0, 200);
+    keep_busy(client, 10).await;
+    assert_eq!(followers(client).len(), 2);
+    (owner, other)
+}
+
+#[test]
+fn followers_answer_for_as_long_as_a_takeover_lasts() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, (owner, other)) = (&client.fleet, create_pinned(client).await);
+            client.await_index(NAME).await;
+            // With no eviction, nobody takes the namespace over.
+            let _stuck =
+                Vec::from_iter(fleet.addresses().map(|it| fleet.world.refuse_roster_swaps(it)));
+            fleet.kill(owner);
+            for _ in 0..40 {
+                sleep(ms(1_000)).await;
+                succeed(client, other, READ).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn followers_outlast_a_long_quarantine_in_which_no_query_comes() {
+    tell(
+        |plan| plan.lease = ms(30_000),
+        async |client| {
+            let (owner, other) = create_pinned(client).await;
+            client.fleet.kill(owner);
+            sleep(ms(25_000)).await;
+            succeed(client, other, READ).await;
+        },
+    );
+}
+
+#[test]
+fn in_an_outage_new_requests_are_refused_at_once_whatever_they_would_wait_for() {
+    for lease in [ms(0), ms(1_000)] {
+        tell(
+            |plan| plan.lease = lease,
+            async |client| {
+                create_pinned(client).await;
+                let _outage = client.fleet.world.sever(Place::Processes, Place::Bucket);
+                sleep(ms(4_500)).await;
+                let requests =
+                    [(NAME, Query::All), ("unopened", Query::All), ("unopened", Query::Size)];
+                for (node, (name, query)) in
+                    (0..3).flat_map(|node| requests.clone().map(|it| (node, it)))
+                {
+                    let attempt =
+                        client.try_once(node, name, Operation::Read(query), ms(500)).await;
+                    assert_eq!(attempt, Attempt::Refused(503), "`{name}` through {node}");
+                }
+            },
+        );
+    }
+}
+
 #[test]
 fn a_busy_namespace_gains_followers_in_another_zone_and_loses_them_when_it_is_idle() {
     tell(
