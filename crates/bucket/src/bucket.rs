@@ -193,6 +193,21 @@ impl Bucket {
         })
     }
 
+    /// Exactly one PUT of a small object, with a time limit. If it fails, it may be applied all the same.
+    /// It never queues, and does not count towards [`Self::health`].
+    pub async fn put_once(
+        &self,
+        key: &str,
+        body: Bytes,
+        when: Precondition,
+    ) -> Result<Tag, Unreachable> {
+        counter!("freshet_bucket_requests_total", "kind" => "put_once", "cause" => "first")
+            .increment(1);
+        let reply = self.host.timeout(SINGLE_REQUEST_LIMIT, self.store.put(key, body, when)).await;
+        let reply = reply.unwrap_or_else(|_| Err(StoreError::Failed(NO_REPLY.into())));
+        reply.map_err(|error| Unreachable(error.to_string()))
+    }
+
     /// Part of an immutable object, cut short at its end. Hedged; a large range is read as
     /// parallel parts.
     pub async fn get_range(

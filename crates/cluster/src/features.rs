@@ -119,7 +119,7 @@ mod tests {
         assert!(!upgraded.is_on(SHARDS));
         let on = upgraded.with_feature(SHARDS, 0).unwrap();
         assert!(on.is_on(SHARDS) && on.version > upgraded.version);
-        assert!(on.adopted("s3://copy".into(), Secret([1; 32]), 0).is_on(SHARDS));
+        assert!(on.adopted(on.version, "s3://copy".into(), Secret([1; 32]), 0).is_on(SHARDS));
     }
 
     #[test]

@@ -25,9 +25,10 @@ pub use config::ClusterConfig;
 pub use errors::{JoinError, NoProof};
 pub use features::{FeatureError, read_roster, turn_on};
 pub use pause::LastPause;
-pub use process::{AdoptError, Cluster, adopt};
+pub use process::{AdoptError, Adoption, Cluster, adopt};
 pub use roster::{
-    CORRECTIONS, HEADS_PREFIX, Incarnation, Member, ROSTER_KEY, Role, Roster, RosterVersion, Secret,
+    CORRECTIONS, HEADS_PREFIX, Incarnation, Member, PULSES_PREFIX, ROSTER_KEY, Role, Roster,
+    RosterVersion, Secret,
 };
 pub use transport::*;
 pub use view::{Standing, View};

@@ -22,11 +22,14 @@ pub const CORRECTIONS: Feature = Feature {
 /// Where the roster is stored.
 pub const ROSTER_KEY: &str = "roster";
 
+/// Where each process keeps the small object that it swaps once a second.
+pub const PULSES_PREFIX: &str = "roster-pulses/";
+
 /// Where the namespaces' heads are. They name this roster's members, so they must not outlive it.
 pub const HEADS_PREFIX: &str = "heads/";
 
-/// A copy made while its cluster ran may hold heads that are newer than its roster. Adoption skips
-/// more versions than a cluster ever goes through, so that the owners they name count as evicted.
+/// A head that is damaged now, or that is put back later, may name a newer owner than any other. Adoption
+/// skips more versions than a cluster ever goes through, so that such an owner counts as evicted too.
 const VERSIONS_SKIPPED_BY_ADOPTION: u64 = 1 << 32;
 
 /// Counts the roster's changes.
@@ -175,9 +178,17 @@ impl Roster {
         }
     }
 
-    /// The first roster of a new cluster that takes over a copy of this one's objects.
-    pub(crate) fn adopted(&self, location: String, secret: Secret, nonce: u64) -> Self {
-        let version = RosterVersion(self.version.0.saturating_add(VERSIONS_SKIPPED_BY_ADOPTION));
+    /// The first roster of a new cluster that takes over a copy of this one's objects. No owner that
+    /// their heads name was admitted after the version `named`.
+    pub(crate) fn adopted(
+        &self,
+        named: RosterVersion,
+        location: String,
+        secret: Secret,
+        nonce: u64,
+    ) -> Self {
+        let version =
+            RosterVersion(self.version.max(named).0.saturating_add(VERSIONS_SKIPPED_BY_ADOPTION));
         // The old owners' unfinished chores were copied too, and lost nodes prompt a sweep.
         let (members, has_lost_nodes) = (Vec::new(), true);
         Self {
@@ -344,7 +355,8 @@ pub(crate) mod tests {
 
     #[test]
     fn after_adoption_even_owners_newer_than_the_copied_roster_count_as_evicted() {
-        let adopted = roster_of(2).adopted("s3://copy".into(), Secret([1; 32]), 0);
+        let adopted =
+            roster_of(2).adopted(RosterVersion(0), "s3://copy".into(), Secret([1; 32]), 0);
         let view = View::new(None, adopted, None, Instant::default());
         for owner in [founder(0), Incarnation { admitted: RosterVersion(1_000_000), token: 7 }] {
             assert!(matches!(view.standing(owner), crate::Standing::Evicted { .. }));

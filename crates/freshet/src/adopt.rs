@@ -1,9 +1,16 @@
-//! `freshet adopt`: makes a copy of a cluster's objects into a cluster of its own.
+//! `freshet adopt`: makes a copy of a cluster's objects into a cluster of its own, or replaces a lost roster.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use freshet_bucket::{Bucket, CloudStore};
+use freshet_cluster::{Adoption, HEADS_PREFIX, RosterVersion};
+use freshet_format::DecodeError;
 use freshet_host::Host;
 use freshet_server::net::{NetworkThreads, Peers};
+use freshet_storage::head::Head;
+use freshet_storage::list::list_all;
+use futures::{StreamExt, TryStreamExt};
+
+const CONCURRENT_READS: usize = 64;
 
 /// The flags of `freshet adopt`.
 #[derive(clap::Args)]
@@ -15,6 +22,7 @@ pub struct Arguments {
     bucket: String,
     /// Adopt a copy that has the original's URL, though none of the original's members answers to
     /// confirm that it is a copy. If it is not, they stop serving until they are restarted.
+    /// Also replaces a roster that is lost or damaged: stop every process first.
     #[arg(long)]
     force: bool,
 }
@@ -24,15 +32,30 @@ pub fn run(Arguments { bucket: url, force }: Arguments) -> Result<()> {
     tokio::runtime::Runtime::new()?.block_on(async {
         let host = Host::system(1);
         let bucket = Bucket::new(host.clone(), CloudStore::from_env(&url)?);
-        let adopting = freshet_cluster::adopt(
-            &host,
-            &bucket,
-            &Peers::new(host.clone(), NetworkThreads::start(2)?),
-            force,
-        )
-        .await;
+        let peers = Peers::new(host.clone(), NetworkThreads::start(2)?);
+        let newest_owner =
+            newest_owner(&bucket).await.with_context(|| format!("cannot adopt {url}"))?;
+        let adoption = Adoption { force, newest_owner, features: freshet_storage::features::ALL };
+        let adopting = freshet_cluster::adopt(&host, &bucket, &peers, adoption).await;
         adopting.with_context(|| format!("cannot adopt {url}"))?;
         println!("{url} is now a cluster of its own. Start its nodes and indexers.");
         Ok(())
     })
+}
+
+/// See [`Adoption::newest_owner`]. The roster may be from long before the heads, or from before an
+/// earlier adoption, so only they can say.
+async fn newest_owner(bucket: &Bucket) -> Result<Option<RosterVersion>> {
+    let admitted = async |key: String| {
+        let owner = match bucket.get(&key).await?.map(|object| Head::decode(&object.body)) {
+            Some(Ok(head)) => head.owner,
+            Some(Err(DecodeError::Unsupported(reason))) => bail!("{key} was {reason}"),
+            // That costs one namespace, which `freshet verify` names, and must not cost the others.
+            Some(Err(DecodeError::Damaged(_))) | None => None,
+        };
+        Ok(owner.map_or(RosterVersion(0), |owner| owner.admitted))
+    };
+    let heads = futures::stream::iter(list_all(bucket, HEADS_PREFIX).await?);
+    let versions = heads.map(|head| admitted(head.key)).buffer_unordered(CONCURRENT_READS);
+    versions.try_fold(None, async |newest, version| Ok(newest.max(Some(version)))).await
 }

@@ -15,6 +15,8 @@ const MAX_NAMESPACES: usize = 100_000;
 pub enum KeyKind {
     /// `roster`
     Roster,
+    /// `roster-pulses/<token>`
+    Pulses,
     /// `heads/<name>`
     Heads,
     /// `namespaces/<name>/log/...`
@@ -40,6 +42,7 @@ impl KeyKind {
         match key {
             _ if key.contains("/heads/") => (Self::Heads, None),
             _ if key.ends_with("/roster") => (Self::Roster, None),
+            _ if key.contains("/roster-pulses/") => (Self::Pulses, None),
             _ => (Self::Other, None),
         }
     }

@@ -1,5 +1,7 @@
 //! Turns a copy of a cluster's objects into a cluster of its own, by one swap of the copy's roster.
 //!
+//! It is also the repair for a roster that is lost, damaged or rolled back.
+//!
 //! Adoption writes only to the location that it is given. Run by mistake where a cluster is live,
 //! it would lose no data, because it amounts to evicting every member. But those members would stop
 //! serving until restarted, so it first asks them, and refuses if one runs on this store.
@@ -7,12 +9,12 @@
 use std::time::Duration;
 
 use freshet_bucket::{Bucket, Swapped, Unreachable};
-use freshet_format::{DecodeError, Unsupported, envelope};
+use freshet_format::{DecodeError, Feature, Unsupported, envelope};
 use freshet_host::Host;
 use futures::future::join_all;
 
 use super::challenge::{self, Verdict};
-use crate::{ROSTER_KEY, Roster, Secret, Transport};
+use crate::{ROSTER_KEY, Roster, RosterVersion, Secret, Transport};
 
 /// How long each member of the copied roster has to answer.
 const MAX_WAIT: Duration = Duration::from_secs(5);
@@ -23,6 +25,12 @@ pub enum AdoptError {
     /// There is nothing to adopt.
     #[error("it has no readable `roster` object: check the URL, and that the copy is complete")]
     NoRoster,
+    /// There are namespaces, and nothing says who may be serving them.
+    #[error(
+        "it holds namespaces, but its `roster` object is missing or damaged. Stop every process \
+         that runs on it, and add --force to write a new one"
+    )]
+    RosterLost,
     /// Another version must adopt it.
     #[error("its roster was {0}")]
     Unsupported(Unsupported),
@@ -43,20 +51,55 @@ pub enum AdoptError {
     Unreachable(#[from] Unreachable),
 }
 
-/// Gives the copy in `bucket` a new secret and no members. With `force`, members that do not
-/// answer are taken to be dead or to run elsewhere.
+/// What the operator and the rest of the bucket say.
+pub struct Adoption {
+    /// Members that do not answer are taken to be dead or to run elsewhere, and a lost roster is replaced.
+    pub force: bool,
+    /// The newest version that admitted the owner of any head. `None` if there is no head.
+    pub newest_owner: Option<RosterVersion>,
+    /// What to turn on if the roster is lost, since any of them may have been on.
+    pub features: &'static [Feature],
+}
+
+/// Gives the copy in `bucket` a new secret and no members.
 pub async fn adopt(
     host: &Host,
     bucket: &Bucket,
     transport: &dyn Transport,
+    Adoption { force, newest_owner, features }: Adoption,
+) -> Result<(), AdoptError> {
+    let object = bucket.get(ROSTER_KEY).await?;
+    let copied = match object.as_ref().map(|object| Roster::decode(&object.body)) {
+        Some(Ok(copied)) => {
+            check_not_in_use(host, bucket, transport, &copied, force).await?;
+            copied
+        }
+        Some(Err(DecodeError::Unsupported(reason))) => return Err(AdoptError::Unsupported(reason)),
+        None if newest_owner.is_none() => return Err(AdoptError::NoRoster),
+        _ if !force => return Err(AdoptError::RosterLost),
+        _ => Roster {
+            features: features.iter().map(|feature| feature.name.into()).collect(),
+            was_upgraded: true,
+            ..Roster::empty(Duration::ZERO, Secret::random(host), bucket.location())
+        },
+    };
+    let named = newest_owner.unwrap_or(copied.version);
+    let adopted = copied.adopted(named, bucket.location(), Secret::random(host), host.random());
+    let tag = object.map(|object| object.tag);
+    match bucket.swap(ROSTER_KEY, tag.as_ref(), envelope::encode(&adopted)).await {
+        Swapped::Saved(_) => Ok(()),
+        Swapped::NotSaved => Err(AdoptError::Changed),
+        Swapped::Unknown(error) => Err(error.into()),
+    }
+}
+
+async fn check_not_in_use(
+    host: &Host,
+    bucket: &Bucket,
+    transport: &dyn Transport,
+    copied: &Roster,
     force: bool,
 ) -> Result<(), AdoptError> {
-    let object = bucket.get(ROSTER_KEY).await?.ok_or(AdoptError::NoRoster)?;
-    let copied = Roster::decode(&object.body).map_err(|error| match error {
-        DecodeError::Damaged(_) => AdoptError::NoRoster,
-        DecodeError::Unsupported(reason) => AdoptError::Unsupported(reason),
-    })?;
-
     let challenge = host.random();
     challenge::write(bucket, challenge).await?;
     let questions = copied.members.iter().map(|member| {
@@ -78,11 +121,5 @@ pub async fn adopt(
     if !(is_copy || copied.members.is_empty() || force) {
         return Err(AdoptError::MayBeInUse);
     }
-
-    let adopted = copied.adopted(bucket.location(), Secret::random(host), host.random());
-    match bucket.swap(ROSTER_KEY, Some(&object.tag), envelope::encode(&adopted)).await {
-        Swapped::Saved(_) => Ok(()),
-        Swapped::NotSaved => Err(AdoptError::Changed),
-        Swapped::Unknown(error) => Err(error.into()),
-    }
+    Ok(())
 }

@@ -57,8 +57,8 @@ pub(super) async fn find_or_create(
                 upgrade.step(&roster, &object.tag).await?;
             }
             (Ok(None), Some(true)) => {
-                let reason =
-                    "the bucket holds namespaces but no roster: restore the `roster` object";
+                let reason = "the bucket holds namespaces but no roster: check the prefix, and that a copy is \
+                     complete. If it is lost, stop every process and run `freshet adopt --force`";
                 return Err(JoinError(reason.into()));
             }
             (Ok(None), Some(false)) if !may_create => {
@@ -102,7 +102,10 @@ fn is_encrypted(address: &str) -> bool {
 
 fn unreadable(location: &str, error: DecodeError) -> JoinError {
     JoinError(match error {
-        DecodeError::Damaged(damage) => format!("the roster is unreadable: {damage}"),
+        DecodeError::Damaged(damage) => format!(
+            "the roster is unreadable: {damage}. To replace it, stop every process and run \
+             `freshet adopt --force`"
+        ),
         DecodeError::Unsupported(reason) => format!("the cluster at {location} was {reason}"),
     })
 }

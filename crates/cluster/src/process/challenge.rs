@@ -37,8 +37,17 @@ pub(super) async fn ask(
     secret: &Secret,
     challenge: u64,
 ) -> Result<Verdict, CallError> {
-    let request = envelope::encode(&Request::ReadChallenge(challenge));
-    let reply = transport.call(member, secret, Service::Cluster, request).await?;
+    send(transport, member, secret, &Request::ReadChallenge(challenge)).await
+}
+
+/// Sends `request`, which asks `member` to read a challenge or a pulse.
+pub(super) async fn send(
+    transport: &dyn Transport,
+    member: &Member,
+    secret: &Secret,
+    request: &Request,
+) -> Result<Verdict, CallError> {
+    let reply = transport.call(member, secret, Service::Cluster, envelope::encode(request)).await?;
     match envelope::decode(&reply) {
         Ok(Reply::ChallengeFound { confirmed }) => Ok(Verdict::SameStore { confirmed }),
         Ok(Reply::ChallengeAbsent) => Ok(Verdict::OtherStore),

@@ -19,6 +19,8 @@ pub(super) enum Request {
     Delegate(Vec<Change>),
     /// Does your store hold the challenge that I wrote to mine?
     ReadChallenge(u64),
+    /// Does your store hold my pulse? If your roster shows me as `me`, it does.
+    ReadPulse { first_token: u64, me: Option<Incarnation> },
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

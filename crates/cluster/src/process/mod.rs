@@ -1,13 +1,15 @@
 //! A process's membership: the public handle, and the tasks behind it.
 //!
-//! `reader` renews the lease, `roster_writer` changes the roster, and `watcher` pings peers. They share
-//! one lock, which is never held across an await and which a query with a fresh proof never takes.
+//! `reader` renews the lease, `roster_writer` changes the roster, `watcher` pings peers, and `pulse`
+//! watches the store. They share one lock,
+//! which is never held across an await and which a query with a fresh proof never takes.
 
 mod adoption;
 mod bootstrap;
 mod challenge;
 mod locality;
 mod messages;
+mod pulse;
 mod reader;
 mod roster_writer;
 mod state;
@@ -24,8 +26,9 @@ use freshet_model::Error;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub use self::adoption::{AdoptError, adopt};
-use self::state::Shared;
+pub use self::adoption::{AdoptError, Adoption, adopt};
+use self::pulse::Pulse;
+use self::state::{Shared, Trust};
 use crate::{
     CallError, ClusterConfig, Incarnation, JoinError, LastPause, NoProof, Service, Standing,
     Transport, View,
@@ -67,10 +70,9 @@ impl Cluster {
                 host.spawn(reader::run(shared.clone())),
                 host.spawn(watcher::run(shared.clone())),
             ];
-            if !shared.lock().0.unconfirmed.is_empty() {
-                locality::check(&shared, &address).await?;
-                tasks.push(host.spawn(locality::clean_up(shared.clone())));
-            }
+            let pulse = Pulse::begin(&shared).await;
+            locality::check(&shared, &address).await?;
+            tasks.push(host.spawn(pulse.run(shared.clone())));
             tasks.push(host.spawn(roster_writer::run(shared.clone())));
             tasks.push(host.spawn(watcher::rejoin(shared.clone())));
             let is_barred = |view: &View| view.roster.feature_beyond(features).is_some();
@@ -97,6 +99,12 @@ impl Cluster {
     /// Asks for an early roster read, shared with all who ask. [`Self::watch`] shows any news.
     pub fn refresh(&self) {
         self.shared.refresh();
+    }
+
+    /// A head names `owner`, which is too new for our roster. If an early read does not mend that,
+    /// the roster was rolled back, and that is reported.
+    pub fn expect(&self, owner: Incarnation) {
+        self.shared.expect(owner.admitted);
     }
 
     /// The freshness rule: call it *after* loading the snapshot. Returns once a roster read sent
@@ -175,11 +183,15 @@ impl Cluster {
     /// Whether the bucket has been silent for so long that requests should be refused, not held.
     pub fn is_in_outage(&self) -> bool {
         let (state, now) = self.shared.lock();
-        state.lease.reach(Duration::ZERO, now).cut_off_for.is_some_and(|it| it > OUTAGE_AFTER)
+        let cut_off_for = state.lease.reach(Duration::ZERO, now).cut_off_for;
+        state.trust == Trust::Lost || cut_off_for.is_some_and(|it| it > OUTAGE_AFTER)
     }
 
-    /// Refuses a request that would only wait for the bucket.
+    /// Refuses a request that would only wait for the bucket, or might go to a copy of it.
     pub fn check_no_outage(&self) -> Result<(), Error> {
+        if self.shared.lock().0.trust != Trust::Sound {
+            return Err(Error::Unavailable("the bucket's roster cannot be trusted".into()));
+        }
         if self.is_in_outage() {
             return Err(Error::Unavailable("the bucket is unreachable".into()));
         }
@@ -202,7 +214,7 @@ impl Cluster {
     ) -> Result<Bytes, CallError> {
         let shared = &self.shared;
         if self.view().standing(to) == Standing::Unseen {
-            shared.hear_of(to.admitted);
+            shared.expect(to.admitted);
             let seen = shared.view_where(|view| view.standing(to) != Standing::Unseen);
             let _ = shared.host.timeout(UNSEEN_LIMIT, seen).await;
         }
@@ -234,6 +246,7 @@ impl Cluster {
         self.shared.lock().0.membership.leave();
         self.await_change(|view| view.me.is_none()).await;
         self.tasks.lock().clear();
+        pulse::delete(&self.shared).await;
     }
 
     async fn await_change(&self, is_done: impl Fn(&View) -> bool) {

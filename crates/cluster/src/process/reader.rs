@@ -1,10 +1,11 @@
 //! Reads the roster on the lease's schedule, and lets queries wait for a proof.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use freshet_host::Instant;
 
-use super::state::Shared;
+use super::state::{Shared, Trust};
 use crate::{Incarnation, NoProof, ROSTER_KEY, Roster, Standing};
 
 pub(super) async fn run(shared: Arc<Shared>) {
@@ -24,31 +25,64 @@ pub(super) async fn run(shared: Arc<Shared>) {
 
 /// One read. A roster that is missing, damaged or not a successor of ours proves nothing.
 pub(super) async fn read(shared: &Shared) {
-    let (known, known_tag, sent) = {
+    let (known, known_tag, heard_of, expected, trust, sent) = {
         let (state, now) = shared.lock();
-        (shared.view.load_full(), state.tag.clone(), now)
+        (
+            shared.view.load_full(),
+            state.tag.clone(),
+            state.heard_of,
+            state.expected,
+            state.trust,
+            now,
+        )
     };
+    if trust == Trust::Lost {
+        return report(
+            "the endpoint has come to lead to a copy of the bucket: mend that, and restart",
+        );
+    }
     let object = match shared.bucket.get_once(ROSTER_KEY).await {
         Ok(Some(object)) => object,
-        Ok(None) => return distrust("it is missing"),
+        Ok(None) => return distrust(shared, "it is missing"),
         Err(error) => return tracing::debug!(%error, "could not read the roster"),
     };
-    if object.tag == known_tag {
-        return shared.take_in(sent, &known.roster, object.tag);
-    }
-    match Roster::decode(&object.body) {
-        Err(error) => distrust(&error.to_string()),
-        Ok(roster) if roster.secret.0 != known.roster.secret.0 => distrust("it was replaced"),
-        Ok(roster)
-            if roster.version > known.roster.version || roster.nonce == known.roster.nonce =>
-        {
-            shared.take_in(sent, &roster, object.tag);
+    let roster = if object.tag == known_tag {
+        Cow::Borrowed(&known.roster)
+    } else {
+        match Roster::decode(&object.body) {
+            Ok(roster) => Cow::Owned(roster),
+            Err(error) => return distrust(shared, &error.to_string()),
         }
-        Ok(_) => distrust("it went backwards"),
+    };
+    if roster.secret.0 != known.roster.secret.0 {
+        return distrust(shared, "it was replaced");
     }
+    if roster.version <= known.roster.version && roster.nonce != known.roster.nonce {
+        return distrust(shared, "it went backwards");
+    }
+    if roster.version < heard_of {
+        return distrust(shared, "a peer has seen a newer one");
+    }
+    if roster.version < expected {
+        // Or else that one head is wrong, which must not stop the other namespaces.
+        shared.lock().0.expected = roster.version;
+        report("a head names an owner that joined after it: see `freshet adopt --force`");
+    }
+    shared.take_in(sent, &roster, object.tag);
 }
 
-fn distrust(reason: &str) {
+fn distrust(shared: &Shared, reason: &str) {
+    let (mut state, _) = shared.lock();
+    if state.trust == Trust::Sound {
+        state.trust = Trust::InDoubt;
+    }
+    // It may rest on an earlier read of this same roster.
+    shared.proof.store(None);
+    drop(state);
+    report(reason);
+}
+
+fn report(reason: &str) {
     metrics::counter!("freshet_roster_distrusted_total").increment(1);
     tracing::error!(reason, "the roster cannot be trusted");
 }

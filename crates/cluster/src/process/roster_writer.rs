@@ -11,7 +11,7 @@ use freshet_format::envelope;
 
 use super::messages::{Reply, Request};
 use super::reader;
-use super::state::Shared;
+use super::state::{Shared, Trust};
 use super::watcher;
 use crate::roster::Change;
 use crate::self_check::Verdict;
@@ -87,6 +87,10 @@ async fn swap(shared: &Arc<Shared>) -> bool {
     let (view, tag, token, sent) = {
         let (mut state, now) = shared.lock();
         changes.append(&mut state.delegated);
+        // The swap could succeed only on a copy, or on a roster that was put back, and would make it look current.
+        if state.trust == Trust::Lost || state.heard_of > shared.view.load().roster.version {
+            return false;
+        }
         (shared.view.load_full(), state.tag.clone(), state.membership.token(), now)
     };
     let Some(next) = view.roster.after(&changes, token, shared.host.random()) else { return true };

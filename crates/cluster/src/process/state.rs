@@ -1,5 +1,6 @@
 //! What a process's tasks share, and the one place where a roster is taken in.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
 use super::challenge::{self, Verdict};
+use super::messages::Request;
 use crate::detector::{Detector, Health};
 use crate::lease::{Lease, Proof};
 use crate::membership::Membership;
@@ -18,8 +20,8 @@ use crate::roster::Change;
 use crate::self_check::SelfCheck;
 use crate::stall::StallDetector;
 use crate::{
-    CallError, Incarnation, LastPause, Member, Role, Roster, RosterVersion, Service, Transport,
-    View,
+    CallError, Incarnation, LastPause, Member, Role, Roster, RosterVersion, Service, Standing,
+    Transport, View,
 };
 
 /// Timers fire a little late even on an idle machine.
@@ -29,8 +31,8 @@ pub(super) struct Shared {
     pub(super) host: Host,
     pub(super) bucket: Bucket,
     transport: Arc<dyn Transport>,
-    /// Names the object by which members can tell that we share their store.
-    pub(super) challenge: u64,
+    /// Names our pulse, whichever incarnation we are.
+    pub(super) first_token: u64,
     /// It never changes, and is kept here so that a query need not take the lock.
     pub(super) trusted_lease: Duration,
     state: Mutex<State>,
@@ -49,17 +51,30 @@ pub(super) struct State {
     /// The tag of the view's roster.
     pub(super) tag: Tag,
     /// The newest version that a peer has mentioned.
-    heard_of: RosterVersion,
+    pub(super) heard_of: RosterVersion,
+    /// The newest version that a head says has admitted its owner, until a read has been judged by it.
+    pub(super) expected: RosterVersion,
+    pub(super) trust: Trust,
     /// Changes that peers have handed us for our next swap.
     pub(super) delegated: Vec<Change>,
-    /// Members of the first roster that we read, until they are known to share our store.
-    pub(super) unconfirmed: Vec<Incarnation>,
+    /// The members that are known to share our store.
+    pub(super) confirmed: BTreeSet<Incarnation>,
     pub(super) lease: Lease,
     pub(super) membership: Membership,
     pub(super) stalls: StallDetector,
     pub(super) detector: Detector,
     pub(super) self_check: SelfCheck,
     pub(super) is_busy: bool,
+}
+
+/// Whether the store is still the one that the cluster runs on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Trust {
+    Sound,
+    /// The last read did not show a successor of the roster that we know.
+    InDoubt,
+    /// Our pulse has gone back. Nothing that the store says can mend that.
+    Lost,
 }
 
 impl State {
@@ -94,13 +109,13 @@ impl Shared {
         let me = membership.on_roster(&roster, now);
         count_members(&roster);
         let view = Arc::new(View::new(None, roster, me, now));
-        let others =
-            view.roster.members.iter().map(|it| it.incarnation).filter(|&it| Some(it) != me);
         let mut state = State {
             tag,
             heard_of: view.roster.version,
             delegated: Vec::new(),
-            unconfirmed: others.collect(),
+            expected: view.roster.version,
+            trust: Trust::Sound,
+            confirmed: me.into_iter().collect(),
             lease: Lease::new(lease, now),
             membership,
             stalls: StallDetector::new(now),
@@ -113,7 +128,7 @@ impl Shared {
             host,
             bucket,
             transport,
-            challenge: state.membership.token(),
+            first_token: state.membership.token(),
             trusted_lease: state.lease.trusted(),
             proof: ArcSwapOption::from_pointee(me.map(|me| state.lease.proof(me, sent))),
             state: Mutex::new(state),
@@ -147,6 +162,10 @@ impl Shared {
     /// still renews the proof, unless we have learned since that we were evicted.
     pub(super) fn take_in(&self, sent: Instant, roster: &Roster, tag: Tag) {
         let (mut state, now) = self.lock();
+        if state.trust == Trust::Lost {
+            return;
+        }
+        state.trust = Trust::Sound;
         state.lease.on_reply(sent, now);
         if roster.version > self.view.load().roster.version {
             state.tag = tag;
@@ -182,10 +201,19 @@ impl Shared {
         }
         count_members(&roster);
         let view = Arc::new(View::new(Some(&previous), roster, me, now));
+        state.confirmed.retain(|it| !matches!(view.standing(*it), Standing::Evicted { .. }));
+        state.confirmed.extend(me);
         state.detector.on_view(&view, now);
         self.view.store(view.clone());
         self.views.send_replace(view);
         self.write_wanted.notify_one();
+    }
+
+    /// The store is a copy. We prove nothing from now on, which also has the others evict us.
+    pub(super) fn stop_for_good(&self) {
+        let (mut state, _) = self.lock();
+        state.trust = Trust::Lost;
+        self.proof.store(None);
     }
 
     pub(super) fn is_proved(&self, incarnation: Incarnation, asked: Instant) -> bool {
@@ -197,7 +225,17 @@ impl Shared {
         self.reader_wanted.notify_one();
     }
 
-    /// Someone has seen `version`: reads the roster early, once, if we have not.
+    /// A stored object speaks of `version`: reads the roster early, and reports it if that is older.
+    pub(super) fn expect(&self, version: RosterVersion) {
+        let (mut state, _) = self.lock();
+        if version > state.expected.max(self.view.load().roster.version) {
+            state.expected = version;
+            drop(state);
+            self.refresh();
+        }
+    }
+
+    /// A peer has seen `version`: reads the roster early, once, and trusts no older one from now on.
     pub(super) fn hear_of(&self, version: RosterVersion) {
         if version > self.view.load().roster.version {
             let (mut state, _) = self.lock();
@@ -244,9 +282,8 @@ impl Shared {
 
     /// Succeeds if `member` is known to share our store, asking it first if need be.
     async fn confirm(&self, member: &Member) -> Result<(), CallError> {
-        let is_confirmed = || !self.state.lock().unconfirmed.contains(&member.incarnation);
-        // The challenge is deleted once all are confirmed, which may happen while we ask.
-        if is_confirmed() || self.is_on_our_store(member).await? || is_confirmed() {
+        let is_confirmed = self.state.lock().confirmed.contains(&member.incarnation);
+        if is_confirmed || self.is_on_our_store(member).await? {
             return Ok(());
         }
         // The failure detector will now drop it from our copy of the roster, which does it no harm.
@@ -254,13 +291,14 @@ impl Shared {
         Err(CallError::NotDelivered("it runs on another store".into()))
     }
 
-    /// Asks `member` to read our challenge, and takes note of those it vouches for.
+    /// Asks `member` to read our pulse, and takes note of those it vouches for.
     pub(super) async fn is_on_our_store(&self, member: &Member) -> Result<bool, CallError> {
-        let secret = self.view.load().roster.secret.clone();
-        let verdict = challenge::ask(&*self.transport, member, &secret, self.challenge).await?;
+        let view = self.view.load_full();
+        let request = Request::ReadPulse { first_token: self.first_token, me: view.me };
+        let verdict =
+            challenge::send(&*self.transport, member, &view.roster.secret, &request).await?;
         let Verdict::SameStore { confirmed } = verdict else { return Ok(false) };
-        let is_in_doubt = |it: &Incarnation| *it != member.incarnation && !confirmed.contains(it);
-        self.state.lock().unconfirmed.retain(is_in_doubt);
+        self.state.lock().confirmed.extend(confirmed.into_iter().chain([member.incarnation]));
         Ok(true)
     }
 }

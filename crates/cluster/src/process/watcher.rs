@@ -10,9 +10,9 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
-use super::locality;
 use super::messages::{Reply, Request};
 use super::state::{Shared, State};
+use super::{challenge, locality, pulse};
 use crate::detector::{Ping, WITNESS_WAIT};
 use crate::roster::Change;
 use crate::stall::TICK;
@@ -129,7 +129,12 @@ pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
             true => Reply::Accepted,
             false => Reply::Declined,
         },
-        Ok(Request::ReadChallenge(challenge)) => locality::answer(shared, challenge).await,
+        Ok(Request::ReadChallenge(token)) => {
+            locality::answer(shared, &challenge::key(token), None).await
+        }
+        Ok(Request::ReadPulse { first_token, me }) => {
+            locality::answer(shared, &pulse::key(first_token), me).await
+        }
         Err(_) => Reply::Declined,
     };
     envelope::encode(&reply)

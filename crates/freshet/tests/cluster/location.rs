@@ -5,6 +5,7 @@ use std::time::Duration;
 use freshet_bucket::Precondition;
 use freshet_cluster::ROSTER_KEY;
 use freshet_local::ExternalBucket;
+use futures::future::join_all;
 use serde_json::json;
 
 use crate::fixture::{BINARY, Cluster, until_true};
@@ -174,6 +175,44 @@ async fn adopting_where_silent_members_may_be_live_takes_force_and_loses_nothing
     table.check(&successor.client(0)).await;
     let stale = production.client(0).query(&table.name, &json!({"top_k": 1})).await.unwrap();
     assert_eq!(stale.status, 503);
+}
+
+#[tokio::test]
+async fn a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it() {
+    let server = Server::start().await;
+    let (bucket, key) = (server.at(ORIGINAL), [ROSTER_KEY.to_owned()]);
+    let (mut cluster, mut table) = production(&bucket).await;
+    let first = roster(&bucket).await.unwrap();
+    let put_back = async |body: Vec<u8>| {
+        store(&bucket).put(ROSTER_KEY, body.into(), Precondition::None).await.unwrap();
+    };
+    // The last is from before two adoptions, so its own version says nothing of the heads' owners.
+    for (version, body) in (3..).zip([None, Some(b"damaged".to_vec()), Some(first.clone())]) {
+        join_all(cluster.processes().iter().map(|process| process.kill())).await;
+        match body.clone() {
+            Some(body) => put_back(body).await,
+            None => store(&bucket).delete(&key).await.unwrap(),
+        }
+        if body.as_ref() == Some(&first) {
+            let misled = Cluster::start_on(Some(bucket.clone()), 1, &[]).await;
+            let client = misled.client(0);
+            let reply = client.query(&table.name, &json!({"top_k": 1})).await.unwrap();
+            assert_eq!(reply.status, 503);
+            let metrics = client.get("/metrics").await.unwrap().body;
+            let metrics = String::from_utf8_lossy(&metrics).into_owned();
+            let count =
+                metrics.lines().find_map(|it| it.strip_prefix("freshet_roster_distrusted_total "));
+            assert!(count.is_some_and(|count| count != "0"), "{count:?}");
+            join_all(misled.processes().iter().map(|process| process.kill())).await;
+        } else {
+            assert_refused(&bucket, "node", "freshet adopt --force").await;
+        }
+        assert_refused(&bucket, "adopt", "--force").await;
+        run(&bucket, "adopt --force").await.unwrap();
+        cluster = Cluster::start_on(Some(bucket.clone()), 1, &[]).await;
+        table.check(&cluster.client(0)).await;
+        table.upsert(&cluster.client(0), 0..10, version).await;
+    }
 }
 
 #[tokio::test]

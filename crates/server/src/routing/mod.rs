@@ -412,7 +412,7 @@ impl Router {
             Outcome::Elsewhere(Some(owner)) => {
                 self.routes.learn_owner(name, *owner);
                 if self.owner.cluster.view().standing(*owner) == Standing::Unseen {
-                    self.owner.cluster.refresh();
+                    self.owner.cluster.expect(*owner);
                 }
             }
             Outcome::Elsewhere(None) if remembered == Some(asked.node) => {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_cluster::ROSTER_KEY;
+use freshet_cluster::{PULSES_PREFIX, ROSTER_KEY};
 use freshet_storage::head::HeadSummary;
 use freshet_storage::log::SEAL_BYTES;
 use parking_lot::Mutex;
@@ -21,6 +21,8 @@ use super::{Verb, World};
 pub(crate) enum Step {
     RosterRead,
     RosterSwap,
+    /// A process's own object, or its reading by a peer.
+    Pulse,
     HeadRead,
     /// A read of a head that shows no namespace.
     HeadMiss,
@@ -60,12 +62,12 @@ pub(crate) enum Step {
 
 impl Step {
     #[rustfmt::skip]
-    pub(crate) const ALL: [Self; 26] = [
+    pub(crate) const ALL: [Self; 27] = [
         Self::RosterRead, Self::RosterSwap, Self::HeadRead, Self::HeadMiss, Self::Claim,
         Self::Handover, Self::Release, Self::Creation, Self::Deletion, Self::Publish, Self::Append,
         Self::Seal, Self::LogRead, Self::Upload, Self::Download, Self::Marker, Self::List,
         Self::Delete, Self::PeerCall, Self::Forward, Self::Job, Self::ReceiptsRead, Self::Prepare,
-        Self::Question, Self::Feed, Self::Floor,
+        Self::Question, Self::Feed, Self::Floor, Self::Pulse,
     ];
 }
 
@@ -272,6 +274,7 @@ impl World {
             (Verb::Delete, ..) => Step::Delete,
             (Verb::Get, ..) if key == ROSTER_KEY => Step::RosterRead,
             (Verb::Put, ..) if key == ROSTER_KEY => Step::RosterSwap,
+            _ if key.starts_with(PULSES_PREFIX) => Step::Pulse,
             (Verb::Get, Some("heads"), _) if self.head(key).exists => Step::HeadRead,
             (Verb::Get, Some("heads"), _) => Step::HeadMiss,
             (Verb::Put, Some("heads"), _) => self.classify_swap(sender, key, body),

@@ -95,7 +95,9 @@ pub struct Request {
 /// The bucket's contents and conduct.
 pub struct Storage {
     /// The objects. Using them directly takes no time and meets no fault.
-    pub objects: MemoryStore,
+    pub objects: Arc<MemoryStore>,
+    /// The addresses whose endpoints lead to another store.
+    elsewhere: Mutex<BTreeMap<usize, Arc<MemoryStore>>>,
     weather: Mutex<Weather>,
     requests: Mutex<Vec<Request>>,
     /// By the address of the process that read them.
@@ -112,7 +114,8 @@ impl Default for Storage {
     fn default() -> Self {
         let weather = Mutex::new(Weather::fair(100..=200));
         Self {
-            objects: MemoryStore::new(),
+            objects: Arc::default(),
+            elsewhere: Mutex::default(),
             weather,
             requests: Mutex::default(),
             downloaded_bytes: Mutex::default(),
@@ -127,6 +130,24 @@ impl Storage {
     /// Changes the bucket's conduct from now on.
     pub fn set_weather(&self, weather: Weather) {
         *self.weather.lock() = weather;
+    }
+
+    /// Another store, which holds what this one does at this moment.
+    pub fn copy(&self) -> Arc<MemoryStore> {
+        let copy = MemoryStore::new();
+        for (key, body) in self.objects.contents() {
+            drop(copy.put(&key, body, Precondition::None).now_or_never());
+        }
+        Arc::new(copy)
+    }
+
+    /// From now on the endpoint of the processes at `address` leads to `store`.
+    pub fn lead_to(&self, address: usize, store: Arc<MemoryStore>) {
+        self.elsewhere.lock().insert(address, store);
+    }
+
+    fn objects_for(&self, address: usize) -> Arc<MemoryStore> {
+        self.elsewhere.lock().get(&address).unwrap_or(&self.objects).clone()
     }
 
     /// The limits on each process's link and on the store's.
@@ -332,7 +353,7 @@ impl Store for Connection {
         range: Option<Range<u64>>,
         progress: &Progress,
     ) -> Result<Option<Object>, StoreError> {
-        let get = self.world.storage.objects.get(key, range);
+        let get = async { self.world.storage.objects_for(self.address).get(key, range).await };
         let mut outcome = self.round_trip(self.send(Verb::Get, key, &[]), get).await;
         if let Ok(Some(object)) = &outcome
             && let Some(lie) = self.world.storage.lies.lock().remove(key)
@@ -361,7 +382,8 @@ impl Store for Connection {
         let apply = async move {
             let named = key.strip_prefix(paths::HEADS).map(|it| world.storage.named_segments(it));
             world.storage.past_heads.lock().extend(named.map(|named| (world.now(), named)));
-            let put = world.storage.objects.put(&key, body, when);
+            let objects = world.storage.objects_for(from);
+            let put = objects.put(&key, body, when);
             let outcome = if conflicts { Err(StoreError::Refused) } else { put.await };
             if outcome.is_ok() {
                 world.storage.strays.lock().insert(key.clone(), world.now() - sent);
@@ -385,7 +407,7 @@ impl Store for Connection {
         }
         let (sent, original, name) = (world.now(), original.to_owned(), key.to_owned());
         let apply = async move {
-            let is_saved = world.storage.objects.copy(&original, &name).await?;
+            let is_saved = world.storage.objects_for(from).copy(&original, &name).await?;
             tracing::debug!(from, original, key = name, is_saved, "copy");
             if is_saved {
                 world.storage.strays.lock().insert(name, world.now() - sent);
@@ -404,7 +426,7 @@ impl Store for Connection {
         let (Self { world, address: from }, keys) = (self.clone(), keys.to_vec());
         let apply = async move {
             tracing::debug!(from, ?keys, "delete");
-            world.storage.objects.delete(&keys).await
+            world.storage.objects_for(from).delete(&keys).await
         };
         self.write(trip, apply).await
     }
@@ -415,7 +437,8 @@ impl Store for Connection {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<Listed>, StoreError> {
-        let list = self.world.storage.objects.list(prefix, after, limit);
+        let list =
+            async { self.world.storage.objects_for(self.address).list(prefix, after, limit).await };
         self.round_trip(self.send(Verb::List, prefix, &[]), list).await
     }
 }

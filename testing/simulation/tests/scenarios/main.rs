@@ -15,6 +15,7 @@ mod links;
 
 mod lookups;
 mod moves;
+mod other_stores;
 mod purging;
 mod read_only;
 mod receipts;

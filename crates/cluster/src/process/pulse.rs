@@ -1,0 +1,105 @@
+//! Notices when this process's endpoint has come to lead to a copy of the bucket.
+//!
+//! A quiet roster never changes, so an old copy of it looks current. The process would go on proving
+//! itself there, and would acknowledge writes that its cluster never sees. So it keeps a count in a
+//! small object of its own, its *pulse*, and raises that once a second by compare-and-swap.
+//!
+//! The guarantee: a process stops for good within about a second on a store that holds an older pulse
+//! than it has saved. No request can tell a copy that is exactly current from the original.
+//!
+//! The object also shows which store the process runs on. See [`super::locality`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_bucket::{Precondition, Tag};
+use freshet_format::envelope::{self, Stored};
+use serde::{Deserialize, Serialize};
+
+use super::state::Shared;
+use crate::PULSES_PREFIX;
+
+/// Google Cloud Storage takes one write a second to a key.
+const PERIOD: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// Stopping is final, so one bad read must not bring it about.
+const READS_BEFORE_STOPPING: usize = 2;
+/// A stopping process leaves its pulse behind, rather than wait for longer.
+const DELETE_LIMIT: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct Count(u64);
+
+impl Stored for Count {
+    const MAGIC: [u8; 4] = *b"FPUL";
+}
+
+pub(super) fn key(token: u64) -> String {
+    format!("{PULSES_PREFIX}{token:016x}")
+}
+
+/// What a process knows of its own object.
+#[derive(Default)]
+pub(super) struct Pulse {
+    /// Raised for each attempt, so that no two have the same bytes.
+    sent: u64,
+    /// The highest count that the store is known to have held.
+    saved: u64,
+    tag: Option<Tag>,
+}
+
+/// The store holds an older count than it did.
+struct WentBack;
+
+impl Pulse {
+    /// Writes the first. The caller limits the time.
+    pub(super) async fn begin(shared: &Shared) -> Self {
+        let mut pulse = Self::default();
+        while pulse.beat(shared).await.is_ok() && pulse.tag.is_none() {
+            tracing::warn!("could not write to the bucket");
+            shared.host.sleep(shared.host.jitter(RETRY_PAUSE)).await;
+        }
+        pulse
+    }
+
+    pub(super) async fn run(mut self, shared: Arc<Shared>) {
+        loop {
+            shared.host.sleep(PERIOD).await;
+            if self.beat(&shared).await.is_err() {
+                return shared.stop_for_good();
+            }
+        }
+    }
+
+    async fn beat(&mut self, shared: &Shared) -> Result<(), WentBack> {
+        let key = key(shared.first_token);
+        self.sent += 1;
+        let when = self.tag.clone().map_or(Precondition::Absent, Precondition::Matches);
+        if let Ok(tag) =
+            shared.bucket.put_once(&key, envelope::encode(&Count(self.sent)), when).await
+        {
+            (self.saved, self.tag) = (self.sent, Some(tag));
+            return Ok(());
+        }
+        // Most likely an attempt of ours was saved, and its reply was lost. A replica may refuse all writes.
+        for _ in 0..READS_BEFORE_STOPPING {
+            let Ok(found) = shared.bucket.get_once(&key).await else { return Ok(()) };
+            // One that is missing or damaged says nothing, and is written anew. A copy from before our
+            // first pulse has a roster from before our joining, which is distrusted in any case.
+            let count = found.as_ref().and_then(|it| envelope::decode::<Count>(&it.body).ok());
+            if count.as_ref().is_none_or(|count| count.0 >= self.saved) {
+                self.saved = count.map_or(self.saved, |count| count.0);
+                self.tag = found.map(|object| object.tag);
+                return Ok(());
+            }
+        }
+        Err(WentBack)
+    }
+}
+
+pub(super) async fn delete(shared: &Shared) {
+    let keys = [key(shared.first_token)];
+    if !matches!(shared.host.timeout(DELETE_LIMIT, shared.bucket.delete(&keys)).await, Ok(Ok(()))) {
+        tracing::debug!("could not delete the pulse");
+    }
+}

@@ -1,0 +1,166 @@
+//! A copy of the bucket, or a roster that was put back, is not the bucket.
+
+use freshet_bucket::{Precondition, Store};
+use freshet_cluster::{PULSES_PREFIX, ROSTER_KEY, Role};
+
+use super::*;
+
+fn is_answered(attempt: &Attempt<Answer>) -> bool {
+    matches!(attempt, Attempt::Answered(_))
+}
+
+#[test]
+fn a_node_on_a_copy_never_joins_the_original_whose_roster_is_replicated_to_it() {
+    tell(
+        |_| {},
+        async |client| {
+            let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+            create(client).await;
+            let originals = fleet.addresses();
+            originals.clone().for_each(|address| fleet.kill(address));
+            let (standby, copy) = (fleet.add(Role::Node), storage.copy());
+            storage.lead_to(standby, copy.clone());
+            fleet.start(standby);
+            sleep(ms(10_000)).await;
+            assert!(fleet.node(standby).unwrap().is_ready());
+
+            // Each restart raises the original's version, until it has passed the copy's.
+            for _ in 0..5 {
+                originals.clone().for_each(|address| fleet.kill(address));
+                originals.clone().for_each(|address| fleet.start(address));
+                sleep(ms(5_000)).await;
+            }
+            for _ in 0..150 {
+                let roster = storage.read(ROSTER_KEY).unwrap();
+                copy.put(ROSTER_KEY, roster, Precondition::None).await.unwrap();
+                sleep(ms(100)).await;
+                let members = storage.roster().unwrap().members;
+                assert!(members.iter().all(|it| it.address != standby.to_string()));
+            }
+            fleet.kill(standby);
+            storage.lead_to(standby, storage.objects.clone());
+        },
+    );
+}
+
+/// Leads the owner to a copy that is `age` old, and writes through it after `delay`. Says whether that
+/// was acknowledged. The write is not recorded, so any effect that it has on the original is a violation.
+async fn write_to_a_copy(client: &Client, age: Duration, delay: Duration) -> bool {
+    let (storage, (owner, other)) = (&client.fleet.world.storage, create(client).await);
+    sleep(ms(10_000)).await;
+    let copy = storage.copy();
+    sleep(age).await;
+    storage.lead_to(owner, copy);
+    sleep(delay).await;
+    let attempt = client.attempt(owner, NAME, &remove(1), None, ms(500)).await;
+
+    sleep(ms(5_000)).await;
+    if age > ms(0) {
+        succeed(client, other, remove(2)).await;
+        assert!(!is_answered(&client.try_once(owner, NAME, READ, ms(3_000)).await));
+        assert!(!client.fleet.node(owner).unwrap().is_ready());
+    }
+    storage.lead_to(owner, storage.objects.clone());
+    is_answered(&attempt)
+}
+
+#[test]
+fn a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced() {
+    for lease in [ms(0), ms(1_000)] {
+        tell(
+            |plan| plan.lease = lease,
+            async |client| assert!(!write_to_a_copy(client, ms(2_000), ms(2_000)).await),
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug endpoint_leads_to_copy")]
+fn no_write_is_acknowledged_in_the_first_second_on_a_copy() {
+    tell(
+        |_| {},
+        async |client| {
+            let is_lost = write_to_a_copy(client, ms(2_000), ms(0)).await;
+            assert!(!is_lost, "known bug endpoint_leads_to_copy: an acknowledged write is lost");
+        },
+    );
+}
+
+#[test]
+fn a_pulse_that_is_deleted_or_damaged_is_written_anew() {
+    tell(
+        |_| {},
+        async |client| {
+            let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+            let pulses = || {
+                Vec::from_iter(
+                    storage
+                        .objects
+                        .contents()
+                        .into_keys()
+                        .filter(|key| key.starts_with(PULSES_PREFIX)),
+                )
+            };
+            for body in [None, Some("damaged".into())] {
+                pulses().iter().for_each(|key| storage.overwrite(key, body.clone()));
+                sleep(ms(5_000)).await;
+                succeed(client, owner, upsert(client, [1], 0)).await;
+                assert_eq!(pulses().len(), 4);
+            }
+            client.fleet.stop(owner).await;
+            assert_eq!(pulses().len(), 3);
+        },
+    );
+}
+
+/// The owner sleeps through its eviction, a delete, and a rollback of the roster. Says whether it answers
+/// a second after it wakes. That is not recorded, since it is known to be stale.
+async fn answer_after_a_rollback(client: &Client, are_peers_alive: bool) -> bool {
+    let (fleet, (owner, other)) = (&client.fleet, create(client).await);
+    let storage = &fleet.world.storage;
+    let (older, paused) = (storage.read(ROSTER_KEY), fleet.computer(owner).unwrap().pause());
+    sleep(ms(5_000)).await;
+    succeed(client, other, remove(1)).await;
+    let latest = storage.read(ROSTER_KEY);
+    storage.overwrite(ROSTER_KEY, older.clone());
+    if !are_peers_alive {
+        fleet.addresses().filter(|it| *it != owner).for_each(|it| fleet.kill(it));
+    }
+    drop(paused);
+    let mut has_answered = false;
+    for _ in 0..10 {
+        sleep(ms(1_000)).await;
+        has_answered |= is_answered(&client.attempt(owner, NAME, &READ, None, ms(1_000)).await);
+    }
+    assert!(
+        !are_peers_alive || storage.read(ROSTER_KEY) == older,
+        "nobody builds on the old roster"
+    );
+    storage.overwrite(ROSTER_KEY, latest);
+    has_answered
+}
+
+#[test]
+fn a_node_that_slept_through_a_rollback_trusts_no_older_roster_than_its_peers_have_seen() {
+    for lease in [ms(0), ms(1_000)] {
+        tell(
+            |plan| plan.lease = lease,
+            async |client| {
+                assert!(!answer_after_a_rollback(client, true).await);
+                client.fleet.settle().await;
+            },
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug old_roster")]
+fn a_node_that_slept_through_a_rollback_refuses_even_if_no_peer_is_left_to_tell_it() {
+    tell(
+        |_| {},
+        async |client| {
+            let is_stale = answer_after_a_rollback(client, false).await;
+            assert!(!is_stale, "known bug old_roster: the deleted row is returned");
+        },
+    );
+}
