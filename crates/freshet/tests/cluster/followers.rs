@@ -86,7 +86,8 @@ async fn warm_queries_on_followers_make_no_bucket_request_unless_they_probe() {
     let requests = async || {
         let all = cluster.stats().await.unwrap().all;
         let of_probes = all.of(KeyKind::Log).get + all.of(KeyKind::Heads).get;
-        (of_probes, all.total.requests() - all.of(KeyKind::Roster).requests() - of_probes)
+        let of_membership = all.of(KeyKind::Roster).requests() + all.of(KeyKind::Pulses).put;
+        (of_probes, all.total.requests() - of_membership - of_probes)
     };
     let (before, answered_before) = (requests().await, total(&answered).await);
     for index in 0..90 {

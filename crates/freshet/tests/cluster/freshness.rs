@@ -59,9 +59,11 @@ async fn by_default_each_query_waits_for_a_new_read_of_the_roster() {
     assert!(proof_waits().await >= before + 20);
 }
 
-/// Roster reads are left out: they go on at a fixed rate for each node, whatever it serves.
+/// Roster reads and pulses are left out: they go on at a fixed rate for each node, whatever it serves.
 fn namespace_requests(stats: &Stats) -> u64 {
-    stats.all.total.requests() - stats.all.of(KeyKind::Roster).requests()
+    stats.all.total.requests()
+        - stats.all.of(KeyKind::Roster).requests()
+        - stats.all.of(KeyKind::Pulses).put
 }
 
 #[tokio::test]

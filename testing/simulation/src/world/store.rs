@@ -13,7 +13,7 @@ use bytes::Bytes;
 use freshet_bucket::{
     Bucket, Listed, MemoryStore, Object, Precondition, Progress, Store, StoreError, Tag,
 };
-use freshet_cluster::{Member, ROSTER_KEY, Roster};
+use freshet_cluster::{Member, PULSES_PREFIX, ROSTER_KEY, Roster};
 use freshet_format::envelope;
 use freshet_host::Host;
 use freshet_model::Name;
@@ -90,6 +90,13 @@ pub struct Request {
     pub verb: Verb,
     /// Its key or prefix; the first key of a delete.
     pub key: String,
+}
+
+impl Request {
+    /// Whether it is one of those that each process makes at a fixed rate, whatever it serves.
+    pub fn is_for_membership(&self) -> bool {
+        self.key == ROSTER_KEY || self.verb == Verb::Put && self.key.starts_with(PULSES_PREFIX)
+    }
 }
 
 /// The bucket's contents and conduct.

@@ -20,7 +20,9 @@ fn a_router_that_slept_through_a_handover_finds_the_new_owner_without_the_bucket
             assert_ne!(client.fleet.holders(NAME), [owner]);
             client.fleet.world.storage.take_requests();
             read_through_all().await;
-            assert!(client.fleet.world.storage.take_requests().iter().all(|it| it.key == "roster"));
+            assert!(
+                client.fleet.world.storage.take_requests().iter().all(|it| it.is_for_membership())
+            );
         },
     );
 }

@@ -115,7 +115,7 @@ fn a_busy_namespace_gains_followers_in_another_zone_and_loses_them_when_it_is_id
             let storage = &client.fleet.world.storage;
             storage.take_requests();
             keep_busy(client, 10).await;
-            assert!(storage.take_requests().iter().all(|request| request.key == "roster"));
+            assert!(storage.take_requests().iter().all(|request| request.is_for_membership()));
             sleep(ms(60_000)).await;
             assert!(followers(client).is_empty());
         },

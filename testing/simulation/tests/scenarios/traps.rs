@@ -233,7 +233,7 @@ fn warm_queries_and_idle_namespaces_ask_the_bucket_for_nothing_and_writes_never_
                 client.perform(NAME, READ).await;
             }
             sleep(ms(60_000)).await;
-            assert!(storage.take_requests().iter().all(|request| request.key == "roster"));
+            assert!(storage.take_requests().iter().all(|request| request.is_for_membership()));
         },
     );
 }
