@@ -29,7 +29,7 @@ pub struct Plan {
     pub indexers: usize,
     /// Every indexer's memory. With very little, merges of a few rows are split.
     pub indexer_memory_bytes: u64,
-    /// The cluster's lease.
+    /// The lease of the process that creates the cluster, and in many runs of every other.
     pub lease: Duration,
     /// Every node's settings.
     pub settings: Settings,
@@ -83,7 +83,8 @@ pub struct Plan {
 }
 
 impl Default for Plan {
-    /// Three nodes and an indexer, with the default settings, the reference bucket and no faults.
+    /// Three nodes and an indexer, with a lease of a second and otherwise the default settings, the
+    /// reference bucket and no faults.
     fn default() -> Self {
         Self {
             nodes: 3,

@@ -26,7 +26,7 @@ pub(crate) struct Setup {
 impl Setup {
     pub(super) fn draw(dice: &Dice) -> Self {
         Self {
-            lease: ms(dice.pick(&[0, 300, 1_000, 1_000, 1_000, 3_000])),
+            lease: draw_lease(dice, &[300, 1_000, 1_000, 1_000, 3_000]),
             settings: draw_settings(dice),
             cache_bytes: dice.pick(&[1, 4 << 10, 4 << 10, 64 << 10, 64 << 20, 64 << 20, 64 << 20]),
             has_disk: dice.chance(0.7),
@@ -85,6 +85,11 @@ impl Plan {
         let others = self.other_setups.iter().map(|setup| setting(&setup.settings));
         others.fold(setting(&self.settings), T::max)
     }
+}
+
+/// No lease, as by default, in half of the runs, and otherwise one of `leases_ms`.
+pub(super) fn draw_lease(dice: &Dice, leases_ms: &[u64]) -> Duration {
+    if dice.chance(0.5) { Duration::ZERO } else { ms(dice.pick(leases_ms)) }
 }
 
 fn draw_settings(dice: &Dice) -> Settings {

@@ -5,6 +5,7 @@
 //! live where features meet, so some runs have two themes, and followers may join any.
 
 use super::Plan;
+use super::setup::draw_lease;
 use crate::faults::Fault;
 use crate::reference::Shape;
 use crate::workload::Action;
@@ -82,7 +83,7 @@ fn moves(plan: Plan, dice: &Dice) -> Plan {
         plan.targets.push(Step::Release);
         (plan.has_ballast, plan.later_namespaces) = (false, 4);
     }
-    let lease = ms(dice.pick(&[0, 1_000, 3_000, 3_000]));
+    let lease = draw_lease(dice, &[1_000, 3_000, 3_000]);
     Plan { lease, move_gap: Some(ms(dice.pick(&[500, 2_000]))), ..plan }
 }
 
@@ -104,7 +105,7 @@ fn takeovers(plan: Plan, dice: &Dice) -> Plan {
     // With every node deposed at once, nobody would be left to acknowledge a write.
     (plan.nodes, plan.max_faults_at_once) = (dice.pick(&[3, 4]), dice.pick(&[1, 2, 4]));
     // Only a long quarantine has room for a whole open to fail and be tried again.
-    let lease = ms(dice.pick(&[0, 1_000, 1_000, 3_000, 3_000, 3_000, 10_000, 10_000]));
+    let lease = draw_lease(dice, &[1_000, 1_000, 3_000, 3_000, 3_000, 10_000, 10_000]);
     if lease > ms(3_000) {
         plan.faults =
             vec![Fault::DeposeIntoAmbush, Fault::DeposeIntoAmbush, dice.pick(&plan.faults)];
