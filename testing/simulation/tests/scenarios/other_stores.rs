@@ -118,6 +118,9 @@ fn a_pulse_that_is_deleted_or_damaged_is_written_anew() {
 async fn answer_after_a_rollback(client: &Client, are_peers_alive: bool) -> bool {
     let (fleet, (owner, other)) = (&client.fleet, create(client).await);
     let storage = &fleet.world.storage;
+    // With anything left to publish, the head would tell it that it has been replaced.
+    client.await_index(NAME).await;
+    sleep(ms(60_000)).await;
     let (older, paused) = (storage.read(ROSTER_KEY), fleet.computer(owner).unwrap().pause());
     sleep(ms(5_000)).await;
     succeed(client, other, remove(1)).await;
