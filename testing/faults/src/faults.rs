@@ -14,6 +14,7 @@ use rand::seq::SliceRandom;
 use rand::{random_bool, random_range};
 use tokio::time::sleep;
 
+use crate::clocks::Clocks;
 use crate::record::Event;
 use crate::session::Session;
 
@@ -27,6 +28,8 @@ enum ProcessFault {
     Kill,
     Terminate,
     Pause,
+    /// Paused with its clocks. Where that is possible, it takes the place of a single process's pause.
+    Freeze,
     EmptyDisk,
     OldDisk,
     DamagedDisk,
@@ -95,13 +98,14 @@ fn any_length() -> Duration {
 pub struct Injector<'a> {
     cluster: &'a LocalCluster,
     session: &'a Session,
+    clocks: Option<Clocks>,
     /// What the emulator should be doing. It is locked while the emulator is down.
     in_force: tokio::sync::Mutex<Faults>,
 }
 
 impl<'a> Injector<'a> {
-    pub fn new(cluster: &'a LocalCluster, session: &'a Session) -> Self {
-        Self { cluster, session, in_force: tokio::sync::Mutex::default() }
+    pub fn new(cluster: &'a LocalCluster, session: &'a Session, clocks: Option<Clocks>) -> Self {
+        Self { cluster, session, clocks, in_force: tokio::sync::Mutex::default() }
     }
 
     /// When it returns, no fault is in force and every process has been started.
@@ -144,6 +148,9 @@ impl<'a> Injector<'a> {
     }
 
     async fn strike(&self, group: &[Arc<Process>], fault: ProcessFault) -> Result<()> {
+        // If all were frozen, none could be evicted, and nothing would show them the pause.
+        let may_freeze = matches!(fault, ProcessFault::Pause) && group.len() == 1;
+        let fault = if may_freeze && self.clocks.is_some() { ProcessFault::Freeze } else { fault };
         let target = if let [process] = group { process.name() } else { "everyone" };
         let length = self.begin(format!("{fault:?}"), target).await;
         let strikes = group.iter().map(|process| self.strike_one(process, fault, length));
@@ -167,7 +174,7 @@ impl<'a> Injector<'a> {
                     Profile { key_contains, unavailable_share: 1.0, ..Profile::default() };
                 self.change(|faults| _ = faults.clients.insert(name.into(), profile)).await?;
             }
-            Pause => process.pause(),
+            Pause | Freeze => process.pause(),
             Terminate => process.terminate().await,
             // An orderly stop leaves more on the disk.
             OldDisk | DamagedDisk if random_bool(0.5) => process.terminate().await,
@@ -185,6 +192,9 @@ impl<'a> Injector<'a> {
             _ => {}
         }
         sleep(length).await;
+        if let (Freeze, Some(clocks)) = (fault, &self.clocks) {
+            clocks.hide(process, length)?;
+        }
         if matches!(fault, Cut | CutReplies | CutAndPause | CutFromRoster) {
             self.change(|faults| {
                 faults.cut.retain(|client| client != name);
@@ -194,7 +204,7 @@ impl<'a> Injector<'a> {
             .await?;
         }
         match fault {
-            Cut | CutReplies | Pause | CutAndPause | CutFromRoster => process.resume(),
+            Cut | CutReplies | Pause | Freeze | CutAndPause | CutFromRoster => process.resume(),
             Kill | Terminate | EmptyDisk | OldDisk | DamagedDisk => process.spawn()?,
         }
         Ok(())

@@ -6,6 +6,7 @@
 #![allow(clippy::disallowed_methods, reason = "the fault run never runs under simulation")]
 
 mod check;
+mod clocks;
 mod documents;
 mod faults;
 mod load;

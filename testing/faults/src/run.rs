@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use freshet_local::{Latency, LocalCluster, Options};
 use futures::future::join_all;
 
+use crate::clocks::Clocks;
 use crate::faults::Injector;
 use crate::load;
 use crate::record::{Event, Setup};
@@ -31,7 +32,7 @@ pub struct Arguments {
     /// How long the faults last
     #[arg(long, default_value_t = 1800)]
     seconds: u64,
-    /// The nodes' lease [default: theirs]
+    /// The nodes' lease. With 0, pauses stop clocks too [default: 0 or 1000, at random]
     #[arg(long, value_name = "MS")]
     lease: Option<u64>,
     /// How many nodes to start
@@ -52,14 +53,23 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<PathBuf> {
     let mut setup = Setup::new(Vec::new(), LATE_WINDOW_MS);
     let data = arguments.data.join(&setup.run);
-    let cluster = LocalCluster::start(options(&arguments, data.clone())?).await?;
+    let lease_ms = arguments.lease.unwrap_or_else(|| if rand::random() { 0 } else { 1000 });
+    println!("the lease is {lease_ms} ms");
+    let options = options(&arguments, lease_ms, data.clone())?;
+    let clocks = (lease_ms == 0).then(|| Clocks::build(&data.join("clocks"), &options.binary));
+    let clocks =
+        clocks.and_then(|it| it.map_err(|why| println!("no clock is stopped: {why}")).ok());
+    let cluster = LocalCluster::start(options).await?;
+    if let Some(clocks) = &clocks {
+        clocks.install(&cluster).await?;
+    }
     setup.nodes = cluster.urls();
     let path = data.join("record.jsonl");
     println!("recording to {}", path.display());
     let session = Session::begin(&path, setup, cluster.api_key())?;
     load::fill(&session).await?;
 
-    let injector = Injector::new(&cluster, &session);
+    let injector = Injector::new(&cluster, &session, clocks);
     let mut injected = Ok(());
     let duration = Duration::from_secs(arguments.seconds);
     load::offer(&session, async { injected = injector.inject_for(duration).await }).await;
@@ -84,9 +94,9 @@ pub async fn run(arguments: Arguments) -> Result<PathBuf> {
     Ok(path)
 }
 
-fn options(arguments: &Arguments, data: PathBuf) -> Result<Options> {
+fn options(arguments: &Arguments, lease_ms: u64, data: PathBuf) -> Result<Options> {
     let words = |flags: &str| flags.split_whitespace().map(str::to_owned).collect();
-    let lease = arguments.lease.map(|lease| format!("--lease {lease}ms")).unwrap_or_default();
+    let lease = format!("--lease {lease_ms}ms");
     Ok(Options {
         nodes: arguments.nodes,
         indexers: arguments.indexers,
