@@ -1,8 +1,9 @@
 # A frozen node passed on the write that it held, which undid later acknowledged writes
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost data
 - **Test:** `a_write_that_a_frozen_router_held_is_dropped`, `a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace`, `a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped` in `testing/simulation/tests/scenarios/clocks.rs`
+- **Left:** If a node is frozen with its clocks and wakes before it has been evicted, which usually takes a second or two, a write that it held is applied late, like one that the network delayed. Receipts stop that for the official SDKs and for keys. `a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it` is expected to fail.
 
 ## How it showed
 

@@ -84,6 +84,26 @@ fn a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped() {
     });
 }
 
+#[test]
+#[should_panic(expected = "known bug frozen_router")]
+fn a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it() {
+    tell(without_lease, async |client| {
+        let (fleet, (owner, router)) = (&client.fleet, create(client).await);
+        let _stuck =
+            Vec::from_iter(fleet.addresses().map(|it| fleet.world.refuse_roster_swaps(it)));
+        let (frozen, held) = (fleet.computer(router).unwrap().freeze(), upsert(client, [1], 7));
+        let meanwhile = async {
+            sleep(ms(1_200)).await;
+            succeed(client, owner, remove(1)).await;
+            drop(frozen);
+        };
+        let (attempt, ()) =
+            tokio::join!(client.attempt(router, NAME, &held, None, ms(60_000)), meanwhile);
+        let is_applied = matches!(attempt, Attempt::Answered(_));
+        assert!(!is_applied, "known bug frozen_router: the held write undid a later delete");
+    });
+}
+
 /// Gives an owner that has a lease, and two nodes that have none.
 async fn create_under_the_only_lease(client: &Client) -> (usize, usize, usize) {
     let (owner, _) = create(client).await;
