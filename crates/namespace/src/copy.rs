@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::collect::{Collector, Output};
 use crate::failure::Failure;
 use crate::index::{RunOn, run_job};
+use crate::purge_times::purge_times;
 use crate::state::{Documents, Live, State, TailEntry};
 use crate::tenure::Tenure;
 use crate::write::Replacement;
@@ -46,7 +47,7 @@ pub struct Description {
     segments: Vec<SegmentInfo>,
     /// Their hidden rows, which spares the destination comparing all their ids.
     hidden: Checkpoint,
-    /// When each of those that have hidden rows is due to be purged, as a time of day.
+    /// When each of those that have hidden rows or spent tombstones is due to be purged, as a time of day.
     purge_times: Vec<(ObjectId, i64)>,
     /// The tail, oldest first.
     folds: Vec<Work>,
@@ -56,12 +57,11 @@ impl Description {
     fn of(tenure: &Tenure, state: State, purging: &Purging) -> Result<Self, Error> {
         let (context, State { documents, tail, properties, .. }) = (&tenure.context, state);
         let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
-        let purge_time = |segment| match purging.request {
-            Some(_) => (segment, AT_ONCE),
-            None => (segment, purging.due(segment, ceiling, now)),
-        };
-        let purge_times = documents.with_hidden_rows().into_iter().map(purge_time).collect();
         let snapshot = documents.into_live(&tenure.name)?.snapshot;
+        let mut purge_times = purge_times(&snapshot, purging, ceiling, now);
+        if purging.request.is_some() {
+            purge_times.iter_mut().for_each(|(_, due)| *due = AT_ONCE);
+        }
         let schema = snapshot.schema().clone();
         let mut keep_tombstones = snapshot.segments().any(|(_, hidden)| hidden > 0);
         if planted("copy-drops-tombstones") {

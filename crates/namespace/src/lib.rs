@@ -30,6 +30,7 @@ mod owner;
 mod pins;
 mod planted;
 mod purge;
+mod purge_times;
 mod replica;
 mod settings;
 pub mod state;

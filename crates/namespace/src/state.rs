@@ -22,6 +22,7 @@ use futures::future::try_join_all;
 
 use crate::context::Context;
 use crate::loader::Loader;
+use crate::purge_times::purge_times;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
 use crate::warming::load_built;
 
@@ -158,13 +159,6 @@ impl Documents {
     fn lags_behind_schema(&self) -> bool {
         let Some(snapshot) = self.snapshot() else { return false };
         snapshot.segments().any(|(segment, _)| segment.needs_text_index(snapshot.schema()))
-    }
-
-    /// Whether a segment has tombstones although no older one has a row that they could hide.
-    fn has_needless_tombstones(&self) -> bool {
-        let mut segments = self.snapshot().into_iter().flat_map(Snapshot::segments);
-        let first = segments.find(|(it, hidden)| *hidden > 0 || it.info().tombstones > 0);
-        first.is_some_and(|(segment, _)| segment.info().tombstones > 0)
     }
 
     /// Oldest first.
@@ -406,16 +400,14 @@ impl State {
     /// When a segment next has to be rewritten, as a time of day. `None` if none holds anything that
     /// was deleted or overwritten. Whatever `purging` has no date for is due at once.
     pub(crate) fn purge_due(&self, purging: &Purging, ceiling: Duration, now: i64) -> Option<i64> {
-        if purging.request.is_some()
-            || self.documents.has_needless_tombstones()
-            || self.documents.lags_behind_schema()
-        {
+        if purging.request.is_some() || self.documents.lags_behind_schema() {
             return Some(AT_ONCE);
         }
-        let due = |segment| match purging.since(segment, now) {
-            Some(_) => purging.due(segment, ceiling, now),
-            None => AT_ONCE,
-        };
-        self.documents.with_hidden_rows().into_iter().map(due).min()
+        let is_undated = |segment: &ObjectId| purging.since(*segment, now).is_none();
+        if self.documents.with_hidden_rows().iter().any(is_undated) {
+            return Some(AT_ONCE);
+        }
+        let times = purge_times(self.documents.snapshot()?, purging, ceiling, now);
+        times.into_iter().map(|(_, due)| due).min()
     }
 }

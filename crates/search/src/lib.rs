@@ -41,8 +41,8 @@ pub use hidden::{Checkpoint, Hidden};
 pub use query::{Search, TestedRows};
 pub use readiness::check_text_is_indexed;
 pub use segment::{
-    Built, Front, Purpose, Segment, SegmentInfo, Share, Split, check, fold, merge, ranges_to_open,
-    share_count,
+    Built, Front, Purpose, Segment, SegmentInfo, Share, Split, check, fold, merge, merge_without,
+    ranges_to_open, share_count,
 };
 pub use snapshot::Snapshot;
 pub use tail::Chunk;

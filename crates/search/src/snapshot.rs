@@ -16,7 +16,7 @@ use freshet_model::{Field, Id, Schema, Size, Vector, VectorId};
 
 use crate::key::Key;
 use crate::segment::Split;
-use crate::segment::{LiveSegment, Segment};
+use crate::segment::{LiveSegment, Segment, needless_tombstones};
 use crate::tail::{Chunk, Tail};
 use crate::{Checkpoint, Hidden, Round, bitmap};
 
@@ -123,6 +123,20 @@ impl Snapshot {
     /// The merge of the segments at `inputs`, as one share.
     pub fn merge_of(&self, inputs: Range<usize>) -> Split {
         Split::whole(&self.0.schema, &self.0.segments[inputs])
+    }
+
+    /// For each of the segments at `inputs`, the tombstones that their merge can leave out.
+    pub fn needless_tombstones(
+        &self,
+        inputs: Range<usize>,
+        reader: &Reader,
+    ) -> Result<Vec<Hidden>, ReadError> {
+        let (mut round, mut needless) = (Round::default(), Vec::new());
+        let older = &self.0.segments[..inputs.start];
+        for live in &self.0.segments[inputs] {
+            needless.extend(round.attempt(needless_tombstones(&live.segment, older, reader))?);
+        }
+        round.finish().map(|()| needless)
     }
 
     /// With the segments at `inputs` replaced by the `outputs` merged from them, perhaps long ago.

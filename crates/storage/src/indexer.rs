@@ -176,7 +176,7 @@ impl Indexer {
         // A copied segment's contents have an id that is not its name. So do these, so that code
         // which confuses the two fails at once, and not only after a copy.
         let contents = ObjectId(!output.0);
-        let Work { schema, inputs, keep_tombstones, family, .. } = work;
+        let Work { schema, inputs, keep_tombstones, needless_tombstones, family, .. } = work;
         // The memory goes with the computation, which outlasts a caller that hangs up.
         let (built, memory) = match inputs {
             Inputs::Log { positions, .. } => {
@@ -196,7 +196,8 @@ impl Indexer {
             Inputs::Segments(inputs) => {
                 let infos = Vec::from_iter(inputs.iter().map(|(info, _)| info.clone()));
                 let merge = move |reader: &Reader| {
-                    freshet_search::merge(contents, &schema, &inputs, keep_tombstones, reader)
+                    let needless = keep_tombstones.then_some(&needless_tombstones[..]);
+                    freshet_search::merge_without(contents, &schema, &inputs, needless, reader)
                 };
                 self.run_rounds(source, &infos, turn, merge).await?
             }

@@ -52,6 +52,9 @@ pub struct Work {
     pub inputs: Inputs,
     /// Whether an older segment may hold a row that the inputs delete.
     pub keep_tombstones: bool,
+    /// For each input of a merge, the tombstones to leave out even so.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub needless_tombstones: Vec<Hidden>,
     /// About the most memory that an indexer needs for it.
     pub memory_bytes: u64,
     /// The family that the segment is to belong to.
@@ -103,6 +106,7 @@ impl Work {
             memory_bytes: bytes.saturating_mul(FOLD_MEMORY_PER_INPUT_BYTE),
             family: None,
             keep_tombstones,
+            needless_tombstones: Vec::new(),
             timeout_factor: 1,
         }
     }
@@ -111,7 +115,15 @@ impl Work {
     pub fn merge(schema: Arc<Schema>, share: Share, keep_tombstones: bool) -> Self {
         let Share { inputs, memory_bytes } = share;
         let inputs = Inputs::Segments(inputs);
-        Self { schema, inputs, keep_tombstones, memory_bytes, family: None, timeout_factor: 1 }
+        Self {
+            schema,
+            inputs,
+            keep_tombstones,
+            needless_tombstones: Vec::new(),
+            memory_bytes,
+            family: None,
+            timeout_factor: 1,
+        }
     }
 
     /// The segments that a merge replaces. A fold has none.

@@ -6,6 +6,9 @@
 //! They are times of day, since the wait must go on while nobody owns the namespace. No answer depends
 //! on them. A date that lies in the future is brought back to the present, so however wrong a clock
 //! is, it can at most double the wait. That is why the wait is half of the time that is promised.
+//!
+//! A deleted row's id is also in a tombstone, in a newer segment, which can go only after the row has.
+//! So a segment that is rewritten passes its date on to the newer ones that have tombstones.
 
 use std::time::Duration;
 
@@ -21,6 +24,9 @@ pub struct Purging {
     pub within: Option<Duration>,
     /// The segments that have hidden rows, each with the time when an owner first saw one.
     pub hidden_since: Vec<(ObjectId, i64)>,
+    /// The segments whose tombstones may have outlived their rows, each with the date of those rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tombstones_since: Vec<(ObjectId, i64)>,
     /// A purge that was asked for, until it is done.
     pub request: Option<PurgeRequest>,
 }
@@ -30,13 +36,17 @@ pub struct Purging {
 pub enum PurgeRequest {
     /// The log ended here when it was made. That much must first be indexed.
     Index(Position),
-    /// These segments must be rewritten, these objects of receipts must expire, and then all garbage
-    /// must be deleted.
+    /// These segments must be rewritten, and then those whose tombstones are dated [`AT_ONCE`]. These
+    /// objects of receipts must expire. Then all garbage must be deleted.
     Rewrite(Vec<ObjectId>),
 }
 
 /// A time that has passed by every clock.
 pub const AT_ONCE: i64 = 0;
+
+/// Tombstones wait longer than rows by one part in this many, so that one rewriting of them serves the
+/// purges of many older segments.
+const TOMBSTONE_DELAY_PARTS: i64 = 4;
 
 /// How long hidden rows wait to be rewritten, if they are to be gone `within` this time.
 pub fn wait_ms(within: Duration) -> i64 {
@@ -62,10 +72,36 @@ impl Purging {
 
     /// When `segment`, which has hidden rows, should be rewritten.
     pub fn due(&self, segment: ObjectId, ceiling: Duration, now: i64) -> i64 {
-        if matches!(&self.request, Some(PurgeRequest::Rewrite(asked)) if asked.contains(&segment)) {
+        if self.is_asked_for(segment) {
             return AT_ONCE;
         }
         self.since(segment, now).unwrap_or(now).saturating_add(wait_ms(self.within(ceiling)))
+    }
+
+    /// The date that `segment`, which has hidden rows, passes on when it is rewritten.
+    pub fn date_to_pass_on(&self, segment: ObjectId, now: i64) -> i64 {
+        if self.is_asked_for(segment) { AT_ONCE } else { self.since(segment, now).unwrap_or(now) }
+    }
+
+    /// Notes that tombstones of `segment` may be for rows of that date which are gone.
+    pub fn date_tombstones(&mut self, segment: ObjectId, since: i64) {
+        match self.tombstones_since.iter_mut().find(|(dated, _)| *dated == segment) {
+            Some((_, earlier)) => *earlier = since.min(*earlier),
+            None => self.tombstones_since.push((segment, since)),
+        }
+    }
+
+    /// When `segment` should be rewritten for its tombstones, if it should. They have waited already,
+    /// so a date in the future does not make them wait again.
+    pub fn tombstones_due(&self, segment: ObjectId, ceiling: Duration, now: i64) -> Option<i64> {
+        let &(_, since) = self.tombstones_since.iter().find(|(dated, _)| *dated == segment)?;
+        let wait = wait_ms(self.within(ceiling));
+        let due = since.saturating_add(wait).saturating_add(wait / TOMBSTONE_DELAY_PARTS);
+        Some(if since == AT_ONCE || since > now { AT_ONCE } else { due })
+    }
+
+    fn is_asked_for(&self, segment: ObjectId) -> bool {
+        matches!(&self.request, Some(PurgeRequest::Rewrite(asked)) if asked.contains(&segment))
     }
 
     /// What `hidden_since` should be, if just these segments have hidden rows.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_cluster::Role;
 use freshet_host::{Backoff, Lane};
 use freshet_model::{Error, Schema};
-use freshet_search::{Snapshot, Split};
+use freshet_search::{Hidden, Segment, Snapshot, Split};
 use freshet_storage::job::{self, Work};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -35,7 +35,8 @@ pub(super) struct Merge {
     whole: Arc<Split>,
     /// The family that the output stays in, if the merge rewrites only a part of one.
     family: Option<u64>,
-    keep_tombstones: bool,
+    /// The snapshot and the inputs' place in it, if they have tombstones that may still be needed.
+    tombstones: Option<(Snapshot, Range<usize>)>,
     limit_bytes: u64,
     timeout_factor: u32,
 }
@@ -52,8 +53,11 @@ impl Merge {
         let mut families = Vec::from_iter(snapshot.segments().map(|(it, _)| it.info().family));
         let inputs = Vec::from_iter(families.drain(run.clone()));
         let family = inputs.into_iter().find(|it| it.is_some() && families.contains(it)).flatten();
+        let has_tombstones = |(it, _): (&Arc<Segment>, _)| it.info().tombstones > 0;
+        let has_any = snapshot.segments().take(run.end).skip(run.start).any(has_tombstones);
+        let tombstones = (keep_tombstones && has_any).then(|| (snapshot.clone(), run.clone()));
         let (schema, whole) = (snapshot.schema().clone(), Arc::new(snapshot.merge_of(run)));
-        Self { schema, whole, family, keep_tombstones, limit_bytes, timeout_factor }
+        Self { schema, whole, family, tombstones, limit_bytes, timeout_factor }
     }
 
     /// If it fails after this long, a job may have run out of time.
@@ -63,13 +67,18 @@ impl Merge {
 
     /// Has its segments built, and loads them.
     pub async fn run(
-        self,
+        mut self,
         tenure: &Tenure,
         collector: &Arc<Collector>,
     ) -> Result<Vec<Product>, Error> {
         let Tenure { context, name, .. } = tenure;
+        let mut needless = None;
+        if let Some((snapshot, run)) = self.tombstones.take() {
+            let judge = move |reader: &_| snapshot.needless_tombstones(run.clone(), reader);
+            needless = Some(Loader::new(context, name).run(Some(Lane::Background), judge).await?);
+        }
         if self.whole.memory_bytes(0) <= self.limit_bytes {
-            let work = self.work(&self.whole, 0, self.family);
+            let work = self.work(&self.whole, 0, self.family, needless);
             return Ok(vec![build(tenure, collector, work, RunOn::Any).await?]);
         }
         let (whole, limit_bytes, seed) =
@@ -80,17 +89,25 @@ impl Merge {
         let family = self.family.or(Some(seed));
         let shares = (0..split.count()).map(|number| {
             let turn = (seed >> 32) + number as u64;
-            build_share(tenure, collector, self.work(&split, number, family), turn)
+            // Only the first share has tombstones.
+            build_share(tenure, collector, self.work(&split, number, family, needless.take()), turn)
         });
         // More would only wait at the indexers, ahead of other merges.
         let indexers = context.cluster.view().ranked(name, Role::Indexer).len();
         stream::iter(shares).buffered(indexers.max(1)).try_collect().await
     }
 
-    fn work(&self, split: &Split, number: usize, family: Option<u64>) -> Work {
-        let keep_tombstones = self.keep_tombstones && number == 0;
-        let work = Work::merge(self.schema.clone(), split.share(number), keep_tombstones);
-        Work { family, timeout_factor: self.timeout_factor, ..work }
+    /// Without a list of `needless` tombstones, it keeps none.
+    fn work(
+        &self,
+        split: &Split,
+        number: usize,
+        family: Option<u64>,
+        needless: Option<Vec<Hidden>>,
+    ) -> Work {
+        let work = Work::merge(self.schema.clone(), split.share(number), needless.is_some());
+        let needless_tombstones = needless.unwrap_or_default();
+        Work { family, needless_tombstones, timeout_factor: self.timeout_factor, ..work }
     }
 }
 

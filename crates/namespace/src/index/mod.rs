@@ -13,6 +13,7 @@ mod policy;
 mod publish;
 mod publisher;
 mod schedule;
+mod tombstones;
 #[cfg(test)]
 mod write_cost;
 

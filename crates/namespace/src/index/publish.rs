@@ -16,9 +16,10 @@ use freshet_storage::checkpoint::CheckpointInfo;
 use freshet_storage::head::{Contents, Head, ReceiptsInfo};
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
-use freshet_storage::purging::PurgeRequest;
+use freshet_storage::purging::{AT_ONCE, PurgeRequest};
 
 use super::dispatch::Product;
+use super::tombstones::{KeptFor, pass_dates_on};
 use crate::collect::{Collector, Output};
 use crate::head_change::{HeadChange, change_head};
 use crate::replica::{Step, Update};
@@ -38,6 +39,7 @@ pub(super) enum Replaces {
         inputs: Vec<ObjectId>,
         known: Vec<ObjectId>,
         indexed_to: Position,
+        kept_for: KeptFor,
     },
     /// The head's checkpoint, with one that was taken when the log ended at `taken_at`.
     Checkpoint {
@@ -75,7 +77,7 @@ struct Publication {
 
 impl Publication {
     /// `finished` has its folds in log order.
-    fn plan(mut head: Head, state: &State, finished: Vec<Finished>) -> Self {
+    fn plan(mut head: Head, state: &State, finished: Vec<Finished>, now: i64) -> Self {
         let mut segments = head.segments().to_vec();
         let (mut steps, mut folded_entries, mut outputs) = (Vec::new(), 0, Vec::new());
         for Finished { mut replaces, products, receipts } in finished {
@@ -98,9 +100,12 @@ impl Publication {
                     steps.push(Step::Fold(count, built.pop()));
                 }
                 Replaces::Entries { .. } => continue,
-                Replaces::Segments { inputs, known, .. } => {
+                Replaces::Segments { inputs, known, kept_for, .. } => {
                     let Some(run) = find_run(&segments, &inputs) else { continue };
                     segments.splice(run.clone(), infos);
+                    let (outputs, newer) = segments[run.start..].split_at(built.len());
+                    kept_for.date_outputs(&mut head.purging, &segments[..run.start], outputs);
+                    pass_dates_on(&mut head.purging, &state.documents, &inputs, newer, now);
                     steps.push(Step::Merge { run, outputs: built, known });
                 }
                 Replaces::Checkpoint { info, taken_at } => {
@@ -119,6 +124,8 @@ impl Publication {
             outputs.extend(receipts.map(|(_, file)| file));
         }
         head.position = state.position_after(folded_entries);
+        let has_tombstones = |id| segments.iter().any(|it| it.object == id && it.tombstones > 0);
+        head.purging.tombstones_since.retain(|(segment, _)| has_tombstones(*segment));
         // One that was just taken stays for now, since its output is kept.
         let is_new = |id| outputs.iter().any(|output: &Output| output.id() == id);
         head.checkpoint.take_if(|info| !is_useful(info, &segments) && !is_new(info.object));
@@ -153,16 +160,18 @@ pub(super) async fn publish(
 ) -> Result<(), Error> {
     let mut saved = tenure.head.lock().await;
     let state = tenure.replica.read(State::clone)?;
+    let now = tenure.context.host.wall_time();
     let Publication { mut head, steps, outputs } =
-        Publication::plan(tenure.revise(&saved), &state, finished);
+        Publication::plan(tenure.revise(&saved), &state, finished, now);
     let mut with_hidden_rows = state.documents.with_hidden_rows();
     with_hidden_rows.retain(|segment| head.needs(Part::Segment(*segment)));
-    let now = tenure.context.host.wall_time();
     head.purging.hidden_since = head.purging.dates_of(&with_hidden_rows, now);
     if indexed_request.is_some() && head.purging.request == indexed_request {
         let with_ids = head.receipts.iter().filter(|info| !info.holds_no_ids);
         let objects = with_hidden_rows.into_iter().chain(with_ids.map(|info| info.object));
         head.purging.request = Some(PurgeRequest::Rewrite(objects.collect()));
+        let with_tombstones = head.segments().iter().filter(|info| info.tombstones > 0);
+        head.purging.tombstones_since = with_tombstones.map(|it| (it.object, AT_ONCE)).collect();
     }
     // The swap takes long, and the state would keep a whole tail in memory.
     drop(state);

@@ -31,6 +31,7 @@ use super::merge::{Merge, merge_limit_bytes};
 use super::policy::Shape;
 use super::publish::{Finished, Replaces, publish};
 use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
+use super::tombstones::KeptFor;
 use crate::collect::Collector;
 use crate::state::{State, TailEntry};
 use crate::tenure::Tenure;
@@ -152,7 +153,7 @@ impl Publisher {
             merge_limit_bytes,
             is_retiring,
         });
-        jobs.into_iter().for_each(|job| self.start(job, &state, merge_limit_bytes));
+        jobs.into_iter().for_each(|job| self.start(job, &state, &purging, merge_limit_bytes));
         // While there is a tail, its fold will bring the head up to date.
         let dates = purging.dates_of(&state.documents.with_hidden_rows(), wall_time);
         let is_head_behind =
@@ -219,7 +220,7 @@ impl Publisher {
         shapes.collect()
     }
 
-    fn start(&mut self, job: NewJob, state: &State, merge_limit_bytes: u64) {
+    fn start(&mut self, job: NewJob, state: &State, purging: &Purging, merge_limit_bytes: u64) {
         let (tenure, collector) = (self.tenure.clone(), self.collector.clone());
         let timeout_factor = self.schedule.timeout_factor();
         match (job, state.documents.snapshot()) {
@@ -239,7 +240,9 @@ impl Publisher {
             (NewJob::Merge { run, keep_tombstones }, Some(snapshot)) => {
                 let known = Vec::from_iter(snapshot.segments().map(|(it, _)| it.info().object));
                 let (inputs, indexed_to) = (known[run.clone()].to_vec(), state.position_after(0));
-                let replaces = Replaces::Segments { inputs, known, indexed_to };
+                let now = tenure.context.host.wall_time();
+                let kept_for = KeptFor::new(purging, &state.documents, &known[..run.start], now);
+                let replaces = Replaces::Segments { inputs, known, indexed_to, kept_for };
                 let merge =
                     Merge::new(snapshot, run, keep_tombstones, merge_limit_bytes, timeout_factor);
                 let time_limit = merge.time_limit();

@@ -14,7 +14,7 @@ use freshet_host::{Backoff, Instant, planted};
 use freshet_storage::age::AgeClock;
 use freshet_storage::head::ReceiptsInfo;
 use freshet_storage::position::{Epoch, Position};
-use freshet_storage::purging::{PurgeRequest, Purging};
+use freshet_storage::purging::{AT_ONCE, PurgeRequest, Purging};
 
 use super::losses::Losses;
 use super::policy::{self, QUIET_AFTER, Shape, Unfolded};
@@ -229,11 +229,22 @@ impl Schedule {
     fn mark_overdue(&mut self, facts: &Facts, plan: &mut Plan) -> Vec<Shape> {
         let Facts { now, wall_time, purging, .. } = *facts;
         let known = std::mem::take(&mut self.text_index_times);
+        let ceiling = self.settings.purge_within;
+        let time_of =
+            |due: i64| now + Duration::from_millis(due.saturating_sub(wall_time).max(0) as u64);
+        let mut older_rows_due = i64::MAX;
         let mark = |&(object, mut shape): &(ObjectId, Shape)| {
+            // Older rows that are due as soon go first, or their tombstones would be rewritten twice.
+            let for_tombstones = purging.tombstones_due(object, ceiling, wall_time);
+            if let Some(due) =
+                for_tombstones.filter(|due| shape.tombstones > 0 && *due < older_rows_due)
+            {
+                shape.overdue = plan.is_due(time_of(due), now);
+            }
             if shape.hidden > 0 {
-                let due = purging.due(object, self.settings.purge_within, wall_time);
-                let wait = Duration::from_millis(due.saturating_sub(wall_time).max(0) as u64);
-                shape.overdue = plan.is_due(now + wait, now);
+                let due = purging.due(object, ceiling, wall_time);
+                shape.overdue |= plan.is_due(time_of(due), now);
+                older_rows_due = older_rows_due.min(due);
             }
             if shape.needs_text_index {
                 let time = known.get(&object).copied().unwrap_or(now + TEXT_INDEX_DELAY);
@@ -253,8 +264,13 @@ impl Schedule {
                 plan.indexed_request = Some(request.clone());
             }
             Some(PurgeRequest::Rewrite(asked)) => {
+                let has_asked_tombstones = |(segment, shape): &(ObjectId, Shape)| {
+                    let dates = &facts.purging.tombstones_since;
+                    shape.tombstones > 0 && dates.contains(&(*segment, AT_ONCE))
+                };
                 let is_rewritten = facts.segments.iter().all(|(it, _)| !asked.contains(it))
                     && facts.receipts.iter().all(|info| !asked.contains(&info.object))
+                    && !facts.segments.iter().any(has_asked_tombstones)
                     && !policy::has_needless_tombstones(shapes)
                     // Such a segment may hold the values of an attribute that was dropped.
                     && shapes.iter().all(|shape| !shape.needs_text_index);
@@ -342,7 +358,12 @@ mod tests {
     use super::*;
 
     const EPOCH: Epoch = Epoch(5);
-    static NO_PURGING: Purging = Purging { within: None, hidden_since: Vec::new(), request: None };
+    static NO_PURGING: Purging = Purging {
+        within: None,
+        hidden_since: Vec::new(),
+        tombstones_since: Vec::new(),
+        request: None,
+    };
 
     fn at(second: u64) -> Instant {
         Instant::after_boot(Duration::from_secs(second))

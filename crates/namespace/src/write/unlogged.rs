@@ -209,6 +209,7 @@ async fn swap(
             head.position = paused.end;
             head.replace_contents(documents.existing()?.map(Live::contents));
             head.properties = properties;
+            head.purging.tombstones_since = hidden_since.clone();
             head.purging.hidden_since = hidden_since;
             (Update::Replace(documents), outputs)
         }

@@ -24,6 +24,18 @@ pub fn merge(
     keep_tombstones: bool,
     reader: &Reader,
 ) -> Result<Option<Built>, ReadError> {
+    merge_without(object, schema, inputs, keep_tombstones.then_some(&[]), reader)
+}
+
+/// The same, leaving out each input's `needless` tombstones, or with `None` all of them.
+pub fn merge_without(
+    object: ObjectId,
+    schema: &Schema,
+    inputs: &[(SegmentInfo, Hidden)],
+    needless: Option<&[Hidden]>,
+    reader: &Reader,
+) -> Result<Option<Built>, ReadError> {
+    let keep_tombstones = needless.is_some();
     let mut round = Round::default();
     let mut loaded = Vec::new();
     for (info, hidden) in inputs {
@@ -35,7 +47,8 @@ pub fn merge(
     let entries = |it: &Input| it.live.len() + it.tombstones.len() * PAGE_KEYS;
     let mut versions = Vec::with_capacity(loaded.iter().map(entries).sum());
     for (input, source) in loaded.iter().zip(0..) {
-        input.list_tombstones(schema, &mut versions)?;
+        let needless = needless.and_then(|each| each.get(source as usize));
+        input.list_tombstones(schema, needless, &mut versions)?;
         input.list_rows(schema, source, &mut versions)?;
     }
     let sources: Vec<_> = loaded.iter().map(|input| Source::Segment(&input.indexes)).collect();
@@ -50,7 +63,7 @@ pub fn check(schema: &Schema, info: &SegmentInfo, reader: &Reader) -> Result<(),
     input.segment.table().check(reader)?;
     input.segment.indexes().check(reader)?;
     let mut versions = Vec::new();
-    input.list_tombstones(schema, &mut versions)?;
+    input.list_tombstones(schema, None, &mut versions)?;
     input.list_rows(schema, 0, &mut versions)?;
     versions.sort_unstable_by_key(|version| version.id);
     ensure(versions.is_sorted_by(|left, right| left.id < right.id), "an id is listed twice")?;
@@ -93,11 +106,16 @@ impl Input {
     fn list_tombstones<'b>(
         &'b self,
         schema: &Schema,
+        needless: Option<&Hidden>,
         versions: &mut Vec<Version<'b>>,
     ) -> Result<(), ReadError> {
+        let mut ordinals = 0..;
         for (index, block) in self.tombstones.iter().enumerate() {
             let keys = self.segment.tombstones().page(index, block)?.keys;
-            for place in 0..keys.len() {
+            for (place, ordinal) in (0..keys.len()).zip(&mut ordinals) {
+                if needless.is_some_and(|needless| needless.contains(ordinal)) {
+                    continue;
+                }
                 let id = keys.get(place)?;
                 id.to_id(schema.id)?;
                 versions.push(Version { id, document: None });
