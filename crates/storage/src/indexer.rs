@@ -21,6 +21,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::errors::{damaged, missing, unreachable, unreadable};
 use crate::job::{Done, Inputs, Job, JobReply, Work};
+use crate::job_queue::JobQueue;
 use crate::log::read_entries;
 use crate::marker::{last_time_to_put, put_marker, put_while_watched};
 use crate::paths::{self, Part};
@@ -70,7 +71,7 @@ pub struct Indexer {
 
 struct Class {
     lane: Lane,
-    memory: Arc<Semaphore>,
+    memory: JobQueue,
     units: u32,
 }
 
@@ -88,7 +89,7 @@ impl Indexer {
     pub fn new(host: Host, bucket: Bucket, memory_bytes: u64) -> Self {
         let class = |lane, eighths: u64| {
             let units = (memory_bytes / 8 * eighths / MEMORY_UNIT_BYTES).clamp(1, 1 << 24) as u32;
-            Class { lane, memory: Arc::new(Semaphore::new(units as usize)), units }
+            Class { lane, memory: JobQueue::new(units), units }
         };
         let classes = [
             class(Lane::Write, FOLD_EIGHTHS),
@@ -146,8 +147,7 @@ impl Indexer {
         }];
         let reserve = async {
             let units = units.min(class.units.into()) as u32;
-            let memory = class.memory.clone().acquire_many_owned(units).await;
-            Ok::<_, Error>(memory.expect("the semaphore is never closed"))
+            Ok::<_, Error>(class.memory.reserve(&self.host, units, work.is_urgent).await)
         };
         let infos = match &work.inputs {
             Inputs::Log { .. } => Vec::new(),

@@ -60,6 +60,9 @@ pub struct Work {
     /// The family that the segment is to belong to.
     #[serde(default)]
     pub family: Option<u64>,
+    /// A purge waits for it, so it goes ahead of other merges.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_urgent: bool,
     /// Multiplies the time limit.
     pub timeout_factor: u32,
 }
@@ -107,6 +110,7 @@ impl Work {
             family: None,
             keep_tombstones,
             needless_tombstones: Vec::new(),
+            is_urgent: false,
             timeout_factor: 1,
         }
     }
@@ -122,6 +126,7 @@ impl Work {
             needless_tombstones: Vec::new(),
             memory_bytes,
             family: None,
+            is_urgent: false,
             timeout_factor: 1,
         }
     }

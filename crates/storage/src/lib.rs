@@ -14,6 +14,7 @@ pub mod floor;
 pub mod head;
 pub mod indexer;
 pub mod job;
+mod job_queue;
 pub mod list;
 pub mod log;
 pub mod marker;

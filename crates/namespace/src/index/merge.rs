@@ -39,6 +39,8 @@ pub(super) struct Merge {
     tombstones: Option<(Snapshot, Range<usize>)>,
     limit_bytes: u64,
     timeout_factor: u32,
+    /// A purge waits for it.
+    pub is_urgent: bool,
 }
 
 impl Merge {
@@ -57,12 +59,17 @@ impl Merge {
         let has_any = snapshot.segments().take(run.end).skip(run.start).any(has_tombstones);
         let tombstones = (keep_tombstones && has_any).then(|| (snapshot.clone(), run.clone()));
         let (schema, whole) = (snapshot.schema().clone(), Arc::new(snapshot.merge_of(run)));
-        Self { schema, whole, family, tombstones, limit_bytes, timeout_factor }
+        Self { schema, whole, family, tombstones, limit_bytes, timeout_factor, is_urgent: false }
     }
 
     /// If it fails after this long, a job may have run out of time.
     pub fn time_limit(&self) -> Duration {
         job::time_limit(self.whole.memory_bytes(0).min(self.limit_bytes), self.timeout_factor)
+    }
+
+    /// How long one of its jobs may take on an indexer that keeps up.
+    pub fn usual_time_limit(&self) -> Duration {
+        self.time_limit() / self.timeout_factor
     }
 
     /// Has its segments built, and loads them.
@@ -107,7 +114,13 @@ impl Merge {
     ) -> Work {
         let work = Work::merge(self.schema.clone(), split.share(number), needless.is_some());
         let needless_tombstones = needless.unwrap_or_default();
-        Work { family, needless_tombstones, timeout_factor: self.timeout_factor, ..work }
+        Work {
+            family,
+            needless_tombstones,
+            is_urgent: self.is_urgent,
+            timeout_factor: self.timeout_factor,
+            ..work
+        }
     }
 }
 

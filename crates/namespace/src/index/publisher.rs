@@ -33,6 +33,7 @@ use super::publish::{Finished, Replaces, publish};
 use super::schedule::{Facts, JobKind, NewJob, Plan, Schedule};
 use super::tombstones::KeptFor;
 use crate::collect::Collector;
+use crate::purge_times::purge_times;
 use crate::state::{State, TailEntry};
 use crate::tenure::Tenure;
 
@@ -89,6 +90,8 @@ struct Publisher {
 struct Running {
     replaces: Replaces,
     times_out_at: Instant,
+    /// For a merge that is not urgent: from when a purge no longer waits for it, but has it sent anew.
+    gives_way_at: Option<Instant>,
     result: MaybeDone<Task<Result<Finished, Error>>>,
 }
 
@@ -127,6 +130,7 @@ impl Publisher {
         let (now, wall_time) =
             (self.tenure.context.host.now(), self.tenure.context.host.wall_time());
         self.cancel_overtaken(&state, &purging);
+        self.cancel_merges_that_delay_purging(&state, &purging);
         let backlog_limit_bytes = self.tenure.backlog.lock().limit_bytes();
         let indexed_to = state.position_after(0);
         let running = || self.merges.iter().map(|job| &job.replaces);
@@ -171,6 +175,8 @@ impl Publisher {
 
     async fn wait(&mut self, alarm: Option<Instant>) {
         let Self { tenure, folds, merges, updates, is_retiring, .. } = self;
+        let giving_way = merges.iter().filter_map(|job| job.gives_way_at);
+        let alarm = giving_way.filter(|time| *time > tenure.context.host.now()).chain(alarm).min();
         let job_finished = poll_fn(|context| {
             let running = folds.iter_mut().chain(merges.iter_mut());
             let mut unfinished = running.filter(|job| !job.is_done());
@@ -200,6 +206,33 @@ impl Publisher {
         };
         self.folds.retain(is_current);
         self.merges.retain(is_current);
+    }
+
+    /// A merge that was not urgent when it was sent may be far back in an indexer's line.
+    fn cancel_merges_that_delay_purging(&mut self, state: &State, purging: &Purging) {
+        let (host, Some(snapshot)) = (&self.tenure.context.host, state.documents.snapshot()) else {
+            return;
+        };
+        let mut merges = std::mem::take(&mut self.merges);
+        merges.retain(|job| {
+            job.is_done()
+                || job.gives_way_at.is_none_or(|time| host.now() < time)
+                || !self.is_awaited(&job.replaces, snapshot, purging, host.wall_time())
+        });
+        self.merges = merges;
+    }
+
+    /// Whether a purge that is due by this time of day has to wait for a job.
+    fn is_awaited(&self, job: &Replaces, snapshot: &Snapshot, purging: &Purging, by: i64) -> bool {
+        let (context, Replaces::Segments { inputs, .. }) = (&self.tenure.context, job) else {
+            return false;
+        };
+        let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
+        let times = purge_times(snapshot, purging, ceiling, now);
+        let mut merged = snapshot.segments().filter(|(it, _)| inputs.contains(&it.info().object));
+        purging.request.is_some()
+            || times.iter().any(|(segment, due)| *due <= by && inputs.contains(segment))
+            || merged.any(|(segment, _)| segment.holds_dropped_values(snapshot.schema()))
     }
 
     fn indexers(&self) -> Vec<Incarnation> {
@@ -243,11 +276,15 @@ impl Publisher {
                 let now = tenure.context.host.wall_time();
                 let kept_for = KeptFor::new(purging, &state.documents, &known[..run.start], now);
                 let replaces = Replaces::Segments { inputs, known, indexed_to, kept_for };
-                let merge =
+                let mut merge =
                     Merge::new(snapshot, run, keep_tombstones, merge_limit_bytes, timeout_factor);
-                let time_limit = merge.time_limit();
+                let (time_limit, patience) = (merge.time_limit(), merge.usual_time_limit());
+                let soon = now.saturating_add(patience.as_millis() as i64);
+                merge.is_urgent = self.is_awaited(&replaces, snapshot, purging, soon);
+                let gives_way_at = (!merge.is_urgent).then(|| tenure.context.host.now() + patience);
                 let merge = async move { merge.run(&tenure, &collector).await };
-                self.merges.push(self.spawn(replaces, time_limit, merge, Vec::new()));
+                let running = self.spawn(replaces, time_limit, merge, Vec::new());
+                self.merges.push(Running { gives_way_at, ..running });
             }
             (NewJob::Checkpoint, Some(snapshot)) => self.start_checkpoint(snapshot, state.end),
             (NewJob::FinishPurge, _) => {
@@ -299,7 +336,7 @@ impl Publisher {
             let (products, receipts) = futures::try_join!(build, store)?;
             Ok(Finished { replaces: replaced, products, receipts })
         });
-        Running { replaces, times_out_at, result: maybe_done(task) }
+        Running { replaces, times_out_at, gives_way_at: None, result: maybe_done(task) }
     }
 
     /// The results that can be published now, and whether any job has failed.

@@ -24,7 +24,8 @@ use crate::state::TailEntry;
 /// Enough folds to have most of a full backlog in work at once.
 const MAX_FOLDS: usize = 6;
 
-/// Enough for small merges to go on behind two split ones, a large one and a middling one.
+/// Enough for small merges to go on behind two split ones, a large one and a middling one. A
+/// purge may have one more, so that it never waits for a place behind merges that could wait.
 const MAX_MERGES: usize = 5;
 
 /// A segment that lacks a text index is rewritten after this long. An indexer of an older build does
@@ -322,15 +323,21 @@ impl Schedule {
 
     fn plan_merges(&self, facts: &Facts, mut shapes: Vec<Shape>, plan: &mut Plan) {
         let is_quiet = plan.is_due(self.last_write + QUIET_AFTER, facts.now);
-        for _ in facts.running_merges..MAX_MERGES {
+        let mut merges = facts.running_merges;
+        // Each round marks a segment as taken, so there are no more rounds than segments.
+        while merges <= MAX_MERGES {
             let Some(run) = policy::choose_merge(&shapes, is_quiet, facts.merge_limit_bytes) else {
                 return;
             };
+            shapes[run.clone()].iter_mut().for_each(|shape| shape.merging = true);
+            if merges == MAX_MERGES && !shapes[run.clone()].iter().any(|shape| shape.overdue) {
+                continue;
+            }
+            merges += 1;
             let mut keep_tombstones = policy::needs_tombstones(&shapes[..run.start]);
             if planted("merge-drops-tombstones") {
                 keep_tombstones = false;
             }
-            shapes[run.clone()].iter_mut().for_each(|shape| shape.merging = true);
             plan.jobs.push(NewJob::Merge { run, keep_tombstones });
         }
     }
@@ -491,6 +498,17 @@ mod tests {
         };
         assert_eq!(plan(43_209), Plan { alarm: Some(at(43_210)), ..Plan::default() });
         assert_eq!(plan(43_210).jobs, [NewJob::Merge { run: 0..1, keep_tombstones: false }]);
+    }
+
+    #[test]
+    fn a_purge_has_a_place_of_its_own_among_the_merges() {
+        let (tail, segments) = (tail(&[]), &with_a_deleted_row(1));
+        let purging = &Purging { hidden_since: vec![(segments[0].0, 0)], ..Purging::default() };
+        let jobs = |running_merges| {
+            let facts = Facts { segments, purging, running_merges, ..facts(50_000, &tail) };
+            schedule().plan(&facts).jobs.len()
+        };
+        assert_eq!([MAX_MERGES, MAX_MERGES + 1].map(jobs), [1, 0]);
     }
 
     #[test]

@@ -248,10 +248,15 @@ impl Segment {
     /// Whether a merge must bring it up to `schema`: it lacks a text index that is asked for, holds
     /// values of a dropped attribute, or has vector codes that searches cannot use.
     pub fn needs_text_index(&self, schema: &Schema) -> bool {
-        self.directory.attributes.iter().any(|attribute| schema.is_dropped(*attribute))
+        self.holds_dropped_values(schema)
             || self.indexes.vectors.are_outdated()
             || searchable(schema)
                 .any(|(attribute, analysis)| self.lacks_text_index(attribute, &analysis))
+    }
+
+    /// Whether it holds values of an attribute that `schema` has dropped.
+    pub fn holds_dropped_values(&self, schema: &Schema) -> bool {
+        self.directory.attributes.iter().any(|attribute| schema.is_dropped(*attribute))
     }
 
     pub(crate) fn through<'a>(&self, reader: &'a Reader) -> Blocks<'a> {
