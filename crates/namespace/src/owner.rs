@@ -15,6 +15,7 @@ use freshet_model::{
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::position::Position;
+use freshet_storage::purging::AT_ONCE;
 
 use crate::call::Call;
 use crate::collect::Collector;
@@ -264,6 +265,16 @@ impl Owner {
     /// Asks for that, because the namespace is about to be released; or takes the request back.
     pub fn set_retiring(&self, is_retiring: bool) {
         self.publisher.set_retiring(is_retiring);
+    }
+
+    /// When there is next something to index or purge, as a time of day. In doubt, that is at once.
+    pub fn next_work(&self) -> Option<i64> {
+        match self.tenure.head.try_lock() {
+            Ok(saved) if self.replica.read(|state| state.tail.is_empty()) == Ok(true) => {
+                self.tenure.purge_due(&saved.head).unwrap_or(Some(AT_ONCE))
+            }
+            _ => Some(AT_ONCE),
+        }
     }
 
     /// Whether all is indexed, no purge is due yet, and no merge is worth doing.

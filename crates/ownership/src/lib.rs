@@ -30,6 +30,7 @@ mod registry;
 mod release;
 mod successors;
 mod sweep;
+mod sweep_order;
 
 pub use follower_rpc::Following;
 pub use namespaces::{Namespaces, Status};

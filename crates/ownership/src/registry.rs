@@ -30,9 +30,13 @@ use crate::owned::Owned;
 use crate::placement::{Assignment, Followed};
 use crate::prepared::Prepared;
 use crate::successors::Successors;
+use crate::sweep_order::SweepOrder;
 
 /// Openings and endings that one call waits through before it goes back to its router.
 const MAX_WAITS: usize = 4;
+
+/// Namespaces swept at once: few, so that clients' cold opens come first.
+pub(crate) const CONCURRENT_SWEEPS: usize = 8;
 
 /// How often the first of the visits that wait for a place looks for one.
 const ROOM_POLL: Duration = Duration::from_millis(100);
@@ -70,6 +74,7 @@ pub(crate) struct Registry {
     pub busy_cores: Mutex<f64>,
     pub prepared: Prepared<Arrival>,
     pub successors: Successors,
+    pub sweep_order: Mutex<SweepOrder>,
     /// Held by the first of the visits that wait for a place. The lock is fair, so it is their queue.
     sweep_queue: tokio::sync::Mutex<()>,
 }
@@ -84,6 +89,7 @@ impl Registry {
             busy_cores: Mutex::default(),
             prepared: Prepared::default(),
             successors: Successors::default(),
+            sweep_order: Mutex::default(),
             sweep_queue: tokio::sync::Mutex::default(),
         })
     }
@@ -116,7 +122,7 @@ impl Registry {
     /// Sweeps have places beyond the setting, or on a busy node they would never finish.
     pub fn places_with_sweeps(&self) -> usize {
         let places = self.context.settings.max_open_namespaces;
-        places.saturating_add(places.div_ceil(2))
+        places.saturating_add(places.div_ceil(2).max(CONCURRENT_SWEEPS))
     }
 
     pub fn has_room_for_sweep(&self) -> bool {
@@ -237,7 +243,8 @@ impl Registry {
             return Err(Failure::Elsewhere(Some(successor)));
         }
         // Releases normally keep the count near the setting; this is the hard bound.
-        if held.len() >= 2 * self.context.settings.max_open_namespaces {
+        let spare_places = self.context.settings.max_open_namespaces / 2;
+        if held.len() >= self.places_with_sweeps().saturating_add(spare_places) {
             return Err(unavailable("this node has too many namespaces open").into());
         }
         // Nobody is charged for an open namespace. The controller is releasing some meanwhile.

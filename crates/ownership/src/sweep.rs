@@ -9,6 +9,9 @@
 //! second visit, one watch period after the first, which finds the PUTs that landed late.
 //!
 //! A reminder gets one visit, when it is due. Until then its namespace costs only a line in the listing.
+//!
+//! Work can fall due while a sweep runs. So visits go in [order](crate::sweep_order) of urgency, and a
+//! sweep that takes long is cut short and begun again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,22 +20,20 @@ use std::time::Duration;
 use freshet_format::ObjectId;
 use freshet_host::Instant;
 use freshet_model::{Error, Name};
-use freshet_namespace::{Failure, no_longer_owner};
+use freshet_namespace::{Context, Failure, no_longer_owner};
 use freshet_storage::errors::unreachable;
 use freshet_storage::list::list_all;
 use freshet_storage::marker::watch_period;
 use freshet_storage::paths::{self, Marker};
 use freshet_storage::position::Epoch;
 use freshet_storage::purging::wait_ms;
+use futures::future::ready;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::intent::{Creation, Intent};
 use crate::peer::{self, Message};
-use crate::registry::Registry;
-
-/// Namespaces swept at once: few, so that clients' cold opens come first.
-const CONCURRENT_SWEEPS: usize = 8;
+use crate::registry::{CONCURRENT_SWEEPS, Registry};
 
 /// How long a sweep waits for one namespace to open.
 const OPEN_LIMIT: Duration = Duration::from_secs(30);
@@ -42,6 +43,11 @@ const PEER_LIMIT: Duration = Duration::from_secs(60);
 
 /// The least pause before a sweep, however short the grace period.
 const MIN_PAUSE: Duration = Duration::from_secs(1);
+
+/// A sweep may last for the interval between two, but for at least this long and so many of the pauses
+/// that precede it, so that most of the time goes to visits.
+const MIN_SWEEP_TIME: Duration = Duration::from_secs(10);
+const MIN_SWEEP_PAUSES: u32 = 4;
 
 /// Sweeps the namespaces that fall to this node.
 pub(crate) struct Sweeper {
@@ -78,16 +84,27 @@ impl Sweeper {
 
     /// Whether every marker that falls to this node was dealt with.
     async fn sweep(&self) -> Result<bool, Error> {
+        let Context { host, settings, .. } = &*self.registry.context;
+        let namespaces = self.list_namespaces().await?;
+        let shortest = MIN_SWEEP_TIME.max(settings.grace * MIN_SWEEP_PAUSES);
+        let (count, end) =
+            (namespaces.len(), host.now() + shortest.max(settings.collect_within() / 4));
+        let visits = stream::iter(namespaces)
+            .take_while(|_| ready(host.now() < end))
+            .map(|(name, markers)| self.visit_anywhere(name, markers))
+            .buffer_unordered(CONCURRENT_SWEEPS);
+        Ok(visits.filter(|is_done| ready(*is_done)).count().await == count)
+    }
+
+    /// The namespaces that fall to this node, most urgent first, with their markers that cannot wait.
+    async fn list_namespaces(&self) -> Result<Vec<(Name, Vec<Marker>)>, Error> {
         let (registry, context) = (&self.registry, &self.registry.context);
         let listed = list_all(&context.bucket, paths::MARKERS).await?;
         let listed: Vec<_> = listed.iter().filter_map(|it| Marker::parse(&it.key)).collect();
         let present: BTreeSet<ObjectId> = listed.iter().map(|(_, marker)| marker.id).collect();
         self.first_visits.lock().retain(|marker, _| present.contains(marker));
+        registry.sweep_order.lock().keep_only(&listed);
 
-        let view = context.cluster.view();
-        let is_preferred = |name: &Name| {
-            view.preferred(name).is_some_and(|node| Some(node.incarnation) == view.me)
-        };
         // A reminder that is further ahead than any wait was set by another clock, or under a longer
         // `purge_within`, so it is visited now.
         let now = context.host.wall_time();
@@ -96,27 +113,37 @@ impl Sweeper {
         let mut markers: BTreeMap<Name, Vec<Marker>> = BTreeMap::new();
         for (name, marker) in listed {
             let can_wait = marker.due.is_some_and(|due| ahead.contains(&due));
-            if !can_wait && (registry.holds(&name) || is_preferred(&name)) {
+            if !can_wait && (registry.holds(&name) || self.is_preferred(&name)) {
                 markers.entry(name).or_default().push(marker);
             }
         }
-        let sweeps = stream::iter(markers).map(|(name, markers)| {
-            let may_claim = is_preferred(&name);
-            async move {
-                match self.visit(&name, markers.clone(), may_claim).await {
-                    // A damaged head needs an operator.
-                    Ok(()) | Err(Failure::Error(Error::Damaged(_))) => true,
-                    // The head may name a node that has given the namespace up. No other can claim it,
-                    // and that node's own sweep does not know of it.
-                    Err(Failure::Elsewhere(Some(owner))) => {
-                        let asked = peer::tell(context, owner, Message::Visit(name, markers));
-                        matches!(context.host.timeout(PEER_LIMIT, asked).await, Ok(Ok(())))
-                    }
-                    Err(_) => false,
-                }
+        let (mut namespaces, order) = (Vec::from_iter(markers), registry.sweep_order.lock());
+        namespaces.sort_by_cached_key(|(name, markers)| order.rank(name, markers, now));
+        Ok(namespaces)
+    }
+
+    fn is_preferred(&self, name: &Name) -> bool {
+        let view = self.registry.context.cluster.view();
+        view.preferred(name).is_some_and(|node| Some(node.incarnation) == view.me)
+    }
+
+    /// Visits the namespace, or has its owner do so. False if that failed.
+    async fn visit_anywhere(&self, name: Name, markers: Vec<Marker>) -> bool {
+        let context = &self.registry.context;
+        let is_done = match self.visit(&name, markers.clone(), self.is_preferred(&name)).await {
+            // A damaged head needs an operator.
+            Ok(()) | Err(Failure::Error(Error::Damaged(_))) => true,
+            // The head may name a node that has given the namespace up. No other can claim it,
+            // and that node's own sweep does not know of it.
+            Err(Failure::Elsewhere(Some(owner))) => {
+                let visit = Message::Visit(name.clone(), markers.clone());
+                let asked = peer::tell(context, owner, visit);
+                matches!(context.host.timeout(PEER_LIMIT, asked).await, Ok(Ok(())))
             }
-        });
-        Ok(sweeps.buffer_unordered(CONCURRENT_SWEEPS).fold(true, async |all, one| all && one).await)
+            Err(_) => false,
+        };
+        self.registry.sweep_order.lock().note_visit(&name, &markers, is_done, context.host.now());
+        is_done
     }
 
     /// Visits the namespace if one of its `markers` is new, is a reminder, or has been watched for long enough.

@@ -328,10 +328,17 @@ async fn leave(
 ) {
     // It stays on as a follower if the namespace needs any, until the new owner dismisses it.
     let replicas = owned.plan.lock().demanded().max(owned.owner.tenure().pinned_replicas());
+    let next_work = owned.owner.next_work();
     let left = match heir {
         Some(heir) => hand_over(&registry, &owned, heir, replicas > 1 && !lacks_room).await,
         None => release(&owned.owner).await,
     };
+    if left.is_ok()
+        && let Some(marker) = owned.owner.collector().marker_unless_in_doubt()
+    {
+        let now = registry.context.host.now();
+        registry.sweep_order.lock().note_release(owned.name(), marker, next_work, now);
+    }
     let mut record = owned.record.lock();
     record.is_leaving = false;
     if let Err(error) = left {

@@ -1,0 +1,75 @@
+//! The order of a sweep's visits. It does no I/O and reads no clock.
+//!
+//! Most visits find nothing to do: a namespace keeps its marker for as long as it has a receipt, and each
+//! marker is visited twice. On a crowded node they take long, and a purge must not wait behind them.
+//! All that is kept here is a hint. Losing it changes the order, and leaves nothing out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_format::ObjectId;
+use freshet_host::Instant;
+use freshet_model::Name;
+use freshet_storage::paths::Marker;
+
+/// Most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// There is a tail to index or a purge to do.
+    Due,
+    /// There may be, since this node knows nothing of some marker.
+    Unknown,
+    CanWait,
+}
+
+/// What this node knows of the markers in the bucket. Every sweep drops those that have gone, which
+/// bounds the table.
+#[derive(Default)]
+pub(crate) struct SweepOrder(BTreeMap<(Name, ObjectId), Known>);
+
+#[derive(Clone, Copy)]
+struct Known {
+    /// When this node last left the marker, or set out to visit it.
+    seen: Instant,
+    /// When work falls due, as a time of day, if that is known.
+    due: Option<i64>,
+}
+
+impl SweepOrder {
+    /// This node has given up a namespace that keeps `marker`, and has work that is `due` then, if any.
+    pub fn note_release(&mut self, name: &Name, marker: ObjectId, due: Option<i64>, now: Instant) {
+        self.0.insert((name.clone(), marker), Known { seen: now, due });
+    }
+
+    /// A visit that has `succeeded` leaves what is still due to the owner's own marker.
+    pub fn note_visit(&mut self, name: &Name, markers: &[Marker], succeeded: bool, now: Instant) {
+        for marker in markers {
+            let known = self.0.get(&(name.clone(), marker.id));
+            let due = known.and_then(|known| known.due).filter(|_| !succeeded);
+            self.0.insert((name.clone(), marker.id), Known { seen: now, due });
+        }
+    }
+
+    pub fn keep_only(&mut self, listed: &[(Name, Marker)]) {
+        let present = BTreeSet::from_iter(listed.iter().map(|(name, marker)| (name, marker.id)));
+        self.0.retain(|(name, marker), _| present.contains(&(name, *marker)));
+    }
+
+    /// Namespaces are visited in the order of this. Among equals, the one that was seen last goes last, so
+    /// sweeps that are cut short still come to all. Any reminder among `markers` is due.
+    pub fn rank(
+        &self,
+        name: &Name,
+        markers: &[Marker],
+        wall_time: i64,
+    ) -> (Urgency, Option<Instant>) {
+        let known = |marker: &Marker| self.0.get(&(name.clone(), marker.id));
+        let urgency = |marker: &Marker| match known(marker) {
+            _ if marker.due.is_some() => Urgency::Due,
+            Some(Known { due: Some(due), .. }) if *due <= wall_time => Urgency::Due,
+            Some(_) => Urgency::CanWait,
+            None => Urgency::Unknown,
+        };
+        let last_seen = markers.iter().filter_map(known).map(|known| known.seen).max();
+        (markers.iter().map(urgency).min().unwrap_or(Urgency::CanWait), last_seen)
+    }
+}
