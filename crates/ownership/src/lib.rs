@@ -13,6 +13,7 @@
 //! The model leaves out how `registry` shares openings among requests, creation and deletion,
 //! rejoining, and progress, for which we rely on the simulation. `model/README.md` has the full list.
 
+mod census;
 mod claim;
 mod controller;
 mod copy;

@@ -1,7 +1,7 @@
 //! Finishing the indexing, purging and deleting that an owner left undone.
 //!
 //! Nobody may ever ask for such a namespace again, and its deleted rows would then stay for ever.
-//! This is the only collection that lists the bucket.
+//! What escapes the markers is left to the [census](crate::census).
 //!
 //! A sweep runs after the cluster has lost a node, and otherwise rarely. It *visits* each namespace
 //! that has a marker other than its owner's: it opens it, which gets its tail indexed and whatever is

@@ -19,7 +19,7 @@ use crate::head::Head;
 use crate::paths;
 
 /// The most that a bucket lists in one request.
-const PAGE_KEYS: usize = 1000;
+pub const PAGE_KEYS: usize = 1000;
 
 /// Heads that a listing reads at once.
 const CONCURRENT_READS: usize = 128;

@@ -66,6 +66,11 @@ pub fn prefix(name: &Name) -> String {
     format!("{NAMESPACES}{name}/")
 }
 
+/// The namespace under whose [`prefix`] `key` lies.
+pub fn namespace_of(key: &str) -> Option<Name> {
+    Name::new(key.strip_prefix(NAMESPACES)?.split_once('/')?.0).ok()
+}
+
 /// An immutable object of a namespace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Part {

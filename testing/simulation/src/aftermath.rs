@@ -97,7 +97,7 @@ fn check_that_heads_and_segments_agree(client: &Client, namespaces: &Marks) {
     let is_segment = |key: &&String| key.contains("/segments/");
     for key in objects.keys().filter(is_segment).filter(|key| namespaces.contains_key(owner(key))) {
         let is_needed = read.contains(key) || named.contains(key);
-        assert!(is_needed || is_stray(client, key), "garbage: no head names {key}");
+        assert!(is_needed, "garbage: no head names {key}");
     }
 }
 
@@ -121,7 +121,7 @@ async fn check_unprompted_purge(workload: &Workload) {
     let files = unnamed_cache_files(&client.fleet);
     let in_merges = await_running_merges(client, &objects).await;
     let live = read_everything(workload).await;
-    if let Some(garbage) = find_stale_rows(client, &objects, &live, &in_merges) {
+    if let Some(garbage) = find_stale_rows(&objects, &live, &in_merges) {
         panic!("garbage: at the deadline, with no request since the faults, {garbage}");
     }
     for (file, body) in files {
@@ -153,8 +153,7 @@ fn unnamed_cache_files(fleet: &Fleet) -> Vec<(FileName, Bytes)> {
 async fn await_running_merges(client: &Client, objects: &Objects) -> BTreeSet<String> {
     let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
     let unnamed = |objects: &Objects| {
-        let segments =
-            objects.keys().filter(|it| it.contains("/segments/") && !is_stray(client, it));
+        let segments = objects.keys().filter(|it| it.contains("/segments/"));
         let unnamed = segments.filter(|key| !storage.named_segments(owner(key)).contains(key));
         BTreeSet::from_iter(unnamed.cloned())
     };
@@ -230,15 +229,13 @@ async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> R
     let chores_end = world.now() + plan.greatest(|settings| settings.purge_within) + CHORES_LIMIT;
     loop {
         let objects = world.storage.plain_contents();
-        let is_chore = |key: &&String| {
-            key.starts_with("chores/") || key.contains("/receipts/") && !is_stray(client, key)
-        };
+        let is_chore = |key: &&String| key.starts_with("chores/") || key.contains("/receipts/");
         let chore = objects.keys().find(is_chore).filter(|_| is_thorough);
         let mut in_merges = BTreeSet::new();
         if world.now() >= deadline {
             in_merges = await_running_merges(client, &objects).await;
         }
-        let (garbage, limit) = match (find_stale_rows(client, &objects, live, &in_merges), chore) {
+        let (garbage, limit) = match (find_stale_rows(&objects, live, &in_merges), chore) {
             (Some(garbage), _) => (garbage, deadline),
             (None, Some(key)) => (format!("{key} is still there"), chores_end),
             (None, None) => return Ok(()),
@@ -254,7 +251,6 @@ async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> R
 /// way in which it does not, a line each, so that a harmless finding cannot hide a deleted row.
 /// The segments that are `in_merges` may hold live rows again, but no others.
 fn find_stale_rows(
-    client: &Client,
     objects: &Objects,
     live: &Marks,
     in_merges: &BTreeSet<String>,
@@ -262,14 +258,11 @@ fn find_stale_rows(
     let (mut unseen, mut findings) = (live.clone(), Vec::new());
     let mut objects: Vec<_> = objects.iter().collect();
     // Those that may hold copies come last, so that none is held against the segment in use.
-    objects.sort_by_key(|(key, _)| is_stray(client, key) || in_merges.contains(*key));
+    objects.sort_by_key(|(key, _)| in_merges.contains(*key));
     for (key, body) in objects {
         let Some(unseen) = unseen.get_mut(owner(key)) else { continue };
         let mut marks = BTreeSet::from_iter(wire::marks(body));
         marks.retain(|mark| !(key.contains("/segments/") && unseen.remove(mark)));
-        if is_stray(client, key) {
-            continue;
-        }
         let (copies, dead): (Vec<_>, Vec<_>) =
             marks.into_iter().partition(|mark| live[owner(key)].contains(mark));
         if !dead.is_empty() {
@@ -293,13 +286,6 @@ pub fn dead_cache_files(fleet: &Fleet, address: usize) -> Vec<FileName> {
         head.iter().flat_map(Head::segments).any(|segment| segment.contents == file.segment)
     };
     fleet.disk(address).files().into_iter().filter(|file| !is_named(file)).collect()
-}
-
-/// Collection assumes that a PUT lands within a documented time or never. Runs break that on
-/// purpose, to show that it costs no answer; what it may cost is that one object's space.
-fn is_stray(client: &Client, key: &str) -> bool {
-    let limit = (client.fleet.plan.settings.purge_within / 4).max(ms(10_000));
-    client.fleet.world.storage.is_stray(key, limit)
 }
 
 /// The namespace that an object belongs to.

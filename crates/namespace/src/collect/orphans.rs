@@ -56,7 +56,7 @@ impl Collector {
         // Whether its segment was published or given up, an upload that is not awaited is of no use.
         let is_stale_upload = |key: &String| {
             let target = parse_upload_note(key).and_then(|(object, _)| Part::parse(name, object));
-            matches!(target, Some(Part::Segment(id))
+            matches!(target, Some(Part::Segment(id) | Part::Receipts(id) | Part::Checkpoint(id))
             if Epoch::of(id) <= *epoch && !self.is_open(id))
         };
         let uploads: Vec<String> =

@@ -111,8 +111,6 @@ pub struct Storage {
     downloaded_bytes: Mutex<BTreeMap<usize, usize>>,
     /// Each time that a head was about to be swapped, with the segments that it named.
     past_heads: Mutex<Vec<(Duration, Vec<String>)>>,
-    /// For each key, how long the PUT that made it travelled, if its sender never saw the reply.
-    strays: Mutex<BTreeMap<String, Duration>>,
     /// What the next read of each key is told, in place of the truth.
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
 }
@@ -127,7 +125,6 @@ impl Default for Storage {
             requests: Mutex::default(),
             downloaded_bytes: Mutex::default(),
             past_heads: Mutex::default(),
-            strays: Mutex::default(),
             lies: Mutex::default(),
         }
     }
@@ -171,12 +168,6 @@ impl Storage {
     /// How much the processes at `address` have read from the bucket so far.
     pub fn downloaded_bytes(&self, address: usize) -> usize {
         self.downloaded_bytes.lock().get(&address).copied().unwrap_or(0)
-    }
-
-    /// Whether the object was stored by a PUT that travelled for longer than `limit`, and that
-    /// its sender gave up on or did not live to see answered.
-    pub fn is_stray(&self, key: &str, limit: Duration) -> bool {
-        self.strays.lock().get(key).is_some_and(|&travelled| travelled > limit)
     }
 
     /// An object's body at this moment.
@@ -385,22 +376,16 @@ impl Store for Connection {
         let conflicts = when != Precondition::None && self.happens(|weather| weather.conflict);
         let Self { world, address: from } = self.clone();
         world.note(&body);
-        let (sent, name) = (world.now(), key.clone());
         let apply = async move {
             let named = key.strip_prefix(paths::HEADS).map(|it| world.storage.named_segments(it));
             world.storage.past_heads.lock().extend(named.map(|named| (world.now(), named)));
             let objects = world.storage.objects_for(from);
             let put = objects.put(&key, body, when);
             let outcome = if conflicts { Err(StoreError::Refused) } else { put.await };
-            if outcome.is_ok() {
-                world.storage.strays.lock().insert(key.clone(), world.now() - sent);
-            }
             tracing::debug!(from, key, is_saved = outcome.is_ok(), "put");
             outcome
         };
-        let tag = self.write(trip, apply).await?;
-        self.world.storage.strays.lock().remove(&name);
-        Ok(tag)
+        self.write(trip, apply).await
     }
 
     /// The original is read at the last moment, so it must stay for as long as the request travels.
@@ -412,20 +397,13 @@ impl Store for Connection {
             let bytes = world.storage.read(original).map_or(0, |body| body.len() as u64);
             trip.legs[0] += ms(bytes * 1_000 / bytes_per_second);
         }
-        let (sent, original, name) = (world.now(), original.to_owned(), key.to_owned());
+        let (original, name) = (original.to_owned(), key.to_owned());
         let apply = async move {
             let is_saved = world.storage.objects_for(from).copy(&original, &name).await?;
             tracing::debug!(from, original, key = name, is_saved, "copy");
-            if is_saved {
-                world.storage.strays.lock().insert(name, world.now() - sent);
-            }
             Ok(is_saved)
         };
-        let is_saved = self.write(trip, apply).await?;
-        if is_saved {
-            self.world.storage.strays.lock().remove(key);
-        }
-        Ok(is_saved)
+        self.write(trip, apply).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
