@@ -228,8 +228,8 @@ fn a_full_node_purges_what_it_inherits_by_the_deadline() {
 }
 
 /// Leaves a node of two places with `count` namespaces to sweep before it comes to `NAME`, and with both
-/// places taken. It gives their names, in the sweep's order.
-async fn inherit_on_a_full_node(client: &Client, count: usize) -> Vec<String> {
+/// places taken.
+async fn inherit_on_a_full_node(client: &Client, count: usize) {
     let mut names = Vec::from_iter((0..count).map(|index| format!("left-{index:02}")));
     names.push(NAME.into());
     for name in &names {
@@ -240,7 +240,6 @@ async fn inherit_on_a_full_node(client: &Client, count: usize) -> Vec<String> {
     for name in ["busy-1", "busy-2"] {
         client.perform(name, upsert(client, [0], 0)).await;
     }
-    names
 }
 
 fn two_places(plan: &mut Plan) {
@@ -259,8 +258,24 @@ fn unused_namespaces_give_their_places_to_a_sweep_that_waits() {
 #[test]
 fn visits_get_a_place_in_the_order_in_which_they_began_to_wait() {
     tell(two_places, async |client| {
-        let storage = &client.fleet.world.storage;
-        let names = inherit_on_a_full_node(client, 20).await;
+        let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+        let names = Vec::from_iter((0..21).map(|index| format!("left-{index:02}")));
+        for name in &names {
+            client.perform(name, upsert(client, [7], 0)).await;
+            client.await_index(name).await;
+        }
+        // With no indexer, these keep seven of the sweep's eight places.
+        let indexer = fleet.plan.nodes;
+        fleet.kill(indexer);
+        for index in 0..7 {
+            client.perform(&format!("held-{index}"), upsert(client, [7], 0)).await;
+        }
+        fleet.kill(0);
+        fleet.start(0);
+        fleet.settle().await;
+        for name in ["busy-1", "busy-2"] {
+            client.perform(name, upsert(client, [0], 0)).await;
+        }
         storage.take_requests();
         // Both stay in use, so the sweep has one place.
         for _ in 0..60 {
