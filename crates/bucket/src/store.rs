@@ -90,7 +90,7 @@ impl Progress {
     }
 
     /// By all of the call's attempts together.
-    pub(crate) fn received_bytes(&self) -> u64 {
+    pub fn received_bytes(&self) -> u64 {
         self.received_bytes.load(Ordering::Relaxed)
     }
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::{Bytes, BytesMut};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::list::PaginatedListOptions;
 use object_store::path::Path;
@@ -185,10 +186,45 @@ impl CloudStore {
             }
             Ok((!part.is_empty()).then(|| (part.freeze(), chunks)))
         });
-        let parts = parts.boxed();
-        let upload = Upload::begin(&self.client, self.path(to)?).await?;
-        upload.finish(parts, 1, &Progress::default()).await?;
-        self.confirm_upload(to, bytes).await.map(|()| true)
+        self.upload(to, bytes, (parts.boxed(), 1), &Progress::default()).await.map(|()| true)
+    }
+
+    /// Stores so many `bytes` in parts, under a note that lets others abort the upload.
+    async fn upload(
+        &self,
+        key: &str,
+        bytes: u64,
+        (parts, max_in_flight): (BoxStream<'_, Result<Bytes, StoreError>>, usize),
+        progress: &Progress,
+    ) -> Result<(), StoreError> {
+        let upload = Upload::begin(&self.client, self.path(key)?).await?;
+        let note = upload_note::key(key, &upload.id);
+        self.put(&note, Bytes::new(), Precondition::None).await?;
+        let finished = upload.finish(parts, max_in_flight, progress).await;
+        if finished.is_err() && self.provider == Provider::Azure {
+            // Azure takes parts even after an abort, which may be why they could not be joined.
+            let _ = self.put(&note, Bytes::new(), Precondition::None).await;
+        }
+        finished?;
+        self.confirm_upload(key, bytes).await?;
+        self.delete_objects(&[note]).await
+    }
+
+    /// Discards the parts of the upload `id` to `key`.
+    async fn abort(&self, key: &str, id: String) -> Result<(), StoreError> {
+        // Azure has no call for it, but discards them when a blob is put under their name. If there is
+        // one already, they hold its own bytes, and go with it.
+        if self.provider == Provider::Azure {
+            return match self.put(key, Bytes::new(), Precondition::Absent).await {
+                Ok(_) => self.delete_objects(&[key.to_owned()]).await,
+                Err(StoreError::Refused) => Ok(()),
+                Err(error) => Err(error),
+            };
+        }
+        match self.client.abort_multipart(&self.path(key)?, &id).await {
+            Err(error) if !error.to_string().contains("<Code>NoSuchUpload") => Err(failed(error)),
+            _ => Ok(()),
+        }
     }
 
     /// The key that is `prefix` itself, which the library leaves out of Azure's listings.
@@ -294,17 +330,7 @@ impl Store for CloudStore {
     ) -> Result<(), StoreError> {
         let part = |start: usize| Ok(body.slice(start..body.len().min(start + upload::PART_BYTES)));
         let parts = stream::iter((0..body.len()).step_by(upload::PART_BYTES)).map(part).boxed();
-        let upload = Upload::begin(&self.client, self.path(key)?).await?;
-        // A note lets others abort the upload, which Azure has no way to do.
-        if self.provider == Provider::Azure {
-            upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT, progress).await?;
-            return self.confirm_upload(key, body.len() as u64).await;
-        }
-        let note = upload_note::key(key, &upload.id);
-        self.put(&note, Bytes::new(), Precondition::None).await?;
-        upload.finish(parts, UPLOAD_PARTS_IN_FLIGHT, progress).await?;
-        self.confirm_upload(key, body.len() as u64).await?;
-        self.delete_objects(&[note]).await
+        self.upload(key, body.len() as u64, (parts, UPLOAD_PARTS_IN_FLIGHT), progress).await
     }
 
     async fn copy(&self, from: &str, to: &str) -> Result<bool, StoreError> {
@@ -321,12 +347,7 @@ impl Store for CloudStore {
 
     async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         for (object, id) in keys.iter().filter_map(|key| parse_upload_note(key)) {
-            match self.client.abort_multipart(&self.path(object)?, &id).await {
-                Err(error) if !error.to_string().contains("<Code>NoSuchUpload") => {
-                    return Err(failed(error));
-                }
-                _ => {}
-            }
+            self.abort(object, id).await?;
         }
         self.delete_objects(keys).await
     }

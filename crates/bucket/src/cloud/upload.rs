@@ -1,5 +1,5 @@
 //! An upload in parts. If it is dropped incomplete, its parts are discarded: no listing shows them,
-//! but they are billed. Azure has no way to ask for that, and discards them itself after a week.
+//! but they are billed. On Azure that is left to whoever deletes the upload's note.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -12,7 +12,7 @@ use freshet_bucket::{
 use freshet_emulator::{Config, Emulator, Faults, Latency, Profile};
 use freshet_host::Host;
 use freshet_local::{Azurite, ExternalBucket, Seaweed};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, stream};
 use tempfile::TempDir;
 
@@ -70,6 +70,64 @@ async fn azurite_keeps_the_contract() {
     for key in ["heads/a.", "namespaces/a./log"] {
         assert!(store.put(key, "body".into(), Precondition::None).await.is_err(), "{key}");
     }
+}
+
+/// Starts an upload of twelve parts, and leaves it standing once it has sent some.
+async fn stall_an_upload<'a>(
+    store: &'a dyn Store,
+    progress: &'a Progress,
+) -> BoxFuture<'a, Result<(), StoreError>> {
+    let mut upload = store.put_large("large", Bytes::from(vec![7; 96 << 20]), progress);
+    send_a_part(&mut upload, progress).await;
+    upload
+}
+
+async fn send_a_part(upload: &mut BoxFuture<'_, Result<(), StoreError>>, progress: &Progress) {
+    let before = progress.received_bytes();
+    while progress.received_bytes() == before {
+        assert!(futures::poll!(&mut *upload).is_pending(), "the upload ended");
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn keys(store: &dyn Store) -> Vec<String> {
+    store.list("", None, 10).await.unwrap().into_iter().map(|listed| listed.key).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Azurite; `scripts/test rust` installs it and runs this"]
+async fn on_azure_an_unfinished_upload_is_listed_and_its_parts_can_be_discarded() {
+    let data = TempDir::new().unwrap();
+    let server = Azurite::start(data.path()).await.unwrap();
+    let (store, progress) = (&*connect(&server.bucket(), ""), Progress::default());
+    let upload = stall_an_upload(store, &progress).await;
+    let notes = keys(store).await;
+    assert_eq!(notes.len(), 1, "the upload left no note");
+    store.delete(&notes).await.unwrap();
+    assert!(upload.await.is_err(), "the first parts were still there");
+    assert_eq!(keys(store).await, notes, "the later parts have no note");
+
+    // A note that outlives its upload costs the object nothing.
+    store.put("large", "whole".into(), Precondition::None).await.unwrap();
+    store.delete(&notes).await.unwrap();
+    assert_eq!(store.get("large", None).await.unwrap().unwrap().body, "whole");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs Azurite; `scripts/test rust` installs it and runs this"]
+#[should_panic(expected = "known bug azure_parts_stay")]
+async fn on_azure_parts_that_are_sent_after_an_abort_are_listed_though_their_sender_dies() {
+    let data = TempDir::new().unwrap();
+    let server = Azurite::start(data.path()).await.unwrap();
+    let (store, progress) = (&*connect(&server.bucket(), ""), Progress::default());
+    let mut upload = stall_an_upload(store, &progress).await;
+    store.delete(&keys(store).await).await.unwrap();
+    // At most four parts were on their way, so one of the next five is sent only now.
+    while progress.received_bytes() < 48 << 20 {
+        send_a_part(&mut upload, &progress).await;
+    }
+    std::mem::forget(upload);
+    assert!(!keys(store).await.is_empty(), "known bug azure_parts_stay");
 }
 
 /// This runs our code for Google, but shows nothing about their service.
