@@ -22,6 +22,7 @@ mod receipts;
 mod regressions;
 mod resends;
 mod spreading;
+mod thorough_purging;
 mod traps;
 
 use std::time::Duration;

@@ -1,0 +1,23 @@
+# Purges missed their deadline behind merges that could wait, and on small nodes
+
+- **Status:** fixed
+- **Harm:** broken promise
+- **Test:** `a_purge_does_not_wait_behind_merges_that_could_wait` and `a_node_with_few_places_sweeps_eight_namespaces_at_a_time` in `testing/simulation/tests/scenarios/thorough_purging.rs`; `a_purge_has_a_place_of_its_own_among_the_merges` in `crates/namespace/src/index/schedule.rs`
+
+## How it showed
+
+Beside sixteen namespaces that wanted ordinary merges from an indexer with a slow link, a deleted row was still there after 93 s, against a deadline of 83 s.
+
+## Cause
+
+An indexer took merges in order of arrival. And a node with under 15 places gave its sweeps fewer than the eight that the deadline assumes.
+
+## Fix
+
+A merge that a purge waits for, or soon will, is marked as urgent and [goes first](../../crates/storage/src/job_queue.rs). A namespace may run one such merge beyond its five. An ordinary merge that holds a purge up for longer than its usual time limit is sent anew, as urgent.
+Sweeps have at least eight places of their own. Azure's uploads have [their own page](azure_parts_stay.md).
+
+## Cost
+
+Each ordinary merge may give way for 20 s. One that is sent anew loses its work, once. A small node may have up to seven more namespaces open. A job has a new field.
+A merge that is already running is not interrupted for another namespace's purge, and a job's time limit still includes its wait.
