@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_purge_does_not_wait_behind_merges_that_could_wait` and `a_node_with_few_places_sweeps_eight_namespaces_at_a_time` in `testing/simulation/tests/scenarios/thorough_purging.rs`; `a_purge_has_a_place_of_its_own_among_the_merges` in `crates/namespace/src/index/schedule.rs`
+- **Test:** `a_purge_does_not_wait_behind_merges_that_could_wait`, `a_slow_merge_gives_way_to_a_purge_and_is_done_in_the_end` and `a_node_with_few_places_sweeps_eight_namespaces_at_a_time` in `testing/simulation/tests/scenarios/thorough_purging.rs`; `a_purge_has_a_place_of_its_own_among_the_merges` in `crates/namespace/src/index/schedule.rs`
 
 ## How it showed
 
@@ -15,9 +15,14 @@ An indexer took merges in order of arrival. And a node with under 15 places gave
 ## Fix
 
 A merge that a purge waits for, or soon will, is marked as urgent and [goes first](../../crates/storage/src/job_queue.rs). A namespace may run one such merge beyond its five. An ordinary merge that holds a purge up for longer than its usual time limit is sent anew, as urgent.
+A running merge gives way to a waiting purge once it has taken an eighth of the time to purge within (5 s to 7.5 minutes), and a second for every 6 MiB. Each time, that allowance doubles, so it is done in the end.
 Sweeps have at least eight places of their own. Azure's uploads have [their own page](azure_parts_stay.md).
 
 ## Cost
 
 Each ordinary merge may give way for 20 s. One that is sent anew loses its work, once. A small node may have up to seven more namespaces open. A job has a new field.
-A merge that is already running is not interrupted for another namespace's purge, and a job's time limit still includes its wait.
+A slow merge that gives way loses its work. A job's time limit still includes its wait.
+
+## What failed
+
+Ordering the line was not enough for the case that first showed it. One ordinary merge took over 30 s on that link, and held the memory all that time.

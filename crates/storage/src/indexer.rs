@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::errors::{damaged, missing, unreachable, unreadable};
-use crate::job::{Done, Inputs, Job, JobReply, Work};
+use crate::job::{Done, Inputs, Job, JobReply, Work, gave_way};
 use crate::job_queue::JobQueue;
 use crate::log::read_entries;
 use crate::marker::{last_time_to_put, put_marker, put_while_watched};
@@ -83,6 +83,10 @@ struct Turn {
     directories: Vec<(BlockKey, Block)>,
 }
 
+fn units(work: &Work) -> u64 {
+    work.memory_bytes / MEMORY_UNIT_BYTES + 1
+}
+
 impl Indexer {
     /// `memory_bytes` bounds the jobs that run at once. Owners keep each merge within
     /// [`merge_limit_bytes`]; a job that is too large all the same runs alone in its class.
@@ -109,9 +113,26 @@ impl Indexer {
         envelope::encode(&JobReply(result))
     }
 
+    /// Runs `job` in its turn. A slow merge is given up if a purge is waiting for its memory.
+    pub async fn run(&self, job: Job) -> Result<Done, Error> {
+        // A marker that was saved before a long wait would have to be renewed before the upload.
+        let turn = self.await_turn(&job.source, &job.work).await?;
+        let (class, is_urgent) = (self.class_of(&job.work), job.work.is_urgent);
+        let patience = job.time_before_giving_way();
+        let wanted = async {
+            self.host.sleep(patience).await;
+            class.memory.wanted().await;
+        };
+        tokio::select! {
+            biased;
+            done = self.build_and_store(job, turn) => done,
+            () = wanted, if !is_urgent => Err(gave_way()),
+        }
+    }
+
     /// The owner may be gone by the time of the upload, and we may die straight after it. So a marker
     /// of our own goes first, which leads a sweep to the segment unless the owner hears of it.
-    pub async fn run(&self, job: Job) -> Result<Done, Error> {
+    async fn build_and_store(&self, job: Job, turn: Turn) -> Result<Done, Error> {
         let Job { source, target, output, work, watch_period } = job;
         let Self { host, bucket, .. } = self;
         let markers = Mutex::new(Vec::new());
@@ -121,8 +142,6 @@ impl Indexer {
             markers.lock().push(marker);
             Ok(last_time_to_put(sent, watch_period))
         };
-        // A marker that was saved before a long wait would have to be renewed before the upload.
-        let turn = self.await_turn(&source, &work).await?;
         let ((built, _memory), allowed_until) =
             futures::try_join!(self.build(&source, output, work, turn), mark())?;
         let (doubt, segment) = (Doubt::default(), built.as_ref().map(|built| built.info.clone()));
@@ -135,18 +154,21 @@ impl Indexer {
         Ok(Done { segment, markers })
     }
 
-    /// Waits for the memory that `work` needs, and reads its inputs' directories meanwhile.
-    async fn await_turn(&self, source: &Name, work: &Work) -> Result<Turn, Error> {
-        let units = work.memory_bytes / MEMORY_UNIT_BYTES + 1;
+    fn class_of(&self, work: &Work) -> &Class {
         let is_small =
-            work.memory_bytes <= SMALL_MERGE_BYTES && units <= self.classes[1].units.into();
-        let class = &self.classes[match work.inputs {
+            work.memory_bytes <= SMALL_MERGE_BYTES && units(work) <= self.classes[1].units.into();
+        &self.classes[match work.inputs {
             Inputs::Log { .. } => 0,
             Inputs::Segments(_) if is_small => 1,
             Inputs::Segments(_) => 2,
-        }];
+        }]
+    }
+
+    /// Waits for the memory that `work` needs, and reads its inputs' directories meanwhile.
+    async fn await_turn(&self, source: &Name, work: &Work) -> Result<Turn, Error> {
+        let class = self.class_of(work);
         let reserve = async {
-            let units = units.min(class.units.into()) as u32;
+            let units = units(work).min(class.units.into()) as u32;
             Ok::<_, Error>(class.memory.reserve(&self.host, units, work.is_urgent).await)
         };
         let infos = match &work.inputs {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use freshet_format::ObjectId;
 use freshet_format::envelope::Stored;
-use freshet_model::{Name, Schema};
+use freshet_model::{Error, Name, Schema};
 use freshet_search::{Hidden, SegmentInfo, Share};
 use serde::{Deserialize, Serialize};
 
+use crate::errors::unavailable;
 use crate::position::Position;
 
 /// A job is given up after this, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its memory.
@@ -92,6 +93,20 @@ impl Stored for Job {
 
 impl Stored for JobReply {
     const MAGIC: [u8; 4] = *b"FRJR";
+}
+
+/// Why a job failed that an indexer gave up, because it was slow and held up a purge.
+pub fn gave_way() -> Error {
+    unavailable("the job gave way to a purge")
+}
+
+impl Job {
+    /// For how long it may run before it has to give way to an urgent one. That grows with the time which
+    /// purges have, with its size, and with each try, so that it is done in the end.
+    pub fn time_before_giving_way(&self) -> Duration {
+        let for_bytes = Duration::from_secs(self.work.memory_bytes / SLOWEST_BYTES_PER_SECOND);
+        (self.watch_period / 4 + for_bytes).saturating_mul(self.work.timeout_factor)
+    }
 }
 
 impl Work {

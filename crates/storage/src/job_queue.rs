@@ -49,6 +49,11 @@ impl JobQueue {
         }
     }
 
+    /// Completes once an urgent job is waiting for memory.
+    pub async fn wanted(&self) {
+        let _ = self.urgent_jobs.subscribe().wait_for(|count| *count > 0).await;
+    }
+
     async fn acquire_after_urgent_jobs(&self, units: u32) -> OwnedSemaphorePermit {
         let mut urgent_jobs = self.urgent_jobs.subscribe();
         loop {

@@ -18,7 +18,7 @@ use freshet_search::Snapshot;
 use freshet_storage::checkpoint::{CheckpointInfo, encode_checkpoint};
 use freshet_storage::errors::unreachable;
 use freshet_storage::head::Head;
-use freshet_storage::job::{Work, time_limit};
+use freshet_storage::job::{Work, gave_way, time_limit};
 use freshet_storage::paths::Part;
 use freshet_storage::position::Position;
 use freshet_storage::purging::{PurgeRequest, Purging};
@@ -366,7 +366,7 @@ impl Publisher {
                         lost[kind as usize] = Some(kind);
                     }
                     any_failed = true;
-                    if now >= job.times_out_at {
+                    if now >= job.times_out_at || error == gave_way() {
                         tracing::warn!(namespace = %self.tenure.name, "a job ran out of time");
                         self.schedule.note_timeout();
                     }
