@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_purge_does_not_wait_behind_merges_that_could_wait`, `a_slow_merge_gives_way_to_a_purge_and_is_done_in_the_end` and `a_node_with_few_places_sweeps_eight_namespaces_at_a_time` in `testing/simulation/tests/scenarios/thorough_purging.rs`; `a_purge_has_a_place_of_its_own_among_the_merges` in `crates/namespace/src/index/schedule.rs`
+- **Test:** `a_purge_does_not_wait_behind_merges_that_could_wait` and `a_node_with_few_places_sweeps_eight_namespaces_at_a_time` in `testing/simulation/tests/scenarios/thorough_purging.rs`; `a_slow_job_gives_way_to_an_urgent_one_but_not_for_ever` in `crates/storage/src/indexer.rs`; `a_purge_has_a_place_of_its_own_among_the_merges` in `crates/namespace/src/index/schedule.rs`
 
 ## How it showed
 
@@ -21,8 +21,9 @@ Sweeps have at least eight places of their own. Azure's uploads have [their own 
 ## Cost
 
 Each ordinary merge may give way for 20 s. One that is sent anew loses its work, once. A small node may have up to seven more namespaces open. A job has a new field.
-A slow merge that gives way loses its work. A job's time limit still includes its wait.
+A slow merge that gives way loses its work. An owner allows a merge two more minutes for its wait, or 30 s if it is urgent, and so notices a hung one later.
 
 ## What failed
 
 Ordering the line was not enough for the case that first showed it. One ordinary merge took over 30 s on that link, and held the memory all that time.
+Nor was giving way: the waiting merges ran out of time together and were sent again, and the indexer was evicted a second later, with the purge in hand.

@@ -287,3 +287,36 @@ impl Indexer {
         stream::iter(ranges).map(read).buffer_unordered(CONCURRENT_READS).try_concat().await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_model::{ScalarType, Schema};
+    use freshet_scripted::{Fate, Scripted, ms};
+
+    use super::*;
+
+    /// It takes all of its class's memory, and fails once it has read that its input is missing.
+    fn job(is_urgent: bool, timeout_factor: u32) -> Job {
+        let schema = Arc::new(Schema::new(ScalarType::Uint, vec![], vec![]));
+        let work = Work::fold(schema, [(Epoch(1).start(), 1)].into_iter(), false);
+        let (source, output) = (Name::new("a").unwrap(), Epoch(1).object_id(0));
+        let work = Work { is_urgent, timeout_factor, ..work };
+        Job { target: source.clone(), source, output, work, watch_period: ms(400) }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_job_gives_way_to_an_urgent_one_but_not_for_ever() {
+        let (store, bucket) = Scripted::new();
+        store.weather(|_| Fate::Takes(ms(200)));
+        let indexer = Indexer::new(store.host.clone(), bucket, 1 << 20);
+        let gives_way = async |slow, next| {
+            let (slow, next) = futures::join!(indexer.run(slow), indexer.run(next));
+            assert!(matches!(next.err(), Some(Error::Damaged(_))));
+            slow.err() == Some(gave_way())
+        };
+        assert!(gives_way(job(false, 1), job(true, 1)).await);
+        assert!(!gives_way(job(false, 1), job(false, 1)).await);
+        assert!(!gives_way(job(true, 1), job(true, 1)).await);
+        assert!(!gives_way(job(false, 32), job(true, 1)).await);
+    }
+}

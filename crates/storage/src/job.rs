@@ -17,6 +17,11 @@ use crate::position::Position;
 const MIN_TIME_LIMIT: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_SECOND: u64 = 6 << 20;
 
+/// What a merge may also wait for its turn. Without that, the merges in a long line would run out of time
+/// just after they had begun. An urgent one waits only for others like it, and for a slow one to give way.
+const MERGE_WAIT: Duration = Duration::from_secs(120);
+const URGENT_MERGE_WAIT: Duration = Duration::from_secs(30);
+
 /// A fold holds its entries, their rows, its output and some working copies.
 const FOLD_MEMORY_PER_INPUT_BYTE: u64 = 3;
 
@@ -156,7 +161,12 @@ impl Work {
 
     /// How long the owner waits for the job.
     pub fn time_limit(&self) -> Duration {
-        time_limit(self.memory_bytes, self.timeout_factor)
+        let wait = match self.inputs {
+            Inputs::Log { .. } => Duration::ZERO,
+            Inputs::Segments(_) if self.is_urgent => URGENT_MERGE_WAIT,
+            Inputs::Segments(_) => MERGE_WAIT,
+        };
+        time_limit(self.memory_bytes, self.timeout_factor) + wait
     }
 
     /// Its label in metrics.

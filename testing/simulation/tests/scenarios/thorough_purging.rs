@@ -206,43 +206,21 @@ fn a_purge_does_not_wait_behind_merges_that_could_wait() {
     };
     tell(adjust, async |client| {
         let (fleet, world) = (&client.fleet, &client.fleet.world);
-        let others = Vec::from_iter((0..40).map(|number| format!("other-{number}")));
-        put(client, CASES, ids(0..20).chain([SECRET.into()]), 500).await;
-        join_all(others.iter().map(|name| put(client, name, ids(0..100), 1_000))).await;
-        sleep(ms(60_000)).await;
-        // Each now wants a merge that takes five seconds, and the indexer has room for one at a time.
-        let slow = Weather { bytes_per_second: Some(40_000), ..Weather::fair(5..=10) };
-        world.storage.set_weather(slow);
-        join_all(others.iter().map(|name| put(client, name, ids(100..101), 16))).await;
-        sleep(ms(30_000)).await;
+        let others = Vec::from_iter((0..100).map(|number| format!("other-{number}")));
+        world.storage.set_weather(Weather::fair(2..=4));
+        put(client, CASES, ids(0..20).chain([SECRET.into()]), 100).await;
+        for row in 0..2 {
+            sleep(ms(10_000)).await;
+            join_all(others.iter().map(|name| put(client, name, ids(row..row + 1), 100))).await;
+        }
+        // Each is folded, and then wants a merge. Those take over a second each, one at a time.
+        sleep(ms(4_500)).await;
+        world.storage.set_weather(Weather::fair(600..=700));
+        sleep(ms(2_000)).await;
         write(client, CASES, json!({"deletes": [SECRET]})).await;
         sleep(purge_deadline(&fleet.plan.settings)).await;
         assert_eq!(holders(client, SECRET), [""; 0]);
         world.storage.set_weather(Weather::fair(100..=200));
-    });
-}
-
-#[test]
-fn a_slow_merge_gives_way_to_a_purge_and_is_done_in_the_end() {
-    let adjust = |plan: &mut Plan| {
-        (plan.settings.purge_within, plan.indexer_memory_bytes) = (ms(20_000), 8 << 20);
-    };
-    tell(adjust, async |client| {
-        let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
-        let others = Vec::from_iter((0..8).map(|number| format!("other-{number}")));
-        put(client, CASES, ids(0..20).chain([SECRET.into()]), 100).await;
-        join_all(others.iter().map(|name| put(client, name, ids(0..250), 1_000))).await;
-        sleep(ms(30_000)).await;
-        // Each now wants a merge that takes about a minute, and the indexer has room for one at a time.
-        storage.set_weather(Weather { bytes_per_second: Some(10_000), ..Weather::fair(5..=10) });
-        join_all(others.iter().map(|name| put(client, name, ids(250..251), 16))).await;
-        sleep(ms(40_000)).await;
-        write(client, CASES, json!({"deletes": [SECRET]})).await;
-        sleep(purge_deadline(&fleet.plan.settings)).await;
-        assert_eq!(holders(client, SECRET), [""; 0]);
-        storage.set_weather(Weather::fair(100..=200));
-        sleep(ms(60_000)).await;
-        assert!(others.iter().all(|name| storage.named_segments(name).len() == 1));
     });
 }
 
