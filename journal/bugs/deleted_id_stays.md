@@ -6,7 +6,7 @@
 
 ## How it showed
 
-In a namespace larger than one merge, with about 50 overwrites a second, a deleted id was still in a segment after both.
+In a namespace larger than one merge, with about 50 overwrites a second, a deleted id was still in a segment after both. The case now passes.
 
 ## Cause
 

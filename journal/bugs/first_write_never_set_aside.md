@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A large node died just after a namespace's first log entry had landed. The small nodes that were left died opening it, 260 times in 451 s, and a `DELETE` never succeeded.
+A large node died just after a namespace's first log entry had landed. The small nodes that were left died opening it, 260 times in 451 s, and a `DELETE` never succeeded. The case now passes.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An owner was frozen with its clocks, and replaced. It woke, put entries beyond its seal, and died. They outlasted the namespace's deletion.
+An owner was frozen with its clocks, and replaced. It woke, put entries beyond its seal, and died. They outlasted the namespace's deletion. The case now passes.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One attempt at a log entry was held up for 40 s, by when the namespace had been deleted and its markers had gone.
+One attempt at a log entry was held up for 40 s, by when the namespace had been deleted and its markers had gone. The case now passes.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Beside sixteen namespaces that wanted ordinary merges from an indexer with a slow link, a deleted row was still there after 93 s, against a deadline of 83 s.
+Beside sixteen namespaces that wanted ordinary merges from an indexer with a slow link, a deleted row was still there after 93 s, against a deadline of 83 s. The case now passes.
 
 ## Cause
 

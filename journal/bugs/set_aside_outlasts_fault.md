@@ -6,7 +6,7 @@
 
 ## How it showed
 
-The only indexer was killed again and again for two minutes, or kept losing the bucket. Beside a healthy one, the full backlog then refused writes for 62-79 s more.
+The only indexer was killed again and again for two minutes, or kept losing the bucket. Beside a healthy one, the full backlog then refused writes for 62-79 s more. The case now passes.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-The bucket refused four requests in five for nine minutes, and no process stopped. 30 s later, 19 of 48 namespaces were still set aside.
+The bucket refused four requests in five for nine minutes, and no process stopped. 30 s later, 19 of 48 namespaces were still set aside. The case now passes.
 
 ## Cause
 
