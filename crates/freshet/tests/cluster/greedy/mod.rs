@@ -92,6 +92,8 @@ async fn a_reply_is_charged_for_the_names_in_its_rows() {
     let names = (0..200).map(|number| (format!("{}{number:03}", "\u{1}".repeat(125)), 1));
     let query = json!({"top_k": 10_000, "compute_attributes": Value::from_iter(names)});
     assert_answered(site.attack("/query", query, 1).await, &[413, 429]);
+    // A node that only stopped the query on running short would have come near its limit.
+    assert!(site.cluster.node(0).usage().unwrap().peak_resident_bytes < 600 * MIB as u64);
 }
 
 #[tokio::test]
