@@ -6,7 +6,7 @@
 
 ## How it showed
 
-A node and an indexer shared two cores with two busy programs. Two writes of 40,000 vectors were still not indexed after 420 s.
+A node and an indexer shared two cores with two busy programs. Two writes of 40,000 vectors were still not indexed after 420 s. The case now passes.
 
 ## Cause
 

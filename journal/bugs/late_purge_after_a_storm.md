@@ -13,7 +13,7 @@ In one check from outside, on nodes with five places, 22 segments held deleted r
 A namespace keeps its marker while it has receipts, which age only while it has an owner. So after a storm every sweep opened every namespace that had been made or deleted in it, for about a second each.
 With eight places a node visited two a second, in the order of their names, and work that fell due meanwhile waited for the next sweep.
 A namespace that is released before it is indexed needs two visits: one to fold it and date its hidden rows, and one to purge them. In eight repeats of that check on `2dae3d4` with fuller logs, a sweep took from 30 s to two minutes, and the namespace waited up to 47 s for its first visit.
-None of the eight missed the deadline, and the first run's record was not kept. So this cause is shown by the simulation's story, which fails on the old code, and only inferred for that run.
+None of the eight missed the deadline, and the first run's record was not kept. So this cause is shown by the simulation's story, which fails on the old code, and only inferred for that run. With the fix, one such run held.
 
 ## Fix
 

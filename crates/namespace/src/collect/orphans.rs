@@ -39,6 +39,7 @@ impl Collector {
         };
         let orphans = listed.iter().filter_map(|Listed { key, bytes }| match orphan(key)? {
             part if planted("collect-seals") => Some(part),
+            Part::Segment(_) if planted("leak-merged-segments") => None,
             Part::Log(_) if *bytes == SEAL_BYTES => None,
             part => Some(part),
         });
