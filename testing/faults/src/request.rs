@@ -57,7 +57,7 @@ pub struct Batch {
     pub patches: Vec<u64>,
     pub deletes: Vec<u64>,
     pub upsert_if: Option<Condition>,
-    /// Patches and deletes by id apply only to rows with this tag.
+    /// Patches and deletes by id apply only to rows with this tag, unless a filter of their kind is there.
     pub change_if_tagged: Option<u64>,
 }
 
@@ -180,6 +180,16 @@ fn tagged(tag: u64) -> Value {
 }
 
 impl Batch {
+    /// The condition of its patches by id. The API refuses one beside a filter of the same kind.
+    pub fn patch_if_tagged(&self) -> Option<u64> {
+        self.change_if_tagged.filter(|_| self.patch_tagged.is_none())
+    }
+
+    /// Likewise, of its deletes by id.
+    pub fn delete_if_tagged(&self) -> Option<u64> {
+        self.change_if_tagged.filter(|_| self.delete_tagged.is_none())
+    }
+
     fn render(&self) -> Value {
         let Self { stamp, tag, .. } = *self;
         let row = |id, tag| json!({"id": id, "vector": [stamp, 1], "stamp": stamp, "tag": tag});
@@ -204,13 +214,15 @@ impl Batch {
             };
         }
         let patch = |id| json!({"id": id, "patched": stamp, "tag": tag});
-        let changes: [(_, _, Vec<Value>); 2] = [
-            ("patch_rows", "patch_condition", self.patches.iter().map(patch).collect()),
-            ("deletes", "delete_condition", self.deletes.iter().map(|id| json!(id)).collect()),
+        let patches = Vec::from_iter(self.patches.iter().map(patch));
+        let deletes = Vec::from_iter(self.deletes.iter().map(|id| json!(id)));
+        let changes = [
+            ("patch_rows", "patch_condition", patches, self.patch_if_tagged()),
+            ("deletes", "delete_condition", deletes, self.delete_if_tagged()),
         ];
-        for (field, condition, rows) in changes.into_iter().filter(|change| !change.2.is_empty()) {
+        for (field, condition, rows, only) in changes.into_iter().filter(|it| !it.2.is_empty()) {
             body[field] = rows.into();
-            if let Some(old) = self.change_if_tagged {
+            if let Some(old) = only {
                 body[condition] = tagged(old);
             }
         }

@@ -144,7 +144,8 @@ fn oldest(rows: &Rows) -> Rows {
 impl Counts {
     /// An unconditional delete by id may count a row that was not there.
     fn describes(self, did: Self, batch: &Batch) -> bool {
-        let unread = if batch.change_if_tagged.is_none() { batch.deletes.len() as u64 } else { 0 };
+        let unread =
+            if batch.delete_if_tagged().is_none() { batch.deletes.len() as u64 } else { 0 };
         (self.rows_upserted, self.rows_patched) == (did.rows_upserted, did.rows_patched)
             && (did.rows_deleted..=did.rows_deleted + unread).contains(&self.rows_deleted)
     }
@@ -173,8 +174,8 @@ fn apply(
         let matching = rows.iter().filter(|(id, row)| Some(row.tag) == old && !missed.contains(id));
         matching.map(|(id, _)| *id).collect()
     };
-    let named = |rows: &Rows, ids: &[u64]| -> Vec<u64> {
-        let passes = |row: &Row| batch.change_if_tagged.is_none_or(|old| row.tag == old);
+    let named = |rows: &Rows, ids: &[u64], only: Option<u64>| -> Vec<u64> {
+        let passes = |row: &Row| only.is_none_or(|old| row.tag == old);
         ids.iter().copied().filter(|id| rows.get(id).is_some_and(passes)).collect()
     };
     let mut delete = |rows: &mut Rows, ids: Vec<u64>| {
@@ -191,7 +192,8 @@ fn apply(
     delete(&mut rows, ids);
     let ids = tagged(&rows, batch.patch_tagged);
     patch(&mut rows, ids);
-    let (deletes, patches) = (named(&rows, &batch.deletes), named(&rows, &batch.patches));
+    let deletes = named(&rows, &batch.deletes, batch.delete_if_tagged());
+    let patches = named(&rows, &batch.patches, batch.patch_if_tagged());
     delete(&mut rows, deletes);
     patch(&mut rows, patches);
     for id in &batch.upserts {

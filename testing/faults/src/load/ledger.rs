@@ -200,7 +200,7 @@ fn any_batch(session: &Session) -> Batch {
     let mut ids: Vec<u64> = (0..LEDGER_ROWS).collect();
     ids.shuffle(&mut rand::rng());
     let mut take = |most| ids.split_off(ids.len() - random_range(0..=most));
-    let mut batch = Batch {
+    Batch {
         keyed: random_bool(0.5),
         delete_tagged: tag(0.08),
         patch_tagged: tag(0.08),
@@ -215,14 +215,5 @@ fn any_batch(session: &Session) -> Batch {
         },
         change_if_tagged: tag(0.3),
         ..blank(session)
-    };
-    // The API refuses a condition that a filter beside it would ignore.
-    let (deletes, patches) = (batch.delete_tagged.is_some(), batch.patch_tagged.is_some());
-    if deletes && !batch.deletes.is_empty() || patches && !batch.patches.is_empty() {
-        batch.change_if_tagged = None;
     }
-    if (deletes || patches) && batch.upserts.is_empty() {
-        batch.upsert_if = None;
-    }
-    batch
 }
