@@ -22,4 +22,9 @@ and a batch that gives a column its type goes alone.
 
 ## Cost
 
-Some files now need `--schema`, such as CSV with prices like `12.50`. In NDJSON, a misspelt `--drop-column` shows at once only if it differs in case; otherwise the import fails at its end.
+Some files now need `--schema`, such as CSV with prices like `12.50`.
+
+## Attempts to break it
+
+Its script passes on a release build. Eight more files of odd numbers, repeated ids and empty arrays found [import_nulls_empty_array](import_nulls_empty_array.md). A misspelt name in NDJSON is
+[import_keeps_dropped_column](import_keeps_dropped_column.md). A number with a point or an exponent still becomes the nearest float, so `1e-400` is 0, as in any write.

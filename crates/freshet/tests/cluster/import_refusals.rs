@@ -53,6 +53,8 @@ async fn a_file_that_cannot_be_kept_as_it_is_is_refused() {
         (format!("{} --attributes -", vectors(&folder)), "cannot be a pipe"),
         (format!("{} --attributes {twin}", vectors(&folder)), "two columns are named `vector`"),
         (format!("{} --drop-column a", vectors(&folder)), "no column `a`"),
+        (format!("{FILES}/close96.parquet --id-column at"), "`at` has INT96 times"),
+        (format!(r#"{FILES}/close96.parquet --schema {{"at":"string"}}"#), "`at` has INT96 times"),
         (format!("{FILES}/twins.parquet"), "two columns are named `a`"),
         (format!("{FILES}/twins.parquet --drop-column a --drop-column A"), "no column `A`"),
     ];
@@ -95,6 +97,50 @@ async fn what_is_declared_is_imported_as_declared() {
     tool(&cluster, &format!("import npy {} --attributes {rows}", vectors(&folder))).await.ok();
     let expected = [json!({"id": 0, "n": [], "vector": [0.0]}), json!({"id": 1, "vector": [0.0]})];
     assert_eq!(exported(&cluster, "npy").await.1, expected);
+}
+
+#[tokio::test]
+async fn a_parquet_time_keeps_every_digit_as_an_id_or_a_string() {
+    let cluster = Cluster::start(1, &[]).await;
+    let flags = r#"--id-column at --schema {"nanos":"string"}"#;
+    tool(&cluster, &format!("import close {FILES}/close.parquet {flags}")).await.ok();
+    let expected = [
+        json!({"id": "1969-12-31T23:59:59.999998000Z", "nanos": "1970-01-01T00:00:00.000000001Z"}),
+        json!({"id": "1969-12-31T23:59:59.999999000Z", "nanos": "1970-01-01T00:00:00.000000002Z"}),
+    ];
+    assert_eq!(exported(&cluster, "close").await.1, expected);
+}
+
+#[tokio::test]
+async fn an_empty_array_is_kept_though_the_row_that_showed_its_type_is_replaced() {
+    let cluster = Cluster::start(1, &[]).await;
+    let rows = [
+        json!({"id": 1, "a": ["x"], "b": [], "c": [1, 0.5]}),
+        json!({"id": 1, "b": [true], "d": [1]}),
+        json!({"id": 1, "a": [], "b": [], "c": [], "d": []}),
+    ];
+    let text = String::from_iter(rows.iter().map(|row| format!("{row}\n")));
+    tool_with_input(&cluster, "import arrays -", &text).await.ok();
+    let (schema, found) = exported(&cluster, "arrays").await;
+    assert_eq!(found, rows[2..]);
+    let types = ["a", "b", "c", "d"].map(|name| &schema[name]["type"]);
+    assert_eq!(types, ["[]string", "[]bool", "[]float", "[]int"]);
+}
+
+#[tokio::test]
+async fn a_column_to_drop_is_looked_for_before_any_row_of_ndjson_is_sent() {
+    let (cluster, folder) = (Cluster::start(1, &[]).await, Folder::new());
+    let text = "{\"$schema\":{\"id\":\"uint\",\"unused\":\"int\"}}\n{\"id\":1}\n{\"id\":2,\"ssn\":\"078\"}\n";
+    for (name, path) in [("file", save(&folder, "a.ndjson", text)), ("pipe", "-".into())] {
+        let (line, input) =
+            (format!("import {name} {path} --batch-bytes 1"), if path == "-" { text } else { "" });
+        let misspelt = format!("{line} --drop-column sn");
+        tool_with_input(&cluster, &misspelt, input).await.failed("no column `sn`");
+        assert_eq!(cluster.client(0).metadata(name).await.unwrap().status, 404);
+        let right = format!("{line} --drop-column ssn --drop-column unused");
+        tool_with_input(&cluster, &right, input).await.ok();
+        assert_eq!(exported(&cluster, name).await.1, [json!({"id": 1}), json!({"id": 2})]);
+    }
 }
 
 #[tokio::test]

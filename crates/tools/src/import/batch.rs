@@ -8,6 +8,7 @@ use serde_json::Value;
 use serde_json::value::to_raw_value;
 use uuid::Uuid;
 
+use super::preamble::overlay;
 use super::types::Types;
 use crate::source::{Declarations, Record, SCHEMA_KEY};
 
@@ -19,7 +20,7 @@ const MAX_BATCH_ROWS: usize = 10_000;
 pub(super) struct Batch {
     /// Which ones, counting from zero.
     pub span: Range<u64>,
-    /// The schema line that came just before them.
+    /// The schema line that came just before them, and the types of their empty arrays.
     pub schema: Option<Declarations>,
     /// Whether some column gets its type from them.
     pub gives_type: bool,
@@ -103,6 +104,12 @@ impl Batcher {
     /// What has been gathered, if anything.
     pub fn close(&mut self) -> Result<Option<Batch>> {
         self.types.check()?;
+        let needed = self.types.take_declarations();
+        if !needed.is_empty() {
+            let mut schema = Declarations::new();
+            overlay(&mut schema, &self.open.schema.take().unwrap_or_default())?;
+            overlay(self.open.schema.insert(schema), &needed)?;
+        }
         let next = Batch { span: self.open.span.end..self.open.span.end, ..Batch::default() };
         Ok(Some(std::mem::replace(&mut self.open, next)).filter(|batch| !batch.is_blank()))
     }

@@ -39,9 +39,6 @@ pub struct Arguments {
     /// Types and options, as in a write's `schema`: JSON, or a file of it. It overrides the file's.
     #[arg(long, value_parser = parse_schema, value_name = "JSON|FILE")]
     schema: Option<Declarations>,
-    /// The column that holds the ids.
-    #[arg(long, default_value = "id", value_name = "NAME", conflicts_with = "first_id")]
-    id_column: String,
     /// Number the rows from this id [default for a .npy file with no ids: 0].
     #[arg(long, value_name = "ID")]
     first_id: Option<u64>,
@@ -92,7 +89,8 @@ fn start_reading(
     existing: &Declarations,
     bar: &ProgressBar,
 ) -> Result<(Preamble, mpsc::Receiver<Result<Batch>>)> {
-    let (given, id_column) = (arguments.schema.clone().unwrap_or_default(), &arguments.id_column);
+    let (given, id_column) =
+        (arguments.schema.clone().unwrap_or_default(), &arguments.input.id_column);
     let mut declared = existing.clone();
     overlay(&mut declared, &given)?;
     if let Some(id) = declared.get("id").cloned() {

@@ -22,6 +22,10 @@ pub(super) struct Types {
     long_integers: BTreeMap<String, (String, u64)>,
     /// For each column without a type, the first row with an empty array.
     empty_arrays: BTreeMap<String, u64>,
+    /// The columns of arrays that nobody has declared, each with the type of its first element.
+    inferred_arrays: BTreeMap<String, &'static str>,
+    /// Those of them that have an empty array too.
+    to_declare: BTreeSet<String>,
 }
 
 impl Types {
@@ -34,7 +38,21 @@ impl Types {
             self.has_uuid_ids |= name == "id" && declared == "uuid";
             self.floats.extend(declared.ends_with("float").then(|| name.clone()));
             self.typed.insert(name.clone());
+            self.inferred_arrays.remove(name);
         }
+    }
+
+    /// The declarations that the empty arrays so far need. The row that showed an array's type may not
+    /// reach the node with them: a later row can replace it, and a batch can be split.
+    pub fn take_declarations(&mut self) -> Declarations {
+        let mut declarations = Declarations::new();
+        for name in std::mem::take(&mut self.to_declare) {
+            if let Some(element) = self.inferred_arrays.remove(&name) {
+                let element = if self.floats.contains(&name) { "float" } else { element };
+                declarations.insert(name, format!("[]{element}").into());
+            }
+        }
+        declarations
     }
 
     /// Takes in the row with this `number`, and says whether it gives some column its type.
@@ -46,13 +64,19 @@ impl Types {
             if elements.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
                 self.note_numbers(name, elements, number);
             }
+            if elements.is_empty() && self.inferred_arrays.contains_key(name) {
+                self.to_declare.insert(name.clone());
+            }
             if self.typed.contains(name) || value == "null" {
                 continue;
             }
             if elements.is_empty() {
                 self.empty_arrays.entry(name.clone()).or_insert(number);
             } else {
-                self.empty_arrays.remove(name);
+                self.to_declare.extend(self.empty_arrays.remove(name).map(|_| name.clone()));
+                if value.starts_with('[') {
+                    self.inferred_arrays.insert(name.clone(), type_of_first(elements));
+                }
                 gives_type |= self.typed.insert(name.clone());
             }
         }
@@ -86,5 +110,13 @@ impl Types {
             );
         }
         Ok(())
+    }
+}
+
+fn type_of_first(elements: &str) -> &'static str {
+    match elements.as_bytes() {
+        [b'"', ..] => "string",
+        [b't' | b'f', ..] => "bool",
+        _ => "int",
     }
 }

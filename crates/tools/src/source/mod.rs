@@ -44,6 +44,9 @@ pub(crate) struct Input {
     /// Leave this column out. May be repeated.
     #[arg(long, value_name = "NAME")]
     drop_column: Vec<String>,
+    /// The column that holds the ids.
+    #[arg(long, default_value = "id", value_name = "NAME", conflicts_with = "first_id")]
+    pub id_column: String,
 }
 
 impl Format {
@@ -95,6 +98,7 @@ impl Input {
                 declared,
                 (!may_guess).then_some(vectors),
                 &self.drop_column,
+                &self.id_column,
                 bar,
             ),
             Format::Csv => csv::open(path, declared, &vectors, &self.drop_column, bar),

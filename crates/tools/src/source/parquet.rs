@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 use super::record::{Declarations, Source, check_columns, encode_vector, vector_declaration};
 
 const DAY_MS: i64 = 86_400_000;
+const MILLISECOND_NS: i64 = 1_000_000;
 
 /// What a column holds.
 struct Column {
@@ -27,6 +28,8 @@ struct Column {
     /// The API's name for the type of its values; `None` if they are all null.
     element: Option<&'static str>,
     array: bool,
+    /// Whether it holds times that the library cuts to milliseconds as it reads them.
+    is_cut: bool,
 }
 
 pub(super) fn open(
@@ -34,6 +37,7 @@ pub(super) fn open(
     declared: &Declarations,
     vectors: Option<Vec<String>>,
     dropped: &[String],
+    id_column: &str,
     bar: &ProgressBar,
 ) -> Result<Source> {
     let file = SerializedFileReader::new(File::open(path)?)?;
@@ -43,6 +47,11 @@ pub(super) fn open(
     check_columns(fields.iter().map(|field| field.name()), dropped)?;
     fields.retain(|field| dropped.iter().all(|name| name != field.name()));
     let columns = fields.iter().map(Column::of).collect::<Result<Vec<_>>>()?;
+    for Column { name, .. } in columns.iter().filter(|column| column.is_cut) {
+        let given = declared.get(name).and_then(|declaration| declaration["type"].as_str());
+        let is_text = name == id_column || given.is_some_and(|it| it.ends_with("string"));
+        ensure!(!is_text, "`{name}` has INT96 times, which can become only a `datetime`");
+    }
     let vectors = vectors.unwrap_or_else(|| vec![guess_vector(&columns, declared).into()]);
 
     let declare = |column: &Column| {
@@ -96,7 +105,8 @@ impl Column {
         {
             bail!("no attribute can hold the column `{name}`: leave it out with --drop-column");
         }
-        Ok(Self { name, element, array: lists == 1 })
+        let is_cut = leaf.is_primitive() && leaf.get_physical_type() == Physical::INT96;
+        Ok(Self { name, element, array: lists == 1, is_cut })
     }
 
     fn convert(&self, field: &Field, is_vector: bool) -> Result<Box<RawValue>> {
@@ -119,11 +129,11 @@ impl Column {
             Field::Bytes(ref bytes) => {
                 uuid::Uuid::from_slice(bytes.data()).ok().context("not a UUID")?.to_string().into()
             }
-            Field::Date(days) => datetime(i64::from(days) * DAY_MS)?,
-            Field::TimestampMillis(milliseconds) => datetime(milliseconds)?,
-            Field::TimestampMicros(microseconds) => datetime(microseconds.div_euclid(1_000))?,
+            Field::Date(days) => datetime(i64::from(days) * DAY_MS, 1)?,
+            Field::TimestampMillis(milliseconds) => datetime(milliseconds, 1)?,
+            Field::TimestampMicros(microseconds) => datetime(microseconds, 1_000)?,
             Field::Long(nanoseconds) if self.element == Some("datetime") => {
-                datetime(nanoseconds.div_euclid(1_000_000))?
+                datetime(nanoseconds, MILLISECOND_NS)?
             }
             Field::ListInternal(ref list) => {
                 let elements = list.elements().iter().map(|field| self.value(field));
@@ -139,9 +149,13 @@ impl Column {
     }
 }
 
-fn datetime(milliseconds: i64) -> Result<Value> {
+/// It has every digit. A `datetime` cuts it, but an id or a `string` must tell close times apart.
+fn datetime(ticks: i64, ticks_per_ms: i64) -> Result<Value> {
+    let milliseconds = ticks.div_euclid(ticks_per_ms);
     ensure!(DATETIME_RANGE_MS.contains(&milliseconds), "a time must be in the years 0000 to 9999");
-    Ok(format_datetime(milliseconds).to_string().into())
+    let nanoseconds = ticks.rem_euclid(ticks_per_ms) * (MILLISECOND_NS / ticks_per_ms);
+    let text = format_datetime(milliseconds).to_string();
+    Ok(text.replace("000000Z", &format!("{nanoseconds:06}Z")).into())
 }
 
 /// The float that reads back as the same number as `text`, which has a point and no exponent.

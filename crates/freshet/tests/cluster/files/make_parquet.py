@@ -34,3 +34,9 @@ lossy = pa.table({
 })
 for name, table in ("twins", twins), ("lossy", lossy):
     pq.write_table(table, pathlib.Path(__file__).with_name(f"{name}.parquet"), store_schema=False, write_statistics=False)
+
+# Two times in one millisecond, in today's form and in Spark's older one.
+close = pa.table({"at": pa.array([-2, -1], pa.timestamp("us")), "nanos": pa.array([1, 2], pa.timestamp("ns"))})
+for name, is_old in ("close", False), ("close96", True):
+    pq.write_table(close, pathlib.Path(__file__).with_name(f"{name}.parquet"), store_schema=False, write_statistics=False,
+                   use_deprecated_int96_timestamps=is_old)
