@@ -19,3 +19,7 @@ It fails if a name comes back with another type. A page counts only if the schem
 ## Cost
 
 One more query for each change of schema during an export.
+
+## Attempts to break it
+
+Its script passes on a release build. Exports beside repeated drops found [export_misses_a_change](export_misses_a_change.md).

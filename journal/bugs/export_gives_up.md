@@ -19,3 +19,8 @@ A 413 halves the page, which otherwise at most doubles. A line may have 1 GiB, a
 ## Cost
 
 Up to seven more pages for a namespace of short rows. A single row must still fit the memory that the exporting node allows one key.
+
+## Attempts to break it
+
+Its script passes on a release build. Fifteen namespaces were exported, imported and exported again, with and without `--base64`, and gave equal files. They had the extremes of every type, odd names and ids, narrow and nullable vectors,
+the options of text, no rows, long strings that were made filterable later, and a row that patches had grown to 56 MB.

@@ -12,10 +12,13 @@ use anyhow::{Context, Result, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use freshet_model::Name;
+use freshet_model::request::limits::MAX_ATTRIBUTES;
+use freshet_model::request::parse_datetime;
 use indicatif::HumanCount;
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
+use uuid::Uuid;
 
 use crate::progress;
 use crate::remote::{Connection, Remote, accepted};
@@ -73,7 +76,7 @@ async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write)
     let bar = progress::bar("exporting");
     bar.set_length(first["approx_row_count"].as_u64().unwrap_or_default());
     let mut query = json!({"rank_by": ["id", "asc"], "include_attributes": true});
-    let (mut page_rows, mut schemas) = (FIRST_PAGE_ROWS, Schemas::default());
+    let (mut page_rows, mut rereads, mut schemas) = (FIRST_PAGE_ROWS, 0, Schemas::default());
     schemas.update(&first["schema"], output)?;
     loop {
         // A reply packs a vector's own element type, but an import reads base64 as `f32`. So narrower
@@ -90,13 +93,16 @@ async fn export(remote: &Remote, arguments: &Arguments, output: &mut impl Write)
         let body = accepted(reply)?;
         let latest = metadata().await?;
         ensure!(latest["created_at"] == first["created_at"], "{name} was replaced meanwhile");
-        // Attributes come and go, so only a schema that is the same before and after describes a page.
-        if schemas.update(&latest["schema"], output)? {
+        let Page { rows } = serde_json::from_slice(&body)?;
+        // Attributes come and go, so the schema must be the same before and after a page. Even so
+        // the page may have one that came and went in between.
+        if schemas.update(&latest["schema"], output)? || !describes(&schemas.latest, &rows) {
+            rereads += 1;
+            ensure!(rereads <= MAX_CHANGES_PER_PAGE, "the schema keeps changing");
             continue;
         }
-        let Page { rows } = serde_json::from_slice(&body)?;
         write_rows(&rows, packs_here.then_some(&schemas.latest), output)?;
-        schemas.changes_since_page = 0;
+        rereads = 0;
         bar.inc(rows.len() as u64);
         bar.set_message(format!("{} rows", HumanCount(bar.position())));
         let Some(last) = rows.get(page_rows - 1) else { return Ok(bar.position()) };
@@ -113,7 +119,6 @@ struct Schemas {
     latest: Value,
     /// Of every attribute that any of them had.
     types: BTreeMap<String, Value>,
-    changes_since_page: usize,
 }
 
 impl Schemas {
@@ -122,16 +127,47 @@ impl Schemas {
         if *schema == self.latest {
             return Ok(false);
         }
-        self.changes_since_page += 1;
-        ensure!(self.changes_since_page <= MAX_CHANGES_PER_PAGE, "the schema keeps changing");
         for (name, declaration) in schema.as_object().into_iter().flatten() {
             // An import could not give one name both types.
             let earlier = self.types.entry(name.clone()).or_insert(declaration["type"].clone());
             ensure!(*earlier == declaration["type"], "`{name}` got another type meanwhile");
         }
+        // An import drops nothing, so its namespace must hold them all at once.
+        let is_counted = |name: &&String| *name != "id" && !is_vector(&schema[name]);
+        ensure!(
+            self.types.keys().filter(is_counted).count() <= MAX_ATTRIBUTES,
+            "with those dropped meanwhile, there are more than {MAX_ATTRIBUTES} attributes"
+        );
         self.latest = schema.clone();
         writeln!(output, "{}", json!({SCHEMA_KEY: schema}))?;
         Ok(true)
+    }
+}
+
+/// Whether every value in `rows` is one of the type that `schema` gives its attribute.
+fn describes(schema: &Value, rows: &[Row]) -> bool {
+    rows.iter().flatten().all(|(name, value)| match schema[name]["type"].as_str() {
+        Some(type_name) => is_vector(&schema[name]) || is_of_type(type_name, value),
+        None => false,
+    })
+}
+
+fn is_of_type(type_name: &str, value: &RawValue) -> bool {
+    let json = value.get();
+    if let Some(element) = type_name.strip_prefix("[]") {
+        let elements = serde_json::from_str::<Vec<&RawValue>>(json);
+        return elements.is_ok_and(|all| all.iter().all(|it| is_of_type(element, it)));
+    }
+    let text = json.strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+    match type_name {
+        "bool" => json.parse::<bool>().is_ok(),
+        "int" => json.parse::<i64>().is_ok(),
+        "uint" => json.parse::<u64>().is_ok(),
+        "float" => json.parse::<f64>().is_ok(),
+        "uuid" => text.is_some_and(|it| Uuid::try_parse(it).is_ok()),
+        "datetime" => text.and_then(parse_datetime).is_some(),
+        "bytes" => text.is_some_and(|it| STANDARD.decode(it).is_ok()),
+        _ => text.is_some(),
     }
 }
 
@@ -172,4 +208,45 @@ fn with_packed_vectors(row: &Row, schema: &Value) -> Result<BTreeMap<String, Box
         packed.insert(name.clone(), value);
     }
     Ok(packed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_with_an_attribute_that_came_and_went_is_not_described() {
+        let values = [
+            ("bool", "true"),
+            ("int", "-1"),
+            ("uuid", r#""abcdef00-0000-0000-0000-00000000000a""#),
+            ("datetime", r#""2024-03-02T00:00:00.000000000Z""#),
+            ("bytes", r#""AAE=""#),
+            ("[]float", "[0.5,1e21]"),
+            ("[]string", r#"["a"]"#),
+        ];
+        for (written_as, value) in values {
+            let line = format!(r#"{{"a":{value}}}"#);
+            let rows = [serde_json::from_str(&line).unwrap()];
+            assert!(!describes(&json!({}), &rows));
+            for (declared, _) in values {
+                let schema = json!({"a": {"type": declared}});
+                assert_eq!(describes(&schema, &rows), declared == written_as, "{declared} {value}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_export_fails_if_no_namespace_could_hold_all_its_attributes() {
+        let schema = |first: usize| {
+            let names = (first..first + MAX_ATTRIBUTES).map(|it| it.to_string());
+            let mut schema = Value::from_iter(names.map(|name| (name, json!({"type": "int"}))));
+            schema["id"] = json!({"type": "uint"});
+            schema["vector"] = json!({"type": "[2]f32", "ann": {}});
+            schema
+        };
+        let mut schemas = Schemas::default();
+        schemas.update(&schema(0), &mut Vec::new()).unwrap();
+        assert!(schemas.update(&schema(1), &mut Vec::new()).is_err());
+    }
 }

@@ -178,9 +178,9 @@ fn parse_uuid(text: &str) -> Option<[u8; 16]> {
     plain.then(|| uuid::Uuid::try_parse(text).ok())?.map(uuid::Uuid::into_bytes)
 }
 
-/// Goes through civil time, since the library's instants end a day before `9999-12-31`, which
-/// clients use for "never".
-fn parse_datetime(text: &str) -> Option<i64> {
+/// Milliseconds since 1970. It goes through civil time, since the library's instants end a day before
+/// `9999-12-31`, which clients use for "never".
+pub fn parse_datetime(text: &str) -> Option<i64> {
     let pieces = Pieces::parse(text).ok()?;
     if pieces.time_zone_annotation().is_some() {
         return None;

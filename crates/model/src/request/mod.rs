@@ -24,7 +24,7 @@ pub use aggregate::{AggregateRequest, GroupKey, GroupRequest};
 pub use computed::ComputeRequest;
 pub use declaration::{Declaration, DeclaredType};
 pub use expression::{Expression, Operand};
-pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime};
+pub use literal::{DATETIME_RANGE_MS, Literal, format_datetime, parse_datetime};
 pub use pattern::{PatternKind, PatternRequest};
 pub use query::{
     Attributes, OutputRequest, PerGroup, QueryRequest, RankBy, RecallRequest, Subquery,
