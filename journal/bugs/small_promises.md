@@ -17,8 +17,12 @@
 `top_k` cuts a fusion as `limit` does, and the parser has room for eight vectors.
 
 The tokenizer joins any lone letters between a volume and a section, however they are spaced. Elsewhere spaced initials may have several spaces, and may lack the last period unless that letter is likelier
-to begin a name or a sentence (`Plan B. A party`). A `v` is kept apart only where it can stand between parties. These are rules of thumb: `U. S courts` is still two letters, since it has the shape of `Exhibit A. X agreed`.
+to begin a name or a sentence (`Plan B. A party`). A `v` is kept apart only where it can stand between parties. These are rules of thumb.
 
 ## Cost
 
 The same text can now have other tokens, so `legal` indexes have a new version. Those that 2dae3d4 built are not searched, and are rebuilt by themselves. Meanwhile searches read the rows, or get a 409 while over 100,000 are left. Indexes of other tokenizers stay.
+
+## Attempts to break it
+
+Its script passes on a release build. Spellings without the last period found [two_initials_before_a_word](two_initials_before_a_word.md).

@@ -22,7 +22,8 @@ pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a st
             end += ".X".len();
         }
     } else if !is_versus(before, text) {
-        while let Some(next) = next_spaced(text, end).filter(|next| !is_close(*next)) {
+        let is_name = follows_number(before) || starts_with_us(text);
+        while let Some(next) = next_spaced(text, end, is_name).filter(|next| !is_close(*next)) {
             end = next;
         }
     }
@@ -32,8 +33,7 @@ pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a st
 /// The end of the letters that stand between a volume and a section or page, as in `15 U.S. C. § 78j`.
 /// Those are one name however they are spaced.
 fn between_numbers(before: &str, text: &str) -> Option<usize> {
-    let mut gap = before.bytes().rev().take(MAX_GAP + 1).skip_while(|byte| *byte == b' ');
-    if !gap.next()?.is_ascii_digit() || text.starts_with('v') {
+    if !follows_number(before) || text.starts_with('v') {
         return None;
     }
     let mut end = 1;
@@ -50,8 +50,18 @@ fn between_numbers(before: &str, text: &str) -> Option<usize> {
     None
 }
 
-/// Where the initial ends that follows the one at `end`, after a period and a space.
-fn next_spaced(text: &str, end: usize) -> Option<usize> {
+fn follows_number(before: &str) -> bool {
+    let mut gap = before.bytes().rev().take(MAX_GAP + 1).skip_while(|byte| *byte == b' ');
+    gap.next().is_some_and(|byte| byte.is_ascii_digit())
+}
+
+fn starts_with_us(text: &str) -> bool {
+    text.get(..4).is_some_and(|it| it.eq_ignore_ascii_case("u. s"))
+}
+
+/// Where the initial ends that follows the one at `end`, after a period and a space. `is_name` if
+/// the first two letters are known to belong together, as after a volume's number.
+fn next_spaced(text: &str, end: usize, is_name: bool) -> Option<usize> {
     let letter = skip_gap(text[end..].strip_prefix(". ")?, b" ");
     if !is_lone_letter(letter) {
         return None;
@@ -59,7 +69,7 @@ fn next_spaced(text: &str, end: usize) -> Option<usize> {
     // The last may lack its period, unless it is likelier to begin a name or a sentence.
     let after = &letter[1..];
     let is_before_word = skip_gap(after, b" ").starts_with(char::is_alphabetic);
-    let may_be_word = end == 1 || letter.starts_with(['A', 'a', 'I', 'i']);
+    let may_be_word = end == 1 && !is_name || letter.starts_with(['A', 'a', 'I', 'i']);
     let begins_more = after.starts_with(['\'', '-']) || is_before_word && may_be_word;
     (!begins_more).then_some(text.len() - after.len())
 }
@@ -67,7 +77,7 @@ fn next_spaced(text: &str, end: usize) -> Option<usize> {
 /// Whether the first letter of `text` stands between the parties to a case, as in `Smith v. U. S.`.
 fn is_versus(before: &str, text: &str) -> bool {
     let Some(rest) = text.strip_prefix(['v', 'V']) else { return false };
-    if skip_gap(rest, b". ").get(..4).is_some_and(|it| it.eq_ignore_ascii_case("u. s")) {
+    if starts_with_us(skip_gap(rest, b". ")) {
         return true;
     }
     let last_word =

@@ -120,6 +120,8 @@ fn the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their
         ("0:usc 1:78j", "U. S. C § 78j|U.  S.  C. 78j|u. s. c 78j"),
         ("0:usc 1:app", "U. S. C App.|U.S.C. App."),
         ("0:410 1:us", "410 U. S|410 U.S"),
+        ("0:us 1:courts", "U. S courts|u. s courts|U.S. courts"),
+        ("0:98 1:ny 2:at 3:113", "98 N. Y at 113|98 N.Y. at 113"),
         ("0:va 1:hospital", "V. A. hospital|v. a. hospital|V.A. hospital"),
         ("0:the 1:va", "the V. A.|The V. A.|THE V. A.|the v. a."),
         ("0:boston 1:vfw", "Boston V. F. W.|Boston VFW"),
@@ -127,12 +129,20 @@ fn the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their
         ("0:roe 1:v 2:us", "Roe v. U. S.|ROE V. U. S.|Roe V. U. S.|roe v. u. s"),
         ("0:roe 1:v 2:j 3:doe", "Roe v. J. Doe|ROE V. J. DOE|roe v. j. doe"),
         ("0:plan 1:b 2:a 3:party", "Plan B. A party"),
+        ("0:to 1:b 2:c 3:sued", "to B. C sued"),
         ("0:us 1:a 2:party", "U. S. A party"),
         ("0:a 1:o'brien", "A. O'Brien"),
         ("0:2 1:x 2:y 3:3", "2 x y 3"),
     ] {
         spellings.split('|').for_each(|text| assert_eq!(tokens(LEGAL, text), expected, "{text}"));
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug two_initials_before_a_word")]
+fn two_spaced_initials_without_the_last_period_are_one_word_before_any_other() {
+    let [spaced, close] = ["N. Y courts", "N.Y. courts"].map(|text| tokens(LEGAL, text));
+    assert!(spaced == close, "known bug two_initials_before_a_word");
 }
 
 #[test]
