@@ -24,3 +24,7 @@ Eight more bytes for each ranked row. Such a `$dist` has up to 17 digits.
 ## What failed
 
 Keeping `BM25` in 64 bits too, inside such a score, let its last bits break true ties, which must go to the lower id. So each `BM25` is still rounded to 32 bits, as it is alone.
+
+## Attempts to break it
+
+Its script passes on a release build. Integers above 2^53 still tie, which is [long_integers_tie](long_integers_tie.md).

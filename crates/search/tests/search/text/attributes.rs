@@ -3,10 +3,10 @@
 use freshet_model::{Curve, Document, Field, Id, Ranking, Scalar, Score, Value, Vectors};
 
 use super::{GROUP, SIGNED, World, rows};
+use crate::table::Table;
 
-/// Checks the order of rows 0, 1, ... that have these values, in the tail and in a segment.
-#[track_caller]
-fn assert_order(values: &[(Option<u64>, Option<i64>)], score: &Score, expected: &[u64]) {
+/// Rows 0, 1, ... that have these values.
+fn table_of(values: &[(Option<u64>, Option<i64>)]) -> Table {
     let document = |(&(group, signed), id): (&(Option<u64>, Option<i64>), u64)| {
         let cells = [(GROUP, group.map(Scalar::Uint)), (SIGNED, signed.map(Scalar::Int))];
         let cells = cells.into_iter().filter_map(|(id, it)| Some((id, Value::Scalar(it?))));
@@ -14,6 +14,13 @@ fn assert_order(values: &[(Option<u64>, Option<i64>)], score: &Score, expected: 
     };
     let mut table = World::new(1, 1).table;
     table.write(values.iter().zip(0..).map(document).collect(), Vec::new());
+    table
+}
+
+/// Checks the order of such rows, in the tail and in a segment.
+#[track_caller]
+fn assert_order(values: &[(Option<u64>, Option<i64>)], score: &Score, expected: &[u64]) {
+    let mut table = table_of(values);
     for _ in 0..2 {
         let answer = table.query(&rows(None, Ranking::Score(score.clone()), expected.len()));
         let found = answer.into_rows().into_iter().map(|row| row.document.id.0);
@@ -50,4 +57,14 @@ fn a_decay_that_reads_a_null_scores_nothing() {
         let both = combine(vec![group.clone(), signed.clone()]);
         assert_order(&values, &decay(1.0, both), &[3, 2, 0, 1]);
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug long_integers_tie")]
+fn a_score_tells_apart_integers_that_round_to_one_float() {
+    let values = [0, 1].map(|it| (Some((1 << 60) + it), None));
+    let score = Score::Attribute { field: Field::Attribute(GROUP), signed: false };
+    let answer = table_of(&values).query(&rows(None, Ranking::Score(score), 2));
+    assert_eq!(answer.rows().len(), 2);
+    assert!(answer.rows()[0].document.id.0 == Scalar::Uint(1), "known bug long_integers_tie");
 }
