@@ -19,3 +19,7 @@ It deletes only `partial-` and a number. It locks `lock` without emptying it, an
 ## Cost
 
 At the first start after the upgrade, a node does not know which namespaces were hot. The old `probe` and `usage` stay until somebody deletes them.
+
+## Attempts to break it
+
+Its script passes on a release build. The change was read, and nothing more was tried.

@@ -25,3 +25,7 @@ conformance test, which sent such writes, had to change.
 ## What failed
 
 The first fix refused only a condition with no list. With one id in `deletes`, the filter still removed the rows on hold.
+
+## Attempts to break it
+
+Its script passes on a release build. A condition inside `patch_by_filter`, under a misspelt name, repeated as null, or beside an empty `upsert_columns` was refused each time.

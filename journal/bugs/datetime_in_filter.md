@@ -20,3 +20,7 @@ under which a row equals the time that it was written with. If the operand were 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+It was judged again, and stands. An exact operand would make `delete_by_filter` with `Lt` of a row's own time remove that row, and a refusal would turn away every filter that is made from a clock.

@@ -19,3 +19,7 @@ A `Decay` is 0 if any attribute that it reads is null. One null of two is enough
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The change was read, and nothing more was tried.

@@ -20,3 +20,8 @@ By-filter writes stay serializable. The ids of the matches come from the index o
 ## Cost
 
 A bit for each row while the write lasts. A write still holds the parts of the indexes that it reads, and a patch the rows that it changes.
+
+## Attempts to break it
+
+Its script passes on a release build. 130 writes that each deleted by one `Regex` and patched by another affected exactly the right ids, beside 53 folds, 35 merges,
+and a client that kept dropping an attribute and changing the options of the one that was tested.

@@ -20,3 +20,8 @@ A write whose filter or condition loses a stop word, anywhere in its text, gets 
 ## Cost
 
 A phrase that starts or ends with a dropped word reads, and analyses twice, each row that has the rest. Other phrases cost what they did. No format changes.
+
+## Attempts to break it
+
+Its script passes on a release build. A thousand random sequences and `ContainsNear` filters, with stop words and overlong words anywhere, agreed with brute force on arrays of texts, before and after waiting for the index.
+Each row had a highlight, which marks the kept words alone. Four such filters were refused in each of the three conditions and in `patch_by_filter`.

@@ -19,3 +19,8 @@
 ## Cost
 
 `IGlob` now ignores the case of all letters, where it ignored that of ASCII letters alone. Each `?` and `*` compiles to more, so a glob with thousands of them reaches the limit of 1 MiB.
+
+## Attempts to break it
+
+Its script passes on a release build. Over 1,000 random globs, with and without case, and 1,500 random regular expressions agreed with Python's `re` on 500 strings of accents, emoji and line breaks.
+So did five patterns with over 100,000 states, on strings of 40,000 letters.

@@ -19,3 +19,7 @@ The stages read only the group's attributes, and the page's rows are read once a
 ## Cost
 
 One more search, by id, if the query returns other attributes than those of the group. From cold that can be two more round trips.
+
+## Attempts to break it
+
+Its script passes on a release build. The change was read, and nothing more was tried.

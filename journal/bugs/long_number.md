@@ -19,3 +19,7 @@ A number of over 10,000 characters fits no type.
 ## Cost
 
 That limit. The longest exact `f64` has about 1,100.
+
+## Attempts to break it
+
+The change was read, and nothing more was tried.

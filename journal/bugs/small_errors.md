@@ -32,3 +32,7 @@ Each was a missing check, or a missing sentence.
 ## Cost
 
 A bare word in `--log` must be a level or one of our crates. Give any other module its level, as in `hyper=trace`.
+
+## Attempts to break it
+
+A password in `AWS_PROXY_URL`, `HTTP_PROXY` or `ALL_PROXY` showed in no log at `trace`, in 14 starts with proxies that were malformed, unreachable or no proxies at all.

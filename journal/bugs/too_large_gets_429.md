@@ -19,3 +19,7 @@ Each reservation is told what its request already holds, and the sum is compared
 ## Cost
 
 Eight bytes in each reservation and each call.
+
+## Attempts to break it
+
+Its script passes on a release build. On a node of 1 GiB, writes of eight sizes from 40 to 200 MB, plain and gzipped, sent directly and through a router, each got a 200 or a 413 at the first attempt.
