@@ -27,4 +27,4 @@ Keeping `BM25` in 64 bits too, inside such a score, let its last bits break true
 
 ## Attempts to break it
 
-Its script passes on a release build. Integers above 2^53 still tie, which is [long_integers_tie](long_integers_tie.md).
+Its script passes on a release build. Integers above 2^53 still tied, which is [long_integers_tie](long_integers_tie.md).

@@ -29,9 +29,41 @@ pub enum Score {
         signed: bool,
     },
     /// How far a number or a time is from an origin.
-    Distance(Field, f64),
+    Distance(Field, Number),
     /// A score squeezed into the range from 0 to 1.
     Curve(Curve, Box<Score>),
+}
+
+/// A number that a score reads. It holds any float and any integer exactly, so that the distance
+/// between two long integers, such as times in nanoseconds, is not lost in their rounding.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Number {
+    nearest: f64,
+    /// What the nearest float lacks.
+    rest: f64,
+}
+
+impl Number {
+    pub(crate) fn of_integer(integer: i128) -> Self {
+        // Arithmetic in 128 bits is slow, and this runs for every row that is scored.
+        if let Ok(short) = i64::try_from(integer)
+            && short.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS
+        {
+            return Self::from(short as f64);
+        }
+        let nearest = integer as f64;
+        Self { nearest, rest: (integer - nearest as i128) as f64 }
+    }
+
+    fn distance_from(self, origin: Self) -> f64 {
+        ((self.nearest - origin.nearest) + (self.rest - origin.rest)).abs()
+    }
+}
+
+impl From<f64> for Number {
+    fn from(nearest: f64) -> Self {
+        Self { nearest, rest: 0.0 }
+    }
 }
 
 /// `Saturate` or `Decay`.
@@ -112,12 +144,12 @@ impl Score {
 
     /// The score when its [sole attribute](Self::sole_attribute) has `value`. A null stays one
     /// through products and curves, and then counts as 0. So does any `Decay` that reads it.
-    pub fn given_attribute(&self, value: Option<f64>) -> Option<f64> {
+    pub fn given_attribute(&self, value: Option<Number>) -> Option<f64> {
         let or_zero = |part: &Self| part.given_attribute(value).unwrap_or(0.0);
         let score = match self {
             Self::Constant(constant) => *constant,
-            Self::Attribute { .. } => value?,
-            Self::Distance(_, origin) => (value? - origin).abs(),
+            Self::Attribute { .. } => value?.nearest,
+            Self::Distance(_, origin) => value?.distance_from(*origin),
             Self::Sum(parts) => parts.iter().map(or_zero).sum(),
             Self::Max(parts) => parts.iter().map(or_zero).reduce(f64::max).unwrap_or(0.0),
             Self::Product(weight, part) => weight * part.given_attribute(value)?,

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ScalarType;
 
+use crate::Number;
+
 /// One value. Values of one type are ordered as the API orders them.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Scalar {
@@ -43,12 +45,12 @@ impl Scalar {
         }
     }
 
-    /// The nearest float, if it is a number or a time.
-    pub fn to_number(&self) -> Option<f64> {
-        match self {
-            Self::Int(number) | Self::Datetime(number) => Some(*number as f64),
-            Self::Uint(number) => Some(*number as f64),
-            Self::Float(number) => Some(number.0),
+    /// Its value in a score, if it is a number or a time.
+    pub fn to_number(&self) -> Option<Number> {
+        match *self {
+            Self::Int(number) | Self::Datetime(number) => Some(Number::of_integer(number.into())),
+            Self::Uint(number) => Some(Number::of_integer(number.into())),
+            Self::Float(number) => Some(number.0.into()),
             _ => None,
         }
     }

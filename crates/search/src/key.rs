@@ -3,7 +3,7 @@
 //! Two scalars of one type compare exactly as their keys do.
 
 use freshet_format::Damaged;
-use freshet_model::{Float, Id, Scalar, ScalarType};
+use freshet_model::{Float, Id, Number, Scalar, ScalarType};
 use serde::{Deserialize, Serialize};
 
 const SIGN: u64 = 1 << 63;
@@ -69,7 +69,7 @@ impl<'a> Key<'a> {
     }
 
     /// As [`Scalar::to_number`].
-    pub fn to_number(self, scalar_type: Option<ScalarType>) -> Option<f64> {
+    pub fn to_number(self, scalar_type: Option<ScalarType>) -> Option<Number> {
         self.to_scalar(scalar_type?).ok()?.to_number()
     }
 

@@ -67,8 +67,12 @@ impl ScoreRequest {
             },
             Self::Distance(name, origin) => {
                 let (field, element) = numeric_field(binder, name)?;
-                let expected =
-                    if element == ScalarType::Datetime { element } else { ScalarType::Float };
+                let expected = match origin {
+                    _ if element == ScalarType::Datetime => element,
+                    Literal::Unsigned(_) => ScalarType::Uint,
+                    Literal::Negative(_) => ScalarType::Int,
+                    _ => ScalarType::Float,
+                };
                 let Some(origin) = origin.to_scalar(expected).and_then(|it| it.to_number()) else {
                     refuse!("`Dist` of `{name}` needs an origin of type {element}, not {origin}");
                 };

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use freshet_model::{Bm25, Curve, Field, Filter, MAX_SCORE, Measure, Score};
+use freshet_model::{Bm25, Curve, Field, Filter, MAX_SCORE, Measure, Number, Score};
 
 use crate::index::text::{Ceiling, Terms};
 
@@ -34,7 +34,7 @@ pub(super) struct Function {
 impl Function {
     /// Under a `Decay`, a null is worth NaN. That tells it from 0, which the curve would rank first.
     /// Such a formula is not bounded, so nothing but [`Formula::evaluate`] sees the worth.
-    pub fn worth(&self, value: Option<f64>) -> f64 {
+    pub fn worth(&self, value: Option<Number>) -> f64 {
         if self.is_under_decay && value.is_none() {
             return f64::NAN;
         }

@@ -39,9 +39,11 @@ fn a_score_keeps_the_precision_of_its_attributes() {
     const NOON: u64 = 1_767_268_800;
     let seconds = Vec::from_iter((0..50).map(|n| (Some(NOON + n), Some(0))));
     let field = Field::Attribute(GROUP);
-    let (value, near) =
-        (Score::Attribute { field, signed: false }, Score::Distance(field, NOON as f64 + 30.0));
-    let other = Score::Distance(Field::Attribute(SIGNED), 1.0);
+    let (value, near) = (
+        Score::Attribute { field, signed: false },
+        Score::Distance(field, (NOON as f64 + 30.0).into()),
+    );
+    let other = Score::Distance(Field::Attribute(SIGNED), 1.0.into());
     assert_order(&seconds, &value, &[49, 48, 47]);
     assert_order(&seconds, &Score::Sum(vec![value, other]), &[49, 48, 47]);
     assert_order(&seconds, &decay(604_800.0, near), &[30, 29, 31]);
@@ -50,12 +52,23 @@ fn a_score_keeps_the_precision_of_its_attributes() {
 #[test]
 fn a_decay_that_reads_a_null_scores_nothing() {
     let values = [(None, None), (Some(5), None), (Some(8), Some(8)), (Some(6), Some(5))];
-    let [group, signed] = [GROUP, SIGNED].map(|id| Score::Distance(Field::Attribute(id), 5.0));
+    let [group, signed] =
+        [GROUP, SIGNED].map(|id| Score::Distance(Field::Attribute(id), 5.0.into()));
     let at_least_0 = Score::Max(vec![Score::Constant(0.0), group.clone()]);
     assert_order(&values, &decay(1.0, at_least_0), &[1, 3, 2, 0]);
     for combine in [Score::Sum, Score::Max] {
         let both = combine(vec![group.clone(), signed.clone()]);
         assert_order(&values, &decay(1.0, both), &[3, 2, 0, 1]);
+    }
+}
+
+#[test]
+fn the_distance_between_long_integers_is_exact() {
+    let values = Vec::from_iter((0..9).map(|n| (Some(u64::MAX - n), Some(i64::MIN + n as i64))));
+    for (id, origin) in [(GROUP, Scalar::Uint(u64::MAX - 5)), (SIGNED, Scalar::Int(i64::MIN + 5))] {
+        let distance = Score::Distance(Field::Attribute(id), origin.to_number().unwrap());
+        assert_order(&values, &distance, &[0, 1, 2, 8]);
+        assert_order(&values, &decay(1.0, distance), &[5, 4, 6, 3]);
     }
 }
 

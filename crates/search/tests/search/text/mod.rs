@@ -154,7 +154,7 @@ impl World {
         match self.below(6) {
             0 => Score::Attribute { field: Field::Id, signed: false },
             1 => Score::Attribute { field: Field::Attribute(GROUP), signed: false },
-            2 => Score::Distance(Field::Attribute(SIGNED), 7.5),
+            2 => Score::Distance(Field::Attribute(SIGNED), model::ORIGIN.into()),
             3 => Score::Sum(vec![self.number(), self.score()]),
             _ => Score::Attribute { field: Field::Attribute(SIGNED), signed: true },
         }

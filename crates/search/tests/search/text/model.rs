@@ -6,6 +6,9 @@ use std::collections::BTreeMap;
 use freshet_model::text::{Phrase, Proximity, TokenRule, TokenTest};
 use freshet_model::{AttributeId, Bm25, Document, Field, Filter, Id, Scalar, Schema, Score};
 
+/// The origin of every `Dist` in the random histories.
+pub const ORIGIN: f64 = 7.5;
+
 /// Each differs from the others in its tokens or its scores.
 pub const SETTINGS: [&str; 4] = [
     "true",
@@ -101,7 +104,8 @@ impl Model<'_> {
             }
             Score::Attribute { field, .. } => return numbers(*field),
             Score::Distance(field, origin) => {
-                return map(numbers(*field), &|it| (it - origin).abs());
+                assert_eq!(*origin, ORIGIN.into());
+                return map(numbers(*field), &|it| (it - ORIGIN).abs());
             }
             Score::Curve(curve, part) => {
                 let mut values = self.values(part, rounds_bm25);
