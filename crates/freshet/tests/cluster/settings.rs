@@ -43,8 +43,9 @@ async fn a_node_warns_of_an_unknown_variable_and_of_peers_that_differ_in_tls() {
     let log = || std::fs::read_to_string(secure.log()).unwrap_or_default();
     until_true("it warns of TLS", async || log().contains("differs from this process in TLS"))
         .await;
-    let warnings =
-        Vec::from_iter(log().lines().filter(|it| it.contains("no such setting")).map(String::from));
+    // The node also inherits the variables by which `scripts/test` tells tests where their tools are.
+    let is_warning = |it: &&str| it.contains("no such setting") && !it.contains("FRESHET_TEST_");
+    let warnings = Vec::from_iter(log().lines().filter(is_warning).map(String::from));
     assert!(matches!(&warnings[..], [only] if only.contains("FRESHET_TLS_CERT")), "{warnings:?}");
     assert!(!log().contains("hunter2"));
 }
