@@ -89,6 +89,18 @@ async fn evidence_does_not_outlive_the_rows() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug small_promises_given_up")]
+async fn what_audits_learned_outlives_an_orderly_restart() {
+    let cluster = Cluster::start(1, &[LEASE]).await;
+    let (table, client) = (noise(&cluster).await, &cluster.client(0));
+    query_until_audited(&table, client, 10).await;
+    cluster.node(0).terminate().await;
+    cluster.start_all().await.unwrap();
+    let audits = reported(&table, client).await["audits"].as_u64().unwrap();
+    assert!(audits >= 10, "known bug small_promises_given_up");
+}
+
+#[tokio::test]
 async fn a_namespace_that_is_not_cached_is_not_audited() {
     let cluster = Cluster::start(1, &["--cache-memory=1MiB", "--cache-disk=0"]).await;
     let (table, client) = (noise(&cluster).await, &cluster.client(0));

@@ -9,6 +9,7 @@ mod copy_sources;
 mod damage;
 mod deadly_requests;
 mod followers;
+mod given_up;
 mod health;
 mod keys;
 mod links;
