@@ -13,6 +13,9 @@ It then searches the bucket and the cache disks for deleted rows, kills and wipe
 | `storm` | Two faults at all times, on crowded nodes |
 | `long` | Partitions and outages of 20 to 70 s |
 | `keys` | Only the surge of keyed writes, across orderly restarts |
+| `starved` | As `tight`, with little memory, no grace and a narrow link to the bucket |
+
+Since `2dae3d4` the default lease is 0, so every profile now stops clocks unless it is given `--lease 1s`, and `tight` differs from `tight-lease0` only in not naming its lease.
 
 A seed fixes the order of the faults, but not their timing. The check does not try TLS, damaged buckets, proxies, upgrades, imports, real SDKs, overload or large namespaces.
 
@@ -20,7 +23,7 @@ A seed fixes the order of the faults, but not their timing. The check does not t
 
 Every run is listed, whatever its result. *Answers* are queries that got a 200, 400 or 404, and *accepted* are other requests that got a 200. *Refused* requests got a 429 or a 503,
 and *lost* ones no reply or no connection: many clients give up after a second or two. The counts leave out the surge of keyed writes.
-The *first* version of the check expects the protocol of `2dae3d4`, and the *second* the corrected rules for resends.
+The *first* version of the check expects the protocol of `2dae3d4`, the *second* the corrected rules for resends, and the *third* [all of the corrections](#how-the-check-was-changed).
 
 | Commit | Check | Profile | Seed | Faults | Answers | Accepted | Refused | Lost | Promises held | Untried | Broken (times) |
 |---|---|---|--:|--:|--:|--:|--:|--:|--:|---|---|
@@ -47,3 +50,24 @@ Before those, 24 runs of `2dae3d4` dealt 1,072 faults and got 1,500,800 answers,
 
 The second version was first run on `2dae3d4`, to show that its new cases can fail. They did: a late resend undid another client's change (B5), and even lifted a hold (N6),
 and another change under a used key got a 200 without being applied (B1).
+
+## How the check was changed
+
+These are all the differences between the first version and the third, by file. Nothing else changed: no limit, fault, rate or length.
+The second version's author made those marked 2. Someone else reviewed them, found one loosening, and made those marked 3. Neither wrote the fixes in question.
+
+| Rule | File | Change |
+|---|---|---|
+| The default lease is 0 (2) | `check.py`, `judge.py` | `freezes` is also true when no lease is named. A wrong answer on waking is put down to B14 alone only under a named lease other than 0. |
+| Another request under a used key gets a 422 (2) | `judge.py`, `surge` | A reused key (an id over 2^40) that gets a 200 breaks B1. L2 allows a 422 for those ids only, and L3 asks no `Retry-After` of it. |
+| "Outcome unknown" is final (2) | `wire.py` | A 503 with `x-should-retry: false` and "may or may not" in its text is recorded with `is_unknown`, and ends the client's resends, in doubt. |
+| | `clients.py`, `Cells.write_on` | After it the client goes on to the cell's next write, which no earlier attempt may undo. |
+| | `judge.py` | In `judge_cell`, `acked` is the last acknowledged step and not their number. In `service`, that answer breaks W4 unless the request had a retry count above 0, and was late or followed an attempt in doubt. L7 excuses that answer. |
+| Only an SDK heeds that answer (3) | `wire.py`, `call` | Clients that send no retry count go on resending, as in the first version. |
+| That answer binds (3) | `judge.py`, `Operation` | The second version asked nothing of a write that ended so, where the first would have resent it and required it to show. No two writes to a cell have the same bytes, so an answer that says "was applied recently" now sets `acked` as a 200 does. |
+| A first attempt leaves a receipt (2) | `clients.py`, `story` | Every third story has a twin in the mode `resend`, with the plots `creation`, `deletion`, `lifting`, `schema`, `copy`, `drop` and `branch` in turn. Count 0 is applied, another change undoes it, and count 1 comes up to 270 s later. It must change nothing (B5, or N6 for `lifting`). |
+| Refusals leave receipts (2) | `judge.py`, `lives`; `clients.py`, `copy_on` | Two excuses are gone: an attempt in doubt may no longer be applied after its key got a 400, a 404 or an answer of no rows, nor after a hold refused it. |
+| A condition beside its by-filter operation is a 400 (3) | `clients.py`, `Models.write_on` | Such a batch is still sent, as a story that expects a 400 (W2). The model stays as it was, so any part that is applied shows in later reads. |
+| There are `floors/` and `roster-pulses/` (2, 3) | `rig.py`, `objects`; `judge.py`, `purges` | The whole of the cluster's prefix is searched, and not only `namespaces/`. No other object may hold any row (D1, D2). D3 still looks only under `namespaces/`. |
+
+`--lease` now needs a unit unless it is 0, which the check already gave it.
