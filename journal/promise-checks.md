@@ -32,8 +32,20 @@ The *first* version of the check expects the protocol of `2dae3d4`, the *second*
 | `2dae3d4` | second | default --seconds 60 --lease 1s --faults kill,pause,lossy | 419835 | 10 | 15,214 | 5,668 | 274 | 1,470 | 46 | B1, B11, B14, W7, L7, L8, L9, L10, L11, D1, D3, D4 | B5 (12), B7 (8), N6 (3) |
 | `2dae3d4` | second | default --seconds 30 --faults stop | 116084 | 3 | 12,566 | 5,737 | 91 | 466 | 47 | B1, B10, B11, B14, W7, L9, L10, L11, D1, D3, D4 | B5 (10), B7 (8), N6 (2) |
 | `2dae3d4` | second | keys --seconds 5 --pace 0.25 --faults stop | 411026 | 1 | 0 | 5 | 0 | 0 | 9 | B3, B4, B5, B6, B7, B8, B9, B10, B11, B12, B13, B14, W1, W3, W4, W6, W8, Q1, Q2, Q3, Q4, Q5, Q6, Q7, Q8, Q9, Q10, Q11, Q12, Q13, Q14, N1, N2, N3, N4, N5, N6, N11, F1, L3, L4, L6, L7, L9, L10, L11, D1, D2, D3, D4, T1 | B1 (169) |
+| `39865d3` | third | tight | 418563 | 55 | 81,125 | 27,564 | 8,293 | 12,251 | 58 | W7, D2 | W4 (2) |
+| `39865d3` | third | tight --lease 1s | 964479 | 51 | 80,265 | 26,919 | 8,146 | 13,450 | 57 | B14, W7, D2 | W4 (1) |
+| `39865d3` | third | storm | 586320 | 102 | 77,034 | 24,802 | 4,577 | 20,227 | 52 | B11, B14, W7, L9, L10, L11, D2 | W4 (6), L7 (80) |
 
 <!-- end of runs -->
+
+## What broke since the corrections
+
+No run lost an acknowledged write or gave a wrong answer, but for B6. The machine had five times as much work as cores throughout.
+
+| Id | What happened |
+|---|---|
+| W4, at `39865d3` | Amid two faults, keyed writes got a 503 with `x-should-retry: false`, and their resends a 200. The judge took that for the "outcome unknown" that only an SDK's resend may get, but it was the answer for a request that two nodes died with. The judge [now tells them apart](#how-the-check-was-changed), and then finds W4 held in the same records. The table keeps the first verdicts. |
+| L7, in `storm` 586320 | Two harmless resends were given up as deadly in a storm, and were still refused when a rolling restart began 7 s later. That is the open bug [innocent_resend_refused](bugs/innocent_resend_refused.md). |
 
 ## What broke at `2dae3d4`
 
@@ -63,7 +75,8 @@ The second version's author made those marked 2. Someone else reviewed them, fou
 | "Outcome unknown" is final (2) | `wire.py` | A 503 with `x-should-retry: false` and "may or may not" in its text is recorded with `is_unknown`, and ends the client's resends, in doubt. |
 | | `clients.py`, `Cells.write_on` | After it the client goes on to the cell's next write, which no earlier attempt may undo. |
 | | `judge.py` | In `judge_cell`, `acked` is the last acknowledged step and not their number. In `service`, that answer breaks W4 unless the request had a retry count above 0, and was late or followed an attempt in doubt. L7 excuses that answer. |
-| Only an SDK heeds that answer (3) | `wire.py`, `call` | Clients that send no retry count go on resending, as in the first version. |
+| Only an SDK heeds that answer (3) | `wire.py`, `call` | It ends the resends only if the request had a retry count and the text says "was applied recently". After any other 503 clients go on, as in the first version. The rule for W4 and the excuse of L7 are narrowed to that text too. |
+| A request that two nodes died with is given up (3) | `judge.py`, `service` | The first version takes that for any other 503, and the second for a wrong "outcome unknown". Now the first such answer to a request breaks W4 unless two nodes were killed, stopped, paused or cut off during it, or up to 2 s before. For an SDK's resend, one during its call and two in five minutes are enough. L7 does not excuse it. The requests are counted. |
 | That answer binds (3) | `judge.py`, `Operation` | The second version asked nothing of a write that ended so, where the first would have resent it and required it to show. No two writes to a cell have the same bytes, so an answer that says "was applied recently" now sets `acked` as a 200 does. |
 | A first attempt leaves a receipt (2) | `clients.py`, `story` | Every third story has a twin in the mode `resend`, with the plots `creation`, `deletion`, `lifting`, `schema`, `copy`, `drop` and `branch` in turn. Count 0 is applied, another change undoes it, and count 1 comes up to 270 s later. It must change nothing (B5, or N6 for `lifting`). |
 | Refusals leave receipts (2) | `judge.py`, `lives`; `clients.py`, `copy_on` | Two excuses are gone: an attempt in doubt may no longer be applied after its key got a 400, a 404 or an answer of no rows, nor after a hold refused it. |
