@@ -1,28 +1,29 @@
 # A purge said that it was done while receipts still held deleted ids
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** broken promise
-- **Test:** `a_purge_is_not_done_while_a_receipt_holds_a_deleted_id` in `testing/simulation/tests/scenarios/keys.rs`
-- **Left:** With a `--purge-within` of under five minutes (the default is a day), a keyed write that returned ids keeps them in the bucket for five minutes all the same. `a_receipt_keeps_no_deleted_id_past_a_deadline_of_under_five_minutes` is expected to fail.
+- **Test:** `a_purge_is_not_done_while_a_receipt_holds_a_deleted_id`, `a_receipt_keeps_no_deleted_id_past_a_deadline_of_under_five_minutes` in `testing/simulation/tests/scenarios/keys.rs`; `nothing_in_an_encrypted_receipt_reads_its_answer_but_the_key_does` in `crates/storage/src/encrypted_answers.rs`
 
 ## How it showed
 
 A keyed deletion with `return_affected_ids` stored an e-mail address in its receipt. `is_purging` turned false while that was in the bucket, and with `--purge-within 20s` it was still there after the deadline.
-The first half of that case now passes. The second does not.
 
 ## Cause
 
-A purge did not look at receipts.
+A purge did not look at receipts, which last five minutes whatever the deadline.
 
 ## Fix
 
 The head says which objects of receipts hold no ids. When a request to purge has been indexed, it lists the others beside its segments, and is not done until they have expired and been deleted. Later receipts do not put it off.
 
+A deadline cannot wait like that. So with a `--purge-within` of under an hour, an answer that may hold ids is encrypted under the client's `Idempotency-Key`, and neither that key nor the hash that decrypts is stored.
+A repeat brings the key, and gets its first answer from any owner. The encrypted bytes do stay for the receipt's five minutes, and **whoever can read the bucket and guess the key can read them.** The documents ask for random keys.
+A purge on request does not rely on that, and waits for encrypted receipts too.
+
 ## Cost
 
-Such a purge takes up to five minutes. One flag for each object in the head.
+A purge on request takes up to five minutes. One flag for each object in the head, a new stored variant, and one more SHA-256 for each new key. The storage crate uses the cryptographic library that TLS already brought in.
 
 ## What failed
 
-Rewriting receipts without their ids would meet a shorter deadline. But a key's resend is promised its first answer for five minutes, and the ids that a filter deleted are in nothing else.
-So the two promises conflict below five minutes, unless the ids are encrypted under the client's key. That was not built.
+Rewriting receipts without their ids would also meet a short deadline. But a key's resend is promised its first answer for five minutes, and the ids that a filter deleted are in nothing else.

@@ -7,6 +7,7 @@
 pub mod age;
 pub mod checkpoint;
 pub mod current_head;
+pub mod encrypted_answers;
 pub mod errors;
 pub mod failed_opens;
 pub mod features;

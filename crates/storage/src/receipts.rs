@@ -4,6 +4,7 @@
 //! when that entry is indexed, so every owner knows it. It is forgotten one window after it was
 //! issued, going by the namespace's [age](crate::age), which no change of owner sets back to zero.
 
+use bytes::Bytes;
 use freshet_bucket::Bucket;
 use freshet_format::envelope::{self, Stored};
 use freshet_format::{ObjectId, encoding};
@@ -54,6 +55,13 @@ pub enum Applied {
         retry_count: u8,
         /// `None` if it changed nothing.
         effect: Option<Effect>,
+    },
+    /// Like [`Self::Answered`], but [only its key can read the answer](crate::encrypted_answers).
+    Encrypted {
+        /// The hash of the whole request.
+        request: RequestHash,
+        /// What its client was told.
+        answer: Bytes,
     },
 }
 
@@ -132,7 +140,7 @@ impl Receipt {
         matches!(self.applied, Applied::Resend(_) | Applied::Numbered { .. })
     }
 
-    fn may_hold_ids(&self) -> bool {
+    pub(crate) fn may_hold_ids(&self) -> bool {
         match &self.applied {
             Applied::Keyed(outcome) | Applied::Answered { answer: Ok(outcome), .. } => {
                 ids_of(outcome).next().is_some()
@@ -140,6 +148,8 @@ impl Receipt {
             Applied::Answered { answer: Err(refusal), .. } => {
                 matches!(refusal, Refusal::Invalid(_) | Refusal::WrongShape(_))
             }
+            // A purge on request can afford to wait, and so need not rest on a key being secret.
+            Applied::Encrypted { .. } => true,
             Applied::Resend(_) | Applied::Numbered { .. } => false,
         }
     }
@@ -151,6 +161,7 @@ impl Receipt {
                 ids_of(outcome).map(|id| size_of_val(id) + id.0.logical_bytes() as usize).sum()
             }
             Applied::Answered { answer: Err(refusal), .. } => refusal.text().len(),
+            Applied::Encrypted { answer, .. } => answer.len(),
             Applied::Resend(_) | Applied::Numbered { .. } => 0,
         };
         size_of::<Self>() + held_bytes

@@ -14,7 +14,8 @@
 use freshet_host::planted;
 use freshet_model::{Error, WriteOutcome};
 use freshet_storage::age::Age;
-use freshet_storage::receipts::{Applied, Effect, Receipt, Refusal};
+use freshet_storage::encrypted_answers::{alias, decrypt};
+use freshet_storage::receipts::{Applied, Effect, Receipt, Refusal, RequestHash};
 
 use super::identity::Identity;
 use super::receipt_table::ReceiptTable;
@@ -36,11 +37,16 @@ pub(super) enum Verdict {
 pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Result<Verdict, Error> {
     let verdict = match identity {
         Identity::Anonymous => return Ok(Verdict::Apply),
-        Identity::Keyed { key, request } => match table.keyed(key, now) {
+        Identity::Keyed { key, request } => match find_key(table, key, now) {
             Some(Applied::Answered { request: first, answer }) if *first == request => {
                 return Ok(Verdict::Repeat(answer.clone().map_err(Error::from)));
             }
-            Some(Applied::Answered { .. }) => return Err(Error::KeyReused),
+            Some(Applied::Encrypted { request: first, answer }) if *first == request => {
+                return Ok(Verdict::Repeat(decrypt(key, answer)?.map_err(Error::from)));
+            }
+            Some(Applied::Answered { .. } | Applied::Encrypted { .. }) => {
+                return Err(Error::KeyReused);
+            }
             // An earlier build did not record which request the key was used for.
             Some(Applied::Keyed(outcome)) => Verdict::Ambiguous(Effect::of(outcome)),
             Some(Applied::Resend(_) | Applied::Numbered { .. }) | None => Verdict::Apply,
@@ -50,6 +56,10 @@ pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Resul
         }
     };
     table.check_room(identity).map(|()| verdict)
+}
+
+fn find_key(table: &ReceiptTable, key: RequestHash, now: Age) -> Option<&Applied> {
+    table.keyed(key, now).or_else(|| table.keyed(alias(key), now))
 }
 
 /// `answered` has the counts of the same request, with the effects of those that were applied.
@@ -128,7 +138,6 @@ mod tests {
     use std::time::Duration;
 
     use freshet_model::Affected;
-    use freshet_storage::receipts::RequestHash;
 
     use super::*;
 

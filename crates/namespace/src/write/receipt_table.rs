@@ -88,7 +88,7 @@ impl ReceiptTable {
         let (retry_count, effect) = match applied {
             Applied::Numbered { retry_count, effect } => (retry_count, effect),
             Applied::Resend(retry_count) => (retry_count, Some(Effect::UNKNOWN)),
-            Applied::Keyed(_) | Applied::Answered { .. } => {
+            Applied::Keyed(_) | Applied::Answered { .. } | Applied::Encrypted { .. } => {
                 if span.keys.get(&hash).is_none_or(|(known, _)| *known < issued) {
                     span.keys.insert(hash, (issued, applied));
                     span.key_bytes += bytes;

@@ -11,6 +11,7 @@ use freshet_host::{Instant, planted};
 use freshet_model::{Changes, Error, Schema};
 use freshet_search::Snapshot;
 use freshet_storage::age::Age;
+use freshet_storage::encrypted_answers::encrypt;
 use freshet_storage::log::Entry;
 use freshet_storage::position::{Position, Slot};
 use freshet_storage::receipts::Receipt;
@@ -35,6 +36,8 @@ pub(super) struct Sequencer {
     pending: VecDeque<(Position, Arc<Writes>)>,
     group: Group,
     pub receipts: ReceiptTable,
+    /// Whether a receipt could outlast the time in which the ids that it holds must be purged.
+    pub encrypts_answers: bool,
     /// When the rows or the schema last changed, in milliseconds since 1970.
     updated_at: i64,
 }
@@ -76,8 +79,15 @@ impl Sequencer {
     /// Goes on from `state`. The receipts of its tail must be added to `receipts` before any is judged.
     pub fn new(state: &State, receipts: ReceiptTable) -> Self {
         let (pending, group) = Default::default();
-        let mut sequencer =
-            Self { next: state.end, schema: None, pending, group, receipts, updated_at: 0 };
+        let mut sequencer = Self {
+            next: state.end,
+            schema: None,
+            pending,
+            group,
+            receipts,
+            encrypts_answers: false,
+            updated_at: 0,
+        };
         sequencer.restart(&state.documents);
         sequencer
     }
@@ -145,6 +155,7 @@ impl Sequencer {
 
     fn add_receipt(&mut self, receipt: Option<Receipt>) {
         if let Some(receipt) = receipt {
+            let receipt = if self.encrypts_answers { encrypt(receipt) } else { receipt };
             self.receipts.remember(receipt.clone());
             self.group.receipts.push(receipt);
         }

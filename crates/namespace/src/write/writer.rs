@@ -36,6 +36,12 @@ use crate::tenure::Tenure;
 /// A write whose rows keep moving to new segments must still get its turn.
 const MAX_HAND_BACKS: usize = 2;
 
+/// A write that waits for room stops this long before its deadline, so that it gets a definite answer.
+const TIME_TO_COMMIT: Duration = Duration::from_secs(5);
+
+/// A receipt leaves the bucket within this time, even if its namespace must wait for sweeps.
+const RECEIPTS_GO_WITHIN: Duration = Duration::from_secs(3600);
+
 /// The only way to add to a namespace's log.
 pub(crate) struct Writer {
     pub(super) tenure: Arc<Tenure>,
@@ -49,7 +55,8 @@ impl Writer {
     /// Starts the task that sequences and commits. The tenure begins with `state`.
     pub fn start(tenure: Arc<Tenure>, collector: Arc<Collector>, state: &State) -> Self {
         let receipts = ReceiptTable::new(tenure.context.settings.idempotency_window);
-        let sequencer = Sequencer::new(state, receipts);
+        let mut sequencer = Sequencer::new(state, receipts);
+        sequencer.encrypts_answers = tenure.context.settings.purge_within < RECEIPTS_GO_WITHIN;
         let group_commit = GroupCommit::new(tenure.clone(), collector.clone(), sequencer);
         let group_commit = Arc::new(AsyncMutex::new(group_commit));
         let (queue, submissions) = mpsc::channel(MAX_WAITING_BATCHES);

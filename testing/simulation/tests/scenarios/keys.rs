@@ -229,16 +229,19 @@ fn a_purge_is_not_done_while_a_receipt_holds_a_deleted_id() {
 }
 
 #[test]
-#[should_panic(expected = "known bug purge_leaves_ids")]
 fn a_receipt_keeps_no_deleted_id_past_a_deadline_of_under_five_minutes() {
     tell(
         |plan| plan.settings.purge_within = ms(20_000),
         async |client| {
             erase(client).await;
+            let rows = upsert(client, [1, 2], 0);
+            let answer = client.insist(1_001, "other", &rows).await.0;
             sleep(freshet_simulation::purge_deadline(&client.fleet.plan.settings)).await;
-            let holders = holders_of_the_id(client);
-            assert!(holders.iter().all(|key| key.contains("/receipts/")), "{holders:?}");
-            assert!(holders.is_empty(), "known bug purge_leaves_ids");
+            assert_eq!(holders_of_the_id(client), [""; 0]);
+            // The key still gets its first answer, from an owner that has only the bucket to go by.
+            client.fleet.replace_all().await;
+            assert_eq!(client.insist(1_001, "other", &rows).await.0, answer);
+            assert_eq!(call(client, 0, 2, write("another")).await, 422);
         },
     );
 }

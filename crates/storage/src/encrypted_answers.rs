@@ -1,0 +1,75 @@
+//! Keeps the ids in a receipt from whoever lacks its idempotency key.
+//!
+//! A key is owed its first answer for five minutes, and that answer may list ids. With a short time to
+//! purge within, those may have to leave the bucket sooner. So the answer is encrypted under a secret
+//! that only the client has: the hash of its key, which is then stored nowhere. The receipt is filed
+//! under a second hash instead. Whoever can guess the key can read the answer too.
+
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::digest::{Digest, SHA256, digest};
+use freshet_format::encoding;
+use freshet_model::{Error, WriteOutcome};
+
+use crate::errors::damaged;
+use crate::receipts::{Applied, Receipt, Refusal, RequestHash};
+
+/// The hash under which the encrypted receipt of `key` is filed.
+pub fn alias(key: RequestHash) -> RequestHash {
+    let digest = derive("alias", key);
+    RequestHash(u128::from_le_bytes(std::array::from_fn(|index| digest.as_ref()[index])))
+}
+
+/// Leaves a receipt as it is if it holds no ids.
+pub fn encrypt(receipt: Receipt) -> Receipt {
+    let Applied::Answered { request, answer } = &receipt.applied else { return receipt };
+    if !receipt.may_hold_ids() {
+        return receipt;
+    }
+    let mut bytes = Vec::new();
+    encoding::write(answer, &[], &mut bytes);
+    // One key can get different answers over time, and no two may share a nonce.
+    let nonce = digest(&SHA256, &[derive("nonce", receipt.hash).as_ref(), &bytes].concat());
+    let nonce: [u8; NONCE_LEN] = std::array::from_fn(|index| nonce.as_ref()[index]);
+    cipher(receipt.hash)
+        .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
+        .expect("an answer is far shorter than the cipher's limit");
+    let answer = [&nonce[..], &bytes].concat().into();
+    let applied = Applied::Encrypted { request: *request, answer };
+    Receipt { hash: alias(receipt.hash), issued: receipt.issued, applied }
+}
+
+/// Reads the answer of an [`Applied::Encrypted`].
+pub fn decrypt(key: RequestHash, answer: &[u8]) -> Result<Result<WriteOutcome, Refusal>, Error> {
+    let read = || {
+        let (nonce, encrypted) = answer.split_first_chunk()?;
+        let (nonce, mut bytes) = (Nonce::assume_unique_for_key(*nonce), encrypted.to_vec());
+        let plain = cipher(key).open_in_place(nonce, Aad::empty(), &mut bytes).ok()?;
+        encoding::read(plain, &[]).ok()
+    };
+    read().ok_or_else(|| damaged("a receipt", "its key does not decrypt its answer"))
+}
+
+fn cipher(key: RequestHash) -> LessSafeKey {
+    let key = UnboundKey::new(&CHACHA20_POLY1305, derive("cipher", key).as_ref());
+    LessSafeKey::new(key.expect("a SHA-256 is as long as the cipher's key"))
+}
+
+fn derive(purpose: &str, RequestHash(key): RequestHash) -> Digest {
+    digest(&SHA256, &[purpose.as_bytes(), &key.to_le_bytes()].concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_in_an_encrypted_receipt_reads_its_answer_but_the_key_does() {
+        let (key, request) = (RequestHash(1), RequestHash(2));
+        let first = Err(Refusal::Invalid("the id jane.doe@example.com appears twice".into()));
+        let applied = Applied::Answered { request, answer: first.clone() };
+        let stored = encrypt(Receipt { hash: key, issued: Default::default(), applied });
+        let Applied::Encrypted { answer, .. } = &stored.applied else { panic!("{stored:?}") };
+        assert!(decrypt(stored.hash, answer).is_err() && decrypt(request, answer).is_err());
+        assert_eq!(decrypt(key, answer), Ok(first));
+    }
+}
