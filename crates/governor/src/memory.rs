@@ -39,13 +39,15 @@ impl Tenant {
     pub const NOBODY: Self = Self(0);
 }
 
-/// What memory is for. Neither pool can take from the other, so stalled indexing refuses no query.
+/// What memory is for. No pool can take from another, so stalled indexing refuses no query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pool {
     /// Bodies, what they are parsed into, the rows that requests read or make, and replies.
     Requests,
     /// The rows that are written and not yet indexed.
     Backlogs,
+    /// What is remembered of recent changes, so that their duplicates are recognised.
+    Receipts,
 }
 
 /// Why memory was not reserved.
@@ -66,7 +68,7 @@ pub struct Governor(Arc<Shared>);
 
 struct Shared {
     /// By [`Pool`].
-    ledgers: [Mutex<Ledger>; 2],
+    ledgers: [Mutex<Ledger>; 3],
     is_tight: AtomicBool,
     is_short: AtomicBool,
 }
@@ -116,11 +118,11 @@ impl Ledger {
 }
 
 impl Governor {
-    /// Pools of these sizes.
+    /// Pools of these sizes, and for receipts half as much as for backlogs.
     pub fn new(request_bytes: u64, backlog_bytes: u64) -> Self {
         let ledger =
             |limit_bytes| Ledger { limit_bytes, held_bytes: 0, by_tenant: BTreeMap::new() };
-        let ledgers = [request_bytes, backlog_bytes].map(ledger).map(Mutex::new);
+        let ledgers = [request_bytes, backlog_bytes, backlog_bytes / 2].map(ledger).map(Mutex::new);
         Self(Arc::new(Shared {
             ledgers,
             is_tight: AtomicBool::new(false),

@@ -259,7 +259,12 @@ impl Node {
     pub(crate) fn sample_gauges(&self) {
         metrics::gauge!("freshet_requests_in_flight").set(self.0.in_flight.load(Relaxed) as f64);
         metrics::gauge!("freshet_queued_searches").set(self.owner().admission.queued() as f64);
-        for (pool, label) in [(Pool::Requests, "requests"), (Pool::Backlogs, "backlogs")] {
+        let pools = [
+            (Pool::Requests, "requests"),
+            (Pool::Backlogs, "backlogs"),
+            (Pool::Receipts, "receipts"),
+        ];
+        for (pool, label) in pools {
             let bytes = self.namespaces().memory().held_bytes(pool);
             metrics::gauge!("freshet_reserved_memory_bytes", "pool" => label).set(bytes as f64);
         }

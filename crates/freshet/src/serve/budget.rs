@@ -1,8 +1,9 @@
 //! Divides a node's one limit on memory, and watches that the process stays within it.
 //!
 //! What the cache leaves is split in three: for requests, for unindexed writes, and slack. The slack is
-//! for all that nobody is charged for: connections, open namespaces, followers' tails (up to half of it), bytes on their
-//! way to and from the bucket, and what the allocator has not yet given back.
+//! for receipts, which may take half of it, and all that nobody is charged for: connections, open
+//! namespaces, followers' tails (up to half of it), bytes on their way to and from the bucket, and what
+//! the allocator has not yet given back.
 
 use std::time::Duration;
 

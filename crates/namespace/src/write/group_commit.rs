@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_format::ObjectId;
-use freshet_host::{Instant, planted};
+use freshet_governor::{Pool, Reservation, Tenant};
+use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Schema, WriteOutcome};
 use freshet_storage::errors::unavailable;
 use freshet_storage::position::Position;
@@ -21,6 +22,7 @@ use super::duplicates::{Answer, Verdict, ambiguous, judge};
 use super::identity::Identity;
 use super::lookups::too_many_lookups;
 use super::queue::{Content, MAX_WAITING_BATCHES, Reply, Submission, Write};
+use super::receipt_table::{self, SPANS_PER_WINDOW};
 use super::resolve::{Resolution, Resolved};
 use super::saved_receipts::{load_receipts, save_receipts};
 use super::sequencer::{Candidate, Sequencer};
@@ -40,6 +42,8 @@ pub(super) struct GroupCommit {
     unsettled: Arc<RwLock<()>>,
     /// Earlier owners' receipts are read when first needed, so that queries never wait for them.
     has_inherited_receipts: bool,
+    /// Stands for the table of receipts, and counts against the key that last added to it.
+    receipt_memory: Reservation,
 }
 
 /// What a write would do.
@@ -80,7 +84,7 @@ pub(super) async fn run(
     let (host, interval) = (&tenure.context.host, tenure.context.settings.commit_interval);
     let mut next_turn = Instant::default();
     loop {
-        let first = queue.recv().await.ok_or_else(no_longer_owner)?;
+        let first = wait_for_work(tenure, group_commit, &mut queue).await?;
         if host.now() < next_turn {
             host.sleep_until(next_turn).await;
         }
@@ -122,6 +126,7 @@ pub(super) async fn run(
                 break;
             }
         }
+        turn.charge_receipts();
         let is_full = turn.sequencer.is_full();
         let commit = turn.close(replies).await?;
         if commit.has_entry() && !is_full {
@@ -142,10 +147,48 @@ pub(super) fn forget_applied(tenure: &Tenure, group_commit: &AsyncMutex<GroupCom
     }
 }
 
+/// Meanwhile frees the receipts that expire, since other namespaces may need their memory.
+async fn wait_for_work(
+    tenure: &Tenure,
+    group_commit: &AsyncMutex<GroupCommit>,
+    queue: &mut mpsc::Receiver<(Submission, Reply)>,
+) -> Result<(Submission, Reply), Error> {
+    let host = &tenure.context.host;
+    let span = tenure.context.settings.idempotency_window / SPANS_PER_WINDOW;
+    loop {
+        if let Ok(next) = host.until(host.now() + span, queue.recv()).await {
+            return next.ok_or_else(no_longer_owner);
+        }
+        if let Ok(mut turn) = group_commit.try_lock() {
+            turn.sequencer.receipts.expire(tenure.age());
+            turn.charge_receipts();
+        }
+    }
+}
+
 impl GroupCommit {
     pub fn new(tenure: Arc<Tenure>, collector: Arc<Collector>, sequencer: Sequencer) -> Self {
         let unsettled = Arc::default();
-        Self { tenure, collector, sequencer, unsettled, has_inherited_receipts: false }
+        let receipt_memory = tenure.context.memory.reserve(Pool::Receipts, Tenant::NOBODY);
+        let has_inherited_receipts = false;
+        Self { tenure, collector, sequencer, unsettled, has_inherited_receipts, receipt_memory }
+    }
+
+    /// Brings the charge for the receipts up to date. None may be forgotten, so it cannot be refused.
+    fn charge_receipts(&self) {
+        let (bytes, charged) = (self.sequencer.receipts.bytes(), self.receipt_memory.bytes());
+        if bytes > charged {
+            self.receipt_memory.force(bytes - charged);
+        } else if bytes < charged {
+            self.receipt_memory.shrink(charged - bytes);
+        }
+    }
+
+    /// Whether the node has room for another receipt from the current request's key.
+    fn check_receipt_memory(&mut self) -> Result<(), Error> {
+        self.receipt_memory.transfer(Share::current().tenant);
+        self.charge_receipts();
+        self.receipt_memory.check(0).map_err(|_| receipt_table::full())
     }
 
     /// Decides by the receipts whether an attempt may be applied. The verdict holds for as long as
@@ -164,7 +207,11 @@ impl GroupCommit {
             self.sequencer.receipts = Box::pin(load_receipts(&self.tenure, lost)).await?;
             self.has_inherited_receipts = lost.is_empty();
         }
-        judge(&self.sequencer.receipts, identity, self.tenure.age())
+        let verdict = judge(&self.sequencer.receipts, identity, self.tenure.age())?;
+        if identity != Identity::Anonymous && !matches!(verdict, Verdict::Repeat(_)) {
+            self.check_receipt_memory()?;
+        }
+        Ok(verdict)
     }
 
     /// `None` if the write is to be handed back, or its client has gone.

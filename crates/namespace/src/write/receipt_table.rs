@@ -18,7 +18,7 @@ use super::identity::Identity;
 const MAX_BYTES: usize = 256 << 20;
 
 /// A look-up searches every span, and a receipt's memory is freed up to one span late.
-const SPANS_PER_WINDOW: u32 = 10;
+pub(super) const SPANS_PER_WINDOW: u32 = 10;
 
 /// The hash is in halves, since a `u128` would be padded.
 type CountKey = ([u64; 2], u8);
@@ -42,6 +42,13 @@ struct Span {
 
 fn count_key(RequestHash(hash): RequestHash, retry_count: u8) -> CountKey {
     ([(hash >> 64) as u64, hash as u64], retry_count)
+}
+
+/// The refusal of an attempt for whose receipt there is no room.
+pub(super) fn full() -> Error {
+    let reason =
+        "too many recent writes are being remembered: send larger batches, or ask for fewer ids";
+    Error::Overloaded { reason: reason.into(), retry_after: Duration::from_secs(1) }
 }
 
 impl ReceiptTable {
@@ -74,11 +81,13 @@ impl ReceiptTable {
             Identity::Keyed { .. } => span.key_bytes,
             Identity::Numbered { .. } => span.counts.len() * COUNT_BYTES,
         };
-        if self.spans.values().map(bytes).sum::<usize>() < MAX_BYTES {
-            return Ok(());
-        }
-        let reason = "too many recent writes are being remembered: send larger batches".into();
-        Err(Error::Overloaded { reason, retry_after: Duration::from_secs(1) })
+        if self.spans.values().map(bytes).sum::<usize>() < MAX_BYTES { Ok(()) } else { Err(full()) }
+    }
+
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> u64 {
+        let bytes = |span: &Span| (span.key_bytes + span.counts.len() * COUNT_BYTES) as u64;
+        self.spans.values().map(bytes).sum()
     }
 
     /// Receipts may come in any order.

@@ -1,0 +1,21 @@
+# One key's receipts filled a node's memory for five minutes
+
+- **Status:** fixed
+- **Harm:** lost service
+- **Test:** `receipts_take_only_their_share_of_a_nodes_memory_and_give_it_back_unasked` in `testing/simulation/tests/scenarios/keys.rs`
+
+## How it showed
+
+One key sent keyed deletes of 50,000 ids with `return_affected_ids` to six namespaces. Within 20 s a node with `--memory 512MiB` had 492 MiB resident. It stayed short of memory, and refused every further write of that size.
+
+## Cause
+
+Receipts had a limit for each namespace, of 512 MiB, and none for the node. Expired ones were freed only by their namespace's next write.
+
+## Fix
+
+Receipts have a pool of their own, half as large as that of the backlogs, and keys share it by the same rule. A key that has its share gets a 429, except for repeats. A namespace that is not written frees its expired receipts every 30 s.
+
+## Cost
+
+On a node of 1 GiB with the default cache, one key has 96 MiB: about 4,000 SDK writes a second, and fewer keyed ones. Receipts that a new owner inherits are charged but never refused, so a takeover can pass the limit for five minutes.
