@@ -16,16 +16,16 @@ A first attempt left no receipt, so nothing tied its resend to it.
 
 Every applied attempt with a retry count leaves a receipt. A higher count of the same request is then either its resend or a new call, and is never applied. It is resolved and compared with the stored rows.
 If it would change nothing, and its answer is the one that the first got, it gets a 200. Otherwise it gets a 503 with `x-should-retry: false`, which leaves no receipt, so the application can write the same bytes again at once.
-A loop of partial by-filter writes repeats its bytes by design, and meets 429s with no failure. So there, and only there, a resend that follows the owner's own 429s counts as a first attempt (`an_sdks_loop_of_partial_deletes_goes_on_through_backpressure`).
+A loop of partial by-filter writes repeats its bytes by design, so such a write [waits for room](resend_after_anothers_429.md) and needs no resend.
 The simulation now checks a whole SDK call as one operation.
 
 ## Cost
 
-- Every SDK write is hashed, and takes about 72 bytes of memory for five and a half minutes. A namespace has room for 11,000 such writes a second, and beyond that answers 429. That memory is not counted against `--memory`.
+- Every SDK write is hashed, and takes about 72 bytes of memory for five and a half minutes. A namespace has room for 11,000 such writes a second, and beyond that answers 429. That memory [counts against `--memory`](receipts_fill_memory.md), so a small node has room for fewer.
 - Each fold stores an object of receipts, whose expiry takes a swap of the head and a DELETE. A new owner reads those objects before its first SDK write, and a lost one fails SDK writes as it did keyed ones.
 - After a lost reply, a copy, a delete by filter or a conditional write usually ends in "outcome unknown", where it used to give a misleading 400 or count.
 - A write whose bytes were applied in the last five minutes is "outcome unknown" if its first attempt fails, even with a 429, and it would change something.
-- If a resend and its earlier attempt were both answered, a new call of the same bytes that would change something is "outcome unknown" for up to five minutes. A key avoids all of this.
+- If a resend and its earlier attempt were both answered, a new call of the same bytes that would change something is "outcome unknown" for up to five minutes, which is [an open bug](repeat_after_lost_reply.md). A key avoids all of this.
 
 ## What failed
 

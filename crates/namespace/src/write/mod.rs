@@ -22,7 +22,6 @@ mod receipt_table;
 mod resolve;
 mod saved_receipts;
 mod sequencer;
-mod turned_away;
 mod unlogged;
 mod writer;
 

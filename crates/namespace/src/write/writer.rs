@@ -26,7 +26,6 @@ use super::queue::{Content, MAX_WAITING_BATCHES, Reading, Reply, Submission, Tic
 use super::receipt_table::ReceiptTable;
 use super::resolve::{Resolution, Sequenced, reads_documents};
 use super::sequencer::Sequencer;
-use super::turned_away::TurnedAway;
 use crate::call::Call;
 use crate::collect::Collector;
 use crate::failure::{Failure, no_longer_owner, unsettled};
@@ -47,7 +46,6 @@ pub(crate) struct Writer {
     pub(super) tenure: Arc<Tenure>,
     queue: mpsc::Sender<(Submission, Reply)>,
     lookups: Lookups,
-    turned_away: TurnedAway,
     group_commit: Arc<AsyncMutex<GroupCommit>>,
 }
 
@@ -64,7 +62,6 @@ impl Writer {
             tenure: tenure.clone(),
             queue,
             lookups: Lookups::default(),
-            turned_away: TurnedAway::default(),
             group_commit: group_commit.clone(),
         };
         writer.tenure.run_until_ended(async move {
@@ -99,13 +96,8 @@ impl Writer {
         let answer = match bound {
             Ok(Some(batch)) => match self.check_room(&batch, identity) {
                 Ok(()) => {
-                    let write = Write { request, batch: batch.clone(), bound_to, reading: None };
-                    let judged = self.turned_away.identify(identity, call.arrived);
-                    let answer = self.sequence(call, judged, write).await;
-                    if let Err(Error::Overloaded { .. }) = answer {
-                        self.turned_away.note(&batch, identity, judged, host.now());
-                    }
-                    return Ok(answer?);
+                    let write = Write { request, batch, bound_to, reading: None };
+                    return Ok(self.sequence_with_room(call, identity, &write).await?);
                 }
                 Err(refusal @ Error::TooLarge(_)) => Err(refusal),
                 Err(error) => return Err(error.into()),
@@ -120,8 +112,28 @@ impl Writer {
         Box::pin(self.answer_unchanged(call, identity, answer)).await
     }
 
+    /// A partial write by filter is repeated byte for byte until no rows remain, and each fills much of
+    /// the backlog. After a 429, an SDK's resend of the next could not be told from a duplicate of the
+    /// last. So such a write waits here for room, as long as that leaves it time to be committed.
+    async fn sequence_with_room(&self, call: &Call, identity: Identity, write: &Write) -> Answer {
+        let host = &self.tenure.context.host;
+        let patched = write.batch.patch_by_filter.iter().map(|(selection, _)| selection);
+        let is_partial = patched.chain(&write.batch.delete_by_filter).any(|it| it.allow_partial);
+        let may_wait = is_partial && matches!(identity, Identity::Numbered { .. });
+        loop {
+            match self.sequence(call, identity, write).await {
+                Err(Error::Overloaded { retry_after, .. })
+                    if may_wait && host.now() + retry_after + TIME_TO_COMMIT < call.deadline =>
+                {
+                    host.sleep(retry_after).await;
+                }
+                answer => return answer,
+            }
+        }
+    }
+
     /// Has `write` sequenced, and fetches beforehand whatever rows that needs.
-    async fn sequence(&self, call: &Call, identity: Identity, write: Write) -> Answer {
+    async fn sequence(&self, call: &Call, identity: Identity, write: &Write) -> Answer {
         let (tenure, host) = (&self.tenure, &self.tenure.context.host);
         let submit = |reading| {
             let (request, batch) = (write.request.clone(), write.batch.clone());
