@@ -5,16 +5,26 @@ use serde_json::{Value, json};
 
 use super::*;
 
-const NAMESPACE: &str = "/v2/namespaces/keyed";
-const METADATA: &str = "/v1/namespaces/keyed/metadata";
+pub(super) const NAMESPACE: &str = "/v2/namespaces/keyed";
+pub(super) const METADATA: &str = "/v1/namespaces/keyed/metadata";
 
 /// One request under `key`, made on the node itself.
-async fn call(client: &Client, node: usize, key: u64, (method, path, body): Request) -> u16 {
+pub(super) async fn call(
+    client: &Client,
+    node: usize,
+    key: u64,
+    (method, path, body): Request,
+) -> u16 {
     let request = http::Request::builder().method(method).uri(path).header("idempotency-key", key);
     send(client, node, request, body).await
 }
 
-async fn send(client: &Client, node: usize, request: http::request::Builder, body: Value) -> u16 {
+pub(super) async fn send(
+    client: &Client,
+    node: usize,
+    request: http::request::Builder,
+    body: Value,
+) -> u16 {
     let (host, node) =
         (client.fleet.computer(node).unwrap().host(), client.fleet.node(node).unwrap());
     let request = request.body(Bytes::from(body.to_string())).unwrap();
@@ -23,7 +33,7 @@ async fn send(client: &Client, node: usize, request: http::request::Builder, bod
 
 type Request = (&'static str, &'static str, Value);
 
-fn write(id: impl Into<Value>) -> Request {
+pub(super) fn write(id: impl Into<Value>) -> Request {
     ("POST", NAMESPACE, json!({"upsert_rows": [{"id": id.into()}]}))
 }
 
@@ -271,41 +281,29 @@ fn writes_at_the_reference_rate_are_held_while_a_new_owner_reads_its_receipts() 
 }
 
 #[test]
-fn an_sdks_loop_of_partial_deletes_goes_on_through_backpressure() {
+fn receipts_take_only_their_share_of_a_nodes_memory_and_give_it_back_unasked() {
     tell(
-        |plan| plan.settings.backlog_limit_bytes = 8_192,
+        |plan| (plan.nodes, plan.settings.backlog_memory_bytes) = (1, 4 << 20),
         async |client| {
-            for batch in 0..40 {
-                let rows =
-                    Vec::from_iter((batch * 20..batch * 20 + 20).map(|id| json!({"id": id})));
-                let load = ("POST", NAMESPACE, json!({"upsert_rows": rows}));
-                while call(client, 0, batch, load.clone()).await != 200 {
-                    sleep(ms(500)).await;
-                }
-            }
-            let delete = json!({"delete_by_filter": ["id", "Gte", 0], "delete_by_filter_allow_partial": true});
-            let attempt = |count: u64| {
-                let request =
-                    http::Request::post(NAMESPACE).header("x-stainless-retry-count", count);
-                send(client, 0, request, delete.clone())
+            let deletes = json!({"deletes": Vec::from_iter(0..2_000), "return_affected_ids": true});
+            let post = |key: u64, name: u64, body: &Value| {
+                let request = http::Request::post(format!("/v2/namespaces/greedy-{name}"));
+                send(client, 0, request.header("idempotency-key", key), body.clone())
             };
-            let mut refusals = 0;
-            while client.manage("GET", METADATA.into(), Value::Null).await["approx_row_count"] != 0
-            {
-                for count in 0.. {
-                    match attempt(count).await {
-                        200 => break,
-                        status => assert_eq!(status, 429),
-                    }
-                    refusals += 1;
-                    sleep(ms(500)).await;
-                }
+            for name in 0..9 {
+                assert_eq!(post(1_000, name, &write(1).2).await, 200);
             }
-            assert!(refusals > 0);
-            // The resend of one that was applied is still not applied again.
-            client.await_index("keyed").await;
-            assert_eq!(call(client, 0, 100, write(1)).await, 200);
-            assert_eq!(attempt(1).await, 503);
+            let mut accepted = 0;
+            for key in 0..64 {
+                accepted += u32::from(post(key, key % 8, &deletes).await == 200);
+                sleep(ms(2_000)).await;
+            }
+            // Each receipt holds over 64 KB of ids, and there are 2 MiB for them all.
+            assert!((8..=32).contains(&accepted), "{accepted} were accepted");
+            assert_eq!(post(0, 0, &deletes).await, 200, "a repeat needs no room");
+            assert_eq!(post(0, 8, &deletes).await, 429);
+            sleep(ms(370_000)).await;
+            assert_eq!(post(0, 8, &deletes).await, 200);
         },
     );
 }

@@ -22,6 +22,7 @@ mod read_only;
 mod receipts;
 mod regressions;
 mod resends;
+mod same_bytes;
 mod spreading;
 mod thorough_purging;
 mod traps;

@@ -1,0 +1,87 @@
+//! Several calls of an SDK that have the very same bytes.
+
+use serde_json::{Value, json};
+
+use super::keys::{METADATA, NAMESPACE, call, send, write};
+use super::*;
+
+/// An SDK's attempt, made on the node itself.
+async fn attempt(client: &Client, retry_count: u64, body: &Value) -> u16 {
+    let request = http::Request::post(NAMESPACE).header("x-stainless-retry-count", retry_count);
+    send(client, 0, request, body.clone()).await
+}
+
+async fn row_count(client: &Client) -> u64 {
+    client.manage("GET", METADATA.into(), Value::Null).await["approx_row_count"].as_u64().unwrap()
+}
+
+fn with_a_small_backlog(plan: &mut Plan) {
+    plan.settings.backlog_limit_bytes = 8_192;
+}
+
+/// Loads many more rows than such a backlog can delete at once, and gives the write that deletes some.
+async fn load_for_partial_deletes(client: &Client) -> Value {
+    for batch in 0..40 {
+        let rows = Vec::from_iter((batch * 20..batch * 20 + 20).map(|id| json!({"id": id})));
+        let load = ("POST", NAMESPACE, json!({"upsert_rows": rows}));
+        while call(client, 0, batch, load.clone()).await != 200 {
+            sleep(ms(500)).await;
+        }
+    }
+    json!({"delete_by_filter": ["id", "Gte", 0], "delete_by_filter_allow_partial": true})
+}
+
+#[test]
+fn an_sdks_loop_of_partial_deletes_goes_on_through_backpressure() {
+    tell(with_a_small_backlog, async |client| {
+        let delete = load_for_partial_deletes(client).await;
+        let mut calls = 0;
+        while row_count(client).await != 0 {
+            assert_eq!(attempt(client, 0, &delete).await, 200);
+            calls += 1;
+        }
+        assert!(calls > 2, "the backlog never filled");
+        // The resend of one that was applied is still not applied again.
+        client.await_index("keyed").await;
+        assert_eq!(call(client, 0, 100, write(1)).await, 200);
+        assert_eq!(attempt(client, 1, &delete).await, 503);
+    });
+}
+
+#[test]
+fn another_calls_429_does_not_let_a_resend_take_effect_again() {
+    tell(with_a_small_backlog, async |client| {
+        let delete = load_for_partial_deletes(client).await;
+        client.await_index("keyed").await;
+        let indexer = client.fleet.computer(client.fleet.plan.nodes).unwrap().freeze();
+        // This call loses its reply. The others are another client's, which gives up at its 429.
+        assert_eq!(attempt(client, 0, &delete).await, 200);
+        while attempt(client, 0, &delete).await != 429 {
+            assert!(row_count(client).await > 0, "the backlog never filled");
+        }
+        drop(indexer);
+        client.await_index("keyed").await;
+        let rows = row_count(client).await;
+        assert_eq!(attempt(client, 1, &delete).await, 503);
+        assert_eq!(row_count(client).await, rows);
+    });
+}
+
+/// The last two attempts could as well be a late first attempt, and another call's late resend.
+#[test]
+#[should_panic(expected = "known bug repeat_after_lost_reply")]
+fn a_write_can_be_repeated_on_purpose_after_one_of_its_replies_was_lost() {
+    tell(
+        |_| {},
+        async |client| {
+            let upsert = write(1).2;
+            for (count, body) in [(0, &upsert), (1, &upsert), (0, &json!({"deletes": [1]}))] {
+                assert_eq!(attempt(client, count, body).await, 200);
+            }
+            if attempt(client, 0, &upsert).await != 200 {
+                attempt(client, 1, &upsert).await;
+            }
+            assert!(row_count(client).await == 1, "known bug repeat_after_lost_reply");
+        },
+    );
+}
