@@ -8,3 +8,9 @@ These are the changes since `2dae3d4`.
 | a condition beside a delete by filter is refused | A conformance test expects a 400, and then deletes without the condition | As strict |
 | the model of scores keeps 64 bits for attributes, and a Decay of a null is 0 | Scores are compared to 1e-13, where they were rounded to 32 bits and compared exactly | Stricter: one step of 32 bits is far above 1e-13, and the order of ids is still exact |
 | send no condition that a by-filter operation beside it would ignore | The fault run's batches, and a conformance test, lose conditions that are now refused | The conformance test is as strict. The fault run also lost conditions that the API takes, which "give the fault run back the conditions that the API takes" mends |
+| Let one key, or one call of an SDK, take effect at most once (the simulation) | The checker loses its excuses for attempts that follow a refusal, and takes an SDK's call for one operation. A copy in doubt is settled by whether its destination exists, and no longer by a 400 | Stricter |
+| Let one key, or one call of an SDK, take effect at most once (`duplicates.rs`) | Rewritten for the new receipts. A higher count is ambiguous where it was applied. A write that is repeated for ever now renews its receipt, and a full table refuses first attempts too | As strict about duplicates. Two expectations of availability were reversed, and both are recorded as costs |
+| refusals and first attempts now leave receipts | A refused key stays refused. Count 0 waits five minutes from the last resend. The story of untouched receipts is told of writes with no header, without its deletion | Follows from the new rules, and as strict |
+| a deleted namespace's receipts are counted apart from its seals | 200 bytes in all became 128 for seals and 300 for receipts | As strict about rows: neither has room for a segment or an entry of that test |
+| an older build's receipt stops a resend, but does not vouch for it | A 200 became a final 503. The rows are still checked afterwards | As strict |
+| stage a late attempt until one is late enough | The staging is repeated up to five times. It must still be reached, and the deadline is the same | As strict |

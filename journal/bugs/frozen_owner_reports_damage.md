@@ -19,3 +19,7 @@ Every answer that rests on receipts, an error included, waits for a proof or for
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The case that showed it passes on a release build.

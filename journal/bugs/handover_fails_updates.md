@@ -19,3 +19,7 @@ The reply is taken from the owner's state with no second proof, since any state 
 ## Cost
 
 None. Without a lease, each update is a round trip faster.
+
+## Attempts to break it
+
+The case that showed it passes on a release build.

@@ -19,3 +19,9 @@ The queue has room for eight seconds at that rate. The table has one index in pl
 ## Cost
 
 Writes still wait for those receipts, so they take seconds after such a handover. Loading them while the heir warms would spare that, and was not built.
+
+## Attempts to break it
+
+The case was run twice on a release build, on a machine with five times as much work as cores, and passed neither time. In the first run no write got a 429, but the handover held writes for 6 s, and 4,011 connections were closed unanswered.
+The likely cause is that a node of 4 GiB has 8,192 places for connections, which is two seconds at this rate, and a full port closes those that have been silent for a second.
+The second run, with twice the places, failed writes before the stop and so showed nothing. It needs a run on a quiet machine.

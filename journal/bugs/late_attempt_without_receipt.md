@@ -21,3 +21,8 @@ The simulation's checker no longer excuses these cases, and the planted bug `ref
 ## Cost
 
 Such an answer takes a PUT, and for a missing name a claim and up to three PUTs. That name keeps an empty head for good, as a deleted one does. While the backlog is full, such a refusal becomes a 429. A client that was refused needs a new key.
+
+## Attempts to break it
+
+Both cases that showed it pass on a release build. 300 keyed deletions of missing names all got a 404, and none of those names was listed afterwards.
+Each leaves an empty head whatever `max_namespaces` says. That was left as it is, since a key can already leave any number by creating and deleting namespaces.

@@ -19,3 +19,7 @@ A deletion reads the head's objects of receipts, is judged by those that are sou
 ## Cost
 
 A deletion takes one more round trip if the head names receipts. A duplicate of a write whose receipt was lost can be applied after it.
+
+## Attempts to break it
+
+The case that showed it passes on a release build.

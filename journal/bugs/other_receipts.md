@@ -19,3 +19,7 @@ The object holds its own id, which is compared when it is read. Objects from ear
 ## Cost
 
 A few bytes in each object.
+
+## Attempts to break it
+
+The case that showed it passes on a release build.

@@ -24,3 +24,7 @@ The parts of the window that are the server's own are closed separately: a [slow
 ## Cost
 
 None unless it is turned on. Every client must then send a key. It is off by default because the official SDKs send none by themselves.
+
+## Attempts to break it
+
+The case that showed it still fails on a release build with default settings, as it must. The setting's test fails when the check is taken out.

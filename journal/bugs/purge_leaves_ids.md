@@ -27,3 +27,8 @@ A purge on request takes up to five minutes. One flag for each object in the hea
 ## What failed
 
 Rewriting receipts without their ids would also meet a short deadline. But a key's resend is promised its first answer for five minutes, and the ids that a filter deleted are in nothing else.
+
+## Attempts to break it
+
+The first fix, which only made a purge on request wait, left the ids past a short deadline. The encryption was added for that, and its test fails without it.
+The whole case now passes on a debug build. Nobody else has yet tried to break the encryption.

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One key sent keyed deletes of 50,000 ids with `return_affected_ids` to six namespaces. Within 20 s a node with `--memory 512MiB` had 492 MiB resident. It stayed short of memory, and refused every further write of that size.
+One key sent keyed deletes of 50,000 ids with `return_affected_ids` to six namespaces. Within 20 s a node with `--memory 512MiB` had 492 MiB resident. It stayed short of memory, and refused every further write of that size. The same load now gets 429s, and leaves about 110 MiB resident.
 
 ## Cause
 

@@ -19,3 +19,7 @@ A request that turns out to change nothing ends its pause at once. It then waits
 ## Cost
 
 None. Changes that do swap the head still pause writes for that swap, and are a round trip faster.
+
+## Attempts to break it
+
+Both forms of the case pass on a release build.

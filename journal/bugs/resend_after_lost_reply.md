@@ -31,3 +31,10 @@ The simulation now checks a whole SDK call as one operation.
 
 Letting a resend through when its lower counts had just been refused would spare that last cost. But the refused attempt may be another call's late one, so it is a guess, and was left out.
 Comparing only the number of rows affected was not enough: the simulation found a mixed batch whose resend patched as many more rows as it no longer deleted.
+
+## Attempts to break it
+
+Both cases that showed it pass on a release build, and the Python SDK's test fails on the build from before the fix.
+With that SDK a reply was lost, before and after indexing, and the row was meanwhile left alone or changed slightly: a scaled vector, a last digit, an extra attribute, an array's order, a null for an empty array.
+The first got a 200 and the others "outcome unknown". Only -0.0 counts as the same as 0.0. Five rounds of the same upsert and delete, with no failure, all succeeded.
+Three attempts did break it: [another call's 429](resend_after_anothers_429.md), [a flood of receipts](receipts_fill_memory.md) and [a repeat after a lost reply](repeat_after_lost_reply.md).

@@ -19,3 +19,7 @@ A refusal for a quota, the one on pins included, goes through the sequencer like
 ## Cost
 
 A keyed or resent refusal takes a PUT. One for `max_namespaces` leaves an empty head under the refused name.
+
+## Attempts to break it
+
+The case that showed it passes on a release build. The test gets the 403 when the fix is taken out.

@@ -20,3 +20,7 @@ A receipt from an earlier build has no such hash, so a repeat of its key is judg
 ## Cost
 
 A SHA-256 of each keyed body, and a second inflation if it is compressed. 16 bytes more in each receipt, and a new stored variant. A resend must have the very same bytes.
+
+## Attempts to break it
+
+The case that showed it passes on a release build. By reading, a key that is used again for another namespace is applied there, as documented.

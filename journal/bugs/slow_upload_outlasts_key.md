@@ -21,3 +21,8 @@ A request that a proxy holds for longer cannot be seen.
 ## Cost
 
 The largest bodies need 2 to 4 MB/s. A write that is repeated byte for byte more often than every five minutes goes on needing as many retries as its last resend had.
+
+## Attempts to break it
+
+The case that showed it passes on a release build. The two unit tests of the time limits were read, and not run without their fixes.
+By reading, a client whose timeouts add up to over five minutes outlasts a receipt too. The guarantees now say so.
