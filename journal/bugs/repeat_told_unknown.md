@@ -17,3 +17,17 @@ It came with the fix of [resend_after_lost_reply](resend_after_lost_reply.md). O
 
 None is possible without bringing that bug back. A node receives the same requests whether the attempt is a late resend, which must not be applied, or belongs to a new call, which should be.
 An error is better than a deleted row that comes back. A client that sends a key meets neither.
+
+The official Python SDK shows it too: an upsert lost its reply and its resend got a 200, the row was deleted, and the same upsert then raised a 503.
+The node sees count 0 applied, count 1 answered, a delete, count 0, and count 1. It sees the very same from two calls, A and B: A's first attempt is applied and loses its reply, B's is delayed,
+B's resend is answered, the row is deleted, B's first attempt arrives, and then A's resend. Applying the fourth request would undo a delete that followed B's 200, and applying the fifth would apply A twice.
+So no rule on counts and bytes does all three: answer a harmless resend with a 200, apply each call at most once, and let this repeat through.
+
+## What failed
+
+These were weighed, and not built.
+
+- Answering "outcome unknown" to every resend of an applied write would leave no receipt to be overtaken by. But every lost reply would then be an error in the application.
+- Leaving no receipt for the 200 lets one delayed attempt bring a deleted row back.
+- Letting count 1 through just after a refused count 0 is a guess. [One like it](resend_after_anothers_429.md) applied a call twice.
+- A redirect with a token would show that count 0 has a live client, since an abandoned attempt follows no redirect. That may be a real fix, but it changes the protocol for every SDK and proxy.

@@ -25,7 +25,7 @@ The simulation now checks a whole SDK call as one operation.
 - Each fold stores an object of receipts, whose expiry takes a swap of the head and a DELETE. A new owner reads those objects before its first SDK write, and a lost one fails SDK writes as it did keyed ones.
 - After a lost reply, a copy, a delete by filter or a conditional write usually ends in "outcome unknown", where it used to give a misleading 400 or count.
 - A write whose bytes were applied in the last five minutes is "outcome unknown" if its first attempt fails, even with a 429, and it would change something.
-- If a resend and its earlier attempt were both answered, a new call of the same bytes that would change something is "outcome unknown" for up to five minutes, which is [an open bug](repeat_after_lost_reply.md). A key avoids all of this.
+- If a resend and its earlier attempt were both answered, a new call of the same bytes that would change something is "outcome unknown" for up to five minutes, which is [an open bug](repeat_told_unknown.md). A key avoids all of this.
 
 ## What failed
 
@@ -37,4 +37,4 @@ Comparing only the number of rows affected was not enough: the simulation found 
 Both cases that showed it pass on a release build, and the Python SDK's test fails on the build from before the fix.
 With that SDK a reply was lost, before and after indexing, and the row was meanwhile left alone or changed slightly: a scaled vector, a last digit, an extra attribute, an array's order, a null for an empty array.
 The first got a 200 and the others "outcome unknown". Only -0.0 counts as the same as 0.0. Five rounds of the same upsert and delete, with no failure, all succeeded.
-Three attempts did break it: [another call's 429](resend_after_anothers_429.md), [a flood of receipts](receipts_fill_memory.md) and [a repeat after a lost reply](repeat_after_lost_reply.md).
+Three attempts did break it: [another call's 429](resend_after_anothers_429.md), [a flood of receipts](receipts_fill_memory.md) and [a repeat after a lost reply](repeat_told_unknown.md).

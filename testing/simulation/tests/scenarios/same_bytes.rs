@@ -66,22 +66,3 @@ fn another_calls_429_does_not_let_a_resend_take_effect_again() {
         assert_eq!(row_count(client).await, rows);
     });
 }
-
-/// The last two attempts could as well be a late first attempt, and another call's late resend.
-#[test]
-#[should_panic(expected = "known bug repeat_after_lost_reply")]
-fn a_write_can_be_repeated_on_purpose_after_one_of_its_replies_was_lost() {
-    tell(
-        |_| {},
-        async |client| {
-            let upsert = write(1).2;
-            for (count, body) in [(0, &upsert), (1, &upsert), (0, &json!({"deletes": [1]}))] {
-                assert_eq!(attempt(client, count, body).await, 200);
-            }
-            if attempt(client, 0, &upsert).await != 200 {
-                attempt(client, 1, &upsert).await;
-            }
-            assert!(row_count(client).await == 1, "known bug repeat_after_lost_reply");
-        },
-    );
-}
