@@ -132,6 +132,8 @@ async fn old_rows(rig: &Rig, has_extra: bool) -> Rows {
 }
 
 async fn use_and_put_back(rig: &Rig, sound: &Sound, shape: Shape, key: &str) {
+    // With no indexer nothing is replaced, so at first nothing at all may go.
+    rig.kill_indexer();
     let ([expected, twins], before) = (&sound.rows, rig.keys("namespaces/tenant/"));
     let damage = rig.damage().await;
     assert!(damage.iter().all(|it| it.contains(NAME)), "{damage:?}");
@@ -142,12 +144,19 @@ async fn use_and_put_back(rig: &Rig, sound: &Sound, shape: Shape, key: &str) {
     // Applied a second time, it would bring a deleted row back.
     let resent = write_with_key(rig, NAME, FIRST_IDS).await;
     assert!(resent == 200 || resent == 500, "{resent}");
+    sleep(SWEEPING_TIME).await;
+    assert!(rows == *expected || rig.keys("namespaces/tenant/").is_superset(&before));
+
+    rig.fleet.start(NODE + 1);
     let has_extra =
         shape != Shape::Deleted && rig.try_write(NAME, &[EXTRA], &[], None).await == 200;
     assert!(!(has_extra && shape == Shape::Held), "the hold was lifted");
     sleep(SWEEPING_TIME).await;
-    // One that takes writes also replaces objects. The repair then shows that none was needed.
-    assert!(rows == *expected || has_extra || rig.keys("namespaces/tenant/").is_superset(&before));
+    // Damage in a block that is read on demand does not stop folds, which replace objects. The repair
+    // then shows that none of those was needed.
+    let metadata = rig.call("GET", "/v1/namespaces/tenant/metadata", Value::Null, None).await;
+    let is_open = metadata.0 == 200;
+    assert!(rows == *expected || is_open || rig.keys("namespaces/tenant/").is_superset(&before));
 
     rig.kill_all();
     rig.replace(key, Some(sound.objects[key].clone()));
