@@ -9,6 +9,7 @@ use freshet_format::Damaged;
 use freshet_host::Lane;
 use freshet_model::{Error, Schema};
 use freshet_search::Chunk;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 
 use super::Round;
@@ -49,8 +50,10 @@ impl Round<'_> {
             listed.filter_map(|(part, _)| if let Part::Log(at) = part { Some(*at) } else { None });
         let (verifier, name) = (self.verifier, self.name);
         let read = async |at| (at, read_record(verifier.host, verifier.bucket, name, at).await);
-        let mut records =
-            stream::iter(listed.collect::<Vec<_>>()).map(read).buffered(CONCURRENT_READS);
+        // No read is left in flight while a gap is examined, or it would run out of time unattended.
+        let batches = stream::iter(listed.collect::<Vec<_>>()).chunks(CONCURRENT_READS);
+        let batches = batches.then(|batch| join_all(batch.into_iter().map(read)));
+        let mut records = Box::pin(batches.flat_map(stream::iter));
         let (mut next, mut beyond_gap) = (start, Vec::new());
         while let Some((at, record)) = records.next().await {
             let Some(found) = self.examine(record, at == next, schema).await? else { continue };
