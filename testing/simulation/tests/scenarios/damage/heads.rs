@@ -28,8 +28,9 @@ fn a_sweep_notices_a_missing_head_whose_floor_is_missing_too() {
     tell_afresh(async |rig| {
         fold_twice(rig).await;
         rig.write(NAME, &[5], &[]).await;
-        let (expected, before) = (rig.rows(NAME).await, rig.keys("namespaces/"));
-        rig.kill_all();
+        let expected = rig.rows(NAME).await;
+        rig.kill_all_and_let_requests_land().await;
+        let before = rig.keys("namespaces/");
         let (exact, _) = (rig.replace(HEAD, None), rig.replace(FLOOR, None));
         assert!(!rig.damage().await.is_empty());
         rig.restart_node().await;

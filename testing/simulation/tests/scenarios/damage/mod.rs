@@ -140,6 +140,12 @@ impl Rig {
         self.fleet.addresses().for_each(|address| self.fleet.kill(address));
     }
 
+    /// A deletion that was on its way would otherwise be blamed on the next process.
+    async fn kill_all_and_let_requests_land(&self) {
+        self.kill_all();
+        sleep(ms(1_000)).await;
+    }
+
     /// With an empty cache, and leaving the indexer as it is.
     async fn restart_node(&self) {
         self.fleet.kill(NODE);
@@ -167,7 +173,7 @@ impl Rig {
     /// whole once those are undone.
     async fn survive(&self, harms: &[(&str, Option<Bytes>)]) {
         let expected = self.rows(NAME).await;
-        self.kill_all();
+        self.kill_all_and_let_requests_land().await;
         let exact =
             Vec::from_iter(harms.iter().map(|(key, it)| (key, self.replace(key, it.clone()))));
         let before = self.keys("namespaces/tenant/");
