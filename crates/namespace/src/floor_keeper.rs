@@ -60,7 +60,7 @@ impl FloorKeeper {
     /// `head` has been saved.
     pub fn note_head(&self, head: &Head) {
         let (revision, exists) = (head.revision, head.contents.is_some());
-        let floor = Floor { revision, exists, applied: head.confirmed_end() };
+        let floor = Floor { revision, exists, applied: head.confirmed_end(), origin: head.origin };
         self.wanted
             .send_modify(|it| it.floor = Some(it.floor.map_or(floor, |it| it.merged(floor))));
     }

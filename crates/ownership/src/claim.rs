@@ -137,6 +137,7 @@ pub(crate) async fn take(
         found.map_or((Head::unwritten(), None), |saved| (saved.head, Some(saved.tag)));
     let mut head = found.revised(context.host.random()).claimed_by(me);
     head.name = Some(name.clone());
+    head.origin.get_or_insert(head.token);
     // A follower has opened the namespace already, and we have outlived any attempt of our own.
     let is_untried = held.is_none() && found.owner != Some(me);
     let time_aside = if is_untried { count_attempt(context, &found, &mut head) } else { None };

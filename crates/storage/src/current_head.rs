@@ -27,6 +27,10 @@ pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<Sa
     if !is_current(&saved) {
         return Err(damaged(&paths::head(name), "it is not the latest head that was saved"));
     }
+    if floor.and_then(|it| it.origin).is_some_and(|origin| saved.head.origin != Some(origin)) {
+        let reason = format!("either it or {} is from another cluster", paths::floor(name));
+        return Err(damaged(&paths::head(name), reason));
+    }
     if let Some(floor) = floor.filter(|floor| floor.applied > saved.head.confirmed_end()) {
         saved.head.applied = Some(floor.applied);
     }

@@ -26,6 +26,9 @@ pub struct Floor {
     pub exists: bool,
     /// An owner had applied the log up to here.
     pub applied: Position,
+    /// That head's [origin](crate::head::Head::origin).
+    #[serde(default)]
+    pub origin: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,8 +50,12 @@ pub struct SavedFloor {
 
 impl Floor {
     /// Says only that there has been a head.
-    pub const LOWEST: Self =
-        Self { revision: 0, exists: true, applied: Position { epoch: Epoch(1), slot: Slot(0) } };
+    pub const LOWEST: Self = Self {
+        revision: 0,
+        exists: true,
+        applied: Position { epoch: Epoch(1), slot: Slot(0) },
+        origin: None,
+    };
 
     /// All that the two say.
     pub fn merged(self, other: Self) -> Self {

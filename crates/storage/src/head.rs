@@ -75,6 +75,10 @@ pub struct Head {
     /// Whose head it is. Every claim sets it, but earlier builds did not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<Name>,
+    /// Tells it from the head of another cluster's namespace of the same name. It is the token of the
+    /// first claim that set `name`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<u64>,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
@@ -179,6 +183,7 @@ impl Head {
             properties: Properties::default(),
             failed_opens: FailedOpens::default(),
             name: None,
+            origin: None,
             unknown: Unknown::NONE,
         }
     }

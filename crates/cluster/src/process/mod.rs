@@ -123,6 +123,12 @@ impl Cluster {
         self.prove_at(self.shared.host.now() + self.trusted_lease(), incarnation, deadline).await
     }
 
+    /// Whether a proof for `incarnation` was in force at any time in the last `period`.
+    pub fn was_proved_within(&self, incarnation: Incarnation, period: Duration) -> bool {
+        let uptime = self.shared.host.now() - Instant::default();
+        self.shared.is_proved(incarnation, Instant::after_boot(uptime.saturating_sub(period)))
+    }
+
     /// Waits for a proof that has not expired at the time `asked`.
     async fn prove_at(
         &self,

@@ -7,6 +7,9 @@
 //! slot, or settling fails, the tenure ends and the waiting writers are told that their outcome is
 //! unknown. Even a seal does not prove otherwise, since the entry may have landed, been replayed by a
 //! successor and been collected before a slower successor sealed its slot.
+//!
+//! A bucket may also lose a seal. So an owner that has not seen itself in the roster lately does so
+//! before it takes an entry for committed: any successor then comes after the entry, and replays it.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -40,6 +43,9 @@ const _: () = assert!(MAX_ENTRIES_IN_FLIGHT as u64 + 2 <= LOOKAHEAD_SLOTS);
 
 /// How long replies that wrote nothing wait for their proof.
 const PROOF_LIMIT: Duration = Duration::from_secs(10);
+
+/// The roster is read several times in this long, so only an owner that is cut off from it waits.
+const MAX_PROOF_AGE: Duration = Duration::from_secs(2);
 
 pub(super) type Replies = Vec<(Reply, Result<WriteOutcome, Error>)>;
 
@@ -164,12 +170,30 @@ async fn append(
     // The marker goes first: if we died with only the entry stored, no sweep would ever find it.
     let stored = async {
         tenure.context.persist(|| collector.ensure_marker()).await?;
-        collector.put_watched(|bucket| put(&tenure.context, bucket, &key, body)).await
+        collector.put_watched(|bucket| put(&tenure.context, bucket, &key, body)).await?;
+        if is_out_of_touch(&tenure) {
+            Box::pin(tenure.context.persist(|| prove_membership(&tenure))).await?;
+        }
+        Ok(())
     };
     // Under the head from before our claim, a successor would not look for this entry.
     let floor = tenure.context.persist(|| tenure.floor.wait_for(Some(tenure.first_revision)));
     let ((), chunk, ()) = futures::try_join!(stored, chunk, floor)?;
     Ok(Committed { entry, schema, chunk, written_at })
+}
+
+/// Whether we may have been replaced long enough ago for the bucket to have lost the seal since.
+fn is_out_of_touch(tenure: &Tenure) -> bool {
+    // This second fence would hide a fault in the first.
+    if planted("no-seal") || planted("collect-seals") || planted("seal-tried-once") {
+        return false;
+    }
+    !tenure.context.cluster.was_proved_within(tenure.incarnation, MAX_PROOF_AGE)
+}
+
+async fn prove_membership(tenure: &Tenure) -> Result<(), Error> {
+    let Context { host, cluster, .. } = &*tenure.context;
+    cluster.prove(tenure.incarnation, host.now() + PROOF_LIMIT).await.map_err(unavailable)
 }
 
 async fn put(context: &Context, bucket: Bucket, key: &str, body: Bytes) -> Result<(), Error> {

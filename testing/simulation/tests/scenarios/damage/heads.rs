@@ -42,18 +42,51 @@ fn a_sweep_notices_a_missing_head_whose_floor_is_missing_too() {
     });
 }
 
+/// With no marker left, so that no sweep looks at the namespace.
+async fn lose_head_and_floor(rig: &Rig) -> Option<Bytes> {
+    fold_twice(rig).await;
+    rig.fleet.stop(NODE).await;
+    rig.kill_all_and_let_requests_land().await;
+    rig.keys("chores/").iter().for_each(|marker| drop(rig.replace(marker, None)));
+    assert!(rig.replace(FLOOR, None).is_some());
+    let exact = rig.replace(HEAD, None);
+    rig.restart_node().await;
+    exact
+}
+
 /// Only a listing could tell, and no request makes one.
 #[test]
 #[should_panic(expected = "known bug missing_head")]
 fn a_request_notices_a_missing_head_whose_floor_is_missing_too() {
     tell_afresh(async |rig| {
+        assert!(lose_head_and_floor(rig).await.is_some());
+        assert!(rig.rows(NAME).await != Err(404), "known bug missing_head");
+    });
+}
+
+/// The list call goes by heads and floors alone.
+#[test]
+#[should_panic(expected = "known bug missing_head")]
+fn a_namespace_that_has_lost_its_head_and_its_floor_is_listed_before_anything_names_it() {
+    tell_afresh(async |rig| {
+        lose_head_and_floor(rig).await;
+        assert!(rig.is_listed(NAME).await, "known bug missing_head");
+    });
+}
+
+/// That head is further on than ours and names no segment, so nothing else gives it away.
+#[test]
+fn the_head_of_a_namespace_of_the_same_name_in_another_cluster_is_damage() {
+    let other = tell_from(7, &Objects::new(), async |rig| {
+        for _ in 0..8 {
+            rig.write(NAME, &[7], &[]).await;
+            assert_eq!(rig.delete(NAME).await, 200);
+        }
+        rig.world.storage.read(HEAD)
+    });
+    tell_afresh(async |rig| {
         fold_twice(rig).await;
-        rig.fleet.stop(NODE).await;
-        rig.keys("chores/").iter().for_each(|marker| drop(rig.replace(marker, None)));
-        assert!(rig.replace(HEAD, None).is_some() && rig.replace(FLOOR, None).is_some());
-        rig.restart_node().await;
-        let rows = rig.rows(NAME).await;
-        assert!(rows != Err(404), "known bug missing_head");
+        rig.survive(&[(HEAD, other.unwrap())]).await;
     });
 }
 

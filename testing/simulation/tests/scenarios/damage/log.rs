@@ -103,6 +103,25 @@ fn another_namespaces_entry_or_seal_is_damage() {
     }
 }
 
+/// An entry says whose it is only by name.
+#[test]
+#[should_panic(expected = "known bug head_of_another_cluster")]
+fn an_entry_of_a_namespace_of_the_same_name_in_another_cluster_is_damage() {
+    let key = slot(NAME, 1, 1);
+    let other = tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 10..12).await;
+        rig.world.storage.read(&key).unwrap()
+    });
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..3).await;
+        rig.replace(&key, Some(other));
+        rig.restart_node().await;
+        assert!(rig.rows(NAME).await == Err(500), "known bug head_of_another_cluster");
+    });
+}
+
 #[test]
 fn a_follower_whose_owner_is_gone_does_not_take_a_lost_entry_for_the_end_of_the_log() {
     let told = world::run(0, async |world| {
@@ -130,6 +149,45 @@ fn a_follower_whose_owner_is_gone_does_not_take_a_lost_entry_for_the_end_of_the_
         client.check();
     });
     told.unwrap();
+}
+
+/// An owner is replaced without hearing of it, the bucket loses its successor's seal, and a client
+/// then sends it a write. Says whether that was acknowledged.
+fn writes_through_a_lost_seal(lease: Duration, stops_clock: bool) -> bool {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.indexers, plan.lease) = (0, lease);
+        let client = Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let (owner, other) = create(&client).await;
+        let _unaware = world.cut(Place::Roster, Place::Process(owner));
+        sleep(ms(250)).await;
+        let frozen = stops_clock.then(|| client.fleet.computer(owner).unwrap().freeze());
+        let _alone = world.sever(Place::Process(owner), Place::Processes);
+        let _kept_out = world.refuse_roster_swaps(owner);
+        world.evict(owner);
+        sleep(ms(3_000)).await;
+        succeed(&client, other, remove(1)).await;
+        assert!(world.storage.read(&slot(NAME, 1, 1)).is_some());
+        world.storage.overwrite(&slot(NAME, 1, 1), None);
+        drop(frozen);
+        let attempt = client.attempt(owner, NAME, &remove(2), None, ms(10_000)).await;
+        matches!(attempt, Attempt::Answered(_))
+    });
+    told.unwrap()
+}
+
+#[test]
+fn a_deposed_owner_acknowledges_nothing_although_the_seal_is_lost() {
+    for lease in [ms(0), ms(1_000)] {
+        assert!(!writes_through_a_lost_seal(lease, false), "its successor never reads that entry");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug lost_seal")]
+fn nor_does_one_whose_clock_stood_still_meanwhile() {
+    assert!(!writes_through_a_lost_seal(ms(0), true), "known bug lost_seal");
 }
 
 /// The bucket is then exactly what it would be had the owner died before it sent the entry.
