@@ -14,3 +14,7 @@ These are the changes since `2dae3d4`.
 | a deleted namespace's receipts are counted apart from its seals | 200 bytes in all became 128 for seals and 300 for receipts | As strict about rows: neither has room for a segment or an entry of that test |
 | an older build's receipt stops a resend, but does not vouch for it | A 200 became a final 503. The rows are still checked afterwards | As strict |
 | stage a late attempt until one is late enough | The staging is repeated up to five times. It must still be reached, and the deadline is the same | As strict |
+| deleted namespaces in a long listing have floors | Each planted head gets a floor | As strict |
+| a stored head's header requires a feature | A helper accepts either of two headers before it replaces it | As strict |
+| stage a late attempt until one is late enough | The staging is repeated, up to five times, until a PUT lands late | As strict. Only the precondition is repeated: the test still fails if it is never met, and the purge is judged once |
+| Resend a keyed write in each case of damage (not marked as a change of a test) | A damaged namespace that takes a write may lose objects | Looser than it needed to be, and it still raced with a fold. "let no fold race with the check that damage deletes nothing" mends both |

@@ -25,3 +25,7 @@ To tell them apart, a second object would have to follow every entry before its 
 ## Cost
 
 At most one more PUT a second for each namespace that is being written.
+
+## Attempts to break it
+
+By reading only: nothing was found beyond what is left.

@@ -27,3 +27,7 @@ The case that first showed it now passes.
 ## What failed
 
 Looking beyond every epoch's end, sealed or not, made seven times the GETs. With 400 namespaces opening at once on a busy machine, queries ran out of time.
+
+## Attempts to break it
+
+A long run of lost entries made `verify` [report an outage](verify_times_out_in_a_gap.md), and the loss of a seal [let the old owner write](lost_seal.md). The stories of damage pass under seven seeds.

@@ -25,3 +25,7 @@ One more GET after a checksum has failed.
 ## What failed
 
 Reading every damaged entry twice doubled what a replay of a wholly damaged log downloads. Only the first is read again.
+
+## Attempts to break it
+
+On a release build, 93 single wrong replies of 17 kinds left every namespace whole, and four gave one error each. A seal that is lost, and not misread, [let the old owner write](lost_seal.md).

@@ -27,3 +27,11 @@ That of floors. In an upgraded cluster, a request to a name that was never used 
 ## What failed
 
 Listing for every request to an unused name closes what is left, and was built and tested. It breaks the promise that no write or query lists the bucket, and adds a round trip to every 404 and first write, against a loss of two particular objects at once. The condition is `may_lack_floor` in `Registry::acquire`.
+
+## Attempts to break it
+
+With the head and the floor both lost, a write got a 200 and started the namespace anew.
+A listing at every use of a name with neither was built again, and closed that in the simulation. It is not in this build. A listing takes ten round trips, so it adds one to two seconds
+to every first write and every 404. Three stories about copies and sweeps failed with it, and the tests of real processes were not run with it.
+
+The list call also leaves such a namespace out until a sweep has looked: `a_namespace_that_has_lost_its_head_and_its_floor_is_listed_before_anything_names_it`.

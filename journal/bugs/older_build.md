@@ -25,3 +25,7 @@ The case that first showed it now passes, with 2dae3d4 as the older build.
 ## Cost
 
 Upgrading from 2dae3d4 or earlier takes one full stop, and six to ten seconds more at the first start. It cannot be rolled back.
+
+## Attempts to break it
+
+None was made. Only its changed test was checked.

@@ -21,3 +21,7 @@ The case that first showed it now passes.
 ## Cost
 
 That of floors.
+
+## Attempts to break it
+
+On a release build, 15 false 404s, for heads, entries, seals, receipts and segments, gave no wrong answer and one error.

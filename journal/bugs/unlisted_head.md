@@ -22,3 +22,7 @@ The case that first showed it now passes.
 ## Cost
 
 A namespace's first write takes one more round trip. Two listings, side by side, in place of one. Two GETs for each deleted name that has no floor, as those that an earlier build deleted.
+
+## Attempts to break it
+
+A namespace that has neither a head nor a floor is left out of the list. That is part of [what is left of a missing head](missing_head.md).

@@ -21,3 +21,7 @@ The case that first showed it now passes.
 ## Cost
 
 `verify` lists every key twice. An entry is 19 bytes larger.
+
+## Attempts to break it
+
+It passed [another cluster's head](head_of_another_cluster.md), and [gave up in a long gap](verify_times_out_in_a_gap.md).

@@ -28,3 +28,7 @@ A namespace of an earlier build has no floor until this build first opens it, an
 
 A claim makes one more GET beside that of the head, and a GET and a PUT afterwards. A probe makes one more GET. An owner makes at most one more PUT a second, besides those that are waited for.
 A deletion, a copy and a change of settings take one more round trip. Each name that was ever claimed has one more small object. A namespace and its branch no longer share blocks that are cached singly.
+
+## Attempts to break it
+
+The head of a namespace of the same name [in another cluster](head_of_another_cluster.md) was believed. By reading, a backup that is made as the guide says, with every process stopped, cannot hold a floor that is newer than its head.
