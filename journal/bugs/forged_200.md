@@ -25,3 +25,8 @@ One more GET for each upload in parts. On a store whose replies name no digest, 
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+Forged replies to an upload's parts and to their joining make it fail, which now has a test. By reading, a forged reply to a copy is caught when the copy is checked. A forged reply to an abort passed: see [forged_abort](forged_abort.md). Its test fails with the fix taken out.
+On a release build from before these attempts, the case that first showed it passes.

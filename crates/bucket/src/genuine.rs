@@ -66,6 +66,8 @@ pub(crate) enum Call {
     Put,
     Copy,
     List,
+    /// The abandoning of an upload in parts.
+    Abort,
 }
 
 impl Call {
@@ -75,13 +77,16 @@ impl Call {
         extensions
     }
 
-    /// The library passes no mark on with a copy, or with the PUT that joins an Azure blob's parts.
+    /// The library passes no mark on with a copy, an abort, or the PUT that joins an Azure blob's parts.
     fn of(request: &HttpRequest) -> Option<Self> {
+        let asks = |word| request.uri().query().is_some_and(|query| query.contains(word));
+        if request.method() == Method::DELETE && asks("uploadId=") {
+            return Some(Self::Abort);
+        }
         if COPY_HEADERS.iter().any(|header| request.headers().contains_key(*header)) {
             return Some(Self::Copy);
         }
-        let joins_parts = request.uri().query().is_some_and(|it| it.contains("comp=blocklist"));
-        request.extensions().get::<Self>().copied().or(joins_parts.then_some(Self::Put))
+        request.extensions().get::<Self>().copied().or(asks("comp=blocklist").then_some(Self::Put))
     }
 }
 
@@ -170,6 +175,8 @@ impl Dialect {
             // A page that is cut short with no way to go on would pass for the last one.
             (200, Call::List) => parse::<Listing>(self.listing, body)
                 .is_some_and(|page| !page.is_truncated || page.next_continuation_token.is_some()),
+            (204, Call::Abort) => true,
+            (404, Call::Abort) => code().is_some_and(|code| code == "NoSuchUpload"),
             (200..=399, _) => false,
             (404, _) => code().is_some_and(|code| code == self.no_such_key),
             (409 | 412, _) => code().is_some_and(|code| self.refusals.contains(&code.as_str())),

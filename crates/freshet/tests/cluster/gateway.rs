@@ -162,3 +162,39 @@ async fn a_head_is_read_whatever_type_a_restore_has_given_it() {
     proxy.forge("", Forgery { status: 200, headers, body: "FRIDAY: back soon" });
     assert!(store(&bucket).get("heads/cases.json", None).await.is_err());
 }
+
+/// The note is all that leads a sweep to the parts, which may hold rows that are to be purged.
+#[tokio::test]
+async fn the_note_of_an_upload_stays_if_its_abort_gets_a_forged_reply() {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    let store = store(&bucket);
+    proxy.forge("uploadId=", NO_ROUTE);
+    assert!(store.put_large("key", "body".into(), &Default::default()).await.is_err());
+    let notes =
+        Vec::from_iter(store.list("", None, 10).await.unwrap().into_iter().map(|it| it.key));
+    assert_eq!(notes.len(), 1);
+    for forgery in [MAINTENANCE_PAGE, EMPTY_FILE, NO_ROUTE] {
+        proxy.forge("uploadId=", forgery);
+        assert!(store.delete(&notes).await.is_err(), "{forgery:?}");
+    }
+    proxy.heal();
+    assert_eq!(store.list("", None, 10).await.unwrap().len(), 1);
+    store.delete(&notes).await.unwrap();
+    assert_eq!(store.list("", None, 10).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn an_upload_fails_if_the_replies_to_its_parts_or_to_their_joining_are_forged() {
+    let server = Server::start().await;
+    let (proxy, bucket) = behind_proxy(&server).await;
+    let store = store(&bucket);
+    let body = "<CompleteMultipartUploadResult><ETag>\"1\"</ETag></CompleteMultipartUploadResult>";
+    for (text, forgery) in
+        [("partNumber=", EMPTY_FILE), ("uploadId=", Forgery { body, ..EMPTY_FILE })]
+    {
+        proxy.forge(text, forgery);
+        assert!(store.put_large("key", "body".into(), &Default::default()).await.is_err());
+        assert!(store.get("key", None).await.unwrap().is_none());
+    }
+}
