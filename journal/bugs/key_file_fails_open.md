@@ -23,3 +23,8 @@ While the file is unreadable, its tenants are refused. Keys that were given as s
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+On real processes, an entry whose lines or whose header are commented out with `#` is refused. A block comment and a stray header both gave too much: see [key_file_mistake_widens](key_file_mistake_widens.md).
+On a release build from before these attempts, the case that first showed it passes.

@@ -22,6 +22,10 @@ const CHECKSUM_BYTES: usize = 8;
 const EXPECTED: &str = "expected [[key]] tables of `name`, `sha256`, `access` (read, write, admin \
                         or metrics), `prefixes` or `all_namespaces`, and perhaps limits above zero";
 
+/// TOML has no block comments, but someone may try these to take entries out.
+const BLOCK_COMMENTS: [(&str, &str); 4] =
+    [("/*", "*/"), ("<!--", "-->"), ("'''", "'''"), ("\"\"\"", "\"\"\"")];
+
 #[derive(Serialize)]
 struct File {
     key: Vec<Entry>,
@@ -99,9 +103,8 @@ pub(super) fn parse(text: &str) -> Vec<ParsedEntry> {
     let mut lines_before = 0;
     for piece in pieces(text) {
         // Someone may have pasted a real key into the file, and the parser's messages quote it.
-        if let Err(error) = parse_into(piece, &mut parsed) {
-            let before = piece.get(..error.span().map_or(0, |span| span.start)).unwrap_or("");
-            let line = lines_before + before.matches('\n').count() + 1;
+        if let Err(offset) = parse_into(piece, &mut parsed) {
+            let line = lines_before + piece.get(..offset).unwrap_or("").matches('\n').count() + 1;
             parsed.push(Err(KeyError(format!("line {line}: {EXPECTED}"))));
         }
         lines_before += piece.matches('\n').count();
@@ -109,23 +112,64 @@ pub(super) fn parse(text: &str) -> Vec<ParsedEntry> {
     parsed
 }
 
-/// Cuts a file that is not TOML before each line that is, or was meant to be, `[[key]]`. Any other
-/// stray line stays in its entry and spoils it, since a cut there could take the entry's limits off.
+/// Cuts an unsound file before each line that is, or was meant to be, `[[key]]`. Any other stray line
+/// stays in its entry and spoils it. No cut takes an entry's limits off, or frees one from a comment.
 fn pieces(text: &str) -> Vec<&str> {
-    let (mut pieces, mut start, mut end) = (Vec::new(), 0, 0);
+    let (mut cuts, mut start, mut comment_end) = (Vec::new(), 0, 0);
     for line in text.split_inclusive('\n') {
-        if line.trim_start().starts_with('[') && line.contains("key") {
-            pieces.push(&text[std::mem::replace(&mut start, end)..end]);
+        if start >= comment_end {
+            if line.trim_start().starts_with('[') && line.contains("key") {
+                cuts.push(start);
+            }
+            comment_end = start + block_comment_bytes(line, &text[start..]);
         }
-        end += line.len();
+        start += line.len();
     }
-    pieces.push(&text[start..]);
-    pieces
+    let ends = cuts.iter().skip(1).copied().chain([text.len()]);
+    let fields = |(start, end): (usize, usize)| text[start..end].lines().map(field_of);
+    let spans = cuts.iter().copied().zip(ends).filter(|span| !are_loose_limits(fields(*span)));
+    let bounds = Vec::from_iter([0].into_iter().chain(spans.map(|it| it.0)).chain([text.len()]));
+    bounds.windows(2).map(|pair| &text[pair[0]..pair[1]]).collect()
 }
 
-/// Adds nothing if `text` is not TOML.
-fn parse_into(text: &str, parsed: &mut Vec<ParsedEntry>) -> Result<(), toml::de::Error> {
-    for (name, value) in toml::from_str::<toml::Table>(text)? {
+/// How much of `rest` is in a block comment that opens in its first `line`, and is closed.
+fn block_comment_bytes(line: &str, rest: &str) -> usize {
+    let code = line.split('#').next().unwrap_or(line);
+    let length = |(opener, closer): (&str, &str)| {
+        let inside = code.find(opener)? + opener.len();
+        Some(inside + rest[inside..].find(closer)? + closer.len())
+    };
+    BLOCK_COMMENTS.into_iter().filter_map(length).max().unwrap_or(0)
+}
+
+fn field_of(line: &str) -> &str {
+    line.split('=').next().unwrap_or(line).trim().trim_matches(['"', '\''])
+}
+
+/// Whether a table with these fields limits a key without naming one. A stray header has then cut it
+/// off from the entry above.
+fn are_loose_limits<'a>(fields: impl Iterator<Item = &'a str>) -> bool {
+    let fields = Vec::from_iter(fields);
+    fields.iter().any(|field| field.starts_with("max_"))
+        && !fields.iter().any(|field| matches!(*field, "name" | "sha256"))
+}
+
+fn has_loose_limits(value: &toml::Value) -> bool {
+    match value {
+        toml::Value::Array(values) => values.iter().any(has_loose_limits),
+        toml::Value::Table(table) => are_loose_limits(table.keys().map(String::as_str)),
+        _ => false,
+    }
+}
+
+/// Adds nothing if `text` is not TOML or has loose limits, and then gives the offset of the mistake.
+fn parse_into(text: &str, parsed: &mut Vec<ParsedEntry>) -> Result<(), usize> {
+    let offset = |error: toml::de::Error| error.span().map_or(0, |span| span.start);
+    let table = toml::from_str::<toml::Table>(text).map_err(offset)?;
+    if table.values().any(has_loose_limits) {
+        return Err(0);
+    }
+    for (name, value) in table {
         match value {
             toml::Value::Array(entries) if name == "key" => {
                 parsed.extend(entries.into_iter().zip(parsed.len() + 1..).map(parse_entry));

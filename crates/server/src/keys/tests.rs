@@ -86,6 +86,34 @@ fn a_mistake_of_syntax_costs_only_its_own_entry_and_keeps_no_revoked_key() {
     }
 }
 
+/// Which of `names` work under `text`, where each key is the same as its name.
+fn working<const N: usize>(text: &str, names: [&str; N]) -> [bool; N] {
+    let keys = Keys::new(None, None).unwrap();
+    keys.load(text);
+    names.map(|key| access(&keys, &format!("Bearer {key}")).is_some())
+}
+
+#[test]
+fn a_stray_header_takes_no_limit_off_a_key() {
+    let entry = |key| Grant::new(key, Access::Read, prefixes(&["a-"])).unwrap().entry_for(key);
+    for header in ["[[key]]", "[[key]", "[key]", "[key limits]", "[limits]", "[[limits]]"] {
+        let (before, edited, after) = (entry("before"), entry("edited"), entry("after"));
+        let text = format!("{before}{edited}{header}\nmax_namespaces = 3\n{after}");
+        assert_eq!(working(&text, ["before", "edited", "after"]), [true, false, true], "{header}");
+    }
+}
+
+#[test]
+fn no_entry_inside_a_block_comment_is_admitted() {
+    let entry = |key| Grant::new(key, Access::Read, prefixes(&["a-"])).unwrap().entry_for(key);
+    let names = ["before", "first", "second", "after"];
+    let [before, first, second, after] = names.map(entry);
+    for (opener, closer) in [("/*", "*/"), ("<!--", "-->"), ("'''", "'''"), ("\"\"\"", "\"\"\"")] {
+        let text = format!("{before}{opener}\n{first}{second}{closer}\n{after}");
+        assert_eq!(working(&text, names)[1..], [false, false, true], "{opener}");
+    }
+}
+
 #[test]
 fn an_empty_list_of_prefixes_covers_nothing() {
     let grant = Grant::new("a", Access::Write, prefixes(&[])).unwrap();

@@ -1,0 +1,25 @@
+# A mistake in the key file kept a key that was commented out, or took a key's limits off
+
+- **Status:** fixed
+- **Harm:** security
+- **Test:** `no_entry_inside_a_block_comment_is_admitted` and `a_stray_header_takes_no_limit_off_a_key` in `crates/server/src/keys/tests.rs`
+
+## How it showed
+
+On a running node, two entries were put between `/*` and `*/`, and the first of them still worked. A limit was added under a line `[limits]`, and the key worked with no limit. The tests make the same mistakes, and now pass.
+
+## Cause
+
+A file that is not TOML was cut at each `[[key]]`, also inside such a comment. And a stray header ends the entry above it, which is sound without its limits.
+
+## Fix
+
+No cut is made inside a closed block comment of four common kinds. A table that has limits but names no key spoils the entry above it.
+
+## Cost
+
+The entry just above such a comment is refused too, since the comment's opening is a mistake in it.
+
+## What failed
+
+Nothing else was tried.
