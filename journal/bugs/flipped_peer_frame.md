@@ -27,3 +27,8 @@ Four bytes for each frame, and one pass over it at each end. Calls from older bu
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+A link's first reply is always a ping's. Every bit of it was flipped: one flip is accepted, changes nothing in it, and ends the link at the next frame. That is now a test. Its test fails with the fix taken out.
+On a release build from before these attempts, the case that first showed it passes.

@@ -271,6 +271,21 @@ mod tests {
         }
     }
 
+    /// A link's first reply is always a ping's, which is empty.
+    #[tokio::test]
+    async fn no_bytes_are_accepted_after_a_flipped_bit_in_the_first_reply() {
+        let ping = frame("");
+        for bit in 0..8 * ping.len() {
+            let mut replies = [&ping[..], &frame("amount: 1000"), &[0; 2 * FRAME_BYTES]].concat();
+            replies[bit / 8] ^= 1 << (bit % 8);
+            let mut inbox = Inbox::of_replies(&replies[..]);
+            if let Ok(Frame { stamp, call, message }) = inbox.next().await {
+                assert_eq!((stamp, call, message.unwrap().body.len()), (2, CallId(1), 0));
+                assert!(inbox.next().await.is_err(), "bit {bit}");
+            }
+        }
+    }
+
     #[tokio::test]
     async fn an_older_builds_replies_are_read_and_its_calls_are_not() {
         let mut older = frame("alive");
