@@ -35,3 +35,10 @@ Refusing resends for five minutes left an innocent, persistent client stuck in 5
 
 Two simpler designs were thought through and dropped. A table in each router misses resends that come to another. Refusing the request's hash for some minutes would, after two unrelated deaths, refuse
 a common query to everybody.
+
+## Attempts to break it
+
+With followers, hedges got round the rule, and one call of an SDK killed more than two replicas. A hedge could kill the router together with another node and leave no note, and a resend could run on two nodes at once. Now a first attempt whose hedge lasts 50 ms, and runs on the router too, is noted with the witnesses, at up to eighteen small calls. A resend is not hedged, so it may wait for a slow replica. See `a_hedged_query_kills_no_third_replica`.
+
+Cut links were only read: they make a request wait, and give it up only once those nodes are evicted. The body that once killed its nodes now gets a 400. The first two tests fail with the fix taken out, with seven and five nodes dead.
+On a release build from before these attempts, the case that first showed it passes.

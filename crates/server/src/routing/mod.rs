@@ -190,7 +190,13 @@ impl Router {
         let here = || Here { node: view.me, search_delay: host.search_delay(), now: host.now() };
         let ask = |node| self.ask_replica(request, progress, route, node, view);
         let (began, random) = (here(), host.random());
-        let choice: Choice = peers.lock().first(&route.set, &members, began, random)?;
+        let mut choice: Choice = peers.lock().first(&route.set, &members, began, random)?;
+        // What may have killed a node already must not run on two more at once, as a trial would.
+        let may_hedge = request.retry_count.unwrap_or(0) == 0;
+        if choice.is_trial && !may_hedge {
+            let node = peers.lock().second(choice.node, &members, began, random)?;
+            choice = Choice { node, is_trial: false };
+        }
         let runner_up = || peers.lock().second(choice.node, &members, here(), host.random());
 
         let mut first = pin!(ask(choice.node));
@@ -207,18 +213,22 @@ impl Router {
                 }
                 Err(_) => peers.lock().note_no_reply(choice.node, began.now, host.now()),
             }
-            if let Some(second) = runner_up().filter(|it| peers.lock().take_hedge(choice, *it)) {
+            let second = runner_up().filter(|it| may_hedge && peers.lock().take_hedge(choice, *it));
+            if let Some(second) = second {
                 break second;
             }
         };
         progress.is_hedged.store(true, Ordering::Relaxed);
         let is_answer = |reply: &Option<Reply>| reply.as_ref().is_some_and(|it| it.status != 429);
-        let (reply, winner) = match select(first, Box::pin(ask(second))).await {
-            Either::Left((reply, _)) if is_answer(&reply) => (reply, "first"),
-            Either::Right((reply, _)) if is_answer(&reply) => (reply, "second"),
-            Either::Left((refusal, second)) => (second.await.or(refusal), "second"),
-            Either::Right((refusal, first)) => (first.await.or(refusal), "first"),
+        let race = async {
+            match select(first, Box::pin(ask(second))).await {
+                Either::Left((reply, _)) if is_answer(&reply) => (reply, "first"),
+                Either::Right((reply, _)) if is_answer(&reply) => (reply, "second"),
+                Either::Left((refusal, second)) => (second.await.or(refusal), "second"),
+                Either::Right((refusal, first)) => (first.await.or(refusal), "first"),
+            }
         };
+        let (reply, winner) = self.suspects.watch_hedge(request, [choice.node, second], race).await;
         let winner = if reply.is_some() { winner } else { "neither" };
         metrics::counter!("freshet_hedged_queries_total", "winner" => winner).increment(1);
         reply

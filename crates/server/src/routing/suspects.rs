@@ -7,7 +7,7 @@
 //!
 //! A request is given up once two nodes have died with it. For an SDK's resend the first of those
 //! may have left no note, so the recent loss of any other node stands in for it. A first attempt is
-//! never refused for what another request did, and costs nothing here.
+//! never refused for what another request did, and costs nothing here unless it is hedged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -30,6 +30,8 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(300);
 /// The same once the request has been given up. The SDKs stop at once, and a client that goes on for
 /// longer than this means to, so an innocent request is not shut out for minutes.
 const REFUSED_FOR: Duration = Duration::from_secs(10);
+/// Most hedges are answered sooner, and so need no note.
+const NOTE_HEDGE_AFTER: Duration = Duration::from_millis(50);
 /// Beyond so many notes, no more are kept until some have expired.
 const MAX_NOTES: usize = 10_000;
 /// How much of each end of a body tells it from others.
@@ -130,6 +132,30 @@ impl Suspects {
                 noted.inspect(|noted| dead.iter().for_each(|it| noted.send(*it, Stage::GivenUp)));
                 Verdict::GiveUp
             }
+        }
+    }
+
+    /// Awaits the `race` of a first attempt on two nodes. If this is one of them, the request may kill
+    /// both and leave no router that knows, so the witnesses are told meanwhile.
+    pub(super) async fn watch_hedge<T>(
+        &self,
+        request: &Request,
+        nodes: [Incarnation; 2],
+        race: impl Future<Output = T>,
+    ) -> T {
+        let runs_here = self.shared.cluster.view().me.is_some_and(|me| nodes.contains(&me));
+        if !runs_here || request.retry_count != Some(0) {
+            return race.await;
+        }
+        let keep_notes = async {
+            self.shared.host.sleep(NOTE_HEDGE_AFTER).await;
+            let _notes = join_all(nodes.map(|node| self.note(request, &[], node))).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            outcome = race => outcome,
+            never = keep_notes => never,
         }
     }
 

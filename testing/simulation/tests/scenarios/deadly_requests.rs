@@ -102,3 +102,86 @@ fn a_resend_is_not_refused_for_deaths_that_it_had_no_part_in() {
         },
     );
 }
+
+/// Sends one attempt at a query, and says whether an SDK would send another.
+async fn may_resend_after(client: &Client, door: usize, retry_count: u64) -> bool {
+    let (fleet, (sender, reply)) = (&client.fleet, tokio::sync::oneshot::channel());
+    let request = http::Request::post(format!("/v2/namespaces/{NAME}/query"))
+        .header("x-stainless-retry-count", retry_count)
+        .body(r#"{"top_k": 1000, "include_attributes": true}"#.into());
+    let (host, node) = (fleet.computer(door).unwrap().host(), fleet.node(door).unwrap());
+    host.detach(async move { drop(sender.send(node.handle(request.unwrap()).await)) });
+    tokio::select! {
+        biased;
+        Ok(reply) = reply => !reply.headers().contains_key("x-should-retry"),
+        _ = fleet.world.wait_for(ms(60_000), || fleet.node(door).is_none()) => true,
+    }
+}
+
+/// Has several nodes serve `NAME`, and sends one call of an SDK, whose first attempt goes to the owner
+/// itself or to another replica. Each replica that reads a segment for it dies a little later.
+async fn count_victims_among_replicas(
+    client: &Client,
+    first_door: usize,
+    first_count: u64,
+) -> usize {
+    let (fleet, storage) = (&client.fleet, &client.fleet.world.storage);
+    client.perform(NAME, upsert(client, 0..200, 0)).await;
+    client.await_index(NAME).await;
+    let pinning = serde_json::json!({"pinning": {"replicas": 5}});
+    client.manage("PATCH", format!("/v1/namespaces/{NAME}/metadata"), pinning).await;
+    for _ in 0..100 {
+        client.perform(NAME, Operation::Read(Query::Count(1))).await;
+        sleep(ms(100)).await;
+    }
+    let replicas = [fleet.holders(NAME), fleet.followers(NAME)].concat();
+    assert!(replicas.len() >= 3, "{replicas:?}");
+    // The rows do not fit in memory, so now the query shows in the bucket.
+    (0..NODES).for_each(|node| fleet.disk(node).wipe());
+    storage.take_requests();
+    let _stalls = Vec::from_iter((0..NODES).map(|node| fleet.world.hold_downloads(node)));
+    let call = async {
+        for count in first_count..5 {
+            let mut doors = replicas.iter().skip(first_door).copied().chain(0..NODES);
+            let Some(door) = doors.find(|node| fleet.node(*node).is_some()) else { break };
+            if !may_resend_after(client, door, count).await {
+                break;
+            }
+            sleep(ms(500)).await;
+        }
+    };
+    let kill = async {
+        loop {
+            sleep(ms(50)).await;
+            let is_download =
+                |it: &world::Request| it.verb == Verb::Get && it.key.contains("/segments/");
+            let mut sent = storage.take_requests();
+            if sent.iter().any(is_download) {
+                sleep(ms(900)).await;
+                sent.extend(storage.take_requests());
+                // Any other node reads segments to take the namespace over, with or without the query.
+                sent.retain(|it| replicas.contains(&it.from));
+                sent.into_iter().filter(is_download).for_each(|it| fleet.kill(it.from));
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = kill => {}
+        () = call => {}
+    }
+    (0..NODES).filter(|node| fleet.node(*node).is_none()).count()
+}
+
+#[test]
+fn a_hedged_query_kills_no_third_replica() {
+    for (first_door, first_count) in [(0, 0), (1, 0), (0, 1)] {
+        tell(
+            |plan| (plan.nodes, plan.cache_bytes) = (NODES, 32_000),
+            async |client| {
+                let victims = count_victims_among_replicas(client, first_door, first_count).await;
+                assert!((1..=2).contains(&victims), "{victims}: {first_door}, {first_count}");
+            },
+        );
+    }
+}
