@@ -18,3 +18,7 @@ These are the changes since `2dae3d4`.
 | a stored head's header requires a feature | A helper accepts either of two headers before it replaces it | As strict |
 | stage a late attempt until one is late enough | The staging is repeated, up to five times, until a PUT lands late | As strict. Only the precondition is repeated: the test still fails if it is never met, and the purge is judged once |
 | Resend a keyed write in each case of damage (not marked as a change of a test) | A damaged namespace that takes a write may lose objects | Looser than it needed to be, and it still raced with a fold. "let no fold race with the check that damage deletes nothing" mends both |
+| let a resend without a key finish the copy of a deleted source | The simulation judged a copy by its first attempt if the source's generation had changed at any time since | Too loose: it also excused a stale copy of a source that had been created again. Now only a resend during which the source was absent is excused |
+| a key file that is not TOML no longer keeps the last keys | The earlier key must be refused, where it had to work | As strict |
+| a newer peer's further fields follow the frame's checksum | Hand-made frames carry the checksum | As strict: the assertions are the same |
+| rename one whose name is about to become untrue | Only the test's name | As strict |

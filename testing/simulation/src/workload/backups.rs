@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_format::envelope;
-use freshet_storage::head::{Generation, Head};
+use freshet_storage::head::{Generation, HeadSummary};
 use tokio::time::sleep;
 
 use super::Workload;
@@ -44,7 +43,7 @@ impl Workload {
 
     /// Gives the answer, and when the attempt that it stands for was sent. Any of these attempts could
     /// be a new request, so one that succeeds must have the writes that came after the others.
-    /// If the source was deleted meanwhile, it finishes the copy that one of them began.
+    /// Only if it finds the source deleted may it finish the copy that one of them began.
     async fn copy_without_key(
         &self,
         source: &str,
@@ -54,15 +53,16 @@ impl Workload {
         let (client, dice) = (&self.client, self.dice());
         let world = &client.fleet.world;
         let (first_began, mut had_doubt) = (client.moment(), false);
-        let generation = self.generation_of(source);
         // So impatient at first that attempts are abandoned at every step of a copy.
         let mut patience = dice.span(ms(1_000));
         for retry_count in 0..=MAX_RETRY_COUNT {
+            let life = self.life_of(source);
             let (node, began) = (client.any_node(), client.moment());
             match client.send_numbered(node, backup, copy, retry_count, patience).await {
                 Attempt::Answered(Answer::Yes)
-                    if self.plan().deletes_namespaces()
-                        && self.generation_of(source) != generation =>
+                    if retry_count > 0
+                        && self.plan().deletes_namespaces()
+                        && (life.is_none() || self.life_of(source) != life) =>
                 {
                     return (Answer::Yes, first_began);
                 }
@@ -88,9 +88,9 @@ impl Workload {
         panic!("stuck: `{backup}` never answered {copy:?}");
     }
 
-    /// Every deletion of the namespace raises it.
-    fn generation_of(&self, name: &str) -> Option<Generation> {
+    /// The generation of the namespace if it exists. Every deletion raises that.
+    fn life_of(&self, name: &str) -> Option<Generation> {
         let stored = self.client.fleet.world.storage.read(&format!("heads/{name}"))?;
-        Some(envelope::decode::<Head>(&stored).ok()?.generation)
+        HeadSummary::decode(&stored).filter(|head| head.exists).map(|head| head.generation)
     }
 }
