@@ -24,3 +24,8 @@ One read of the whole copy, at about 200 MB a second for each node, which shares
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+A damaged entry in the source's tail gave a 503 for ever, since an indexer's reply did not say that it had met damage. It now does, which changes that message, and the copy gets a 500: `a_source_with_a_damaged_tail_gets_no_copy_until_it_is_repaired`. Its test fails with the fix taken out.
+On a release build from before these attempts, the case that first showed it passes.

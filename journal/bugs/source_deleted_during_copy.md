@@ -1,8 +1,9 @@
 # Deleting a copy's source, as the API allows, lost both the source and the copy
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `a_resend_without_a_key_finishes_the_copy_of_a_source_that_was_deleted` and `a_copy_whose_fold_fails_keeps_its_snapshot_of_a_source_that_was_deleted` in `testing/simulation/tests/scenarios/copy_sources.rs`
+- **Test:** `a_copy_of_a_source_that_was_deleted_outlives_the_destinations_node`, `one_bad_read_does_not_cost_the_copy_of_a_source_that_was_deleted`, `a_resend_without_a_key_finishes_the_copy_of_a_source_that_was_deleted` and `a_copy_whose_fold_fails_keeps_its_snapshot_of_a_source_that_was_deleted` in `testing/simulation/tests/scenarios/copy_sources.rs`
+- **Left:** If the source is deleted before its copy has had a 200, and the destination's node then stops or fails, both can still be lost: if the source's owner goes too or is that same node, if no resend with a key or a retry count comes within 15 s, or if the copy had been waiting that long for its resend. So delete a source only after the 200. `a_copy_of_a_source_that_was_deleted_outlives_the_nodes_of_both` is expected to fail.
 
 ## How it showed
 
@@ -19,13 +20,20 @@ objects also ran out between attempts.
 The destination keeps the snapshot, and renews its holds, until it is staged or the copy is abandoned. A resend with the key goes on with that snapshot, and asks for a new one
 only after three failures. A request that finds the source deleted finishes the earlier snapshot if it has the same body and the same key, or the same lack of one.
 
-A copy that has had no 200 is still not durable: if the destination's node fails, the next request starts from the source as it is then. The API's page now says what follows from that.
+The source's owner keeps a spare of the description for as long as the holds last. If the destination has a new owner, a resend that finds the source deleted finishes that spare.
+It is tied to the request and to the destination's generation, so a finished copy cannot be had again.
 
 ## Cost
 
 A failed copy holds its source's objects for up to 30 s longer. Without a key, a new request cannot be told from a resend. So one that repeats an unanswered copy within 30 s of its end,
-after the source was deleted, gets that copy and not a 404.
+after the source was deleted, gets that copy and not a 404. A node keeps at most 64 spares, and the call that asks for a description has a new field.
 
 ## What failed
 
-Nothing else was tried.
+Spares are in memory, so they do not outlast both owners. A whole fix must record the unfinished copy in the bucket, where collectors, sweeps and the purge's deadline all respect it. That has not been built.
+Refusing the deletion meanwhile would break the API's promise, and let a key that can only read the source keep it from being deleted.
+
+## Attempts to break it
+
+Killing the destination's node after the deletion lost both, and so did one bad read while a copied segment was checked. Spares now narrow the first, and the check reads twice. By reading, a swap of the destination's head that fails also discards the staged copy; that was not run.
+On a release build from before these attempts, the case that first showed it passes.

@@ -15,7 +15,7 @@ use freshet_format::ObjectId;
 use freshet_host::{Instant, planted};
 use freshet_model::{Affected, CopyRequest, Error, Name, Properties, Schema, Size, WriteOutcome};
 use freshet_search::{Checkpoint, Purpose, SegmentInfo};
-use freshet_storage::errors::{damaged, missing, unavailable, unreachable};
+use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unavailable, unreachable};
 use freshet_storage::head::Contents;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::job::{Inputs, Work};
@@ -268,6 +268,7 @@ async fn copy_segment(
     };
     tenure.context.persist(attempt).await?;
     // The store copies damage too, which the source's caches may hide until the original is gone.
-    tenure.context.persist(|| tenure.context.scrubber.scrub(to, original, from)).await?;
+    let scrub = || tenure.context.persist(|| tenure.context.scrubber.scrub(to, original, from));
+    read_twice_if_damaged(scrub).await?;
     Ok((original.object, output))
 }

@@ -27,6 +27,7 @@ use crate::index::{self, PublisherHandle};
 use crate::leaving::Leaving;
 use crate::purge;
 use crate::replica::{Replica, Update, measure_recall};
+use crate::spares::CopyId;
 use crate::state::{Documents, State};
 use crate::tenure::Tenure;
 use crate::write::{FirstBinding, Identity, Writer};
@@ -186,6 +187,22 @@ impl Owner {
     /// Describes a fresh snapshot for a copy, and holds its objects for a start.
     pub async fn describe(&self, deadline: Instant) -> Result<Description, Failure> {
         copy::describe(&self.tenure, deadline).await
+    }
+
+    /// Identifies a copy into this namespace. `None` if nothing could tell its resend from a new request,
+    /// or if the namespace has documents, so that the copy will be refused.
+    pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
+        let (request, key) = match identity {
+            Identity::Anonymous => return None,
+            Identity::Keyed { key, request } => (request, Some(key)),
+            Identity::Numbered { request, .. } => (request, None),
+        };
+        let if_empty = |state: &State| {
+            let live = state.documents.existing().ok()?;
+            live.is_none_or(|live| live.snapshot.size().rows == 0).then_some(state.generation)
+        };
+        let generation = self.replica().read(if_empty).ok()??;
+        Some(CopyId { destination: self.tenure.name.clone(), generation, request, key })
     }
 
     /// Makes `staged` hold the described snapshot of the source. Its tail is folded by an indexer, or by

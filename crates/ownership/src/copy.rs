@@ -12,6 +12,8 @@
 //! Any other attempt may be a new request. It takes a snapshot of its own, and copies only the
 //! segments that are new in it. If it finds the source deleted, the earlier snapshot may be the last
 //! of that data, so a request that is like the earlier one in every way finishes that.
+//! If the destination has changed owners meanwhile, a resend finishes the source's
+//! [spare](freshet_namespace::Spares) of it.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -19,6 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing};
+use freshet_format::envelope;
 use freshet_host::planted;
 use freshet_model::{CopyRequest, Error, Name, WriteOutcome};
 use freshet_namespace::state::{Documents, State};
@@ -36,7 +39,7 @@ use tokio::sync::oneshot;
 use crate::incoming_copy::{HeldSnapshot, Progress, Turn};
 use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
-use crate::peer::{self, Message, Reply};
+use crate::peer::{self, Asker, Message, Reply};
 use crate::registry::Registry;
 
 /// How long the source's owner may take to open it.
@@ -51,14 +54,20 @@ const SWAP_LIMIT: Duration = Duration::from_secs(8);
 const RENEWAL_STEP: Duration = Duration::from_secs(2);
 const _: () = assert!(2 * 3 * RENEWAL_STEP.as_secs() < HOLD_TIME.as_secs(), "one renewal may fail");
 
-/// A fold does not say whether its indexer died or its input is gone. So after this many failures of one
+/// A snapshot may fail for a reason that a new one would not have. So after this many failures of one
 /// snapshot a resend asks for a new one, and after the second number the old one is given up.
 const FAILURES_BEFORE_NEW_SNAPSHOT: u32 = 3;
 const MAX_FAILURES: u32 = 20;
 
 /// The source's side.
-pub(crate) async fn describe(registry: &Arc<Registry>, name: &Name, may_claim: bool) -> Reply {
-    let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
+pub(crate) async fn describe(
+    registry: &Arc<Registry>,
+    name: &Name,
+    may_claim: bool,
+    asker: Asker,
+) -> Reply {
+    let Context { host, spares, .. } = &*registry.context;
+    let deadline = host.now() + DESCRIBE_LIMIT;
     let described = async {
         // The destination, or the node that its client asked, may trust no clock.
         registry.prove_without_lease(name, deadline).await?;
@@ -66,11 +75,30 @@ pub(crate) async fn describe(registry: &Arc<Registry>, name: &Name, may_claim: b
         owned.for_request().describe(deadline).await
     };
     match described.await {
-        Ok(description) => Reply::Described(description),
+        Ok(description) => {
+            let (parts, reply) = (description.parts(), Reply::Described(description));
+            if let Some(copy) = asker.copy {
+                spares.keep(name, copy, parts, envelope::encode(&reply), host.now());
+            }
+            reply
+        }
         Err(Failure::Elsewhere(owner)) => Reply::Elsewhere(owner),
-        Err(Failure::Error(Error::NotFound(_))) => Reply::NotFound,
+        Err(Failure::Error(Error::NotFound(_))) => {
+            let copy = asker.copy.filter(|_| asker.takes_spare);
+            let spare = copy.and_then(|copy| spares.get(name, copy, host.now()));
+            let Some((parts, reply)) = spare else { return Reply::NotFound };
+            renew_here(&registry.context, name, &parts);
+            envelope::decode(&reply).unwrap_or_else(|error| Reply::Failed(error.to_string()))
+        }
         Err(Failure::Error(error)) => Reply::Failed(error.to_string()),
     }
+}
+
+/// Keeps the snapshot that is made of `parts` for a while longer, as far as this node has any of it.
+pub(crate) fn renew_here(context: &Context, source: &Name, parts: &[Part]) {
+    let now = context.host.now();
+    context.holds.extend(source, parts, now);
+    context.spares.renew(source, parts, now);
 }
 
 /// The destination's side. With no indexer in the cluster, `local` folds the source's tail.
@@ -174,7 +202,10 @@ impl Attempt<'_> {
         }
         let (context, source) = (self.registry.context.clone(), self.request.source.clone());
         let host = &self.registry.context.host;
-        let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source)).await;
+        // A spare is of no use if this node has that snapshot, or has found one of its objects gone.
+        let takes_spare = self.identity.may_be_resend() && !is_alike && progress.damage.is_none();
+        let asker = Asker { copy: self.owned.owner.copy_id(self.identity), takes_spare };
+        let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source, asker)).await;
         let (describer, description) =
             match asked.map_err(|_| unavailable("the source is not open"))? {
                 Err(Error::NotFound(_)) if is_alike => return Ok(None),
@@ -268,7 +299,7 @@ async fn renew_holds(
         let view = context.cluster.view();
         owners.retain(|owner| !matches!(view.standing(*owner), Standing::Evicted { .. }));
         // Harmless if this node has never owned the source.
-        context.holds.extend(source, &parts, host.now());
+        renew_here(context, source, &parts);
         let peers = owners.iter().filter(|owner| Some(**owner) != view.me);
         let hold = || Message::Hold(source.clone(), parts.clone());
         let renewals = join_all(peers.map(|owner| peer::tell(context, *owner, hold())));
@@ -280,9 +311,11 @@ async fn renew_holds(
 async fn ask_owner(
     registry: &Arc<Registry>,
     source: &Name,
+    asker: Asker,
 ) -> Result<(Incarnation, Description), Error> {
-    let message = |may_claim| Message::Describe { name: source.clone(), may_claim };
-    let here = |may_claim| describe(registry, source, may_claim);
+    let message =
+        |may_claim| Message::Describe { name: source.clone(), may_claim, asker: asker.clone() };
+    let here = |may_claim| describe(registry, source, may_claim, asker.clone());
     match peer::ask_owner(&registry.context, source, None, message, here).await? {
         (owner, Reply::Described(description)) => Ok((owner, description)),
         (_, Reply::NotFound) => Err(not_found(source)),

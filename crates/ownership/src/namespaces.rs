@@ -434,11 +434,11 @@ impl Namespaces {
                 return Ok(follower_rpc::confirm(registry, &name, may_claim, trusts_clocks).await);
             }
             Message::Pull(name, pull) => return follower_rpc::feed(registry, &name, pull).await,
-            Message::Describe { name, may_claim } => {
-                return Ok(copy::describe(registry, &name, may_claim).await);
+            Message::Describe { name, may_claim, asker } => {
+                return Ok(copy::describe(registry, &name, may_claim, asker).await);
             }
             Message::Hold(name, parts) => {
-                registry.context.holds.extend(&name, &parts, registry.context.host.now());
+                copy::renew_here(&registry.context, &name, &parts);
             }
             Message::Visit(name, markers) => {
                 match self.sweeper.visit(&name, markers, false).await {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_cluster::{Incarnation, Service, Standing};
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
-use freshet_namespace::{Confirmation, Context, Description, News, Pull, no_longer_owner};
+use freshet_namespace::{Confirmation, Context, CopyId, Description, News, Pull, no_longer_owner};
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths::{Marker, Part};
@@ -25,7 +25,12 @@ pub(crate) enum Message {
     /// The handover's swap was saved, and I have stopped answering.
     Accept(Name, SavedHead),
     /// Say how to copy the namespace as it is now.
-    Describe { name: Name, may_claim: bool },
+    Describe {
+        name: Name,
+        may_claim: bool,
+        #[serde(default)]
+        asker: Asker,
+    },
     /// Do not delete these objects for a while, since a copy is reading them.
     Hold(Name, Vec<Part>),
     /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
@@ -55,6 +60,15 @@ pub(crate) enum Reply {
     Confirmed(Confirmation),
     News(News),
     Reports(Reports),
+}
+
+/// The copy for which a description is wanted.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Asker {
+    /// If given, a spare of the description is kept for it.
+    pub copy: Option<CopyId>,
+    /// If the source has been deleted, its spare will do.
+    pub takes_spare: bool,
 }
 
 /// Everything that a successor needs to load the final state.

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::errors::{damaged, missing, unreachable, unreadable};
-use crate::job::{Done, Inputs, Job, JobReply, Work, gave_way};
+use crate::job::{Done, Inputs, Job, JobFailure, JobReply, Work, gave_way};
 use crate::job_queue::JobQueue;
 use crate::log::read_entries;
 use crate::marker::{last_time_to_put, put_marker, put_while_watched};
@@ -107,8 +107,8 @@ impl Indexer {
     /// Answers a `Service::Job` call.
     pub async fn handle(&self, body: Bytes) -> Bytes {
         let result = match envelope::decode(&body) {
-            Ok(job) => self.run(job).await.map_err(|error| error.to_string()),
-            Err(error) => Err(error.to_string()),
+            Ok(job) => self.run(job).await.map_err(JobFailure::from),
+            Err(error) => Err(JobFailure::Other(error.to_string())),
         };
         envelope::encode(&JobReply(result))
     }

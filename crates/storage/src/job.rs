@@ -90,7 +90,35 @@ pub enum Inputs {
 
 /// What was done, or why the job failed.
 #[derive(Serialize, Deserialize)]
-pub struct JobReply(pub Result<Done, String>);
+pub struct JobReply(pub Result<Done, JobFailure>);
+
+/// Why a job failed.
+#[derive(Serialize, Deserialize)]
+pub enum JobFailure {
+    /// One of its inputs is missing or corrupt.
+    Damaged(String),
+    /// Another try may succeed.
+    Other(String),
+}
+
+impl From<Error> for JobFailure {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::Damaged(reason) => Self::Damaged(reason),
+            error => Self::Other(error.to_string()),
+        }
+    }
+}
+
+impl From<JobFailure> for Error {
+    fn from(failure: JobFailure) -> Self {
+        match failure {
+            JobFailure::Damaged(reason) => Self::Damaged(reason),
+            JobFailure::Other(reason) if reason == gave_way().to_string() => gave_way(),
+            JobFailure::Other(reason) => unavailable(reason),
+        }
+    }
+}
 
 impl Stored for Job {
     const MAGIC: [u8; 4] = *b"FRJB";

@@ -8,7 +8,7 @@ use freshet_model::{Error, Name};
 use freshet_search::{Segment, SegmentInfo};
 use freshet_storage::errors::unavailable;
 use freshet_storage::indexer::Indexer;
-use freshet_storage::job::{Done, Job, JobReply, Work, gave_way};
+use freshet_storage::job::{Done, Job, JobReply, Work};
 use freshet_storage::marker::watch_period;
 use freshet_storage::paths::Part;
 
@@ -101,7 +101,5 @@ async fn send(tenure: &Tenure, job: Job, run_on: RunOn<'_>) -> Result<Done, Erro
         _ => unavailable(error),
     })?;
     let JobReply(result) = envelope::decode(&reply).map_err(unavailable)?;
-    result.map_err(
-        |reason| if reason == gave_way().to_string() { gave_way() } else { unavailable(reason) },
-    )
+    Ok(result?)
 }

@@ -98,3 +98,96 @@ fn a_damaged_source_gets_no_copy_until_it_is_repaired() {
         },
     );
 }
+
+#[test]
+fn a_source_with_a_damaged_tail_gets_no_copy_until_it_is_repaired() {
+    tell(
+        |_| {},
+        async |client| {
+            let (world, storage) = (&client.fleet.world, &client.fleet.world.storage);
+            create(client).await;
+            client.await_index(NAME).await;
+            let stall = world.hold_log_reads(INDEXER);
+            client.perform(NAME, upsert(client, 15..25, 1)).await;
+            let rows = client.perform(NAME, READ).await;
+            let stored = storage.objects.contents().into_keys();
+            let key = stored.filter(|key| key.contains("/log/")).max().unwrap();
+            let exact = storage.read(&key).unwrap();
+            storage.overwrite(&key, Some(exact.slice(..exact.len() - 1)));
+            drop(stall);
+            let body = serde_json::json!({"copy_from_namespace": NAME});
+            assert_eq!(client.status_of(0, "POST", "/v2/namespaces/copy".into(), body).await, 500);
+            storage.overwrite(&key, Some(exact));
+            assert_eq!(client.insist(KEY, "copy", &copy()).await.0, Answer::Yes);
+            assert_eq!(client.insist(0, "copy", &READ).await.0, rows);
+        },
+    );
+}
+
+#[test]
+fn a_copy_of_a_source_that_was_deleted_outlives_the_destinations_node() {
+    for (key, is_killed) in [(Some(KEY), true), (Some(KEY), false), (None, true)] {
+        tell(adjust, async |client| {
+            create(client).await;
+            client.await_index(NAME).await;
+            client.perform(NAME, remove(3)).await;
+            let rows = client.perform(NAME, READ).await;
+            let (name, node) = choose_destination(client);
+            let send = async |node, count, patience| match key {
+                Some(_) => client.attempt(node, &name, &copy(), key, patience).await,
+                None => client.send_numbered(node, &name, &copy(), count, patience).await,
+            };
+            let stall = client.fleet.world.hold_uploads(node);
+            assert_eq!(send(node, 0, ms(2_000)).await, Attempt::Unknown);
+            client.perform(NAME, Operation::Delete).await;
+            sleep(ms(20_000)).await;
+            if is_killed {
+                client.fleet.kill(node);
+            } else {
+                client.fleet.stop(node).await;
+            }
+            drop(stall);
+            sleep(ms(3_000)).await;
+            let door = (node + 1) % 3;
+            assert_eq!(send(door, 1, CALM_PATIENCE).await, Attempt::Answered(Answer::Yes));
+            assert_eq!(client.insist(0, &name, &READ).await.0, rows);
+
+            // Once that copy is finished, nothing can bring the source's rows back again.
+            client.insist(KEY + 1, &name, &Operation::Delete).await;
+            client.send_numbered(door, &name, &copy(), 2, CALM_PATIENCE).await;
+            assert_eq!(client.insist(0, &name, &READ).await.0, Answer::Absent);
+        });
+    }
+}
+
+/// Only those two owners know of an unfinished copy, and only in their memory.
+#[test]
+#[should_panic(expected = "known bug source_deleted_during_copy")]
+fn a_copy_of_a_source_that_was_deleted_outlives_the_nodes_of_both() {
+    tell(adjust, async |client| {
+        let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
+        let source_node = client.fleet.holders(NAME)[0];
+        client.perform(NAME, Operation::Delete).await;
+        client.fleet.kill(stalled.node);
+        client.fleet.kill(source_node);
+        drop(stall);
+        let (answer, _) = client.insist(KEY, &stalled.name, &copy()).await;
+        assert!(answer != Answer::Absent, "known bug source_deleted_during_copy");
+        assert_eq!(client.insist(0, &stalled.name, &READ).await.0, stalled.rows);
+    });
+}
+
+#[test]
+fn one_bad_read_does_not_cost_the_copy_of_a_source_that_was_deleted() {
+    tell(adjust, async |client| {
+        let storage = &client.fleet.world.storage;
+        let (copy, stall) = Stalled::begin(client, Some(KEY)).await;
+        client.perform(NAME, Operation::Delete).await;
+        let mut sent = storage.take_requests().into_iter();
+        let prefix = format!("namespaces/{}/segments/", copy.name);
+        let copied = sent.find(|it| it.from == copy.node && it.key.starts_with(&prefix)).unwrap();
+        storage.lie_once(&copied.key, None);
+        drop(stall);
+        assert_eq!(copy.finish(Some(KEY)).await, copy.rows);
+    });
+}
