@@ -23,3 +23,8 @@ On Azure, copies on one node share those eight, and so take longer. One key's co
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+Its test fails with the fix taken out.
+On a release build from before these attempts, the case that first showed it passes.

@@ -23,3 +23,8 @@ None. It could only ever succeed on an empty namespace.
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+By reading only: a branch takes the same path, and the refusal comes before anything is opened.
+On a release build from before these attempts, the case that first showed it passes.

@@ -26,3 +26,8 @@ As before, the real services have not been run: the signatures were checked by t
 ## What failed
 
 Signing each payload with SHA-256 would cover only S3, and the library hashes on the calling task's thread.
+
+## Attempts to break it
+
+By reading, every PUT with a body and every part gets its digest. Both tests of the client fail with the fix taken out.
+On a release build from before these attempts, the case that first showed it passes.

@@ -24,3 +24,8 @@ One system call for each change. A client that closes only its sending side coun
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+The fix was read, and nothing was found.
+On a release build from before these attempts, the case that first showed it passes.

@@ -23,3 +23,8 @@ None.
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+On real processes, long and malformed cursors got a 400 at once, and prefixes of dots, of a zero byte and of the greatest length got a 200.
+On a release build from before these attempts, the case that first showed it passes.

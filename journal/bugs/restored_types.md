@@ -23,3 +23,8 @@ None.
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+Floors, whose keys also end in a user's name, are envelopes too. Its test fails with the fix taken out.
+On a release build from before these attempts, the case that first showed it passes.

@@ -23,3 +23,8 @@ One more hash of the key, and one more parse of the path, for each request.
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+Nothing was tried beyond that case.
+On a release build from before these attempts, the case that first showed it passes.

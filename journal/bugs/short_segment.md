@@ -23,3 +23,8 @@ None.
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+By reading, no namespace's name can contain one of the texts by which the store's refusal is known. Its test fails with the fix taken out.
+On a release build from before these attempts, the case that first showed it passes.

@@ -23,3 +23,8 @@ A slow reader holds its reply's memory, which is charged to its key, for longer.
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+The fix was read, and nothing was found.
+On a release build from before these attempts, the case that first showed it passes.

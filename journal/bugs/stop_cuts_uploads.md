@@ -23,3 +23,8 @@ One slow client can make a stop take that long.
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+Nothing was tried beyond that case.
+On a release build from before these attempts, the case that first showed it passes.

@@ -24,3 +24,8 @@ A node with less than 8 GiB takes fewer connections by default. In a full port, 
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+The tests of the description and of handshakes fail with their fixes taken out.
+On a release build from before these attempts, the case that first showed it passes.
