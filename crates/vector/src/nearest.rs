@@ -12,6 +12,7 @@ use crate::kernels::floats;
 use crate::mapping::Reordered;
 use crate::probe::{self, Probe, Probed};
 use crate::rerank::Rerank;
+use crate::shortlist::Cutoff;
 use crate::tail::TailScan;
 use crate::target::Target;
 use crate::top_k::TopK;
@@ -21,7 +22,8 @@ enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for.
     Exact(ExactScan),
     Probe(Probe),
-    Rerank(Rerank),
+    /// With the radius within which the probe took the answer to lie.
+    Rerank(Rerank, f32),
     /// Last, so that the segments' answer lets it skip nearly every row.
     Tail,
     Done(Result<(), Damaged>),
@@ -165,13 +167,20 @@ impl Nearest {
                         .collect();
                     *is_approximate = !probe::is_exact(&targets);
                     match probe.run(&targets, best.count, *effort)? {
-                        Probed::Shortlist(shortlist) => Stage::Rerank(Rerank::new(shortlist)),
+                        Probed::Shortlist { entries, assumed_radius } => {
+                            Stage::Rerank(Rerank::new(entries), assumed_radius)
+                        }
                         Probed::WindowOver => continue,
                     }
                 }
-                Stage::Rerank(rerank) => {
+                Stage::Rerank(rerank, assumed_radius) => {
                     rerank.run(|segment| parts.segments[segment as usize].0, best, reader)?;
-                    Stage::Tail
+                    if best.radius() > *assumed_radius {
+                        let cutoff = Cutoff::of_measured(best);
+                        Stage::Probe(Probe::again(cutoff, rerank.entries(), reader))
+                    } else {
+                        Stage::Tail
+                    }
                 }
                 Stage::Tail => return Ok(()),
                 Stage::Done(outcome) => return Ok(outcome.clone()?),

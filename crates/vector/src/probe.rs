@@ -3,16 +3,20 @@
 //! It follows its [plan](crate::plan) whichever codes are in memory, so a cold search makes the same
 //! effort as a warm one. Codes that are missing are asked for a *window* at a time, and let go of once
 //! they are scored. So they may be many times the size of memory.
+//!
+//! Rows are ruled out against the least estimates so far. Among very many rows that are almost equally far,
+//! those are only the luckiest, and rule out rows that belong in the answer. That shows once the shortlist
+//! is measured, and every row is then [scored again](Probe::again) against the measured distances.
 
 use std::cell::Cell;
 
-use freshet_format::ReadError;
+use freshet_format::{ReadError, Reader};
 
 use crate::effort::Effort;
 use crate::plan::{Cursor, Plan};
 use crate::refine::refine;
 use crate::scorer::{Scorer, Tally};
-use crate::shortlist::Entry;
+use crate::shortlist::{Cutoff, Entry};
 use crate::target::Target;
 
 /// A search of up to this many candidates, in segments of up to this many rows, is exact: it can
@@ -39,7 +43,16 @@ thread_local! {
 
 /// An approximate search, which keeps its place while it waits for codes.
 #[derive(Default)]
-pub struct Probe(Option<Box<Progress>>);
+pub struct Probe {
+    progress: Option<Box<Progress>>,
+    second_pass: Option<Box<SecondPass>>,
+}
+
+struct SecondPass {
+    cutoff: Cutoff,
+    /// The segments and rows of the first shortlist, in order. No row may be offered twice.
+    tried: Vec<(u32, u32)>,
+}
 
 #[derive(Default)]
 struct Progress {
@@ -57,12 +70,23 @@ struct Progress {
 /// How far a search has come, if it lacks no block.
 pub enum Probed {
     /// The rows that are likely to be nearest: at least as many as were asked for, or all there are.
-    Shortlist(Vec<Entry>),
+    /// The others were ruled out on the assumption that the answer lies within `assumed_radius`.
+    Shortlist { entries: Vec<Entry>, assumed_radius: f32 },
     /// It has let go of a window of codes. Run it again with new targets, since these still hold them.
     WindowOver,
 }
 
 impl Probe {
+    /// A search for the rows that a measured `cutoff` allows, but for those `tried`. It assumes nothing.
+    pub fn again(cutoff: Cutoff, tried: &[Entry], reader: &Reader) -> Self {
+        if reader.pinned_bytes() > MAX_KEPT_BYTES {
+            reader.unpin_all();
+        }
+        let mut tried = Vec::from_iter(tried.iter().map(|it| (it.segment, it.row)));
+        tried.sort_unstable();
+        Self { progress: None, second_pass: Some(Box::new(SecondPass { cutoff, tried })) }
+    }
+
     /// Goes on as far as the blocks in memory allow. Call it again for the same segments and candidates
     /// after [`ReadError::Missing`].
     pub fn run<'a>(
@@ -72,11 +96,12 @@ impl Probe {
         effort: Effort,
     ) -> Result<Probed, ReadError> {
         if targets.is_empty() {
-            return Ok(Probed::Shortlist(Vec::new()));
+            return Ok(Probed::Shortlist { entries: Vec::new(), assumed_radius: f32::INFINITY });
         }
-        let progress = self.0.get_or_insert_with(|| {
+        let fixed = self.second_pass.as_ref().map(|pass| pass.cutoff);
+        let progress = self.progress.get_or_insert_with(|| {
             let mut progress = SPARE.take().unwrap_or_default();
-            progress.tally.reset(count, deviations(targets, effort));
+            progress.tally.reset(count, fixed, deviations(targets, effort));
             (progress.is_planned, progress.next) = (false, Cursor::default());
             progress.window_end = None;
             progress
@@ -88,15 +113,21 @@ impl Probe {
         let entries = listed.get_or_insert_with(|| tally.shortlist.finish());
         let is_refined = refine(targets, entries, tally.deviations)?;
         let mut entries = listed.take().expect("it has just been set");
+        let mut assumed_radius = tally.shortlist.cutoff().radius;
         if is_refined {
-            tally.shortlist.reset(count);
+            tally.shortlist.reset(count, fixed);
             tally.shortlist.extend(entries.into_iter());
             entries = tally.shortlist.finish();
+            assumed_radius = assumed_radius.min(tally.shortlist.cutoff().radius);
+        }
+        if let Some(pass) = &self.second_pass {
+            entries.retain(|it| pass.tried.binary_search(&(it.segment, it.row)).is_err());
+            assumed_radius = f32::INFINITY;
         }
         let is_small =
             |it: &Progress| it.tally.capacity().max(it.plan.capacity()) <= MAX_KEPT_ITEMS;
-        SPARE.set(self.0.take().filter(|progress| is_small(progress)));
-        Ok(Probed::Shortlist(entries))
+        SPARE.set(self.progress.take().filter(|progress| is_small(progress)));
+        Ok(Probed::Shortlist { entries, assumed_radius })
     }
 }
 

@@ -42,6 +42,11 @@ impl Rerank {
         Self { entries, next: 0, waiting: Vec::new() }
     }
 
+    /// The shortlist.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
     /// Offers `best` every entry that may be in the answer, each once however many rounds it takes.
     pub fn run<'a>(
         &mut self,

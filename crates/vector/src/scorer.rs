@@ -10,7 +10,7 @@ use crate::codes::NEGLIGIBLE_LENGTH;
 use crate::kernels::sieve::{Sieve, Threshold};
 use crate::kernels::{Batch, floats, runs, select};
 use crate::plan::{Items, Kind};
-use crate::shortlist::{Entry, ROUNDING, Shortlist};
+use crate::shortlist::{Cutoff, Entry, ROUNDING, Shortlist};
 use crate::spans::Spans;
 use crate::target::Target;
 use crate::{RowCounts, signs};
@@ -49,8 +49,8 @@ pub struct Tally {
 
 impl Tally {
     /// Empties it, for an answer of `count` rows.
-    pub fn reset(&mut self, count: usize, deviations: f32) {
-        self.shortlist.reset(count);
+    pub fn reset(&mut self, count: usize, fixed: Option<Cutoff>, deviations: f32) {
+        self.shortlist.reset(count, fixed);
         self.deviations = deviations;
         self.scored = 0;
     }

@@ -91,6 +91,8 @@ pub struct Shortlist {
     /// The least `count` cautious estimates.
     least: Vec<f32>,
     cutoff: Cutoff,
+    /// Whether the cutoff was given, so that estimates do not tighten it.
+    is_fixed: bool,
     entries: Vec<Entry>,
     /// When there are this many entries, those that the cutoff has since passed are dropped.
     prune_at: usize,
@@ -100,11 +102,12 @@ pub struct Shortlist {
 }
 
 impl Shortlist {
-    /// Empties it, for an answer of `count` rows.
-    pub fn reset(&mut self, count: usize) {
+    /// Empties it, for an answer of `count` rows. Without a `fixed` cutoff, its estimates set one.
+    pub fn reset(&mut self, count: usize, fixed: Option<Cutoff>) {
         self.count = count;
         self.least.clear();
-        self.cutoff = Cutoff::of_estimates(f32::INFINITY, f32::INFINITY);
+        self.cutoff = fixed.unwrap_or(Cutoff::of_estimates(f32::INFINITY, f32::INFINITY));
+        self.is_fixed = fixed.is_some();
         self.entries.clear();
         self.prune_at = MIN_PRUNED_ENTRIES;
     }
@@ -123,6 +126,9 @@ impl Shortlist {
         let start = self.entries.len();
         self.entries.extend(entries);
         keep_admitted(&mut self.entries, start, self.cutoff);
+        if self.is_fixed {
+            return;
+        }
         self.least.extend(self.entries[start..].iter().map(Entry::raised));
         if self.entries.len() > start && self.least.len() >= self.count {
             self.tighten_cutoff();

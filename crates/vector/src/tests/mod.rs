@@ -1,5 +1,6 @@
 //! Searches compared with brute force.
 
+mod crowded;
 mod effort;
 mod exactness;
 mod fixture;
