@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use freshet_model::Metric;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 use super::fixture::*;
 
@@ -34,4 +36,31 @@ fn recall_holds_when_the_least_estimates_are_only_the_luckiest() {
         let recall = queries.iter().zip(&distances).map(recall).sum::<f64>() / QUERIES as f64;
         assert!(recall >= 0.93, "{recall}");
     }
+}
+
+#[test]
+fn fewer_than_one_answer_in_a_hundred_lacks_half_of_its_rows_among_near_copies() {
+    const ROWS: usize = 24_000;
+    const QUERIES: usize = 2000;
+    // A segment's copies have one code, so they are lucky together, and can rule out another segment's.
+    let originals = noise(200, 511, 1);
+    let vary = |number: usize, size: f32, jitter: Vec<f32>| {
+        let original = originals[number % originals.len()].iter();
+        Vec::from_iter(original.zip(jitter).map(|(it, by)| it + size * by))
+    };
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    let sources = Vec::from_iter((0..ROWS).map(|_| random.random_range(0..originals.len())));
+    let copy =
+        |(&source, jitter)| vary(source, 10_f32.powf(random.random_range(-3.0..-1.0)), jitter);
+    let rows = Vec::from_iter(sources.iter().zip(noise(ROWS, 511, 2)).map(copy));
+    let fixture = Fixture::new(attribute(511, Metric::Cosine), rows, &[ROWS / 3; 3]);
+    let is_poor = |(number, jitter): (usize, Vec<f32>)| {
+        let query = vary(number, 0.7, jitter);
+        let is_copy = |row: usize| sources[row] == number % originals.len();
+        let nearest = fixture.search(&query, 5, true, &is_copy).unwrap().rows;
+        let found = fixture.search(&query, 5, false, &|_| true).unwrap().rows;
+        found.iter().filter(|row| nearest.contains(row)).count() < 3
+    };
+    let poor = noise(QUERIES, 511, 3).into_iter().enumerate().map(is_poor).filter(|&it| it).count();
+    assert!(100 * poor < QUERIES, "{poor} of {QUERIES}");
 }
