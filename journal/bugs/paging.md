@@ -3,7 +3,7 @@
 - **Status:** partly fixed
 - **Harm:** wrong answer
 - **Test:** `pages_neither_repeat_nor_skip_a_row` in `crates/search/tests/search/paging.rs`
-- **Left:** If a namespace is cached or evicted between two pages, or they are answered by nodes that cache different parts of it, a row can still repeat or be skipped. `pages_repeat_no_row_though_the_namespace_is_cached_between_them` is expected to fail.
+- **Left:** If a namespace is cached or evicted between two pages, or they are answered by nodes that cache different parts of it, or an audit raises the effort, a row can still repeat or be skipped. `pages_repeat_no_row_though_the_namespace_is_cached_between_them` is expected to fail.
 
 ## How it showed
 

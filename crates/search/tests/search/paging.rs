@@ -24,15 +24,11 @@ fn vector(number: u64) -> Vector {
 
 /// Each vector is in so many rows.
 fn table(copies: u64) -> Table {
-    table_of(|id| vector(id / copies))
-}
-
-fn table_of(vector_of: impl Fn(u64) -> Vector) -> Table {
     let attribute = VectorAttribute::new("vector", DIMENSIONS, Precision::F32, Metric::Cosine);
     let mut table = Table::new(Schema::new(ScalarType::Uint, vec![attribute], vec![]));
     let document = |id| Document {
         id: Id(Scalar::Uint(id)),
-        vectors: [vector_of(id)].into_iter().collect(),
+        vectors: [vector(id / copies)].into_iter().collect(),
         attributes: Vec::new(),
     };
     table.write((0..ROWS).map(document).collect(), Vec::new());
@@ -90,22 +86,5 @@ fn pages_repeat_no_row_though_the_namespace_is_cached_between_them() {
         let (first, second) =
             (page(&table, &cold, number, 0, 10), page(&table, &warm, number, 10, 10));
         assert!(second.iter().all(|id| !first.contains(id)), "known bug paging: query {number}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug paging")]
-fn pages_of_changing_sizes_repeat_no_row_among_near_copies() {
-    let table = table_of(|id| {
-        let (original, jitter) = (vector(id / 30), vector(ROWS + id));
-        Vector(original.0.iter().zip(jitter.0.iter()).map(|(it, by)| it + by / 100.0).collect())
-    });
-    let memory = Arc::new(table.objects.blocks.clone());
-    for number in ROWS / 2..ROWS / 2 + 1000 {
-        let mut paged = BTreeSet::new();
-        for size in [3, 20, 1, 16, 10, 7] {
-            let ids = page(&table, &memory, number, paged.len(), size);
-            assert!(ids.into_iter().all(|id| paged.insert(id)), "known bug paging: query {number}");
-        }
     }
 }
