@@ -140,3 +140,36 @@ fn a_replay_keeps_what_it_has_read_through_an_outage() {
     });
     told.unwrap();
 }
+
+#[test]
+#[should_panic(expected = "known bug long_cold_query")]
+fn an_idle_node_answers_a_query_whose_reads_take_twenty_seconds() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.cache_bytes, plan.has_disks) = (1, false);
+        let client = Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        for id in BALLAST_ID..BALLAST_ID + 28 {
+            client.perform(NAME, upsert(&client, [id], 0)).await;
+        }
+        client.await_index(NAME).await;
+        sleep(ms(60_000)).await;
+        let owner = client.fleet.holders(NAME)[0];
+        let before = world.storage.downloaded_bytes(owner);
+        succeed(&client, owner, READ).await;
+        let needed = (world.storage.downloaded_bytes(owner) - before) as u64;
+        let stretch_reads_to = |seconds| {
+            let total_bytes_per_second = Some(needed / seconds);
+            world.storage.set_weather(Weather { total_bytes_per_second, ..Weather::fair(20..=50) });
+        };
+        stretch_reads_to(5);
+        succeed(&client, owner, READ).await;
+
+        stretch_reads_to(20);
+        let began = world.now();
+        let attempt = client.try_once(owner, NAME, READ, ms(60_000)).await;
+        assert!(world.now() - began > ms(11_000), "it was refused for another reason");
+        matches!(attempt, Attempt::Answered(_))
+    });
+    assert!(told.unwrap(), "known bug long_cold_query");
+}
