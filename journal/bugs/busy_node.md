@@ -19,3 +19,7 @@ A search [scores every cluster](starting_effort.md), and nothing lowers its effo
 ## Cost
 
 See [starting_effort](starting_effort.md).
+
+## Attempts to break it
+
+[Twelve new kinds of data](../recall-on-new-data.md) were measured on a machine with five times as much work as cores. Load plays no part in choosing the effort. Its script exits with 0 on a release build of `551b806`.

@@ -19,3 +19,7 @@ A query gets a 429 once it has waited 2 s for a turn to read records or blocks, 
 ## Cost
 
 Some queries that would have been answered after a long wait are refused. The refusal comes after that wait, not on arrival.
+
+## Attempts to break it
+
+Forty cold namespaces on a small node, and 24 scans of ten million rows at once, [were answered or got a 429](../recall-on-new-data.md#large-and-cold), within the node's memory. A lone query that reads for over 12 s [is never answered](long_cold_query.md). Its script exits with 0 on a release build of `551b806`.

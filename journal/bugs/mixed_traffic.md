@@ -19,3 +19,7 @@ A search [scores every cluster](starting_effort.md), and nothing lowers its effo
 ## Cost
 
 See [starting_effort](starting_effort.md).
+
+## Attempts to break it
+
+The tuning was read for a way to lower an effort, and has none but a new generation of rows. There was no time to finish its script on a release build.

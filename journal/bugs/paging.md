@@ -24,3 +24,7 @@ A page with an offset takes up to five searches and a look-up. A row of a later 
 ## What failed
 
 A ranking that depends on neither depth nor caching would have to do without signs and corrections, which are used only when they are cached. That would be about three times the cost of every warm search, and was not built.
+
+## Attempts to break it
+
+Five sequences of page sizes were tried on noise and on near copies, with and without `limit.per`, for 80 queries each. One sequence of changing sizes repeated a row among copies for 3 queries. After the fix of [lucky_estimates](lucky_estimates.md) it did for none of 300. It is still possible in principle, since a page cannot know the sizes of the earlier ones. A later page of a large cold namespace [can run out of time](long_cold_query.md). Its script exits with 0 on a release build of `551b806`.

@@ -23,3 +23,7 @@ One more field in the directory. Earlier segments of those lengths are slow unti
 ## What failed
 
 With the old number of passes, mixing the halves still left the first 256 coordinates up to 30% over their share of one end, at 1,536 dimensions.
+
+## Attempts to break it
+
+[Lengths on either side of powers of two, and segments that 2dae3d4 wrote](../recall-on-new-data.md), had at least 0.96, at the lengths that are still searched by their codes too. Its script exits with 0 on a release build of `551b806`.

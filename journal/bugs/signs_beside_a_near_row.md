@@ -19,3 +19,7 @@ Signs are always allowed at least as many deviations as codes.
 ## Cost
 
 Such queries score more codes.
+
+## Attempts to break it
+
+With more rows, and queries that are almost equally far from them all, recall fell to 0.835 by another route: [lucky_estimates](lucky_estimates.md), which is fixed. This bug has no script.

@@ -25,3 +25,7 @@ Time grows in proportion to the matching rows: about 1.5 times the old CPU at 13
 ## What failed
 
 A stricter stopping rule only moved the failure: a confidence of 13 gave 0.77, and one of 20 gave 0.69 on other data.
+
+## Attempts to break it
+
+[Twelve new kinds of data](../recall-on-new-data.md) were tried on first queries, uncached, through a follower, beside writes, under filters and fused, and ten million rows on a small node. That found [lucky_estimates](lucky_estimates.md), which is fixed, and [long_cold_query](long_cold_query.md), which is open. Its script exits with 0 on a release build of `551b806`.

@@ -19,3 +19,7 @@ Load no longer affects the effort. Without a lease, the wait counts for at most 
 ## Cost
 
 Without a lease, placement notices an overload up to a second later.
+
+## Attempts to break it
+
+Nothing was tried beyond its script. Its script exits with 0 on a release build of `551b806`.

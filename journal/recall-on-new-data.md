@@ -1,0 +1,48 @@
+# Recall on new kinds of data
+
+Someone who had not written the search invented these kinds to break it. Each cell is the mean recall of 40 queries at top 1, 10 and 100, on real processes,
+against brute force in numpy. A tie is no miss. The metric is cosine unless it says otherwise. The build has the fix of [lucky_estimates](bugs/lucky_estimates.md), which this work found.
+
+| Rows | First queries | Uncached | Follower | Beside writes | Filter of 30% | Filter of 3% | Fused |
+|---|---|---|---|---|---|---|---|
+| 60,000 × 512 in a narrow cone; queries far outside it, and stored | 1 / .968 / .980 | - | 1 / .972 / .980 | 1 / .980 / .987 | 1 / .980 / .990 | 1 / .997 / .999 | 1 / .972 / .980 |
+| 20,000 × 1,023, all but equally far, beside one near row | 1 / 1 / 1 | 1 / 1 / .999 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 10,000 × 2,049 of noise, `f16` | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 24,000 × 511, copies of 200 with jitter from 0.001 to 0.1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 24,000 × 513, copies of 2,000; unrelated queries; Euclidean | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 40,000 × 255, norms from 0.001 to 1,000; Euclidean | 1 / 1 / .999 | 1 / 1 / 1 | 1 / .997 / .999 | 1 / 1 / .999 | 1 / 1 / .999 | 1 / 1 / 1 | 1 / 1 / .999 |
+| 40,000 × 257 on six shells, queries near the origin; Euclidean | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 50,000 × 127 with heavy tails, `i8`; Euclidean | 1 / .997 / .997 | 1 / 1 / .998 | 1 / 1 / .998 | 1 / 1 / .999 | 1 / 1 / .998 | 1 / .997 / 1 | 1 / .997 / .997 |
+| 16,000 × 1,025 with six entries each, `i8` | 1 / 1 / 1 | 1 / .997 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 60,000 × 65 in three tight and distant clumps, `f16`; Euclidean | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 10,000 × 2,047 smooth curves, `f16`; noisy queries | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+| 100,000 × 15, cubes of noise | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 | 1 / 1 / 1 |
+
+- *Uncached* is a node with 8 MiB of cache and no disk. For the second, and the fourth to seventh kinds, it had 20 queries. A dash is a run that was stopped for time.
+  The first kind makes a search read most of its rows from the bucket, and one of those queries [got a 503](bugs/long_cold_query.md).
+- *Follower* queries went to the second replica of a pinned namespace. Followers counted 82 to 119 of each 120, but only 14 for the first kind and 16 for the eighth.
+- *Beside writes*, a client kept writing random twenty-fifths of the rows again, with an indexer at work.
+- *Fused* is `RRF` of the search and a query that matches nothing.
+- The kind that broke the search is the first, at 300,000 × 127. It had 1 / .835 / .943 on its first queries, and now has 1 / .982 / .981.
+  Before the fix, twelve more kinds (other cones, and two models' vectors side by side) had at least .963 on their first queries and under a filter.
+
+## Segments that 2dae3d4 wrote
+
+Twelve namespaces were written by that build, and searched by the new one with no indexer. They had 127, 512, 768, 896, 1,023, 1,025, 1,536, 2,049 and 3,072 dimensions.
+Seven had their likeness in one end of the vector. The lowest recall was .988, at top 100.
+
+## The reported recall
+
+Among near copies a namespace reported 0.993 after 205 audits, and its six runs of 2,000 queries had from 0.990 to 1. The other namespaces had fewer than 200 audits.
+In the table's runs, none reported more than 0.02 above the lowest true figure of its first queries.
+
+## Large and cold
+
+These ran on a release build without that fix, but for the last, on a machine with five times as much work as cores.
+
+| Case | Result |
+|---|---|
+| Ten million rows of 33 dimensions; `--memory` of 512 MiB, 16 MiB of cache, no disk, a bucket with no delay | Recall 1 at top 1, 10 and 100, over six queries each, in 1.4 to 3.4 s. Of 24 at once, 5 were answered and 19 got a 429. The process stayed under 290 MB |
+| 5.4 million such rows, and a bucket of 20 to 100 ms | One search took 3 to 4 s. [A sixth page was never answered](bugs/long_cold_query.md) |
+| The same rows in memory, with `--threads 1`, beside four audits of 0.45 s each | All 239 queries were answered: the median in 0.07 s, and the slowest in 0.37 s |
+| Forty cold namespaces of 150,000 rows, 80 clients, and `--memory` of 384 MiB | All 320 queries were answered at once with a recall of 1, in under 210 MB |
