@@ -24,3 +24,8 @@ These are the changes since `2dae3d4`.
 | rename one whose name is about to become untrue | Only the test's name | As strict |
 | no effort falls, and none is inherited | Tests of hints, drift, lowering and thrift went with their mechanisms. A row is sought by its own vector for one row in 23, where it was one in 2, and every row's place is checked | The removed tests have nothing left to test, and the bounds on recall are as strict or stricter. The own-vector test samples less: at one row in 2 it was run once, and passed in 455 s on a loaded machine. No test now measures a follower's recall, which [was checked by hand](recall-on-new-data.md) |
 | record the costs of scoring every cluster; record the costs of the new rotation | Rows scored, sifted and measured rose, as did one case that includes an audit's exact scan | They follow from scoring every cluster and from the new codes. Only the figures changed, and not the test that compares them |
+| Change test: name the lease, with its unit, in the tests that are about it | Eight tests give their lease with a unit, or name the former default. | As strict: the same leases and limits. |
+| Change test: the recall tests name the lease that they have always had | Three tests name `--lease=1s`. | As strict. |
+| Change test: a process with a longer lease than the roster's raises it | The process trusts its own lease, and the test requires that its quarantine outlasts its proof. | As strict: it asserts the safety that the old rule served, and that the lease is shed. |
+| Change test: each process's pulse is no request of a namespace's | Six tests leave the PUTs of pulses out of their counts. | Five were as strict. One left out reads of pulses too, and was mended. |
+| Let each node choose its lease, and rest on no other node's clock | In the simulation, a process with other settings no longer draws a lease of 10 s. | As strict: the roster's lease used to cap it. |
