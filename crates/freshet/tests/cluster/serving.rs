@@ -128,6 +128,28 @@ async fn a_write_that_waited_out_a_pause_in_a_socket_is_never_applied() {
     table.check(&cluster.client(1)).await;
 }
 
+/// Nothing would tell the node if it had been frozen with the write in hand.
+#[tokio::test]
+async fn a_write_that_came_before_its_node_had_joined_is_never_applied() {
+    let cluster = Cluster::start(1, &[]).await;
+    let mut table = Table::new("early", 4);
+    table.upsert(&cluster.client(0), [1], 1).await;
+    let body = table.batch([2], 1).to_string();
+    let request = head(&cluster, "/v2/namespaces/early", body.len()) + &body;
+    let newcomer = cluster.define_node(&[]).unwrap();
+    cluster.bucket().pause();
+    newcomer.spawn().unwrap();
+    let client = cluster.client(1);
+    crate::fixture::until_true("it listens", async || client.get("/livez").await.is_ok()).await;
+    let mut socket = connect(&newcomer).await;
+    socket.write_all(request.as_bytes()).await.unwrap();
+    pause(500).await;
+    cluster.bucket().resume();
+    assert_eq!(status(&mut socket).await, Some(503));
+    table.upsert(&cluster.client(0), [3], 1).await;
+    table.check(&cluster.client(0)).await;
+}
+
 #[tokio::test]
 async fn a_write_held_during_a_takeover_dies_with_its_connection() {
     let cluster = Cluster::start(3, &[]).await;

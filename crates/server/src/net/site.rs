@@ -166,12 +166,18 @@ impl Site {
         connection: &Connection,
     ) -> Result<Response<Bytes>, Reply> {
         // One that has been joining for so long is probably waiting for the bucket, as would the request.
-        if self.process.get().is_none() && self.host.now() - self.opened > MAX_WAIT_FOR_JOINING {
+        let is_early = self.process.get().is_none();
+        if is_early && self.host.now() - self.opened > MAX_WAIT_FOR_JOINING {
             return Err(not_ready());
         }
         let process = self.joined().await.ok_or_else(not_ready)?;
         let node = process.node.as_ref().ok_or_else(no_such_path)?;
         let authorized = node.authorize(head)?;
+        // Nobody watches a process until it has joined, so it may have been frozen with this in hand.
+        if is_early && authorized.changes_state() {
+            let reason = "this node had not joined yet when the request came; send it again";
+            return Err(Error::Unavailable(reason.into()).into());
+        }
         let count = || node.count_connection(&authorized, self.settings.max_connections);
         connection.trust(authorized.tenant(), count)?;
         let mut memory = node.reserve_body(&authorized);
