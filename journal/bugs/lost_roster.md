@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it` in `crates/freshet/tests/cluster/location.rs`
+- **Test:** `a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_mends_it`, `a_roster_that_replaces_a_lost_one_waits_out_the_lease_of_a_node_that_may_have_survived` in `crates/freshet/tests/cluster/location.rs`
 
 ## How it showed
 
@@ -19,3 +19,8 @@ Adoption took its new version from the old roster.
 ## Cost
 
 Adoption lists the heads and reads each once. A roster that is written from nothing has no grace period, so followers with a lease probe in two round trips and not one.
+
+## Attempts to break it
+
+By reading: the new roster had a lease of 0, so nobody waited for a node with a long lease that was cut off and had not been stopped. Each pulse now names its process's lease,
+and `adopt --force` takes the longest. The bug has no script.

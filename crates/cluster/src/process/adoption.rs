@@ -14,6 +14,7 @@ use freshet_host::Host;
 use futures::future::join_all;
 
 use super::challenge::{self, Verdict};
+use super::pulse;
 use crate::{ROSTER_KEY, Roster, RosterVersion, Secret, Transport};
 
 /// How long each member of the copied roster has to answer.
@@ -69,7 +70,7 @@ pub async fn adopt(
     Adoption { force, newest_owner, features }: Adoption,
 ) -> Result<(), AdoptError> {
     let object = bucket.get(ROSTER_KEY).await?;
-    let copied = match object.as_ref().map(|object| Roster::decode(&object.body)) {
+    let mut copied = match object.as_ref().map(|object| Roster::decode(&object.body)) {
         Some(Ok(copied)) => {
             check_not_in_use(host, bucket, transport, &copied, force).await?;
             copied
@@ -83,6 +84,10 @@ pub async fn adopt(
             ..Roster::empty(Duration::ZERO, Secret::random(host), bucket.location())
         },
     };
+    // A roster that was lost or is old does not say for how long a node that survives may answer.
+    if force {
+        copied.lease = copied.lease.max(pulse::longest_lease(bucket).await?);
+    }
     let named = newest_owner.unwrap_or(copied.version);
     let adopted = copied.adopted(named, bucket.location(), Secret::random(host), host.random());
     let tag = object.map(|object| object.tag);

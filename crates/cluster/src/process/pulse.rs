@@ -12,10 +12,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_bucket::{Precondition, Tag};
+use freshet_bucket::{Bucket, Precondition, Tag, Unreachable};
 use freshet_format::envelope::{self, Stored};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use super::locality;
 use super::state::Shared;
 use crate::PULSES_PREFIX;
 
@@ -26,11 +28,16 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const READS_BEFORE_STOPPING: usize = 2;
 /// A stopping process leaves its pulse behind, rather than wait for longer.
 const DELETE_LIMIT: Duration = Duration::from_secs(2);
+const PULSES_PER_PAGE: usize = 100;
 
 #[derive(Serialize, Deserialize)]
-struct Count(u64);
+struct Beat {
+    count: u64,
+    /// The process's own, in case the roster that says so is lost.
+    lease: Duration,
+}
 
-impl Stored for Count {
+impl Stored for Beat {
     const MAGIC: [u8; 4] = *b"FPUL";
 }
 
@@ -48,7 +55,7 @@ pub(super) struct Pulse {
     tag: Option<Tag>,
 }
 
-/// The store holds an older count than it did.
+/// The store holds an older count than it did, or has none and is not that of our peers.
 struct WentBack;
 
 impl Pulse {
@@ -75,20 +82,22 @@ impl Pulse {
         let key = key(shared.first_token);
         self.sent += 1;
         let when = self.tag.clone().map_or(Precondition::Absent, Precondition::Matches);
-        if let Ok(tag) =
-            shared.bucket.put_once(&key, envelope::encode(&Count(self.sent)), when).await
-        {
+        let beat = envelope::encode(&Beat { count: self.sent, lease: shared.trusted_lease });
+        if let Ok(tag) = shared.bucket.put_once(&key, beat, when).await {
             (self.saved, self.tag) = (self.sent, Some(tag));
             return Ok(());
         }
         // Most likely an attempt of ours was saved, and its reply was lost. A replica may refuse all writes.
         for _ in 0..READS_BEFORE_STOPPING {
             let Ok(found) = shared.bucket.get_once(&key).await else { return Ok(()) };
-            // One that is missing or damaged says nothing, and is written anew. A copy from before our
-            // first pulse has a roster from before our joining, which is distrusted in any case.
-            let count = found.as_ref().and_then(|it| envelope::decode::<Count>(&it.body).ok());
-            if count.as_ref().is_none_or(|count| count.0 >= self.saved) {
-                self.saved = count.map_or(self.saved, |count| count.0);
+            let beat = found.as_ref().and_then(|it| envelope::decode::<Beat>(&it.body).ok());
+            let is_sound = match &beat {
+                Some(beat) => beat.count >= self.saved,
+                // Someone may have deleted it here, or left it out of a copy. Only peers can say which.
+                None => self.tag.is_none() || !locality::is_apart_from_peers(shared).await,
+            };
+            if is_sound {
+                self.saved = beat.map_or(self.saved, |beat| beat.count);
                 self.tag = found.map(|object| object.tag);
                 return Ok(());
             }
@@ -101,5 +110,18 @@ pub(super) async fn delete(shared: &Shared) {
     let keys = [key(shared.first_token)];
     if !matches!(shared.host.timeout(DELETE_LIMIT, shared.bucket.delete(&keys)).await, Ok(Ok(()))) {
         tracing::debug!("could not delete the pulse");
+    }
+}
+
+/// The longest lease of any process that has not stopped in good order, and so may still be answering.
+pub(super) async fn longest_lease(bucket: &Bucket) -> Result<Duration, Unreachable> {
+    let (mut longest, mut after) = (Duration::ZERO, None);
+    loop {
+        let mut page = bucket.list(PULSES_PREFIX, after.as_deref(), PULSES_PER_PAGE).await?;
+        let objects = try_join_all(page.iter().map(|it| bucket.get(&it.key))).await?;
+        let beats = objects.iter().flatten().flat_map(|it| envelope::decode::<Beat>(&it.body));
+        longest = beats.map(|beat| beat.lease).fold(longest, Duration::max);
+        let Some(last) = page.pop() else { return Ok(longest) };
+        after = Some(last.key);
     }
 }

@@ -30,7 +30,7 @@ const MIN_STALL: Duration = Duration::from_millis(10);
 pub(super) struct Shared {
     pub(super) host: Host,
     pub(super) bucket: Bucket,
-    transport: Arc<dyn Transport>,
+    pub(super) transport: Arc<dyn Transport>,
     /// Names our pulse, whichever incarnation we are.
     pub(super) first_token: u64,
     /// It never changes, and is kept here so that a query need not take the lock.

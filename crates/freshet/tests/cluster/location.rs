@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use freshet_bucket::Precondition;
-use freshet_cluster::ROSTER_KEY;
+use freshet_cluster::{ROSTER_KEY, Roster};
+use freshet_format::envelope;
 use freshet_local::ExternalBucket;
 use futures::future::join_all;
 use serde_json::json;
@@ -213,6 +214,19 @@ async fn a_roster_that_is_lost_damaged_or_old_is_reported_and_adopting_by_force_
         table.check(&cluster.client(0)).await;
         table.upsert(&cluster.client(0), 0..10, version).await;
     }
+}
+
+#[tokio::test]
+async fn a_roster_that_replaces_a_lost_one_waits_out_the_lease_of_a_node_that_may_have_survived() {
+    let server = Server::start().await;
+    let bucket = server.at(ORIGINAL);
+    let cluster = Cluster::start_on(Some(bucket.clone()), 1, &["--lease=40s"]).await;
+    Table::new("leased", 4).upsert(&cluster.client(0), [1], 1).await;
+    join_all(cluster.processes().iter().map(|process| process.kill())).await;
+    store(&bucket).delete(&[ROSTER_KEY.to_owned()]).await.unwrap();
+    run(&bucket, "adopt --force").await.unwrap();
+    let adopted: Roster = envelope::decode(&roster(&bucket).await.unwrap()).unwrap();
+    assert_eq!(adopted.lease, Duration::from_secs(40));
 }
 
 #[tokio::test]

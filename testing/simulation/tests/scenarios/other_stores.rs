@@ -86,6 +86,39 @@ fn no_write_is_acknowledged_in_the_first_second_on_a_copy() {
     );
 }
 
+/// A tool that copies a live bucket is likeliest to miss the objects that keep changing.
+async fn write_to_a_copy_without_pulses(client: &Client, is_every_process_led_there: bool) -> bool {
+    let (fleet, (owner, _)) = (&client.fleet, create(client).await);
+    let storage = &fleet.world.storage;
+    sleep(ms(10_000)).await;
+    let copy = storage.copy();
+    let pulses = storage.objects.contents().into_keys().filter(|it| it.starts_with(PULSES_PREFIX));
+    copy.delete(&Vec::from_iter(pulses)).await.unwrap();
+    let led = fleet.addresses().filter(|it| *it == owner || is_every_process_led_there);
+    led.clone().for_each(|address| storage.lead_to(address, copy.clone()));
+    sleep(ms(3_000)).await;
+    let attempt = client.attempt(owner, NAME, &remove(1), None, ms(1_000)).await;
+    led.for_each(|address| storage.lead_to(address, storage.objects.clone()));
+    is_answered(&attempt)
+}
+
+#[test]
+fn a_node_that_is_led_to_a_copy_without_pulses_stops() {
+    tell(|_| {}, async |client| assert!(!write_to_a_copy_without_pulses(client, false).await));
+}
+
+#[test]
+#[should_panic(expected = "known bug endpoint_leads_to_copy")]
+fn a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops() {
+    tell(
+        |_| {},
+        async |client| {
+            let goes_on = write_to_a_copy_without_pulses(client, true).await;
+            assert!(!goes_on, "known bug endpoint_leads_to_copy: the cluster runs on the copy");
+        },
+    );
+}
+
 #[test]
 fn a_pulse_that_is_deleted_or_damaged_is_written_anew() {
     tell(
