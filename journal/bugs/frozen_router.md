@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `a_write_that_a_frozen_router_held_is_dropped`, `a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace`, `a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped` in `testing/simulation/tests/scenarios/clocks.rs`
-- **Left:** If a node is frozen with its clocks and wakes before it has been evicted, which usually takes a second or two, a write that it held is applied late, like one that the network delayed. Receipts stop that for the official SDKs and for keys. `a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it` is expected to fail.
+- **Test:** `a_write_that_a_frozen_router_held_is_dropped`, `a_write_that_a_frozen_node_held_is_dropped_even_if_it_can_claim_the_namespace`, `a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped`, `a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it`, `a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_with_it` in `testing/simulation/tests/scenarios/clocks.rs`
+- **Left:** A router that is frozen with its clock, and wakes before it has been evicted, can still pass on a write that it held if no peer's clock shows the freeze: the peers that it pings were frozen with it, or none has answered for a second. Receipts stop that for the official SDKs and for keys. `a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it` is expected to fail.
 
 ## How it showed
 
@@ -22,10 +22,21 @@ The eviction shows the pause, with no clock. Without a lease:
 - A process counts its eviction as a pause, and its return too, since nothing would show a freeze while it is out. So it drops what it held then.
 - A claimant serves only after a read of the roster has shown it. Otherwise a woken node could claim a released namespace, and apply the write itself.
 
-The case that first showed the bug passes. A freeze that ends before the others have evicted the node, which takes them one to two seconds, passes for a
-delay in the network, and the rules for [late duplicates](../../docs/guarantees.md#late-duplicates) apply.
+A freeze can end before the eviction, which takes one to two seconds. So each reply to a ping also gives its sender's clock, and a process counts it as a pause
+if that has run on without its own. Before it passes a change on, it pings the owner, if it has read that one's clock in the last second, or else the peer that answered last.
+
+The case that first showed the bug passes.
+
+What is left needs a clock that ran, and a reading of it from shortly before the freeze. Only the owner's is sure to have run, if a later write was acknowledged.
+The router cannot know the owner before it has the request, so every node would have to ping every other all the time, where it now pings two.
 
 ## Cost
 
 No request, but for a claim's read of the roster, which runs beside its swap. A node without a lease that was evicted refuses changes until it has rejoined,
-and once on each connection that is older. Attempts have a new field.
+and once on each connection that is older. Without a lease, each change that is passed on takes one more call between peers. Attempts and replies to pings have a new field.
+
+## Attempts to break it
+
+The first fix rested on the eviction alone. On real processes, a freeze of about a second still brought a deleted row back, which led to the reading of peers' clocks.
+So did a freeze [before the node had joined](frozen_while_joining.md). Freezing both nodes of a cluster while a third took over did no harm: the held writes got a 503.
+The original script passes on a release build.

@@ -13,6 +13,7 @@ mod features;
 mod lease;
 mod membership;
 mod pause;
+mod peer_clocks;
 mod placement;
 mod process;
 mod roster;

@@ -9,9 +9,9 @@
 //! can strike anywhere, which is why every stage that can hold a change asks again before it passes
 //! the change on, from the listener to the sequencer. Reads need no such rule.
 //!
-//! If the clock stood still too, only the process's eviction shows the pause. So a process without a
-//! lease counts an eviction as a pause. Since it may act before it hears of that, owners also refuse
-//! the changes that it passes on under an evicted incarnation.
+//! If the clock stood still too, only others can show the pause. So a process without a lease reads
+//! [a peer's clock](crate::peer_clocks) before it passes a change on, and counts its own eviction as a
+//! pause. Owners also refuse the changes that it passes on under an evicted incarnation.
 
 use freshet_host::Instant;
 use freshet_model::Error;

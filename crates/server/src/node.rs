@@ -330,7 +330,7 @@ impl Node {
                 let is_trusted = attempt.trusts_clocks && self.cluster().has_lease();
                 let holders = [attempt.holders[0], Some(me).filter(|_| !is_trusted)];
                 let attempt = Attempt { holders, ..attempt };
-                Box::pin(self.0.router.relay.send(&request, attempt, to, None)).await
+                Box::pin(self.0.router.relay.send(&request, attempt, to, None, now)).await
             }
             None if !attempt.trusts_clocks && self.cluster().has_lease() => {
                 Box::pin(self.owner().attempt_without_lease(&request, attempt, now)).await

@@ -30,6 +30,9 @@ pub(super) enum Reply {
         cut_off_for: Option<Duration>,
         #[serde(default)]
         signs: Option<Signs>,
+        /// The sender's clock.
+        #[serde(default)]
+        uptime: Option<Duration>,
     },
     IndirectPong {
         was_reached: bool,

@@ -21,14 +21,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::Bucket;
+use freshet_format::envelope;
 use freshet_host::{Host, Instant, Task};
 use freshet_model::Error;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::adoption::{AdoptError, Adoption, adopt};
+use self::messages::{Reply, Request};
 use self::pulse::Pulse;
 use self::state::{Shared, Trust};
+use crate::peer_clocks::MAX_READING_AGE;
 use crate::{
     CallError, ClusterConfig, Incarnation, JoinError, LastPause, NoProof, Service, Standing,
     Transport, View,
@@ -208,6 +211,28 @@ impl Cluster {
     /// Right even if it is the first thing called on waking.
     pub fn last_pause(&self) -> LastPause {
         self.shared.lock().0.stalls.last_pause
+    }
+
+    /// Brings [`Self::last_pause`] up to date before a change goes to `callee`, even if our clock has
+    /// stood still. It takes a call to one peer. Returns `false` if that failed.
+    pub async fn look_for_freeze(&self, callee: Incarnation) -> bool {
+        let (peer, asked) = {
+            let (state, now) = self.shared.lock();
+            (state.peer_clocks.best_for(callee, now), now)
+        };
+        // With a lease there are no readings. Nor are there if no peer has answered for a while.
+        let Some(peer) = peer else { return true };
+        let ping = envelope::encode(&Request::Ping(self.view().roster.version));
+        let call = self.call(peer, Service::Cluster, ping);
+        // By the time that it is given up, this peer's reading is too old to be chosen again.
+        let Ok(Ok(reply)) = self.shared.host.timeout(MAX_READING_AGE, call).await else {
+            return false;
+        };
+        let Ok(Reply::Pong { uptime: Some(uptime), .. }) = envelope::decode(&reply) else {
+            return false;
+        };
+        self.shared.compare_clocks(peer, uptime, asked);
+        true
     }
 
     /// Calls a member, until it answers, the call fails, the member is evicted, or the future is

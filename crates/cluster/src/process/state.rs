@@ -16,6 +16,7 @@ use super::messages::Request;
 use crate::detector::{Detector, Health};
 use crate::lease::{Lease, Proof};
 use crate::membership::Membership;
+use crate::peer_clocks::PeerClocks;
 use crate::roster::Change;
 use crate::self_check::SelfCheck;
 use crate::stall::StallDetector;
@@ -62,6 +63,7 @@ pub(super) struct State {
     pub(super) lease: Lease,
     pub(super) membership: Membership,
     pub(super) stalls: StallDetector,
+    pub(super) peer_clocks: PeerClocks,
     pub(super) detector: Detector,
     pub(super) self_check: SelfCheck,
     pub(super) is_busy: bool,
@@ -119,6 +121,7 @@ impl Shared {
             lease: Lease::new(lease, now),
             membership,
             stalls: StallDetector::new(now),
+            peer_clocks: PeerClocks::default(),
             detector: Detector::default(),
             self_check: SelfCheck::default(),
             is_busy: false,
@@ -189,8 +192,8 @@ impl Shared {
         let me = state.membership.on_roster(&roster, now);
         if me != previous.me {
             self.proof.store(None);
-            // A process that stood still with its clock learns of that only by being evicted. While
-            // it is out, not even that would tell it.
+            // A process that stood still with its clock may learn of that only by being evicted.
+            // While it is out, not even that would tell it.
             if self.trusted_lease.is_zero() && previous.latest_me.is_some() {
                 state.stalls.last_pause = LastPause { ended: now };
             }
@@ -203,10 +206,21 @@ impl Shared {
         let view = Arc::new(View::new(Some(&previous), roster, me, now));
         state.confirmed.retain(|it| !matches!(view.standing(*it), Standing::Evicted { .. }));
         state.confirmed.extend(me);
+        state.peer_clocks.on_view(&view);
         state.detector.on_view(&view, now);
         self.view.store(view.clone());
         self.views.send_replace(view);
         self.write_wanted.notify_one();
+    }
+
+    /// Counts it as a pause if the clock of `peer`, which we `asked` for then, has run on without ours.
+    pub(super) fn compare_clocks(&self, peer: Incarnation, uptime: Duration, asked: Instant) {
+        let (mut state, now) = self.lock();
+        if self.trusted_lease.is_zero() && state.peer_clocks.shows_freeze(peer, uptime, asked, now)
+        {
+            tracing::warn!("this process was frozen, and its clock with it");
+            state.stalls.last_pause = LastPause { ended: now };
+        }
     }
 
     /// The store is a copy. We prove nothing from now on, which also has the others evict us.

@@ -122,7 +122,8 @@ pub(super) async fn answer(shared: &Shared, body: &[u8]) -> Bytes {
             let (state, now) = shared.lock();
             let cut_off_for = state.health(now).reach.cut_off_for;
             let signs = Some(state.self_check.signs(shared.bucket.health()));
-            Reply::Pong { version: shared.view.load().roster.version, cut_off_for, signs }
+            let uptime = Some(now - Instant::default());
+            Reply::Pong { version: shared.view.load().roster.version, cut_off_for, signs, uptime }
         }
         Ok(Request::IndirectPing(suspect)) => ping_for_peer(shared, suspect).await,
         Ok(Request::Delegate(changes)) => match accept_changes(shared, changes) {
@@ -196,7 +197,7 @@ async fn ping_indirectly(shared: &Shared, suspect: Incarnation, witnesses: &[Inc
 /// Returns whether `peer` answered within `limit`.
 async fn ping(shared: &Shared, peer: Incarnation, limit: Duration) -> bool {
     let (sent, request) = (shared.host.now(), Request::Ping(shared.view.load().roster.version));
-    let Some(Reply::Pong { version, cut_off_for, signs }) =
+    let Some(Reply::Pong { version, cut_off_for, signs, uptime }) =
         ask(shared, peer, &request, limit).await
     else {
         let (mut state, now) = shared.lock();
@@ -207,6 +208,9 @@ async fn ping(shared: &Shared, peer: Incarnation, limit: Duration) -> bool {
         return false;
     };
     shared.hear_of(version);
+    if let Some(uptime) = uptime {
+        shared.compare_clocks(peer, uptime, sent);
+    }
     let (mut state, now) = shared.lock();
     state.detector.on_pong(peer, cut_off_for, sent, now);
     state.self_check.on_ping(peer, now - sent, signs, now);

@@ -366,7 +366,8 @@ impl Router {
         let outcome = if is_local {
             host.until(limit, self.owner.attempt(request, attempt, progress.received).boxed()).await
         } else {
-            host.until(limit, self.relay.deliver(request, attempt, target.node)).await
+            let held_since = if planted("route-after-pause") { now } else { progress.connected };
+            host.until(limit, self.relay.deliver(request, attempt, target.node, held_since)).await
         };
         outcome.unwrap_or_else(|_| Outcome::Unsettled("the owner did not answer in time".into()))
     }

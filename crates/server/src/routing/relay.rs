@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{CallError, Cluster, Incarnation, Role, Service};
-use freshet_host::{Host, Lane, planted, planted_cost};
+use freshet_host::{Host, Instant, Lane, planted, planted_cost};
 use parking_lot::Mutex;
 
 use super::peers::{Link, Peers};
@@ -40,9 +40,10 @@ impl Relay {
         request: &Request,
         attempt: Attempt,
         to: Incarnation,
+        held_since: Instant,
     ) -> Outcome {
         let (node, onward) = self.detour(to).map_or((to, None), |through| (through, Some(to)));
-        self.send(request, attempt, node, onward).await
+        self.send(request, attempt, node, onward, held_since).await
     }
 
     /// One call to `to`, which is to pass the request on to `onward`, if any.
@@ -52,19 +53,22 @@ impl Relay {
         attempt: Attempt,
         to: Incarnation,
         onward: Option<Incarnation>,
+        held_since: Instant,
     ) -> Outcome {
         if planted_cost("greet-before-forwarding") {
             let _ =
                 Box::pin(self.cluster.call(to, Service::Forward, Message::Probe.encode())).await;
         }
-        let began = self.host.now();
         let message = Message::Request { request: request.clone(), attempt, onward };
         let size = request.body.len() / COPYING_IS_FASTER;
         let message = sized(&self.host, Lane::Write, size, || message.encode()).await;
-        if request.operation.changes_state()
-            && let Err(error) = self.cluster.last_pause().check_change_held_since(began)
-        {
-            return error.into();
+        if request.operation.changes_state() {
+            if !self.cluster.has_lease() && !Box::pin(self.cluster.look_for_freeze(to)).await {
+                return Outcome::Unavailable("a peer cannot be reached".into());
+            }
+            if let Err(error) = self.cluster.last_pause().check_change_held_since(held_since) {
+                return error.into();
+            }
         }
         let error = match self.cluster.call(to, Service::Forward, message).await {
             Ok(bytes) => {

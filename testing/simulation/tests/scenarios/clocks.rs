@@ -84,22 +84,60 @@ fn a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped() {
     });
 }
 
+/// Freezes `frozen` for a second, in which nobody can be evicted, and says whether any
+/// node among them then applies the write that it held.
+async fn apply_after_a_short_freeze(client: &Client, owner: usize, frozen: &[usize]) -> bool {
+    let fleet = &client.fleet;
+    let _stuck = Vec::from_iter(fleet.addresses().map(|it| fleet.world.refuse_roster_swaps(it)));
+    let freezes = Vec::from_iter(frozen.iter().map(|it| fleet.computer(*it).unwrap().freeze()));
+    let held = upsert(client, [1], 7);
+    let routers = frozen.iter().filter(|it| fleet.node(**it).is_some());
+    let attempts = join_all(routers.map(|it| client.attempt(*it, NAME, &held, None, ms(60_000))));
+    let meanwhile = async {
+        tokio::join!(sleep(ms(1_000)), succeed(client, owner, remove(1)));
+        drop(freezes);
+    };
+    let (attempts, ()) = tokio::join!(attempts, meanwhile);
+    attempts.iter().any(|attempt| matches!(attempt, Attempt::Answered(_)))
+}
+
+fn six_nodes_without_lease(plan: &mut Plan) {
+    without_lease(plan);
+    plan.nodes = 6;
+}
+
+#[test]
+fn a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it() {
+    // Most of these routers do not ping the owner.
+    tell(six_nodes_without_lease, async |client| {
+        let (owner, _) = create(client).await;
+        for router in (0..6).filter(|it| *it != owner) {
+            sleep(ms(5_000)).await;
+            assert!(!apply_after_a_short_freeze(client, owner, &[router]).await);
+            succeed(client, router, upsert(client, [1], 0)).await;
+        }
+    });
+}
+
+#[test]
+fn a_write_that_a_frozen_router_held_is_dropped_though_all_but_the_owner_froze_with_it() {
+    let three_members = |plan: &mut Plan| (plan.lease, plan.indexers) = (ms(0), 0);
+    tell(three_members, async |client| {
+        let (owner, _) = create(client).await;
+        sleep(ms(5_000)).await;
+        let others = Vec::from_iter(client.fleet.addresses().filter(|it| *it != owner));
+        assert!(!apply_after_a_short_freeze(client, owner, &others).await);
+    });
+}
+
 #[test]
 #[should_panic(expected = "known bug frozen_router")]
-fn a_write_that_a_frozen_router_held_is_dropped_even_if_nobody_has_evicted_it() {
-    tell(without_lease, async |client| {
-        let (fleet, (owner, router)) = (&client.fleet, create(client).await);
-        let _stuck =
-            Vec::from_iter(fleet.addresses().map(|it| fleet.world.refuse_roster_swaps(it)));
-        let (frozen, held) = (fleet.computer(router).unwrap().freeze(), upsert(client, [1], 7));
-        let meanwhile = async {
-            sleep(ms(1_200)).await;
-            succeed(client, owner, remove(1)).await;
-            drop(frozen);
-        };
-        let (attempt, ()) =
-            tokio::join!(client.attempt(router, NAME, &held, None, ms(60_000)), meanwhile);
-        let is_applied = matches!(attempt, Attempt::Answered(_));
+fn a_held_write_is_dropped_though_every_peer_that_its_router_pings_froze_with_it() {
+    tell(six_nodes_without_lease, async |client| {
+        let (owner, _) = create(client).await;
+        sleep(ms(5_000)).await;
+        let others = Vec::from_iter(client.fleet.addresses().filter(|it| *it != owner));
+        let is_applied = apply_after_a_short_freeze(client, owner, &others).await;
         assert!(!is_applied, "known bug frozen_router: the held write undid a later delete");
     });
 }
