@@ -23,3 +23,7 @@ A follower that nobody wants any more stays for up to ten minutes if it is cut o
 ## What failed
 
 Keeping only the followers that probe. One that got no queries still lapsed, and a router that then chose it gave up on the others.
+
+## Attempts to break it
+
+The original script passes on a release build. No other attack was run.

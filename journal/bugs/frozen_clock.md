@@ -24,3 +24,8 @@ The benchmarks, and the tests that are about the lease, name it. The case that f
 
 Each query waits for a round trip to the bucket, which all waiting queries share: a p50 of about 140 ms on a bucket of 100-200 ms, where it was 1 ms. A busy node reads the
 roster up to 100 times a second, where it made five reads. Queries no longer ride out a stall of the bucket. `FreshetQueriesSlow` fires at 500 ms, and not at 150.
+
+## Attempts to break it
+
+Both nodes of a cluster, an owner and its follower, were frozen with their clocks while a new node took over and deleted a row. The queries that waited in their sockets were answered
+without that row. A node of 2dae3d4 with a lease of 20 s slept through an upgrade and a delete, and then refused queries and writes. The original script passes on a release build.

@@ -24,3 +24,7 @@ Storing at least 1 s in every new roster would have been shorter. It would have 
 ## Cost
 
 One more swap of the roster after the lease is turned off. Members and the `Prepare` message have a new field. One process with a long lease now lengthens every takeover while it is a member.
+
+## Attempts to break it
+
+The original script passes on a release build. Restarts with [changing leases](mixed_leases.md#attempts-to-break-it), which hand namespaces over, gave no stale answer.

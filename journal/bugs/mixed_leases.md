@@ -25,3 +25,7 @@ The status and the log at start show each process's own lease. `--lease 1`, whic
 
 In a cluster with both settings, a request from a node without a lease to one that has a lease waits for a round trip, even if it is a write, and such queries are not spread over
 followers that have a lease. With a lease, a copy takes one round trip more. Attempts and questions have a new field.
+
+## Attempts to break it
+
+The original script passes on a release build. So does a run of 150 s in which nodes were stopped, killed and paused at random, and came back with leases of 0, 1 and 5 s: no answer was stale.

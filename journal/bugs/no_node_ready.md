@@ -21,3 +21,7 @@ Both cases that first showed the bug pass.
 ## Cost
 
 A new kind of change in the messages between members.
+
+## Attempts to break it
+
+The original script passes on a release build. No other attack was run.

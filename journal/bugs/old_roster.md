@@ -25,3 +25,7 @@ namespace and round of queries.
 ## Cost
 
 None in health.
+
+## Attempts to break it
+
+Read, and not run: a node that starts on an old roster beside live ones stops swapping it once it has heard of a newer version. The original script passes on a release build, with a paused node too.

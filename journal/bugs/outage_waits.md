@@ -20,3 +20,7 @@ only in its first seconds. The case that first showed the bug passes.
 ## Cost
 
 None in health. A node that cannot read the roster no longer reads heads to find an owner that it does not know.
+
+## Attempts to break it
+
+The original script passes on a release build. No other attack was run.

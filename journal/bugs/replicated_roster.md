@@ -21,3 +21,7 @@ the caller. The case that first showed the bug passes.
 ## Cost
 
 One more call between peers for each new member, unless another has vouched for it. A new message.
+
+## Attempts to break it
+
+The original script passes on a release build. No other attack was run.

@@ -21,3 +21,7 @@ since it takes its weight back once it is the last. The case that first showed t
 ## Cost
 
 None.
+
+## Attempts to break it
+
+The original script passes on a release build. No other attack was run.
