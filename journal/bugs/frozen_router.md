@@ -39,4 +39,4 @@ and once on each connection that is older. Without a lease, each change that is 
 
 The first fix rested on the eviction alone. On real processes, a freeze of about a second still brought a deleted row back, which led to the reading of peers' clocks.
 So did a freeze [before the node had joined](frozen_while_joining.md). Freezing both nodes of a cluster while a third took over did no harm: the held writes got a 503.
-The original script passes on a release build.
+The original script passed on a release build before clocks were compared. It and both new cases pass on a debug build that compares them.
