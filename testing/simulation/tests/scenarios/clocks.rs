@@ -15,7 +15,7 @@ fn without_lease(plan: &mut Plan) {
 async fn hold_a_write_through_a_freeze(client: &Client, node: usize, other: usize) {
     let (fleet, world) = (&client.fleet, &client.fleet.world);
     let frozen = fleet.computer(node).unwrap().freeze();
-    let _unaware = world.cut(Place::Process(node), Place::Roster);
+    let _unaware = world.cut(Place::Roster, Place::Process(node));
     // It is not recorded, so any effect that it has is a violation.
     let held = upsert(client, [1], 7);
     let meanwhile = async {
@@ -67,11 +67,11 @@ fn a_write_that_a_frozen_node_was_passing_on_for_a_router_is_dropped() {
 
         // The relay has passed nothing on when it is frozen, and the router's hang-up never reaches it.
         let frozen = fleet.computer(relay).unwrap().freeze();
-        let _unaware = world.cut(Place::Process(relay), Place::Roster);
+        let _unaware = world.cut(Place::Roster, Place::Process(relay));
         let held = upsert(client, [1], 7);
         let meanwhile = async {
             sleep(ms(50)).await;
-            let _router_is_deaf = world.cut(Place::Process(router), Place::Roster);
+            let _router_is_deaf = world.cut(Place::Roster, Place::Process(router));
             world.evict(relay);
             sleep(ms(500)).await;
             succeed(client, owner, remove(1)).await;
