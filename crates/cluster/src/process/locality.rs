@@ -11,10 +11,8 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
-use super::challenge::{self, Verdict};
 use super::messages::Reply;
 use super::pulse;
 use super::state::Shared;
@@ -64,19 +62,4 @@ pub(super) async fn check(shared: &Shared, own_address: &str) -> Result<(), Join
     pulse::delete(shared).await;
     let evidence = format!("its member {} runs on another store", stranger.name);
     Err(JoinError::copied(&shared.bucket.location(), &evidence))
-}
-
-/// Whether a member that used to share our store cannot find what we write to it now.
-pub(super) async fn is_apart_from_peers(shared: &Shared) -> bool {
-    let (view, token) = (shared.view.load_full(), shared.host.random());
-    let confirmed = shared.lock().0.confirmed.clone();
-    let peers = confirmed.iter().filter(|it| Some(**it) != view.me);
-    let peers = Vec::from_iter(peers.filter_map(|it| view.member(*it)).take(MAX_ASKED));
-    if peers.is_empty() || challenge::write(&shared.bucket, token).await.is_err() {
-        return false;
-    }
-    let ask = |peer| challenge::ask(&*shared.transport, peer, &view.roster.secret, token);
-    let verdicts = join_all(peers.iter().map(|it| shared.host.timeout(MAX_WAIT, ask(it)))).await;
-    challenge::delete(&shared.bucket, token).await;
-    verdicts.iter().any(|verdict| matches!(verdict, Ok(Ok(Verdict::OtherStore))))
 }

@@ -14,10 +14,10 @@ use std::time::Duration;
 
 use freshet_bucket::{Bucket, Precondition, Tag, Unreachable};
 use freshet_format::envelope::{self, Stored};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
-use super::locality;
+use super::challenge::{self, Verdict};
 use super::state::Shared;
 use crate::PULSES_PREFIX;
 
@@ -28,6 +28,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const READS_BEFORE_STOPPING: usize = 2;
 /// A stopping process leaves its pulse behind, rather than wait for longer.
 const DELETE_LIMIT: Duration = Duration::from_secs(2);
+/// How many peers are asked about a missing pulse, and how long they have to answer.
+const MAX_ASKED: usize = 3;
+const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 const PULSES_PER_PAGE: usize = 100;
 
 #[derive(Serialize, Deserialize)]
@@ -94,7 +97,7 @@ impl Pulse {
             let is_sound = match &beat {
                 Some(beat) => beat.count >= self.saved,
                 // Someone may have deleted it here, or left it out of a copy. Only peers can say which.
-                None => self.tag.is_none() || !locality::is_apart_from_peers(shared).await,
+                None => self.tag.is_none() || !is_apart_from_peers(shared).await,
             };
             if is_sound {
                 self.saved = beat.map_or(self.saved, |beat| beat.count);
@@ -104,6 +107,22 @@ impl Pulse {
         }
         Err(WentBack)
     }
+}
+
+/// Whether a member that used to share our store cannot find what we write to it now.
+async fn is_apart_from_peers(shared: &Shared) -> bool {
+    let (view, token) = (shared.view.load_full(), shared.host.random());
+    let confirmed = shared.lock().0.confirmed.clone();
+    let peers = confirmed.iter().filter(|it| Some(**it) != view.me);
+    let peers = Vec::from_iter(peers.filter_map(|it| view.member(*it)).take(MAX_ASKED));
+    if peers.is_empty() || challenge::write(&shared.bucket, token).await.is_err() {
+        return false;
+    }
+    let ask = |peer| challenge::ask(&*shared.transport, peer, &view.roster.secret, token);
+    let verdicts =
+        join_all(peers.iter().map(|it| shared.host.timeout(ANSWER_LIMIT, ask(it)))).await;
+    challenge::delete(&shared.bucket, token).await;
+    verdicts.iter().any(|verdict| matches!(verdict, Ok(Ok(Verdict::OtherStore))))
 }
 
 pub(super) async fn delete(shared: &Shared) {
