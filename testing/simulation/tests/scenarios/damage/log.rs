@@ -151,8 +151,8 @@ fn a_follower_whose_owner_is_gone_does_not_take_a_lost_entry_for_the_end_of_the_
     told.unwrap();
 }
 
-/// An owner is replaced without hearing of it, the bucket loses its successor's seal, and a client
-/// then sends it a write. Says whether that was acknowledged.
+/// An owner is replaced without hearing of it, and the bucket loses its successor's seal. Says whether
+/// it then acknowledges a write: one that was on its way, or with `stops_clock` a new one.
 fn writes_through_a_lost_seal(lease: Duration, stops_clock: bool) -> bool {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
@@ -165,13 +165,23 @@ fn writes_through_a_lost_seal(lease: Duration, stops_clock: bool) -> bool {
         let frozen = stops_clock.then(|| client.fleet.computer(owner).unwrap().freeze());
         let _alone = world.sever(Place::Process(owner), Place::Processes);
         let _kept_out = world.refuse_roster_swaps(owner);
-        world.evict(owner);
-        sleep(ms(3_000)).await;
-        succeed(&client, other, remove(1)).await;
-        assert!(world.storage.read(&slot(NAME, 1, 1)).is_some());
-        world.storage.overwrite(&slot(NAME, 1, 1), None);
-        drop(frozen);
-        let attempt = client.attempt(owner, NAME, &remove(2), None, ms(10_000)).await;
+        let (stalled, removal) = (world.cut(Place::Process(owner), Place::Bucket), remove(2));
+        let write = || client.attempt(owner, NAME, &removal, None, ms(20_000));
+        let succession = async {
+            sleep(ms(300)).await;
+            world.evict(owner);
+            sleep(ms(3_000)).await;
+            succeed(&client, other, remove(1)).await;
+            assert!(world.storage.read(&slot(NAME, 1, 1)).is_some());
+            world.storage.overwrite(&slot(NAME, 1, 1), None);
+            drop((stalled, frozen));
+        };
+        let attempt = if stops_clock {
+            succession.await;
+            write().await
+        } else {
+            tokio::join!(write(), succession).0
+        };
         matches!(attempt, Attempt::Answered(_))
     });
     told.unwrap()
