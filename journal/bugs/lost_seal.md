@@ -7,7 +7,8 @@
 
 ## How it showed
 
-In the simulation, an owner was cut off from its peers and from the roster, and was replaced. The bucket lost the seal. A write that was sent to the old owner got a 200.
+In the simulation, an owner was cut off with an entry on its way, and was replaced. The bucket lost the seal, the entry then landed, and its writer got a 200.
+A write that came only after the owner had been cut off from the roster for three seconds was not acknowledged even before the fix, unless the clock had stood still.
 
 ## Cause
 
