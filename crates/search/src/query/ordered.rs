@@ -8,6 +8,7 @@ use std::cmp::Ordering;
 use std::ops::{ControlFlow, Range};
 
 use freshet_format::{ReadError, Reader};
+use freshet_governor::{hold, release};
 use freshet_model::{Field, Id};
 
 use super::rows::{Place, Ranked, rank};
@@ -24,6 +25,9 @@ use freshet_vector::{Candidates, Part};
 
 /// Reading a row from the row table costs about as much as walking this many postings.
 pub(super) const POSTINGS_PER_ROW_READ: u64 = 32;
+
+/// So much of each key is not charged, since the limit on rows bounds the sum.
+const SHORT_KEY_BYTES: u64 = 64;
 
 #[derive(Clone, Copy)]
 struct Order {
@@ -86,7 +90,10 @@ impl ByField {
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
         let count = self.order.count;
         let rows = self.merge(scope, reader)?.into_iter().map(|(key, place)| (key, place, None));
-        Ok(rank(rows).take_while(|ranked| ranked.rank < count).collect())
+        let ranked = rank(rows).take_while(|ranked| ranked.rank < count).collect();
+        // The caller has no more use for the keys.
+        release(self.segments.iter().map(FirstRows::charged_bytes).sum());
+        Ok(ranked)
     }
 
     /// The first ids of an order by id. The keys are all it takes, so it spares the row table.
@@ -178,7 +185,7 @@ impl FirstRows {
                 return ControlFlow::Continue(());
             }
             if matches.contains(row) {
-                self.found.push((nulls.is_none().then(|| key.to_owned()), None, row));
+                self.found.push((nulls.is_none().then(|| copy(key)), None, row));
             }
             if self.found.len() < order.count {
                 ControlFlow::Continue(())
@@ -195,16 +202,36 @@ impl FirstRows {
         scope: &mut SegmentScope<'_>,
     ) -> Result<(), ReadError> {
         scan.run(&scope.live.segment, scope.reader, scope.window, |row, stored| {
-            let key = key_in_row(scope.schema, stored, order.field)?.map(Key::to_owned);
+            let key = key_in_row(scope.schema, stored, order.field)?.map(copy);
             self.found.push((key, Some(stored.id_key(scope.schema)?.to_owned()), row));
             if self.found.len() / 4 > order.count {
-                order.keep_first(&mut self.found);
+                self.keep_first(order);
             }
             Ok(())
         })?;
-        order.keep_first(&mut self.found);
+        self.keep_first(order);
         Ok(())
     }
+
+    fn keep_first(&mut self, order: Order) {
+        let before = self.charged_bytes();
+        order.keep_first(&mut self.found);
+        release(before - self.charged_bytes());
+    }
+
+    fn charged_bytes(&self) -> u64 {
+        self.found.iter().flat_map(|(key, ..)| key).map(|key| charge_for(key.as_key())).sum()
+    }
+}
+
+/// A string may have megabytes, and each segment keeps as many as rows are wanted.
+fn copy(key: Key<'_>) -> OwnedKey {
+    hold(charge_for(key));
+    key.to_owned()
+}
+
+fn charge_for(key: Key<'_>) -> u64 {
+    key.heap_bytes().saturating_sub(SHORT_KEY_BYTES)
 }
 
 /// The passes that find a segment's first rows, last first.
