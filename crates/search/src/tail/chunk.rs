@@ -49,6 +49,7 @@ impl Chunk {
         let document_bytes = documents.iter().map(Document::logical_bytes).sum();
         Ok(Self(Arc::new(Contents {
             excess_bytes: indexes.texts.resident_bytes().saturating_sub(document_bytes)
+                + indexes.columns.least_bytes()
                 + (documents.len() + deletes.len()) as u64 * LATEST_BYTES,
             indexes,
             document_bytes,
@@ -77,7 +78,7 @@ impl Chunk {
         &self.0.indexes
     }
 
-    /// What it takes beyond a few times its rows: for each id, and for text whose words hardly repeat.
+    /// What it takes beyond a few times its rows: for each id and column, and for text whose words hardly repeat.
     pub(crate) fn excess_bytes(&self) -> u64 {
         self.0.excess_bytes
     }

@@ -1,14 +1,15 @@
 //! A merge takes about the memory that it was forecast to, and an open segment little, whatever the rows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_format::{ObjectId, Reader};
 use freshet_model::text::TextOptions;
 use freshet_model::{
-    Attribute, AttributeId, Document, Field, Filter, Id, Ranking, Scalar, ScalarType, Schema,
-    Value, Vectors,
+    Attribute, AttributeId, Changes, Document, Field, Filter, Id, Output, Projection, Query,
+    Ranking, Scalar, ScalarType, Schema, Value, Vectors,
 };
-use freshet_search::merge;
+use freshet_search::{Chunk, merge};
 
 use crate::generate::{attribute, field, rows};
 use crate::table::Table;
@@ -103,4 +104,36 @@ fn long_tokens_that_begin_alike_stay_out_of_the_directory() {
     table.fold_all();
     let (segment, _) = table.snapshot.segments().next().unwrap();
     assert!(segment.info().directory.payload_bytes < 64 << 10);
+}
+
+#[test]
+fn an_order_by_long_strings_is_charged_for_those_that_it_keeps() {
+    // Strings that begin alike are read from the rows, and the others from a column.
+    for begin_alike in [true, false] {
+        let mut table = table(vec![attribute(ScalarType::String, false, true)]);
+        let filler = "x".repeat(80_000);
+        let draft =
+            |id| if begin_alike { format!("{filler}{id}") } else { format!("{id}{filler}") };
+        table.write((0..100).map(|id| document(id, [text(&draft(id))])).collect(), vec![]);
+        table.fold_all();
+        let fits = |limit| {
+            let ranking = Ranking::Field { field: field(0), descending: false };
+            let output =
+                Output::Rows { ranking, offset: 0, limit, projection: Projection::default() };
+            let search = || table.query(&Query { filter: None, output });
+            freshet_governor::within(Duration::from_secs(3600), 2 << 20, search).is_some()
+        };
+        assert_eq!([2, 100].map(fits), [true, false]);
+    }
+}
+
+#[test]
+fn an_entry_of_one_wide_row_is_charged_for_its_columns() {
+    let mut table = table(vec![attribute(ScalarType::String, false, true); 1000]);
+    let row = document(0, vec![text("a"); 1000]);
+    let (changes, mut chunk) = (Changes { upserts: vec![row.clone()], deletes: vec![] }, None);
+    let taken = allocation_counter::measure(|| chunk = Some(Chunk::new(&table.schema, changes)));
+    table.write(vec![row], vec![]);
+    let (taken, charged) = (taken.bytes_current as u64, table.snapshot.excess_tail_bytes());
+    assert!(taken < charged * 3 / 2, "it took {taken} bytes, and was charged {charged}");
 }

@@ -25,6 +25,8 @@ const STEPS: usize = 16;
 const MIN_STRIDE: usize = 32;
 /// A field that fewer than one row in this many have gets no bitmaps.
 const RARE_ONE_IN: usize = 16;
+/// What a column of one row takes, with its lists.
+const LEAST_COLUMN_BYTES: usize = 320;
 /// Roughly what it takes to find a key.
 const LOOKUP_NANOS: u64 = 50;
 
@@ -86,6 +88,11 @@ impl TailColumns {
             (cells[0].0, Column::new(Postings::new(pairs), present))
         });
         Self { columns: columns.collect(), unindexed }
+    }
+
+    /// What they take however few rows they have. In an entry of one wide row, that is nearly all.
+    pub fn least_bytes(&self) -> u64 {
+        (self.columns.len() * LEAST_COLUMN_BYTES + size_of_val(&self.unindexed[..])) as u64
     }
 
     /// Whether a filter on the ascending `attributes` can be answered from these columns.
