@@ -21,6 +21,12 @@ fn assert_answered(statuses: Vec<u16>, expected: &[u16]) {
     assert!(statuses.iter().all(|it| expected.contains(it) || *it == 503), "{statuses:?}");
 }
 
+/// A 503 would not do here, since that is what a request gets which keeps a thread past its deadline.
+async fn assert_malformed(site: &Site, path: &str, body: impl ToString) {
+    let body = body.to_string();
+    assert_eq!(site.watched(settled(async || Ok(site.send(path, &body).await))).await.status, 400);
+}
+
 fn searchable(names: impl Iterator<Item = String>) -> Value {
     let text = json!({"type": "string", "filterable": true, "full_text_search": true});
     Value::from_iter(names.map(|name| (name, text.clone())))
@@ -32,7 +38,7 @@ async fn no_body_is_parsed_into_more_than_the_node_has() {
     site.load(NAME, &json!({"upsert_rows": [{"id": 1, "text": "x"}]})).await;
     let trees = r#"{"":0},"#.repeat(3_000_000);
     let beside_drop = format!(r#"{{"schema":{{"text":{{"drop":true,"ann":[{trees}0]}}}}}}"#);
-    assert_answered(site.attack("", beside_drop, 1).await, &[400]);
+    assert_malformed(&site, "", beside_drop).await;
 
     let values = format!(r#"["text","In",[{}""]]"#, r#""","#.repeat(1_350_000));
     let filter = format!(r#"["Or",[{}]]"#, [values.as_str(); 4].join(","));
@@ -124,9 +130,9 @@ async fn no_pattern_keeps_a_thread_from_other_requests() {
 
     let slow_to_compile = format!("(?i)(?:{}){{0}}x", "[\0-\u{10ffff}]".repeat(1600));
     let filter = json!(["Or", vec![json!(["text", "Regex", slow_to_compile]); 32]]);
-    assert_answered(site.attack("", json!({"delete_by_filter": filter}), 1).await, &[400]);
+    assert_malformed(&site, "", json!({"delete_by_filter": filter})).await;
     let query = json!({"top_k": 1, "filters": filter});
-    assert_answered(site.attack("/explain_query", query, 1).await, &[400]);
+    assert_malformed(&site, "/explain_query", query).await;
 }
 
 #[tokio::test]
@@ -164,7 +170,7 @@ async fn no_text_is_analysed_into_more_than_the_node_has() {
     let options = json!({"tokenizer": "legal", "language": "greek", "stemming": true});
     let schema = json!({"text": {"type": "string", "full_text_search": options}});
     let write = |text: String| json!({"schema": schema, "upsert_rows": [{"id": 1, "text": text}]});
-    assert_answered(site.attack("", write("\u{fdfa}".repeat(8_000_000)), 1).await, &[400]);
+    assert_malformed(&site, "", write("\u{fdfa}".repeat(8_000_000))).await;
     // Greek words were all listed before the first was stemmed.
     assert_answered(site.attack("", write("α ".repeat(10_000_000)), 1).await, &[200]);
     site.check_bystander().await;
