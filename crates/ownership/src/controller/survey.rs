@@ -50,7 +50,8 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
         |record: &Record| !record.is_pinned && record.is_unused_for(YIELD_AFTER, now) == Some(true);
     let yielding = all.iter().rposition(|(record, _)| may_yield(record));
     let yielding = yielding.filter(|_| registry.is_sweep_waiting());
-    let spared = if registry.context.memory.is_tight() { spare(&all, now) } else { Vec::new() };
+    let memory = &registry.context.memory;
+    let spared = if memory.is_tight() { spare(&all, memory.is_short(), now) } else { Vec::new() };
 
     let judge = |(rank, (record, owned)): (usize, (Record, Arc<Owned>))| {
         let (places, mut idle_from) = match record.last_used {
@@ -81,10 +82,11 @@ pub(super) fn survey(registry: &Registry, now: Instant) -> Vec<Surveyed> {
 }
 
 /// The places in `all`, which has the least recently used last, of those to release for their memory.
-/// One with a backlog would only be opened again by a sweep.
-fn spare(all: &[(Record, Arc<Owned>)], now: Instant) -> Vec<usize> {
+/// One with a backlog would only be opened again by a sweep. A node that `is_short` opens nothing, so
+/// pinned ones go too, or one key's pins could shut every other tenant out for good.
+fn spare(all: &[(Record, Arc<Owned>)], is_short: bool, now: Instant) -> Vec<usize> {
     let can_be_spared = |(record, owned): &(Record, Arc<Owned>)| {
-        !record.is_pinned
+        (is_short || !record.is_pinned)
             && record.is_unused_for(SPARE_AFTER, now) == Some(true)
             && owned.owner.replica().read(|state| state.tail.is_empty()) == Ok(true)
     };
