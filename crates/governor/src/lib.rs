@@ -14,5 +14,5 @@ mod meter;
 #[cfg(test)]
 mod tests;
 
-pub use memory::{Governor, Pool, Refusal, Reservation, Tenant};
+pub use memory::{Governor, Load, Pool, Refusal, Reservation, Tenant};
 pub use meter::{Scratch, catch_panic, hold, release, spend, supervise, supervise_steps, within};

@@ -71,6 +71,47 @@ struct Shared {
     ledgers: [Mutex<Ledger>; 3],
     is_tight: AtomicBool,
     is_short: AtomicBool,
+    loads: AtomicU64,
+}
+
+/// The replay of a log, which cannot be charged, since its size shows only as it is read.
+pub struct Load {
+    /// `None` once it has given way.
+    governor: Option<Governor>,
+    began_tight: bool,
+}
+
+impl Load {
+    /// Whether it must be given up, because memory is running out and there will be more once other
+    /// loads have ended, or other backlogs are indexed. So a load on its own always goes on.
+    pub fn gives_way(&mut self) -> bool {
+        let Some(governor) = &self.governor else { return true };
+        if !governor.is_tight() && !governor.is_short() {
+            return false;
+        }
+        let (held_bytes, limit_bytes) = {
+            let backlogs = governor.ledger(Pool::Backlogs).lock();
+            (backlogs.held_bytes, backlogs.limit_bytes)
+        };
+        let bearable_bytes =
+            if governor.is_short() { limit_bytes / TIGHT_BACKLOG_ONE_IN } else { limit_bytes };
+        // A node may be tight for other reasons, and for long. That alone must not slow its takeovers.
+        let is_pressed = governor.is_short() || !self.began_tight;
+        let leave = |loads: u64| (is_pressed && loads > 1).then(|| loads - 1);
+        if governor.0.loads.fetch_update(Relaxed, Relaxed, leave).is_ok() {
+            self.governor = None;
+            return true;
+        }
+        held_bytes > bearable_bytes
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        if let Some(governor) = &self.governor {
+            governor.0.loads.fetch_sub(1, Relaxed);
+        }
+    }
 }
 
 struct Ledger {
@@ -127,6 +168,7 @@ impl Governor {
             ledgers,
             is_tight: AtomicBool::new(false),
             is_short: AtomicBool::new(false),
+            loads: AtomicU64::new(0),
         }))
     }
 
@@ -171,6 +213,12 @@ impl Governor {
     /// See [`Self::set_short`].
     pub fn is_short(&self) -> bool {
         self.0.is_short.load(Relaxed)
+    }
+
+    /// Notes that a log is being replayed, until its backlog is charged.
+    pub fn begin_load(&self) -> Load {
+        self.0.loads.fetch_add(1, Relaxed);
+        Load { governor: Some(self.clone()), began_tight: self.is_tight() }
     }
 
     fn ledger(&self, pool: Pool) -> &Mutex<Ledger> {

@@ -104,3 +104,21 @@ fn while_memory_is_tight_only_keys_with_small_backlogs_can_add_to_them() {
     assert_eq!(greedy.grow(1), Err(Refusal::NotNow));
     assert_eq!(fill(&governor, 2, 2 * MIB).len(), 65);
 }
+
+#[test]
+fn a_load_gives_way_only_if_waiting_can_bring_it_memory() {
+    let governor = Governor::new(1 << 30, 1 << 30);
+    let mut loads = [(); 3].map(|()| governor.begin_load());
+    assert!(!loads.iter_mut().any(|load| load.gives_way()));
+    governor.set_tight(true);
+    assert_eq!(loads.each_mut().map(|load| load.gives_way()), [true, true, false]);
+    let mut later = governor.begin_load();
+    assert!(!later.gives_way());
+    governor.set_short(true);
+    assert!(later.gives_way());
+    let backlog = governor.reserve(Pool::Backlogs, Tenant::NOBODY);
+    backlog.force(1 << 29);
+    assert!(loads[2].gives_way());
+    drop((loads, backlog));
+    assert!(!governor.begin_load().gives_way());
+}

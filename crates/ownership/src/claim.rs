@@ -10,11 +10,15 @@
 //! So the steps are to read the head, [`decide`], swap our name in, replay and seal the earlier
 //! epochs, and sit out the quarantine. Only then does the replica become an [`Owner`].
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use freshet_bucket::{Swapped, Tag};
 use freshet_cluster::{Incarnation, Standing, View};
+use freshet_governor::Load;
 use freshet_host::{Instant, planted};
 use freshet_model::{Error, Name};
 use freshet_namespace::state::State;
@@ -143,14 +147,25 @@ pub(crate) async fn take(
     let time_aside = if is_untried { count_attempt(context, &found, &mut head) } else { None };
     // A namespace that was not released was in use, and its queries will follow.
     let purpose = if found.owner.is_some() { Purpose::Query } else { purpose };
+    let mut memory = found.has_open_log().then(|| context.memory.begin_load());
     let (tag, state) = match time_aside {
         Some(time) => Box::pin(set_aside(context, name, (&found, expected), &head, time)).await?,
         None => {
             // A node that was frozen, and has not heard of its eviction, must not apply the writes that
             // it held. Had it been frozen after this proof, nobody could have written without a claim.
             let proof = context.cluster.prove(me, context.host.now() + PROOF_LIMIT);
-            let load =
-                swap_and_load(context, name, (&found, expected), (&head, held), purpose, preview);
+            let found = (&found, expected);
+            let mut load =
+                pin!(Some(swap_and_load(context, name, found, (&head, held), purpose, preview)));
+            // The backlogs of several nodes may have fallen to this one. Giving up is like a failure
+            // of the bucket: the head may name us, and the next request tries again.
+            let load = poll_fn(|task| match load.as_mut().as_pin_mut() {
+                Some(load) if !memory.as_mut().is_some_and(Load::gives_way) => load.poll(task),
+                _ => {
+                    load.set(None);
+                    Poll::Ready(Err(unavailable("this node is short of memory")))
+                }
+            });
             let (loaded, proof) = futures::join!(load, proof);
             proof.map_err(unavailable).and(loaded)?
         }
@@ -168,6 +183,7 @@ pub(crate) async fn take(
     let how = if found.owner.is_some() { "takeover" } else { "free" };
     metrics::counter!("freshet_claims_total", "kind" => how).increment(1);
     let owner = Owner::start(replica.with_state(state), SavedHead { head, tag }, None);
+    drop(memory);
     if !planted("takeover-skips-creation") {
         owner.finish_creation().await.map_err(|_| no_longer_owner())?;
     }

@@ -1,5 +1,6 @@
 //! What writes leave in a node's memory: backlogs, open namespaces, and what the allocator keeps.
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 
@@ -75,7 +76,70 @@ async fn a_node_stops_being_short_of_memory_once_that_is_freed() {
 }
 
 #[tokio::test]
+async fn a_node_takes_over_no_more_backlogs_at_once_than_it_has_memory_for() {
+    let site = Site::start(&["--cache-memory=16MiB"]).await;
+    site.stop_indexer().await;
+    // One large node stands for several small ones.
+    let node = site.cluster.node(0);
+    node.set_variable("FRESHET_MEMORY", "8GiB");
+    node.restart().await.unwrap();
+    let names = Vec::from_iter((0..10).map(|number| format!("loaded-{number}")));
+    for name in &names {
+        for id in 0..4 {
+            site.load(name, &ballast(id, 7)).await;
+        }
+    }
+    node.kill().await;
+    node.set_variable("FRESHET_MEMORY", "200MiB");
+    node.start().await.unwrap();
+    until_true("it is ready", async || {
+        site.client.get("/readyz").await.is_ok_and(|it| it.status == 200)
+    })
+    .await;
+    let query = json!({"top_k": 10});
+    join_all(names.iter().map(|name| site.client.query(name, &query))).await;
+    // A backlog is charged three times its size.
+    let charged = site.gauge(r#"freshet_reserved_memory_bytes{pool="backlogs"}"#).await.unwrap();
+    assert!(charged < (3 * 280 * MIB) as f64, "it has opened 280 MiB of rows in 200 MiB");
+
+    site.start_indexer().await;
+    for name in &names {
+        site.await_index(name).await;
+        let answer = settled(async || site.client.query(name, &query).await).await;
+        assert_eq!(answer.ok().unwrap()["rows"].as_array().unwrap().len(), 4);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug takeover_of_many_backlogs")]
+async fn a_node_stays_within_its_memory_beside_the_backlog_of_a_far_larger_one() {
+    let site = Site::start(&["--cache-memory=16MiB"]).await;
+    site.stop_indexer().await;
+    let node = site.cluster.node(0);
+    node.set_variable("FRESHET_MEMORY", "4GiB");
+    node.restart().await.unwrap();
+    for id in 0..24 {
+        site.load(NAME, &ballast(id, 8)).await;
+    }
+    node.kill().await;
+    node.set_variable("FRESHET_MEMORY", "200MiB");
+    node.start().await.unwrap();
+    settled(async || site.client.metadata(NAME).await).await;
+    let peak = node.usage().unwrap().peak_resident_bytes;
+    assert!(peak <= 200 * MIB as u64, "known bug takeover_of_many_backlogs: {} MiB", peak >> 20);
+}
+
+#[tokio::test]
 async fn open_namespaces_are_released_before_they_fill_the_node() {
+    open_many_large_schemas(false).await;
+}
+
+#[tokio::test]
+async fn pinned_namespaces_shut_no_other_tenant_out() {
+    open_many_large_schemas(true).await;
+}
+
+async fn open_many_large_schemas(are_pinned: bool) {
     let site = Site::start(&["--cache-memory=16MiB"]).await;
     site.cluster.node(0).set_variable("FRESHET_MEMORY", "256MiB");
     site.cluster.node(0).restart().await.unwrap();
@@ -84,7 +148,17 @@ async fn open_namespaces_are_released_before_they_fill_the_node() {
     let schema = Value::from_iter(attributes.chain([("id".into(), "uint".into())]));
     let write = json!({"create_namespace": true, "schema": schema});
     // Each takes half a megabyte for as long as it is open.
-    let create = async |number| site.load(&format!("empty-{number}"), &write).await;
+    let create = async |number| {
+        site.load(&format!("empty-{number}"), &write).await;
+        if are_pinned {
+            let path = format!("/v1/namespaces/empty-{number}/metadata");
+            let pin = json!({"pinning": {"replicas": 1}}).to_string();
+            settled(async || site.client.send("PATCH", &path, pin.clone()).await)
+                .await
+                .ok()
+                .unwrap();
+        }
+    };
     stream::iter(0..700).for_each_concurrent(16, create).await;
     let peak = site.cluster.node(0).usage().unwrap().peak_resident_bytes;
     assert!(peak < 300 * MIB as u64, "with its program, the node has taken {} MiB", peak >> 20);
