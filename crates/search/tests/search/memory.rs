@@ -9,7 +9,7 @@ use freshet_model::{
     Attribute, AttributeId, Changes, Document, Field, Filter, Id, Output, Projection, Query,
     Ranking, Scalar, ScalarType, Schema, Value, Vectors,
 };
-use freshet_search::{Chunk, merge};
+use freshet_search::{Chunk, fold, merge};
 
 use crate::generate::{attribute, field, rows};
 use crate::table::Table;
@@ -136,4 +136,23 @@ fn an_entry_of_one_wide_row_is_charged_for_its_columns() {
     table.write(vec![row], vec![]);
     let (taken, charged) = (taken.bytes_current as u64, table.snapshot.excess_tail_bytes());
     assert!(taken < charged * 3 / 2, "it took {taken} bytes, and was charged {charged}");
+}
+
+#[test]
+#[should_panic(expected = "known bug distinct_words_outgrow_a_fold")]
+fn a_fold_of_words_that_never_repeat_keeps_to_its_forecast() {
+    let mut table = table(vec![attribute(ScalarType::String, false, false)]);
+    let setting = TextOptions::parse("true", None).unwrap().to_setting();
+    change_attributes(&mut table, |it| it.full_text_search = Some(setting.clone()));
+    let words = Vec::from_iter((0..500_000).map(|it| format!("{it:x}"))).join(" ");
+    let changes = vec![Changes { upserts: vec![document(0, [text(&words)])], deletes: vec![] }];
+    let taken = allocation_counter::measure(|| {
+        fold(ObjectId(u128::MAX), &table.schema, changes, false).unwrap();
+    });
+    // An indexer reserves three times a fold's input.
+    let (taken, forecast) = (taken.bytes_max, 3 * words.len() as u64);
+    assert!(
+        taken < 3 * forecast,
+        "known bug distinct_words_outgrow_a_fold: {taken} for {forecast}"
+    );
 }
