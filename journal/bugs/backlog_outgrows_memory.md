@@ -29,3 +29,7 @@ is unchanged. `freshet_backlog_bytes` includes a third of the new charge.
 ## What failed
 
 Counting a delete as 48 bytes would have refused batches that `--backlog-limit` admits today.
+
+## Attempts to break it
+
+Its script was not run again. [Single wide rows](wide_rows_outgrow_their_charge.md) still took three times their charge. One node of 1 GiB took over the full backlogs of two others at a peak of 474 MiB, but [more of them](takeover_of_many_backlogs.md) killed it.

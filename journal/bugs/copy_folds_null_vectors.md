@@ -20,3 +20,7 @@ The tail is cut where a vector is added, and after every 64 MiB. The pieces are 
 ## Cost
 
 A copy may start with a few more small segments. A description between peers has a list of folds in place of one.
+
+## Attempts to break it
+
+Its script passes on a release build. In the random histories of [deleted_id_stays](deleted_id_stays.md), 45 branches all had the right rows. Their tails were too short to be folded in pieces.

@@ -32,3 +32,7 @@ skips ahead to a literal, so it reads every byte, and `\b` in a text that is not
 
 A limit on the pattern's size times the text's length was considered. One long row would then have made a harmless filter fail for the whole
 namespace.
+
+## Attempts to break it
+
+Its script passes on a release build. Its test took a 503 for a refusal, which a pattern that compiles past the deadline also gets. It now requires the 400.

@@ -22,3 +22,7 @@ Each row's repeats are removed before they are listed, and the forecast counts t
 ## Cost
 
 Merges after such a change of schema are split into more shares.
+
+## Attempts to break it
+
+Its script passes on a release build. A fold of [words that never repeat](distinct_words_outgrow_a_fold.md) still kills an indexer.

@@ -21,3 +21,8 @@ Those are rewritten at five eighths of `--purge-within` from that date, if no me
 
 A look-up on the owner for each tombstone of a merge and each older segment that has hidden rows. A segment with tombstones may be rewritten up to eight more times in each `--purge-within`.
 The head has a new list, `tombstones_since`, and a job a new field. A tombstone that an earlier build left goes with the next purge of an older segment.
+
+## Attempts to break it
+
+Its script passes on a release build. The fix was read for split merges, merges side by side, rows that only the tail hides, checkpoints and copies, and no way was found for a row to come back.
+Three random histories on 30,000 rows, with an indexer of 32 MiB, had about 800 writes with deletes, 65 purges, 45 kills of the node and 45 branches. After each kill and in each branch, all rows matched a plain map.

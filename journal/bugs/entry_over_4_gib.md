@@ -21,3 +21,7 @@ fails past 4 GiB, so that no such entry can be sent.
 ## Cost
 
 A new limit, which only a node with `--backlog-limit` over 1 GiB can meet.
+
+## Attempts to break it
+
+Its script passes on a release build. Nothing else was tried.

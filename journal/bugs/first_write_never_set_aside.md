@@ -19,3 +19,7 @@ A takeover is also counted if the head's log is open. A claimant that would set 
 ## Cost
 
 No request is added. Such a namespace is not listed, since its first write was never acknowledged. The log line `is set aside` names it.
+
+## Attempts to break it
+
+The count of takeovers was read, and nothing was found. Its script was not run again.

@@ -19,3 +19,7 @@ The census of [late_put_stays](late_put_stays.md) finds such objects, whoever se
 ## Cost
 
 That of the census.
+
+## Attempts to break it
+
+Its script passes on a release build. Nothing else was tried.

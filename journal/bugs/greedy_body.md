@@ -22,3 +22,7 @@ array is charged before it is parsed, and not only afterwards.
 ## Cost
 
 A write's filters count 32 bytes for each byte, so a node of 1 GiB takes about 6 MiB of them in one write, as it does in a query.
+
+## Attempts to break it
+
+Its script passes on a release build. Its test now requires the 400 for what stands beside `drop`, and takes no 503 for it.

@@ -22,3 +22,7 @@ charged for its largest. A reply is charged as its text is written.
 ## Cost
 
 `group_by` is now charged 16 bytes for each matching row and field, and `Attribute` in a score 8 for each row, so one over tens of millions of rows needs a node with that memory, or gets a 413.
+
+## Attempts to break it
+
+Its script passes on a release build. Fusions of up to 16 answers of 10,000 large rows, 48 queries with filters of 5 MB, and highlights in 24 MiB of combining marks left a node of 1 GiB under 400 MiB. An order by long strings killed it: see [order_by_long_strings](order_by_long_strings.md).

@@ -20,3 +20,7 @@ The sequencer's copy is also freed after each commit.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+Its script passes on a release build. Nothing else was tried.

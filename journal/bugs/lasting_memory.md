@@ -25,3 +25,7 @@ Followers' tails and open namespaces came out of the slack with no limit, and a 
 
 A namespace with a very large backlog may have fewer followers than it is pinned to, until that is indexed. On a tight node, a namespace that has been
 idle for a second may have to be opened again. An assignment has one more field.
+
+## Attempts to break it
+
+Its cases `receipts` and `schemas` pass on a release build, and the others had not ended. [Pins](pins_fill_memory.md) and [takeovers](takeover_of_many_backlogs.md) could still fill a node.

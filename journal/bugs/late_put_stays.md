@@ -21,3 +21,7 @@ unreadable or possibly old. The simulation's checker no longer excuses what a la
 
 Every half hour, one listing of `heads/` and one of `namespaces/`, and two reads for each namespace that has changed. Twice a day, and when the oldest node changes, two reads for every namespace.
 So an idle namespace is no longer wholly free of requests. A busy one usually has garbage in its grace period, and gets one more visit each time. The oldest node keeps 8 bytes for each namespace.
+
+## Attempts to break it
+
+Its script passes on a release build. The census was read for old heads. One gap was seen, and not run: the floor that marks a lost head counts as a floor. So if an older head of an unfinished epoch is then put back, the census leaves a reminder, and the namespace is opened as a request would open it.

@@ -22,3 +22,7 @@ over 1 KiB of each token of a `pre_tokenized_array`, which is enough to tell it 
 
 Filters and orderings on such an attribute read the rows of those segments. A query's token may be at most 1 KiB. No format changes. A segment that an
 earlier build wrote keeps its large directory until it is merged, and until then needs a node with the memory that it needed before.
+
+## Attempts to break it
+
+Its script passes on a release build. Filters, orders, groups, `Min`, `Max` and `limit.per` on strings and arrays that have no column got the same answers as from `2dae3d4`. So did scores, phrases and prefixes on tokens of about 1 KiB, with the cut inside a character. One order [killed the node](order_by_long_strings.md).

@@ -27,3 +27,7 @@ A slow merge that gives way loses its work. An owner allows a merge two more min
 
 Ordering the line was not enough for the case that first showed it. One ordinary merge took over 30 s on that link, and held the memory all that time.
 Nor was giving way: the waiting merges ran out of time together and were sent again, and the indexer was evicted a second later, with the purge in hand.
+
+## Attempts to break it
+
+Its script passes on a release build. By reading, a merge that gives way keeps its share of the indexer's memory until its computation has ended.

@@ -24,3 +24,7 @@ A job that freezes its indexer's whole machine is not set aside. Two deadly jobs
 ## What failed
 
 A plain limit of 20 s was considered. A deadly job would then kill an indexer that often for ever, which supervisors answer with ever longer waits, and no long merge of any tenant would finish.
+
+## Attempts to break it
+
+Its script passes on a release build. Nothing else was tried.

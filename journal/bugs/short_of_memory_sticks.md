@@ -21,3 +21,7 @@ While memory is tight, the node has the allocator return all that it has kept, f
 ## Cost
 
 Nothing at other times.
+
+## Attempts to break it
+
+Its script passes on a release build. Pins could still keep a node short: see [pins_fill_memory](pins_fill_memory.md).

@@ -22,3 +22,7 @@ its length and not by its text, so the usual query stays within that.
 
 Queries with filters of over 2 KiB now count against their key while they wait, so a burst of them gets 429s. Under `--lease 0` each waits for a round
 trip.
+
+## Attempts to break it
+
+Its script passes on a release build. Nothing else was tried.

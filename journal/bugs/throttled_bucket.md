@@ -20,3 +20,7 @@ Only five minutes of attempts by ever new processes set a namespace aside. Its o
 ## Cost
 
 The head's `failed_opens` has a new field, of up to 150 bytes, while takeovers are failing. Nodes that are killed again and again for five minutes, each while it opens a namespace, still set that namespace aside: nothing tells that from a deadly one.
+
+## Attempts to break it
+
+The count of takeovers was read, and nothing was found. Its script was not run again.
