@@ -29,3 +29,4 @@ These are the changes since `2dae3d4`.
 | Change test: a process with a longer lease than the roster's raises it | The process trusts its own lease, and the test requires that its quarantine outlasts its proof. | As strict: it asserts the safety that the old rule served, and that the lease is shed. |
 | Change test: each process's pulse is no request of a namespace's | Six tests leave the PUTs of pulses out of their counts. | Five were as strict. One left out reads of pulses too, and was mended. |
 | Let each node choose its lease, and rest on no other node's clock | In the simulation, a process with other settings no longer draws a lease of 10 s. | As strict: the roster's lease used to cap it. |
+| leave the sweep one place by filling seven of its eight | Seven namespaces with no indexer hold all but one of the places for sweeps | As strict, by reading: the assertion on the order of visits is unchanged |
