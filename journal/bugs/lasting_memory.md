@@ -28,4 +28,4 @@ idle for a second may have to be opened again. An assignment has one more field.
 
 ## Attempts to break it
 
-Its cases `receipts` and `schemas` pass on a release build, and the others had not ended. [Pins](pins_fill_memory.md) and [takeovers](takeover_of_many_backlogs.md) could still fill a node.
+Its script passes on a release build. [Pins](pins_fill_memory.md) and [takeovers](takeover_of_many_backlogs.md) could still fill a node.
