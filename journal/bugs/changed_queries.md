@@ -22,4 +22,4 @@ See [starting_effort](starting_effort.md).
 
 ## Attempts to break it
 
-The tuning was read for a way to lower an effort, and has none but a new generation of rows. There was no time to finish its script on a release build.
+The tuning was read for a way to lower an effort, and has none but a new generation of rows. Its script exits with 0 on a release build of `551b806`.
