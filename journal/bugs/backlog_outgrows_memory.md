@@ -32,4 +32,4 @@ Counting a delete as 48 bytes would have refused batches that `--backlog-limit` 
 
 ## Attempts to break it
 
-Its script was not run again. [Single wide rows](wide_rows_outgrow_their_charge.md) still took three times their charge. One node of 1 GiB took over the full backlogs of two others at a peak of 474 MiB, but [more of them](takeover_of_many_backlogs.md) killed it.
+Its script passes on a release build. [Single wide rows](wide_rows_outgrow_their_charge.md) still took three times their charge. One node of 1 GiB took over the full backlogs of two others at a peak of 474 MiB, but [more of them](takeover_of_many_backlogs.md) killed it.
