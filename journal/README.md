@@ -8,6 +8,7 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [The baseline](baseline.md)
 - [From the baseline to the headline](query-path.md)
 - [Bugs found by the checks](bugs.md)
+- [What the corrections cost](cost-of-corrections.md)
 
 ## The log, ownership and freshness
 - [The log's commit path](commit-path.md)

@@ -1,0 +1,103 @@
+# What the corrections cost
+
+[The corrections](../CHANGELOG.md#corrections) that followed `2dae3d4` put right answers before speed. Two of them cost the most: by default
+[every query waits for the bucket](bugs/frozen_clock.md), and [a search scores every row that matches](bugs/starting_effort.md).
+**Four nodes on one 32-core machine no longer carry the headline's load, with or without a lease.** Recall rose from 0.94 to over 0.99.
+
+## Measured
+
+    freshet bench scorecard --parts headline,capacity                             # 2dae3d4; e1baeb3a with --lease 1s
+    freshet bench scorecard --parts headline,capacity --node-flags "--lease 0"    # e1baeb3a with its default
+
+The three ran in turn, three times, as release builds on a 32-core virtual machine, each under its own load generator. The bucket was emulated in memory, at 100-200 ms
+a request. Each cell gives all three runs, in order. The percentiles of answered queries, the kinds of miss, the requests and the steps come from each run's `report.json`.
+
+| | `2dae3d4`, whose default was `--lease 1s` | `e1baeb3a`, default (`--lease 0`) | `e1baeb3a`, `--lease 1s` |
+|---|---|---|---|
+| **[The headline](../docs/benchmarks.md#the-scorecard):** 400,000 queries and 80,000 write batches in 20 s | | | |
+| Query p50, ms | 61.4; 7.3; 2.98 | 795; 1,180; 1,081 | 557; 260; 967 |
+| Query p99, ms, with a miss as infinitely slow | 3,047; 244; 41.5 | ∞; ∞; ∞ | ∞; ∞; ∞ |
+| p99 of the queries that were answered, ms | the same | 5,180; 5,640; 5,770 | 5,570; 6,680; 5,830 |
+| Queries refused with a 429 | 0; 0; 0 | 31,464; 0; 4,265 | 7,239; 4,954; 497 |
+| Queries that the generator never sent, with too many in flight | 0; 0; 0 | 1,373; 25,755; 11,644 | 8,821; 6,153; 17,433 |
+| Queries that failed or got a 503; wrong answers | none | none | none |
+| Write p99, ms | 3,539; 459; 299 | 3,506; ∞; 5,636 | ∞; ∞; ∞ |
+| Writes missed, all of them never sent | 0; 0; 0 | 0; 11,146; 0 | 1,603; 3,557; 14,352 |
+| Recall under the worst of 17 kinds of filter | 0.937; 0.940; 0.941 | 0.996; 0.998; 0.997 | 0.997; 0.997; 0.997 |
+| Cores of the nodes | 19.9; 18.0; 17.3 | 22.0; 21.4; 23.2 | 23.5; 24.3; 23.3 |
+| Cores of the indexers | 4.43; 5.66; 5.41 | 3.70; 4.03; 2.93 | 3.75; 3.50; 3.38 |
+| GETs a second | 712; 677; 692 | 971; 1,088; 1,044 | 716; 685; 746 |
+| PUTs a second | 384; 385; 381 | 522; 540; 521 | 529; 517; 513 |
+| Queries missed in the 5 s of warm-up before that | 0; 0; 0 | 6,507; 2,228; 6,538 | 5,012; 5,773; 4,912 |
+| **The same mix on four nodes of three cores,** for 3 s at each rate | | | |
+| Highest rate with p99 under 20 ms | none; 8,329; 9,496 | none | none |
+| Highest rate tried at which no query was missed | 7,800; 13,182; 13,182 | 2,000; 2,000; 2,000 | 6,000; 6,000; 7,800 |
+| 2,000 a second, for the first 6 s after a restart: p50, ms | 3.2; 1.04; 0.96 | 158; 152; 152 | 1.79; 1.49; 1.55 |
+| p99 of those answered, ms | 365; 356; 360 | 541; 524; 573 | 389; 422; 373 |
+| Missed | 0; 0; 0 | 0; 0; 0 | 0; 172; 0 |
+| 6,000 a second: p50 of those answered, ms | 1.34; 1.5; 1.02 | 156; 150; 154 | 2.27; 2.53; 2.08 |
+| p99 of those answered, ms | 21; 15.4; 7.23 | 1,230; 737; 836 | 442; 893; 385 |
+| Missed | 0; 0; 0 | 1,124; 493; 1,147 | 0; 0; 0 |
+| 7,800 a second: p50 of those answered, ms | 1.6; 0.99; 1.12 | 154; 154; 152 | 4.42; 4.93; 3.78 |
+| p99 of those answered, ms | 33.3; 7.04; 10.5 | 352; 311; 348 | 541; 401; 385 |
+| Missed | 0; 0; 0 | 2,235; 2,091; 2,175 | 10; 374; 0 |
+| Missed at 10,140 a second | 1,584; 0; 0 | 3,066; 3,362; 3,614 | 2,053; 2,595; 2,402 |
+| Missed at 13,182 a second | 3,304; 0; 0 | 4,699; 4,358; 4,448 | 4,246; 3,514; 2,186 |
+
+- **The host was busy.** The virtual CPUs waited for the host's for 242, 132 and 54 s in the old build's runs of two minutes, and for 225, 110 and 149 s in the new build's pairs of runs.
+  So even `2dae3d4` met a p99 of 150 ms in only one run. On another day, its ancestor `9abf4da` had 5.4-7.8 ms on 14 cores. Compare the columns with each other, and not with older pages.
+- **The new build's headline is that of an overloaded machine.** Its cores and latencies do not say what a query costs, or what a write takes on a cluster with room.
+- **The default misses queries at a rate that the lease carries:** 3-6% at 6,000 a second. The kind of those misses was not kept, and their cause was not sought.
+- **Not measured:** any rate between 2,000 and 6,000 a second, or a light load on warm nodes. So the rate at which the lease gives a p99 under 150 ms is not known. Nor were restarts,
+  rows on disk or cold queries measured again. The fixes that came after `e1baeb3a` are not in these figures, such as [a call between peers](bugs/frozen_router.md) for each change that is passed on.
+
+## What changed
+
+This is from the code and from each bug's page, and was not timed unless it says so. The pages in [bugs](bugs) have the smaller costs.
+
+| Kind | Change | For |
+|---|---|---|
+| Time | Without a lease, which is the default, each query waits for a shared read of the roster | [frozen_clock](bugs/frozen_clock.md) |
+| Time | A search's CPU is in proportion to the matching rows. It was measured at about 1.5 times the old at 130,000 rows, 5 times at a million, and 15 times at four million. Codes that are not in memory are read for every query | [starting_effort](bugs/starting_effort.md) |
+| Time | Some searches score their rows twice. A page with an offset takes up to five searches | [lucky_estimates](bugs/lucky_estimates.md), [paging](bugs/paging.md) |
+| Time | Large merges no longer wait for idle cores, so they delay the queries of a node on the same machine | [fold_waits_for_idle_cores](bugs/fold_waits_for_idle_cores.md) |
+| Time | An MD5 of each PUT, at about 2 ms a megabyte, and a hash of each write that has a key or a retry count | [damaged_put](bugs/damaged_put.md), [reused_key](bugs/reused_key.md) |
+| Time | A first write, a deletion, a copy and a change of settings each take one more round trip or more. A purge on request takes up to five minutes | [unlisted_head](bugs/unlisted_head.md), [wrong_head](bugs/wrong_head.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
+| Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster for 2 s acknowledges no write | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
+| Availability | A resend that cannot be told from a new write gets "outcome unknown". A request that two nodes have died with is given up | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [deadly_request](bugs/deadly_request.md) |
+| Format | All is behind one stored feature, `corrections-1`. Upgrading takes one full stop, and cannot be rolled back. Old data stays readable | [older_build](bugs/older_build.md) |
+| Format | Each namespace has a floor, and each process a pulse. Heads, entries and seals name their namespace, and an object of receipts holds its own id. Heads and the roster have [new fields](../docs/formats.md) | [wrong_head](bugs/wrong_head.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [other_receipts](bugs/other_receipts.md) |
+| Format | Receipts have new kinds, which hold the request's hash or an encrypted answer | [reused_key](bugs/reused_key.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
+| Format | Vectors have a new rotation, and `legal` text indexes a new version. Affected segments are slow until they are rewritten | [rotation](bugs/rotation.md), [small_promises](bugs/small_promises.md) |
+| Protocol | Each frame between peers has a checksum. Attempts, jobs, assignments and copies have new fields, and there are new messages | [flipped_peer_frame](bugs/flipped_peer_frame.md), [mixed_leases](bugs/mixed_leases.md), [replicated_roster](bugs/replicated_roster.md), [deadly_request](bugs/deadly_request.md) |
+| Protocol | Without a lease, each change that is passed on takes one more call between peers | [frozen_router](bugs/frozen_router.md) |
+| Protocol | Clients get a 422 for another request under a used key, a 400 for a condition that would be ignored, and a 413 for what can never fit | [reused_key](bugs/reused_key.md), [condition_beside_filter](bugs/condition_beside_filter.md), [too_large_gets_429](bugs/too_large_gets_429.md) |
+| Limit | Without a lease, about 55 busy nodes on S3 (an estimate, from 5,500 reads a second of one key) | [frozen_clock](bugs/frozen_clock.md) |
+| Limit | 11,000 SDK writes a second in a namespace, and about 4,000 for a key on a node of 1 GiB | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [receipts_fill_memory](bugs/receipts_fill_memory.md) |
+| Limit | One write adds at most 1 GiB to the backlog, and its body must come within four minutes | [entry_over_4_gib](bugs/entry_over_4_gib.md), [slow_upload_outlasts_key](bugs/slow_upload_outlasts_key.md) |
+| Limit | A number has at most 10,000 characters, and a query's token 1 KiB. Patterns that ignore case, and growth under NFKC, are bounded | [long_number](bugs/long_number.md), [long_strings_fill_memory](bugs/long_strings_fill_memory.md), [costly_pattern](bugs/costly_pattern.md), [one_write_poisons](bugs/one_write_poisons.md) |
+| Limit | More counts against a key's memory. A small node takes fewer connections. A query that has waited 2 s for its turn at the bucket gets a 429 | [greedy_query](bugs/greedy_query.md), [strangers](bugs/strangers.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
+| Requests | Without a lease, a busy node reads the roster up to 100 times a second, where it made five reads | [frozen_clock](bugs/frozen_clock.md) |
+| Requests | One PUT a second for each process's pulse | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
+| Requests | Up to one PUT a second for the floor of each namespace that is being written. A claim makes two more GETs and a PUT, and a takeover 26 more GETs in each round trip | [wrong_head](bugs/wrong_head.md), [lost_middle_entry](bugs/lost_middle_entry.md) |
+| Requests | Each fold of SDK writes stores an object of receipts, whose expiry swaps the head. A keyed or resent refusal takes a PUT | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [late_attempt_without_receipt](bugs/late_attempt_without_receipt.md) |
+| Requests | Two listings every half hour, with two reads for each namespace that has changed, and twice a day for all | [late_put_stays](bugs/late_put_stays.md) |
+| Requests | A copy reads all that it has copied. An upload in parts takes one more GET, and so does every PUT to a store that names no digest | [damaged_copy](bugs/damaged_copy.md), [forged_200](bugs/forged_200.md) |
+
+## The monthly price
+
+**These are estimates,** for [the reference deployment](../docs/capacity.md) and at its prices: one PUT a second is $13 a month, and one GET a second $1.04.
+
+| | Default | `--lease 1s` |
+|---|--:|--:|
+| Before the corrections, with a lease | $14,800 | $14,800 |
+| Pulses of 11 processes | $140 | $140 |
+| Floors: a PUT for each of 20 lone writes a second, and one a second for the steady writer | $270 | $270 |
+| Receipts: two PUTs for each lone write, if an SDK sends it | $520 | $520 |
+| Five claims a second, and the search for stray objects | $120 | $120 |
+| The roster: 95 more GETs a second on nine nodes | $890 | |
+| **In all, if queries go to namespaces of the mean size** | **about $16,700** | **about $15,900** |
+| In all, if every query goes to a namespace of a million rows | about $27,900 | about $26,000 |
+
+The mean namespace has 133,000 rows. At 1.5 times the CPU, a query there takes 2 ms with its forwarding, and the load calls for 93 cores where it called for 64. That is six nodes, and memory
+already calls for nine. At five times the CPU it calls for 298 cores, or 19 nodes. Both apply the search's factor to all of a query's CPU but its forwarding, and neither has been run.
