@@ -268,6 +268,10 @@ impl Router {
         target: Target,
         view: &View,
     ) -> Outcome {
+        // Without the roster we would not hear of a silent node's eviction, and would wait for it in vain.
+        if self.owner.cluster.is_in_outage() && !self.suspects.is_alive(target.node).boxed().await {
+            return Outcome::Unavailable("the bucket is unreachable".into());
+        }
         if request.retry_count > Some(0) || !progress.silent.lock().is_empty() {
             return self.resend(request, progress, target, view).boxed().await;
         }

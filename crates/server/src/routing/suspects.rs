@@ -92,7 +92,7 @@ impl Suspects {
             && cluster.call(node, Service::Forward, Message::Probe.encode()).await.is_ok()
     }
 
-    async fn is_alive(&self, node: Incarnation) -> bool {
+    pub(super) async fn is_alive(&self, node: Incarnation) -> bool {
         self.shared.host.timeout(CALL_LIMIT, self.answers_probe(node)).await.unwrap_or(false)
     }
 

@@ -98,6 +98,33 @@ fn in_an_outage_new_requests_are_refused_at_once_whatever_they_would_wait_for() 
 }
 
 #[test]
+fn in_an_outage_no_request_waits_for_an_owner_that_is_silent_too() {
+    for (lease, is_pinned) in [(0, false), (0, true), (1_000, false), (1_000, true)] {
+        tell(
+            |plan| plan.lease = ms(lease),
+            async |client| {
+                let fleet = &client.fleet;
+                create(client).await;
+                if is_pinned {
+                    create_pinned(client).await;
+                }
+                let owner = fleet.holders(NAME)[0];
+                let _outage = fleet.world.sever(Place::Processes, Place::Bucket);
+                sleep(ms(4_500)).await;
+                // Nobody can evict it while the roster is out of reach.
+                let _pause = fleet.computer(owner).unwrap().pause();
+                for node in (0..3).filter(|node| *node != owner) {
+                    for request in [READ, upsert(client, [1], 0)] {
+                        let attempt = client.try_once(node, NAME, request, ms(1_900)).await;
+                        assert_eq!(attempt, Attempt::Refused(503), "through {node}");
+                    }
+                }
+            },
+        );
+    }
+}
+
+#[test]
 fn a_busy_namespace_gains_followers_in_another_zone_and_loses_them_when_it_is_idle() {
     tell(
         |_| {},
