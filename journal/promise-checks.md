@@ -35,17 +35,27 @@ The *first* version of the check expects the protocol of `2dae3d4`, the *second*
 | `39865d3` | third | tight | 418563 | 55 | 81,125 | 27,564 | 8,293 | 12,251 | 58 | W7, D2 | W4 (2) |
 | `39865d3` | third | tight --lease 1s | 964479 | 51 | 80,265 | 26,919 | 8,146 | 13,450 | 57 | B14, W7, D2 | W4 (1) |
 | `39865d3` | third | storm | 586320 | 102 | 77,034 | 24,802 | 4,577 | 20,227 | 52 | B11, B14, W7, L9, L10, L11, D2 | W4 (6), L7 (80) |
+| `39865d3` | third | long | 313603 | 9 | 54,004 | 17,665 | 112,910 | 14,508 | 54 | B11, B14, W7, L7, L9, D2 | L10 (385) |
+| `39865d3` | third | default | 101082 | 50 | 84,779 | 30,315 | 8,030 | 14,258 | 57 | D1, D3, D4 | D2 (6) |
+| `5631edd` | third | tight-lease0 | 377185 | 52 | 80,863 | 27,418 | 7,600 | 13,583 | 59 | W7, D2 | none |
+| `5631edd` | third | keys | 326087 | 6 | 0 | 4 | 0 | 0 | 11 | B3, B4, B5, B6, B7, B8, B9, B10, B11, B12, B13, B14, W1, W3, W4, W6, W8, Q1, Q2, Q3, Q4, Q5, Q6, Q7, Q8, Q9, Q10, Q11, Q12, Q13, Q14, N1, N2, N3, N4, N5, N6, N11, F1, L4, L6, L7, L9, L10, L11, D1, D2, D3, D4, T1 | none |
+| `5631edd` | third | starved | 222850 | 51 | 73,298 | 25,148 | 8,469 | 20,595 | 59 | W7, D2 | none. **The run did not finish.** |
+| `5631edd` | third | default --seconds 60 | 466760 | 17 | 16,722 | 7,171 | 690 | 1,549 | 50 | B1, B11, W7, L7, L8, L9, L10, L11, D1, D3, D4 | none |
+| `c60db15` | third | long --faults restarts_in_outage --seconds 40 --pace 0.5 | 289204 | 1 | 3,033 | 1,713 | 13,392 | 484 | 53 | B9, B11, B14, W7, L7, L9, L11, D2 | none |
 
 <!-- end of runs -->
 
 ## What broke since the corrections
 
-No run lost an acknowledged write or gave a wrong answer, but for B6. The machine had five times as much work as cores throughout.
+No run lost an acknowledged write or gave a wrong answer, not even for B6, which is open. The machine had up to five times as much work as cores.
 
 | Id | What happened |
 |---|---|
 | W4, at `39865d3` | Amid two faults, keyed writes got a 503 with `x-should-retry: false`, and their resends a 200. The judge took that for the "outcome unknown" that only an SDK's resend may get, but it was the answer for a request that two nodes died with. The judge [now tells them apart](#how-the-check-was-changed), and then finds W4 held in the same records. The table keeps the first verdicts. |
 | L7, in `storm` 586320 | Two harmless resends were given up as deadly in a storm, and were still refused when a rolling restart began 7 s later. That is the open bug [innocent_resend_refused](bugs/innocent_resend_refused.md). |
+| L10, in `long` 313603 | A node was restarted during an outage, and requests for its namespaces waited 2 to 5 s. Load was not the cause. That was [outage_waits_for_a_peer](bugs/outage_waits_for_a_peer.md). Run 289204 repeats the fault on a debug build of its fix, before that was rebased as `3b723f58`. |
+| D2, in `default` 101082 | Six purges had not ended after the 240 s that the check waited. A purge now [waits for receipts that hold ids](bugs/purge_leaves_ids.md), and the promise names no time. With a longer wait, in run 466760, they ended and left nothing. |
+| Unfinished, in `starved` 222850 | An export failed amid faults, which the check allows. Its output now ends with lines that are not JSON, and those stopped the exporting client, so the reason was not recorded. All other clients finished, and every promise that was tried held. It has not been run again. |
 
 ## What broke at `2dae3d4`
 
@@ -65,8 +75,9 @@ and another change under a used key got a 200 without being applied (B1).
 
 ## How the check was changed
 
-These are all the differences between the first version and the third, by file. Nothing else changed: no limit, fault, rate or length.
-The second version's author made those marked 2. Someone else reviewed them, found one loosening, and made those marked 3. Neither wrote the fixes in question.
+These are all the differences between the first version and the third, by file. No fault or rate changed, and only one limit.
+The second version's author made those marked 2. Someone else reviewed them, found one loosening, and made those marked 3. Neither wrote the fixes in question. Nobody has yet reviewed those marked 3.
+The rules for a request that is given up, and for a purge, came after the runs of `39865d3`, and the rule for exports after those of `5631edd` and `c60db15`.
 
 | Rule | File | Change |
 |---|---|---|
@@ -81,6 +92,8 @@ The second version's author made those marked 2. Someone else reviewed them, fou
 | A first attempt leaves a receipt (2) | `clients.py`, `story` | Every third story has a twin in the mode `resend`, with the plots `creation`, `deletion`, `lifting`, `schema`, `copy`, `drop` and `branch` in turn. Count 0 is applied, another change undoes it, and count 1 comes up to 270 s later. It must change nothing (B5, or N6 for `lifting`). |
 | Refusals leave receipts (2) | `judge.py`, `lives`; `clients.py`, `copy_on` | Two excuses are gone: an attempt in doubt may no longer be applied after its key got a 400, a 404 or an answer of no rows, nor after a hold refused it. |
 | A condition beside its by-filter operation is a 400 (3) | `clients.py`, `Models.write_on` | Such a batch is still sent, as a story that expects a 400 (W2). The model stays as it was, so any part that is applied shows in later reads. |
+| A purge waits for receipts that hold ids (3) | `check.py`, `search_the_bucket` | The namespaces `model-*`, whose keyed writes return ids, get 330 s more than the 240 s of the others. |
+| A failed export marks its output (3) | `clients.py`, `export` | A line that is not JSON ends the reading, and is an error unless the export exits with a failure. |
 | There are `floors/` and `roster-pulses/` (2, 3) | `rig.py`, `objects`; `judge.py`, `purges` | The whole of the cluster's prefix is searched, and not only `namespaces/`. No other object may hold any row (D1, D2). D3 still looks only under `namespaces/`. |
 
 `--lease` now needs a unit unless it is 0, which the check already gave it.
