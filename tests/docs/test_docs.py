@@ -70,6 +70,10 @@ def test_relative_links_resolve(page):
     assert [link for link in links if ":" not in link and is_broken(link)] == []
 
 
+def test_the_lists_of_bugs_agree_with_their_files_and_tests():
+    subprocess.run([sys.executable, ROOT / "scripts/list-bugs", "--check"], check=True)
+
+
 def run(script, folder, **variables):
     """Runs a script, and then stops what it left running. `freshet` is not on its PATH."""
     path = os.pathsep.join([str(Path(sys.executable).parent), os.defpath])
