@@ -4,4 +4,131 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
+There are 123: 4 open, 14 partly fixed, 104 fixed, 1 refuted.
+
+| Bug | Status | Harm | What went wrong |
+|---|---|---|---|
+| [endpoint_leads_to_copy](endpoint_leads_to_copy.md) | partly fixed | lost data | A node whose endpoint came to lead to a copy of the bucket lost writes, and stayed stale |
+| [frozen_router](frozen_router.md) | partly fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
+| [head_of_another_cluster](head_of_another_cluster.md) | partly fixed | lost data | The head of a namespace of the same name in another cluster was believed, and passed `verify` |
+| [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entry went unreported, even by `verify` |
+| [lost_seal](lost_seal.md) | partly fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
+| [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
+| [source_deleted_during_copy](source_deleted_during_copy.md) | partly fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
+| [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
+| [long_integers_tie](long_integers_tie.md) | partly fixed | wrong answer | A score could not tell apart integers above 2^53 that round to one float |
+| [old_roster](old_roster.md) | partly fixed | wrong answer | After the roster was rolled back, a node answered from old state, or namespaces hung with no alert |
+| [paging](paging.md) | partly fixed | wrong answer | Pages of one ANN ranking overlapped though nothing had changed |
+| [plain_resend](plain_resend.md) | partly fixed | wrong answer | A write that was resent with no header landed again after a later delete |
+| [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
+| [innocent_resend_refused](innocent_resend_refused.md) | open | lost service | A harmless request can be given up as deadly when two nodes are lost within five minutes |
+| [long_cold_query](long_cold_query.md) | open | lost service | An idle node never answers a query that needs over 12 seconds of reading |
+| [azure_parts_stay](azure_parts_stay.md) | partly fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
+| [repeat_told_unknown](repeat_told_unknown.md) | open | broken promise | After a failure, an SDK's new write of the same bytes can be refused as "outcome unknown" for five minutes |
+| [small_promises_given_up](small_promises_given_up.md) | open | broken promise | Three small promises no longer hold to the letter, as the cost of worse bugs' fixes |
+| [cache_deletes_files](cache_deletes_files.md) | fixed | lost data | A node deleted and overwrote other programs' files in its `--cache-dir` |
+| [condition_beside_filter](condition_beside_filter.md) | fixed | lost data | A delete or patch by filter ignored the condition beside it, and changed rows that were on hold |
+| [damaged_copy](damaged_copy.md) | fixed | lost data | A copy of a damaged namespace was acknowledged, and was damaged too |
+| [damaged_put](damaged_put.md) | fixed | lost data | A PUT that was damaged on its way was saved and acknowledged |
+| [dropped_word_at_edge](dropped_word_at_edge.md) | fixed | lost data | A dropped word at the end of a phrase stood for no word, so a delete of `not guilty` removed `guilty` |
+| [entry_over_4_gib](entry_over_4_gib.md) | fixed | lost data | With a backlog limit over 4 GiB, an acknowledged write could never be read back |
+| [forged_200](forged_200.md) | fixed | lost data | A gateway's bare 200 passed for a saved write |
+| [frozen_while_joining](frozen_while_joining.md) | fixed | lost data | A node that was frozen while it joined passed on a write that it held, which undid a later delete |
+| [glob_and_accents](glob_and_accents.md) | fixed | lost data | In a glob, `?` and classes matched bytes, so a delete removed rows with accents that it should have kept |
+| [import_drops_rows](import_drops_rows.md) | fixed | lost data | `freshet import` dropped rows and columns of a CSV file, and reported success |
+| [import_merges_times](import_merges_times.md) | fixed | lost data | `freshet import` made one row of those whose ids were Parquet times in one millisecond, and reported success |
+| [import_nulls_empty_array](import_nulls_empty_array.md) | fixed | lost data | `freshet import` stored an empty array as null if the row that showed its type was replaced |
+| [import_says_success](import_says_success.md) | fixed | lost data | `freshet import` lost or changed values in five more ways, and reported success |
+| [late_attempt_without_receipt](late_attempt_without_receipt.md) | fixed | lost data | A resend that found no namespace, or was refused, did not stop its delayed first attempt |
+| [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
+| [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
+| [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
+| [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |
+| [reused_key](reused_key.md) | fixed | lost data | Another change under a used `Idempotency-Key` got a 200, and was never applied |
+| [spurious_404](spurious_404.md) | fixed | lost data | After one false 404 for a head, a delete got a 200 and deleted nothing |
+| [busy_node](busy_node.md) | fixed | wrong answer | A busy node gave a new namespace a reduced effort |
+| [changed_queries](changed_queries.md) | fixed | wrong answer | After the queries changed, the next ones got the old ones' effort |
+| [copy_onto_itself](copy_onto_itself.md) | fixed | wrong answer | A namespace that was copied onto itself got back rows that were deleted meanwhile |
+| [datetime_in_filter](datetime_in_filter.md) | refuted | wrong answer | A time in a filter is cut to milliseconds, so `Lt` of `00:00:00.0005` leaves out a row at `00:00:00` |
+| [decay_of_null](decay_of_null.md) | fixed | wrong answer | Under `Decay` of a sum or a maximum, a row that lacked the attribute came first |
+| [flipped_peer_frame](flipped_peer_frame.md) | fixed | wrong answer | Frames between peers had no checksum, so one flipped bit stored a wrong value or reached another tenant |
+| [frozen_clock](frozen_clock.md) | fixed | wrong answer | A node that was frozen with its clock answered from old state, with default settings |
+| [frozen_owner_reports_damage](frozen_owner_reports_damage.md) | fixed | wrong answer | An owner that woke from a long freeze reported a sound namespace as damaged |
+| [hang_up_unseen](hang_up_unseen.md) | fixed | wrong answer | A hang-up went unseen if any byte followed the write, and a deleted row came back |
+| [long_number](long_number.md) | fixed | wrong answer | The number 1, spelled with 700,000 zeros and an exponent, was stored as 0 |
+| [lucky_estimates](lucky_estimates.md) | fixed | wrong answer | Estimates that were only lucky ruled out rows of the answer |
+| [mixed_leases](mixed_leases.md) | fixed | wrong answer | A node without a lease passed on stale answers from an owner that had one |
+| [mixed_traffic](mixed_traffic.md) | fixed | wrong answer | One client's easy queries lowered another's recall |
+| [other_receipts](other_receipts.md) | fixed | wrong answer | Receipts were accepted under another object's name, so a keyed write was applied twice |
+| [resend_after_lost_reply](resend_after_lost_reply.md) | fixed | wrong answer | One lost reply let an official SDK's resend bring a deleted row back |
+| [resend_over_quota](resend_over_quota.md) | fixed | wrong answer | The resend of an applied write got a 403 at its key's quota, which says that nothing was applied |
+| [rotation](rotation.md) | fixed | wrong answer | At some lengths of vector no effort was enough, and the reported recall was false |
+| [score_rounding](score_rounding.md) | fixed | wrong answer | Scores were rounded to 32 bits before rows were ranked, so times a second apart came in the wrong order |
+| [signs_beside_a_near_row](signs_beside_a_near_row.md) | fixed | wrong answer | Signs ruled out too many rows when the nearest row was far nearer than the rest |
+| [slow_upload_outlasts_key](slow_upload_outlasts_key.md) | fixed | wrong answer | A slow upload outlasted the five minutes of its key, and was applied a second time |
+| [small_promises](small_promises.md) | fixed | wrong answer | A fusion ignored `top_k`, the legal tokenizer missed spellings of initials, and a schema at its limits was refused |
+| [stale_hint](stale_hint.md) | fixed | wrong answer | A low effort outlived the queries and the rows that it was learned from |
+| [starting_effort](starting_effort.md) | fixed | wrong answer | The cautious starting effort found half of the nearest rows |
+| [unlisted_head](unlisted_head.md) | fixed | wrong answer | A head that was cut short vanished from the list of namespaces |
+| [verify_passes_damage](verify_passes_damage.md) | fixed | wrong answer | `verify` passed a lost namespace, a damaged roster, and another tenant's log entry, which was then served |
+| [waits_look_busy](waits_look_busy.md) | fixed | wrong answer | Without a lease, a node that was half idle took itself for busy |
+| [key_file_fails_open](key_file_fails_open.md) | fixed | security | One syntax error in the key file kept every revoked key working |
+| [key_file_mistake_widens](key_file_mistake_widens.md) | fixed | security | A mistake in the key file kept a key that was commented out, or took a key's limits off |
+| [revoked_key](revoked_key.md) | fixed | security | A revoked key could read and delete for two hours, by sending its body slowly |
+| [strangers](strangers.md) | fixed | security | Callers with no key could evict a node, close its port or exhaust its memory |
+| [azure_branches_fill_memory](azure_branches_fill_memory.md) | fixed | crash or hang | On Azure, one key's branches took the node past its memory |
+| [backlog_outgrows_memory](backlog_outgrows_memory.md) | fixed | crash or hang | A backlog of deletes took four times its charge, and stopped the queries of other namespaces |
+| [copy_folds_null_vectors](copy_folds_null_vectors.md) | fixed | crash or hang | A copy or a branch just after a nullable vector was added killed an indexer, or the node |
+| [costly_pattern](costly_pattern.md) | fixed | crash or hang | One request of 1.5 KB with a regular expression or a glob hung nodes |
+| [deadly_job](deadly_job.md) | fixed | crash or hang | Acknowledged writes made jobs that killed each indexer in turn |
+| [deadly_request](deadly_request.md) | fixed | crash or hang | The router resent a deadly request until every node was dead |
+| [first_write_never_set_aside](first_write_never_set_aside.md) | fixed | crash or hang | A namespace whose first write killed nodes was never set aside, and could not be deleted |
+| [greedy_body](greedy_body.md) | fixed | crash or hang | One write of 140 KB killed a node while it was parsed |
+| [greedy_query](greedy_query.md) | fixed | crash or hang | One query of about 100 bytes from a read-only key killed a node |
+| [lasting_memory](lasting_memory.md) | fixed | crash or hang | Memory that nobody was charged for killed nodes, or shut other tenants out |
+| [long_strings_fill_memory](long_strings_fill_memory.md) | fixed | crash or hang | Long strings that begin alike made a namespace too large to open |
+| [one_write_poisons](one_write_poisons.md) | fixed | crash or hang | One write within every limit left a namespace that killed each node that opened it |
+| [small_queries_fill_memory](small_queries_fill_memory.md) | fixed | crash or hang | A burst of queries of under 32 KiB took a node past its memory |
+| [cold_queue_never_drains](cold_queue_never_drains.md) | fixed | lost service | After a burst, queries that read the bucket were never answered again |
+| [delete_by_pattern_refused](delete_by_pattern_refused.md) | fixed | lost service | A delete by a pattern got a 413 on a namespace larger than the memory for requests |
+| [fold_waits_for_idle_cores](fold_waits_for_idle_cores.md) | fixed | lost service | On a full machine a large write was never indexed, and the namespace refused all writes |
+| [followers_lapse](followers_lapse.md) | fixed | lost service | Followers stopped answering 10 s after their owner died, even if the takeover was not done |
+| [handover_fails_updates](handover_fails_updates.md) | fixed | lost service | An orderly stop failed updates of schemas and of settings with "outcome unknown" |
+| [keyed_writes_after_a_stop](keyed_writes_after_a_stop.md) | fixed | lost service | An orderly stop failed about a second's worth of keyed writes |
+| [last_write_stays](last_write_stays.md) | fixed | lost service | Every namespace kept its last write in memory, until the node refused every tenant |
+| [limit_per_refused](limit_per_refused.md) | fixed | lost service | `limit.per` got a 413 though its answer was small |
+| [long_prefix](long_prefix.md) | fixed | lost service | A read-only key stopped other tenants' listings and copies with a long prefix |
+| [lost_receipts](lost_receipts.md) | fixed | lost service | Lost receipts outlasted the deletion that is meant to repair a namespace |
+| [lost_roster](lost_roster.md) | fixed | lost service | With the roster lost or damaged, no command could reach the data again |
+| [misread_seal](misread_seal.md) | fixed | lost service | One bad read of a seal made a sound namespace answer 500 for ever |
+| [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
+| [receipts_fill_memory](receipts_fill_memory.md) | fixed | lost service | One key's receipts filled a node's memory for five minutes |
+| [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
+| [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |
+| [second_bucket_failure](second_bucket_failure.md) | fixed | lost service | A node that lost the bucket a second time kept its namespaces, and nobody served them |
+| [set_aside_outlasts_fault](set_aside_outlasts_fault.md) | fixed | lost service | Writes were refused for up to an hour after the indexers had recovered |
+| [short_of_memory_sticks](short_of_memory_sticks.md) | fixed | lost service | A node stayed short of memory for minutes after the memory had been freed |
+| [short_segment](short_segment.md) | fixed | lost service | A segment that was cut short passed for an outage, and its namespace could not be deleted |
+| [slow_reader](slow_reader.md) | fixed | lost service | A reply that took over two minutes to download was cut off |
+| [throttled_bucket](throttled_bucket.md) | fixed | lost service | A throttled bucket set sound namespaces aside, for minutes after it had recovered |
+| [too_large_gets_429](too_large_gets_429.md) | fixed | lost service | A write that could never fit in memory got a 429 for ever |
+| [deleted_id_stays](deleted_id_stays.md) | fixed | broken promise | A deleted row's id outlasted the deadline, and a purge that said it was done |
+| [export_beside_a_new_type](export_beside_a_new_type.md) | fixed | broken promise | An export succeeded, and could not be imported, if an attribute got a new type meanwhile |
+| [export_gives_up](export_gives_up.md) | fixed | broken promise | Some namespaces could not be exported, and some exports could not be imported |
+| [export_misses_a_change](export_misses_a_change.md) | fixed | broken promise | An export that succeeded had rows that no schema line described, if an attribute came and went during one page |
+| [forged_abort](forged_abort.md) | fixed | broken promise | A gateway's 200 passed for an aborted upload, whose parts then stayed for ever |
+| [frozen_put_stays](frozen_put_stays.md) | fixed | broken promise | Rows that a frozen owner uploaded on waking were never purged |
+| [fuzz_evidence](fuzz_evidence.md) | fixed | broken promise | A failure of the fuzz tests left neither its seed nor its output behind |
+| [import_keeps_dropped_column](import_keeps_dropped_column.md) | fixed | broken promise | A misspelt `--drop-column` failed an import of NDJSON only after the column was in |
+| [late_purge_after_a_storm](late_purge_after_a_storm.md) | fixed | broken promise | On crowded nodes, a purge waited for visits to namespaces that had nothing to purge |
+| [late_put_stays](late_put_stays.md) | fixed | broken promise | A PUT that landed very late left a deleted row in the bucket for ever |
+| [lease_cannot_be_turned_on](lease_cannot_be_turned_on.md) | fixed | broken promise | A cluster that was created with `--lease 0` ignored `--lease 1s`, silently and for ever |
+| [newcomer_waits_for_its_sweep](newcomer_waits_for_its_sweep.md) | fixed | broken promise | A query through a node that had just joined waited for that node's own sweep |
+| [outage_waits](outage_waits.md) | fixed | broken promise | In an outage of the bucket, queries were held for 5 to 10 s and not refused at once |
+| [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
+| [purge_leaves_ids](purge_leaves_ids.md) | fixed | broken promise | A purge said that it was done while receipts still held deleted ids |
+| [scorecard_not_sent](scorecard_not_sent.md) | fixed | broken promise | The scorecard counted requests that it never sent as queries that had failed |
+| [small_errors](small_errors.md) | fixed | broken promise | Thirteen small errors in the tools, the settings and their documents |
+| [stop_cuts_uploads](stop_cuts_uploads.md) | fixed | broken promise | An orderly stop cut off a write that was still arriving |
+| [verify_times_out_in_a_gap](verify_times_out_in_a_gap.md) | fixed | broken promise | `verify` took a long run of lost entries for an outage of the bucket |
 <!-- end of bugs -->
