@@ -7,7 +7,8 @@ commit that its page names. For the system as it is now, read [the architecture]
 - [The job and the target](job-and-target.md)
 - [The baseline](baseline.md)
 - [From the baseline to the headline](query-path.md)
-- [Bugs found by the checks](bugs.md)
+- [Every bug since `2dae3d4`](bugs/README.md), and [earlier bugs found by the checks](bugs.md)
+- [Tests that were changed](changed-tests.md)
 - [What the corrections cost](cost-of-corrections.md)
 
 ## The log, ownership and freshness

@@ -47,7 +47,7 @@ a request. Each cell gives all three runs, in order. The percentiles of answered
 - **The host was busy.** The virtual CPUs waited for the host's for 242, 132 and 54 s in the old build's runs of two minutes, and for 225, 110 and 149 s in the new build's pairs of runs.
   So even `2dae3d4` met a p99 of 150 ms in only one run. On another day, its ancestor `9abf4da` had 5.4-7.8 ms on 14 cores. Compare the columns with each other, and not with older pages.
 - **The new build's headline is that of an overloaded machine.** Its cores and latencies do not say what a query costs, or what a write takes on a cluster with room.
-- **The default misses queries at a rate that the lease carries:** 3-6% at 6,000 a second. The kind of those misses was not kept, and their cause was not sought.
+- **The default misses queries at a rate that the lease carries:** 3-6% at 6,000 a second. The kind of those misses was not kept. [An open bug](bugs/bursts_stay_overloaded.md) is the likely cause.
 - **Not measured:** any rate between 2,000 and 6,000 a second, or a light load on warm nodes. So the rate at which the lease gives a p99 under 150 ms is not known. Nor were restarts,
   rows on disk or cold queries measured again. The fixes that came after `e1baeb3a` are not in these figures, such as [a call between peers](bugs/frozen_router.md) for each change that is passed on, and [a second pass](bugs/lucky_estimates.md) in some searches.
 

@@ -121,6 +121,37 @@ fn a_burst_is_refused_only_if_it_does_not_drain() {
     assert!(refusals(20_000) > 0);
 }
 
+/// The refusals in the last 10 s of a minute, in which searches take 70% of a thread that once stalls
+/// for 2 s. A query is admitted as it comes, and joins the queue when the next proof does.
+fn refusals_long_after_a_stall(proof_period_ms: u64) -> usize {
+    let (mut queue, mut awaiting_proof, mut refusals) = (Fifo::default(), 0, 0);
+    for millisecond in 0..60_000 {
+        let now = Instant::after_boot(Duration::from_millis(millisecond));
+        if millisecond % 10 < 7 {
+            let is_refused = queue.is_full(false, now);
+            if is_refused {
+                queue.shed(now);
+            }
+            awaiting_proof += usize::from(!is_refused);
+            refusals += usize::from(is_refused && millisecond >= 50_000);
+        }
+        if millisecond % proof_period_ms == 0 {
+            (0..std::mem::take(&mut awaiting_proof)).for_each(|_| queue.join((), now));
+        }
+        if !(1_000..3_000).contains(&millisecond) {
+            queue.serve(now);
+        }
+    }
+    refusals
+}
+
+#[test]
+#[should_panic(expected = "known bug bursts_stay_overloaded")]
+fn refusals_end_after_a_stall_even_if_proofs_release_queries_in_bursts() {
+    assert_eq!(refusals_long_after_a_stall(1), 0, "as with a lease");
+    assert_eq!(refusals_long_after_a_stall(50), 0, "known bug bursts_stay_overloaded");
+}
+
 #[test]
 fn the_backlog_of_a_namespace_with_a_small_share_is_shed() {
     let [hot, _] = run([stream(1, 0..1, 200, 1.0), stream(1, 1..50, 200, 2.0)]);
