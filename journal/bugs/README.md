@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 129: 5 open, 15 partly fixed, 108 fixed, 1 refuted.
+There are 130: 6 open, 15 partly fixed, 108 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -23,6 +23,7 @@ There are 129: 5 open, 15 partly fixed, 108 fixed, 1 refuted.
 | [two_initials_before_a_word](two_initials_before_a_word.md) | partly fixed | wrong answer | The legal tokenizer left two spaced initials apart if the second had no period and a word followed |
 | [distinct_words_outgrow_a_fold](distinct_words_outgrow_a_fold.md) | open | crash or hang | A write of words that never repeat kills the indexer that folds it |
 | [takeover_of_many_backlogs](takeover_of_many_backlogs.md) | partly fixed | crash or hang | A node that inherited many full backlogs at once died each time that it started |
+| [bursts_stay_overloaded](bursts_stay_overloaded.md) | open | lost service | Without a lease, a node goes on refusing queries at a load that it can carry |
 | [innocent_resend_refused](innocent_resend_refused.md) | open | lost service | A harmless request can be given up as deadly when two nodes are lost within five minutes |
 | [long_cold_query](long_cold_query.md) | open | lost service | An idle node never answers a query that needs over 12 seconds of reading |
 | [azure_parts_stay](azure_parts_stay.md) | partly fixed | broken promise | On Azure, the parts of an unfinished upload held deleted rows for a week |
