@@ -13,7 +13,6 @@ These are the changes since `2dae3d4`.
 | refusals and first attempts now leave receipts | A refused key stays refused. Count 0 waits five minutes from the last resend. The story of untouched receipts is told of writes with no header, without its deletion | Follows from the new rules, and as strict |
 | a deleted namespace's receipts are counted apart from its seals | 200 bytes in all became 128 for seals and 300 for receipts | As strict about rows: neither has room for a segment or an entry of that test |
 | an older build's receipt stops a resend, but does not vouch for it | A 200 became a final 503. The rows are still checked afterwards | As strict |
-| stage a late attempt until one is late enough | The staging is repeated up to five times. It must still be reached, and the deadline is the same | As strict |
 | deleted namespaces in a long listing have floors | Each planted head gets a floor | As strict |
 | a stored head's header requires a feature | A helper accepts either of two headers before it replaces it | As strict |
 | stage a late attempt until one is late enough | The staging is repeated, up to five times, until a PUT lands late | As strict. Only the precondition is repeated: the test still fails if it is never met, and the purge is judged once |
@@ -24,9 +23,21 @@ These are the changes since `2dae3d4`.
 | rename one whose name is about to become untrue | Only the test's name | As strict |
 | no effort falls, and none is inherited | Tests of hints, drift, lowering and thrift went with their mechanisms. A row is sought by its own vector for one row in 23, where it was one in 2, and every row's place is checked | The removed tests have nothing left to test, and the bounds on recall are as strict or stricter. The own-vector test samples less: at one row in 2 it was run once, and passed in 455 s on a loaded machine. No test now measures a follower's recall, which [was checked by hand](recall-on-new-data.md) |
 | record the costs of scoring every cluster; record the costs of the new rotation | Rows scored, sifted and measured rose, as did one case that includes an audit's exact scan | They follow from scoring every cluster and from the new codes. Only the figures changed, and not the test that compares them |
-| Change test: name the lease, with its unit, in the tests that are about it | Eight tests give their lease with a unit, or name the former default. | As strict: the same leases and limits. |
-| Change test: the recall tests name the lease that they have always had | Three tests name `--lease=1s`. | As strict. |
-| Change test: a process with a longer lease than the roster's raises it | The process trusts its own lease, and the test requires that its quarantine outlasts its proof. | As strict: it asserts the safety that the old rule served, and that the lease is shed. |
-| Change test: each process's pulse is no request of a namespace's | Six tests leave the PUTs of pulses out of their counts. | Five were as strict. One left out reads of pulses too, and was mended. |
+| name the lease, with its unit, in the tests that are about it | Eight tests give their lease with a unit, or name the former default. | As strict: the same leases and limits. |
+| the recall tests name the lease that they have always had | Three tests name `--lease=1s`. | As strict. |
+| a process with a longer lease than the roster's raises it | The process trusts its own lease, and the test requires that its quarantine outlasts its proof. | As strict: it asserts the safety that the old rule served, and that the lease is shed. |
+| each process's pulse is no request of a namespace's | Six tests leave the PUTs of pulses out of their counts. | Five were as strict. One left out reads of pulses too, and was mended. |
 | Let each node choose its lease, and rest on no other node's clock | In the simulation, a process with other settings no longer draws a lease of 10 s. | As strict: the roster's lease used to cap it. |
 | leave the sweep one place by filling seven of its eight | Seven namespaces with no indexer hold all but one of the places for sweeps | As strict, by reading: the assertion on the order of visits is unchanged |
+| really keep the roster from the nodes that wake in the stories of frozen clocks | Three cuts had their ends the wrong way round, and cut nothing | Stricter, by reading: the assertions are the same, and every cut of the roster now runs the way that the store looks for |
+| a follower's warm searches may not read pulses either | Only the PUTs of pulses are left out of the count | Stricter, by reading |
+| excuse an older copy only if its resend found the source absent | The excuse needs a resend, and a source that was absent at its start or ended during it | Stricter, by reading. It still excuses a resend whose source was created again while the resend was on its way |
+| list the objects once a killed owner's requests have landed | The objects are listed a second after every process is killed, and before the damage | As strict, by reading: nothing runs in that second, and the assertions are the same |
+| let no fold race with the check that damage deletes nothing | The check runs first with no indexer and no excuse, and then with one for namespaces that do not open | Stricter than the version before it for deletions with no indexer, by reading. A damaged namespace that opens may lose objects once there is an indexer, since folds replace them. That is judged only by the repair, which must restore every row |
+| a loop of partial deletes now meets no 429 | Every first attempt must get a 200, where 429s were expected. The test moved to `same_bytes.rs` | As strict, by reading: it must still take more than two calls, and the resend of an applied one still gets a 503 |
+| count a probe's read of the floor, and ignore the test script's own variables | Reads of floors are bounded by two for each probe. Warnings of `FRESHET_TEST_` variables are passed over | As strict, by reading: with no probe no floor may be read, and exactly one other warning is still required |
+| give the fault run back the conditions that the API takes | Batches are drawn as at `2dae3d4`, and lose only the condition of a filter's own kind | Stricter than the version before it, by reading. The model drops the same conditions as the request does |
+| a router passes on a resend's answer that it found no namespace | A 503 became a 200, and the same key must then delete nothing from a new namespace | Stricter, by reading: it now asserts the safety that the 503 stood for |
+| Keep the planted leak of merged segments from being mended by the census (not marked as a change of a test) | With `leak-merged-segments` planted, the search for orphans passes over segments too | Needed, since the census would otherwise remove the leak. By reading, the planted bug is now wider, and so easier to catch: it also leaks the segments of failed jobs. No check of the simulation changed, and neither did a build with nothing planted |
+| The promise check: a request that two nodes died with is given up | Such a 503 breaks W4 unless two failures of nodes fell near it | As strict as the first version, by reading, which allowed any 503 amid faults. It is looser than the second. It counts failures of any node, orderly stops included, and not only of those that held the request. So it does not show that an innocent request is never given up |
+| The promise check: a purge waits for receipts that hold ids | Purges on request of `model-*` get 570 s, and not 240 s | A looser limit on time, which follows from the new wait for receipts. D2 names no time. By reading, a purge must still end and leave nothing, and the deadline of D1 is unchanged. But the bucket is searched only once all have ended, so another purge that said too soon that it was done has 330 s more to go unnoticed |

@@ -76,7 +76,7 @@ and another change under a used key got a 200 without being applied (B1).
 ## How the check was changed
 
 These are all the differences between the first version and the third, by file. No fault or rate changed, and only one limit.
-The second version's author made those marked 2. Someone else reviewed them, found one loosening, and made those marked 3. Neither wrote the fixes in question. Nobody has yet reviewed those marked 3.
+The second version's author made those marked 2. Someone else reviewed them, found one loosening, and made those marked 3. Neither wrote the fixes in question. Of those marked 3, the rules for a request that is given up and for a purge [have been reviewed](changed-tests.md), and the others have not.
 The rules for a request that is given up, and for a purge, came after the runs of `39865d3`, and the rule for exports after those of `5631edd` and `c60db15`.
 
 | Rule | File | Change |

@@ -20,3 +20,8 @@ A page is also read again unless each of its values is of its declared type. An 
 ## Cost
 
 The tool looks at each value once more.
+
+## Attempts to break it
+
+The new check could refuse a sound page, so that was tried. On a release build of `0adb3183`, every type and its array, with extreme values, nulls and empty arrays, and each kind of vector were exported and imported again, with and without `--base64`.
+All came back the same. The race with a changing schema was only read.

@@ -23,3 +23,7 @@ None.
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+This was only read, and nothing was found. A store that answered an abort with a 200 would never be believed, and would keep its notes.

@@ -40,3 +40,6 @@ and once on each connection that is older. Without a lease, each change that is 
 The first fix rested on the eviction alone. On real processes, a freeze of about a second still brought a deleted row back, which led to the reading of peers' clocks.
 So did a freeze [before the node had joined](frozen_while_joining.md). Freezing both nodes of a cluster while a third took over did no harm: the held writes got a 503.
 The original script passed on a release build before clocks were compared. It and both new cases pass on a debug build that compares them.
+
+The reading of peers' clocks was then tried for false alarms. On a release build of `0adb3183`, three nodes were restarted in turn under 991 writes, none of them resent by the client. All got a 200 and were there afterwards, and no node took itself for frozen.
+No clock was frozen in that run. By reading, neither a slow nor an overtaken reply can pass for a freeze.

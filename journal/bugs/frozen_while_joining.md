@@ -20,3 +20,7 @@ A change that comes before the node has joined gets a 503, once it has joined, s
 ## Cost
 
 A client that writes to a node in the second before it is ready must send the write again, as the official SDKs do.
+
+## Attempts to break it
+
+This was only read, and nothing was found. Whether the node has joined is noted before the request waits, so no clock takes part in the refusal.

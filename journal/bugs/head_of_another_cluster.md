@@ -21,3 +21,7 @@ A head has a random `origin`, set by the first claim that names it, and its floo
 ## Cost
 
 A head and a floor are each 16 bytes larger. Another cluster's floor now fails requests until it is deleted, since nothing says which of the two is the stranger.
+
+## Attempts to break it
+
+This was only read, and nothing was found beyond what is left above. A floor with no origin accepts any head, so a namespace of an earlier build is not taken for damaged, nor is it protected until its next claim.

@@ -19,3 +19,8 @@ It is looked for first, in rows and in schema lines: in a file until it is found
 ## Cost
 
 A file is read twice as far as that row. A pipe that first has the column later is refused, and must be saved to a file.
+
+## Attempts to break it
+
+On a release build of `0adb3183`, a column that only the second row had was dropped from a file, from `-` and from `/dev/stdin`. A name in another case and an unknown name failed in all three before any row was written.
+The limit on a long pipe was only read.

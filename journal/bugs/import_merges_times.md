@@ -19,3 +19,7 @@ It sends every digit, and the node cuts what it stores as a `datetime`. The libr
 ## Cost
 
 Such a row has another id than an earlier import gave it.
+
+## Attempts to break it
+
+On a release build of `0adb3183`, Parquet times in microseconds and nanoseconds on both sides of 1970 stayed distinct as ids, and were cut towards the past as a `datetime`. The refusal of INT96 was only read.

@@ -19,3 +19,8 @@ Once a column of arrays has an empty one, the import declares the type that it h
 ## Cost
 
 None.
+
+## Attempts to break it
+
+On a release build of `0adb3183`, an empty array was kept before arrays of strings, booleans, floats, and integers followed by floats, with spaces inside the brackets, and with a `--schema` that gave only options or another type.
+An undeclared array of an integer above 2^63 failed the import, with and without an empty one.

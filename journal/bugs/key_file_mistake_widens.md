@@ -23,3 +23,8 @@ The entry just above such a comment is refused too, since the comment's opening 
 ## What failed
 
 Nothing else was tried.
+
+## Attempts to break it
+
+On a release build of `0adb3183`, entries inside one closed comment were refused, also when it opened and closed on the lines of entries. But an entry still worked after a `/*` that was never closed,
+in the outer part of nested comments, and in a second comment that opened on the line where the first closed. Stray headers were only read.

@@ -26,3 +26,7 @@ None while the roster can be read. An owner that cannot read it for two seconds 
 ## What failed
 
 A proof after every entry would close nearly all that is left. It was not built: without a lease it adds a round trip to every write, which doubles its time.
+
+## Attempts to break it
+
+This was only read, and nothing was found beyond what is left above. The proof's age is looked at after the entry is stored, and without a fresh proof the entry is not acknowledged.

@@ -25,3 +25,8 @@ A query that needs the second pass scores its rows twice, and reads again those 
 ## What failed
 
 A wider allowance against the answer's middle row was written first for the copies. They needed none once the second pass was there, so it was dropped.
+
+## Attempts to break it
+
+On a release build of `0adb3183`, 240 queries of 60,000 rows were compared with brute force. The rows lay on a sphere around the query or were near copies, a seventh were deleted, and the limits were 1, 10 and 200, with a filter in a quarter of the queries.
+Recall was 0.997 or more in each case, and no answer had a repeated, deleted or unmatched row. How many of them took the second pass was not counted. By reading, there can be no third pass.

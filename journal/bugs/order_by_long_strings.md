@@ -19,3 +19,7 @@ A key's bytes beyond the first 64 are charged for as long as it is kept.
 ## Cost
 
 Such a query gets a 413 or a 429 if the strings of the rows that it considers do not fit its key's share.
+
+## Attempts to break it
+
+This was only read, and nothing was found. Both ways of finding a segment's first rows charge their keys, and those of the tail are borrowed and not copied.

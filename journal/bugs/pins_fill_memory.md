@@ -19,3 +19,7 @@ A node that is short of memory also releases idle namespaces that are pinned, as
 ## Cost
 
 On such a node, a pinned namespace may have to be opened again by its next request.
+
+## Attempts to break it
+
+This was only read, and nothing was found. A pinned namespace that is in use, or has a backlog, is still not released.

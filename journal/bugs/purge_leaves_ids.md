@@ -31,4 +31,7 @@ Rewriting receipts without their ids would also meet a short deadline. But a key
 ## Attempts to break it
 
 The first fix, which only made a purge on request wait, left the ids past a short deadline. The encryption was added for that, and its test fails without it.
-The whole case now passes on a debug build. Nobody else has yet tried to break the encryption.
+The whole case now passes on a debug build.
+
+The encryption was attacked later, on a release build of `0adb3183` with `--purge-within 2m`. A keyed delete and a keyed refusal were repeated after a rolling restart, on a new node with the default setting after all were killed,
+and after the namespace was deleted and created again. Each time the delete gave its first answer with its id and deleted nothing, the refusal stayed a 400, and another request under the key got a 422. The bucket was not searched again.

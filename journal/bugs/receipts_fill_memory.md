@@ -19,3 +19,9 @@ Receipts have a pool of their own, half as large as that of the backlogs, and ke
 ## Cost
 
 On a node of 1 GiB with the default cache, one key has 96 MiB: about 4,000 SDK writes a second, and fewer keyed ones. Receipts that a new owner inherits are charged but never refused, so a takeover can pass the limit for five minutes.
+
+## Attempts to break it
+
+On a release build of `0adb3183`, one key shut the others out of a node of 512 MiB. It sent eight keyed deletes of 250,000 to 350,000 ids with `return_affected_ids`, each to another namespace.
+The room is checked before a receipt's size is known, so the last one overfilled the pool. Another key, which had 0.3 MB of receipts, then got a 429 for every change with a key or a retry count.
+By reading, that lasts until the receipts expire, and inherited receipts can do the same. While the pool was only nearly full, the other key's writes went on.

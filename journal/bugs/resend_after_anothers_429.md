@@ -19,3 +19,8 @@ That guess is gone. An SDK's partial write waits in the owner for room in the ba
 ## Cost
 
 Such a write holds its connection until five seconds before its deadline. If the backlog is still full then, it gets a 429, and its resend is told that the outcome is unknown.
+
+## Attempts to break it
+
+On a release build of `0adb3183` with a backlog limit of 200 KB, a loop of partial deletes with a retry count of 0 removed 20,000 rows in seven calls. It met no 429, and its counts added up.
+By reading, the wait ends before the deadline, and the receipts are consulted again on each try.

@@ -37,3 +37,7 @@ Refusing the deletion meanwhile would break the API's promise, and let a key tha
 
 Killing the destination's node after the deletion lost both, and so did one bad read while a copied segment was checked. Spares now narrow the first, and the check reads twice. By reading, a swap of the destination's head that fails also discards the staged copy; that was not run.
 On a release build from before these attempts, the case that first showed it passes.
+
+The spares were attacked later, on a release build of `0adb3183`. The source was deleted during a copy, and the destination's node was killed. Another key, no header, the other kind of header and another destination each got a 404.
+The true resend got every row, with a key and with a retry count. Once the copy was deleted, a further resend brought nothing back.
+By reading, a finished copy keeps its spare for 15 s, so a node that describes more than 64 copies in that time keeps none for the rest.

@@ -27,3 +27,7 @@ Namespaces that do not fit get 503s until others have been indexed, and their lo
 ## What failed
 
 Giving way only once memory is short left too little room: the node died twice. Why it still dies once was not established. A replay looks at memory only when it is woken, and the chunks that it has queued are built meanwhile.
+
+## Attempts to break it
+
+This was only read, and nothing was found beyond what is left above. Replays that give way to each other leave the last one running, and each is counted out exactly once.

@@ -19,3 +19,7 @@ Once an entry's chunk is built, its key is also charged for each column.
 ## Cost
 
 Backlogs of very small writes reach the node's limit sooner. The namespace's limit is unchanged.
+
+## Attempts to break it
+
+This was only read, and nothing was found. The charge is a constant for each column, which was not measured again.
