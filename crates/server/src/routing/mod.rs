@@ -101,7 +101,7 @@ impl Router {
                 is_change = false;
             }
             if is_change
-                && let Err(error) = cluster.last_pause().check_change_held_since(arrival.connected)
+                && let Err(error) = cluster.last_pause().check_change_held_since(progress.connected)
             {
                 return progress.give_up(error.to_string());
             }
