@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Harm:** lost service
-- **Test:** `receipts_take_only_their_share_of_a_nodes_memory_and_give_it_back_unasked` in `testing/simulation/tests/scenarios/keys.rs`
+- **Test:** `receipts_take_only_their_share_of_a_nodes_memory_and_give_it_back_unasked` in `testing/simulation/tests/scenarios/keys.rs`; `a_key_that_overfills_the_pool_of_receipts_shuts_no_modest_key_out` in `crates/governor/src/tests.rs`
 
 ## How it showed
 
@@ -25,3 +25,5 @@ On a node of 1 GiB with the default cache, one key has 96 MiB: about 4,000 SDK w
 On a release build of `0adb3183`, one key shut the others out of a node of 512 MiB. It sent eight keyed deletes of 250,000 to 350,000 ids with `return_affected_ids`, each to another namespace.
 The room is checked before a receipt's size is known, so the last one overfilled the pool. Another key, which had 0.3 MB of receipts, then got a 429 for every change with a key or a retry count.
 By reading, that lasts until the receipts expire, and inherited receipts can do the same. While the pool was only nearly full, the other key's writes went on.
+
+Every key may now have receipts up to a 64th of the pool, whatever the others hold. Each key can pass a full pool by that much and one receipt.

@@ -23,6 +23,9 @@ const SMALL_BYTES: u64 = 1 << 20;
 const SHARE_OF_FREE_IF_SMALL: u64 = 15;
 /// While memory is tight, a key's backlogs grow only up to one part in this many of their pool.
 const TIGHT_BACKLOG_ONE_IN: u64 = 8;
+/// A key may always have receipts up to one part in this many of their pool. It is small, since every
+/// key may go this far beyond a full pool.
+const MODEST_RECEIPTS_ONE_IN: u64 = 64;
 
 /// So much of each request is not charged, so that a small one takes no lock. The limit on
 /// connections bounds the sum.
@@ -344,11 +347,16 @@ impl Reservation {
     }
 
     fn check_in(&self, ledger: &Ledger, before: u64, more: u64) -> Result<(), Refusal> {
+        let own_bytes = || ledger.by_tenant.get(&self.tenant).copied().unwrap_or(0);
+        // Receipts are charged once they exist, so another key may have overfilled their pool.
+        if self.pool == Pool::Receipts && own_bytes() <= ledger.limit_bytes / MODEST_RECEIPTS_ONE_IN
+        {
+            return Ok(());
+        }
         let after = self.charged(before.saturating_add(more));
         ledger.check(self.tenant, after - self.charged(before), after, self.other_bytes)?;
         let has_large_backlogs = || {
-            let own_bytes = ledger.by_tenant.get(&self.tenant).copied().unwrap_or(0);
-            self.pool == Pool::Backlogs && own_bytes > ledger.limit_bytes / TIGHT_BACKLOG_ONE_IN
+            self.pool == Pool::Backlogs && own_bytes() > ledger.limit_bytes / TIGHT_BACKLOG_ONE_IN
         };
         let is_refused = (after > SMALL_BYTES && self.governor.is_short())
             || (self.governor.is_tight() && has_large_backlogs());

@@ -122,3 +122,15 @@ fn a_load_gives_way_only_if_waiting_can_bring_it_memory() {
     drop((loads, backlog));
     assert!(!governor.begin_load().gives_way());
 }
+
+#[test]
+fn a_key_that_overfills_the_pool_of_receipts_shuts_no_modest_key_out() {
+    let governor = Governor::new(1 << 30, 128 << 20);
+    let [greedy, modest] = [1, 2].map(|key| governor.reserve(Pool::Receipts, Tenant(key)));
+    modest.force(1_000);
+    greedy.force(65 << 20);
+    assert!(greedy.check(0).is_err());
+    assert!(modest.check(0).is_ok());
+    modest.force(2 << 20);
+    assert!(modest.check(0).is_err());
+}
