@@ -28,3 +28,6 @@ Nothing else was tried.
 
 On a release build of `0adb3183`, entries inside one closed comment were refused, also when it opened and closed on the lines of entries. But an entry still worked after a `/*` that was never closed,
 in the outer part of nested comments, and in a second comment that opened on the line where the first closed. Stray headers were only read.
+
+A comment now lasts until the last closer in the file, which mends the last two and also refuses the entries between two comments. The test has that case.
+An opener that is never closed stays a mistake that costs only its own entry, since it cannot be told from a stray quote, or from a `/*` in a prefix.

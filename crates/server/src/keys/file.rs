@@ -132,12 +132,13 @@ fn pieces(text: &str) -> Vec<&str> {
     bounds.windows(2).map(|pair| &text[pair[0]..pair[1]]).collect()
 }
 
-/// How much of `rest` is in a block comment that opens in its first `line`, and is closed.
+/// How much of `rest` may be in a block comment that opens in its first `line`. Comments may be nested,
+/// so it lasts until the last closer. With none, the opener is a mistake like any other.
 fn block_comment_bytes(line: &str, rest: &str) -> usize {
     let code = line.split('#').next().unwrap_or(line);
     let length = |(opener, closer): (&str, &str)| {
         let inside = code.find(opener)? + opener.len();
-        Some(inside + rest[inside..].find(closer)? + closer.len())
+        Some(inside + rest[inside..].rfind(closer)? + closer.len())
     };
     BLOCK_COMMENTS.into_iter().filter_map(length).max().unwrap_or(0)
 }

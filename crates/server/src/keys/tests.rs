@@ -111,6 +111,9 @@ fn no_entry_inside_a_block_comment_is_admitted() {
     for (opener, closer) in [("/*", "*/"), ("<!--", "-->"), ("'''", "'''"), ("\"\"\"", "\"\"\"")] {
         let text = format!("{before}{opener}\n{first}{second}{closer}\n{after}");
         assert_eq!(working(&text, names)[1..], [false, false, true], "{opener}");
+        let reopened =
+            format!("{opener}\n{before}{closer} {opener}\n{first}{second}{closer}\n{after}");
+        assert_eq!(working(&reopened, names), [false, false, false, true], "{opener}");
     }
 }
 
