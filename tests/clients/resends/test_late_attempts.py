@@ -111,6 +111,8 @@ def another_owner(name):
         os.kill(pid, signal.SIGCONT)
     paused = next(node["url"] for node in NODES if node["name"] == owner)
     ids(paused, name)
+    # Until it has joined again, an evicted node passes on queries but refuses changes.
+    Turbopuffer(base_url=paused, max_retries=20).namespace(f"{name}-after").write(upsert_rows=ROWS)
 
 
 def write_with_python(url, name):
