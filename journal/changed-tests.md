@@ -41,4 +41,4 @@ These are the changes since `2dae3d4`.
 | Keep the planted leak of merged segments from being mended by the census (not marked as a change of a test) | With `leak-merged-segments` planted, the search for orphans passes over segments too | Needed, since the census would otherwise remove the leak. By reading, the planted bug is now wider, and so easier to catch: it also leaks the segments of failed jobs. No check of the simulation changed, and neither did a build with nothing planted |
 | The promise check: a request that two nodes died with is given up | Such a 503 breaks W4 unless two failures of nodes fell near it | As strict as the first version, by reading, which allowed any 503 amid faults. It is looser than the second. It counts failures of any node, orderly stops included, and not only of those that held the request. So it does not show that an innocent request is never given up |
 | The promise check: a purge waits for receipts that hold ids | Purges on request of `model-*` get 570 s, and not 240 s | A looser limit on time, which follows from the new wait for receipts. D2 names no time. By reading, a purge must still end and leave nothing, and the deadline of D1 is unchanged. But the bucket is searched only once all have ended, so another purge that said too soon that it was done has 330 s more to go unnoticed |
-| wait until a node that was paused takes writes again | An evicted node now refuses changes until it has rejoined. The next test's first attempt, which nothing resends, once came 3 ms too soon. Only the fixture changed | Not yet checked by anyone else |
+| wait until a node that was paused takes writes again | An evicted node now refuses changes until it has rejoined. The next test's first attempt, which nothing resends, once came 3 ms too soon. Only the fixture changed | As strict, by reading: the added write goes to another namespace after the assertions, which are the same, and it fails the test if the node still refuses after 20 retries |

@@ -27,3 +27,4 @@ The room is checked before a receipt's size is known, so the last one overfilled
 By reading, that lasts until the receipts expire, and inherited receipts can do the same. While the pool was only nearly full, the other key's writes went on.
 
 Every key may now have receipts up to a 64th of the pool, whatever the others hold. Each key can pass a full pool by that much and one receipt.
+A second reviewer, who only read the code, found that a key with more than a 64th of the pool is still refused while another overfills it, that a key is charged for all the receipts of a namespace that it shares, and that the excess is one receipt for each namespace written at the same time, since the check reserves nothing.
