@@ -32,3 +32,4 @@ in the outer part of nested comments, and in a second comment that opened on the
 A comment now lasts until the last closer in the file, which mends the last two and also refuses the entries between two comments. The test has that case.
 An opener that is never closed stays a mistake that costs only its own entry, since it cannot be told from a stray quote, or from a `/*` in a prefix.
 A second reviewer, who only read the code, found that those two cases are mended for comments of one kind, but that an entry is still admitted from a comment of another kind that opens on the line where the first closes (`*/ <!--`), since that line is not searched for openers.
+Openers are now looked for on every line, which mends that too.

@@ -26,5 +26,5 @@ On a release build of `0adb3183`, one key shut the others out of a node of 512 M
 The room is checked before a receipt's size is known, so the last one overfilled the pool. Another key, which had 0.3 MB of receipts, then got a 429 for every change with a key or a retry count.
 By reading, that lasts until the receipts expire, and inherited receipts can do the same. While the pool was only nearly full, the other key's writes went on.
 
-Every key may now have receipts up to a 64th of the pool, whatever the others hold. Each key can pass a full pool by that much and one receipt.
+Every key may now have receipts up to a 64th of the pool, whatever the others hold. Each key can pass a full pool by that much, and by one receipt for each namespace that it writes at once.
 A second reviewer, who only read the code, found that a key with more than a 64th of the pool is still refused while another overfills it, that a key is charged for all the receipts of a namespace that it shares, and that the excess is one receipt for each namespace written at the same time, since the check reserves nothing.

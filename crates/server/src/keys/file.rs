@@ -117,12 +117,10 @@ pub(super) fn parse(text: &str) -> Vec<ParsedEntry> {
 fn pieces(text: &str) -> Vec<&str> {
     let (mut cuts, mut start, mut comment_end) = (Vec::new(), 0, 0);
     for line in text.split_inclusive('\n') {
-        if start >= comment_end {
-            if line.trim_start().starts_with('[') && line.contains("key") {
-                cuts.push(start);
-            }
-            comment_end = start + block_comment_bytes(line, &text[start..]);
+        if start >= comment_end && line.trim_start().starts_with('[') && line.contains("key") {
+            cuts.push(start);
         }
+        comment_end = comment_end.max(start + block_comment_bytes(line, &text[start..]));
         start += line.len();
     }
     let ends = cuts.iter().skip(1).copied().chain([text.len()]);

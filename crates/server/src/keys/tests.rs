@@ -115,6 +115,8 @@ fn no_entry_inside_a_block_comment_is_admitted() {
             format!("{opener}\n{before}{closer} {opener}\n{first}{second}{closer}\n{after}");
         assert_eq!(working(&reopened, names), [false, false, false, true], "{opener}");
     }
+    let mixed = format!("/*\n{before}*/ <!--\n{first}{second}-->\n{after}");
+    assert_eq!(working(&mixed, names), [false, false, false, true]);
 }
 
 #[test]
