@@ -42,6 +42,12 @@ The *first* version of the check expects the protocol of `2dae3d4`, the *second*
 | `5631edd` | third | starved | 222850 | 51 | 73,298 | 25,148 | 8,469 | 20,595 | 59 | W7, D2 | none. **The run did not finish.** |
 | `5631edd` | third | default --seconds 60 | 466760 | 17 | 16,722 | 7,171 | 690 | 1,549 | 50 | B1, B11, W7, L7, L8, L9, L10, L11, D1, D3, D4 | none |
 | `c60db15` | third | long --faults restarts_in_outage --seconds 40 --pace 0.5 | 289204 | 1 | 3,033 | 1,713 | 13,392 | 484 | 53 | B9, B11, B14, W7, L7, L9, L11, D2 | none |
+| `cd8e6d5` | third | default --seconds 200 | 240470 | 21 | 37,187 | 13,810 | 2,955 | 8,401 | 56 | W7, L10, D1, D3, D4 | none |
+| `cd8e6d5` | third | long | 962187 | 9 | 59,234 | 18,322 | 54,732 | 15,067 | 55 | B11, B14, W7, L7, L9, D2 | none |
+| `cd8e6d5` | third | storm | 895490 | 99 | 71,883 | 23,443 | 5,109 | 20,556 | 54 | B11, B14, W7, L9, L10, L11, D2 | none |
+| `cd8e6d5` | third | tight | 893878 | 55 | 80,156 | 27,551 | 9,612 | 12,299 | 59 | W7, D2 | none |
+| `cd8e6d5` | third | tight --lease 1s | 949832 | 55 | 81,301 | 28,630 | 8,401 | 11,873 | 58 | B14, W7, D2 | none |
+| `cd8e6d5` | third | tight-lease0 | 587517 | 53 | 80,539 | 28,262 | 8,208 | 13,114 | 59 | W7, D2 | none |
 
 <!-- end of runs -->
 
