@@ -62,7 +62,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | Some searches score their rows twice. A page with an offset takes up to five searches | [lucky_estimates](bugs/lucky_estimates.md), [paging](bugs/paging.md) |
 | Time | Large merges no longer wait for idle cores, so they delay the queries of a node on the same machine | [fold_waits_for_idle_cores](bugs/fold_waits_for_idle_cores.md) |
 | Time | An MD5 of each PUT, at about 2 ms a megabyte, and a hash of each write that has a key or a retry count | [damaged_put](bugs/damaged_put.md), [reused_key](bugs/reused_key.md) |
-| Time | A first write, a deletion, a copy and a change of settings each take one more round trip or more. A purge on request takes up to five minutes | [unlisted_head](bugs/unlisted_head.md), [wrong_head](bugs/wrong_head.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
+| Time | A first write, a deletion, a copy and a change of settings each take one more round trip or more. A purge on request takes up to five minutes if a key that is not a random UUID has returned ids | [unlisted_head](bugs/unlisted_head.md), [wrong_head](bugs/wrong_head.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
 | Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster for 2 s acknowledges no write | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
 | Availability | A resend that cannot be told from a new write gets "outcome unknown". A request that two nodes have died with is given up | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [deadly_request](bugs/deadly_request.md) |
 | Format | All is behind one stored feature, `corrections-1`. Upgrading takes one full stop, and cannot be rolled back. Old data stays readable | [older_build](bugs/older_build.md) |

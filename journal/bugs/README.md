@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 130: 6 open, 15 partly fixed, 108 fixed, 1 refuted.
+There are 131: 6 open, 15 partly fixed, 109 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -107,6 +107,7 @@ There are 130: 6 open, 15 partly fixed, 108 fixed, 1 refuted.
 | [misread_seal](misread_seal.md) | fixed | lost service | One bad read of a seal made a sound namespace answer 500 for ever |
 | [no_node_ready](no_node_ready.md) | fixed | lost service | Withdrawal left a cluster with no ready node, for up to 30 minutes |
 | [pins_fill_memory](pins_fill_memory.md) | fixed | lost service | Pinned namespaces kept a node short of memory for good |
+| [purge_waits_for_receipts](purge_waits_for_receipts.md) | fixed | lost service | A purge on request took over five minutes whenever a keyed write had returned ids |
 | [receipts_fill_memory](receipts_fill_memory.md) | fixed | lost service | One key's receipts filled a node's memory for five minutes |
 | [refusals_stop_writes](refusals_stop_writes.md) | fixed | lost service | Without a lease, fifteen refused requests a second stalled a namespace's writes |
 | [restored_types](restored_types.md) | fixed | lost service | A restored backup did not serve namespaces with names such as `cases.json` |

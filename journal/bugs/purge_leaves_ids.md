@@ -18,7 +18,7 @@ The head says which objects of receipts hold no ids. When a request to purge has
 
 A deadline cannot wait like that. So with a `--purge-within` of under an hour, an answer that may hold ids is encrypted under the client's `Idempotency-Key`, and neither that key nor the hash that decrypts is stored.
 A repeat brings the key, and gets its first answer from any owner. The encrypted bytes do stay for the receipt's five minutes, and **whoever can read the bucket and guess the key can read them.** The documents ask for random keys.
-A purge on request does not rely on that, and waits for encrypted receipts too.
+A purge on request does not rely on that, and waits for encrypted receipts too, [unless the key is a random UUID](purge_waits_for_receipts.md).
 
 ## Cost
 

@@ -194,7 +194,7 @@ impl Owner {
     pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
         let (request, key) = match identity {
             Identity::Anonymous => return None,
-            Identity::Keyed { key, request } => (request, Some(key)),
+            Identity::Keyed { key, request, .. } => (request, Some(key)),
             Identity::Numbered { request, .. } => (request, None),
         };
         let if_empty = |state: &State| {

@@ -34,6 +34,9 @@ pub(crate) struct Request {
     /// For a request whose body may ask for more: the source of a copy, or the end of `read_only`.
     pub(crate) grant: Option<Arc<Grant>>,
     pub(crate) idempotency_key: Option<RequestHash>,
+    /// Whether that key is a random UUID.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_key_random: bool,
     pub(crate) retry_count: Option<u8>,
     pub(crate) gzipped: bool,
     pub(crate) accepts_gzip: bool,

@@ -21,6 +21,17 @@ pub(crate) fn idempotency_key(headers: &HeaderMap) -> Option<RequestHash> {
     Some(finish(Sha256::new_with_prefix(key.as_bytes())))
 }
 
+/// Whether the request's idempotency key is a UUID of version 4, with or without its dashes. Those
+/// have 122 random bits. No other form says that it cannot be guessed, however long it is.
+pub(crate) fn is_key_random(headers: &HeaderMap) -> bool {
+    let Some(key) = headers.get(IDEMPOTENCY_KEY) else { return false };
+    let digits = || key.as_bytes().iter().filter(|byte| **byte != b'-');
+    digits().count() == 32
+        && digits().all(u8::is_ascii_hexdigit)
+        && digits().nth(12) == Some(&b'4')
+        && digits().nth(16).is_some_and(|variant| b"89abAB".contains(variant))
+}
+
 /// How many attempts came before this one, if the request says. Counts above 255 are all alike.
 pub(crate) fn retry_count(headers: &HeaderMap) -> Option<u8> {
     let count: u64 = headers.get(RETRY_COUNT)?.to_str().ok()?.parse().ok()?;
@@ -37,7 +48,9 @@ pub(crate) async fn of(host: &Host, request: &Request) -> Identity {
         sized(host, Lane::Write, size, move || hash_request(&request)).await
     };
     match (request.idempotency_key, request.retry_count) {
-        (Some(key), _) => Identity::Keyed { key, request: hash().await },
+        (Some(key), _) => {
+            Identity::Keyed { key, is_key_random: request.is_key_random, request: hash().await }
+        }
         (None, Some(retry_count)) => Identity::Numbered { request: hash().await, retry_count },
         (None, None) => Identity::Anonymous,
     }

@@ -399,6 +399,7 @@ fn describe(
         grant: matches!(operation, Operation::Write | Operation::UpdateMetadata)
             .then(|| grant.clone()),
         idempotency_key: identity::idempotency_key(&head.headers),
+        is_key_random: identity::is_key_random(&head.headers),
         retry_count: identity::retry_count(&head.headers),
         gzipped: gzip::is_used(&head.headers)? && !body.is_empty(),
         accepts_gzip: gzip::is_accepted(&head.headers),

@@ -4,6 +4,8 @@
 //! purge within, those may have to leave the bucket sooner. So the answer is encrypted under a secret
 //! that only the client has: the hash of its key, which is then stored nowhere. The receipt is filed
 //! under a second hash instead. Whoever can guess the key can read the answer too.
+//!
+//! Nobody can guess a random key, so its answer is always encrypted, and no purge has to wait for it.
 
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::digest::{Digest, SHA256, digest};
@@ -20,7 +22,7 @@ pub fn alias(key: RequestHash) -> RequestHash {
 }
 
 /// Leaves a receipt as it is if it holds no ids.
-pub fn encrypt(receipt: Receipt) -> Receipt {
+pub fn encrypt(receipt: Receipt, is_key_random: bool) -> Receipt {
     let Applied::Answered { request, answer } = &receipt.applied else { return receipt };
     if !receipt.may_hold_ids() {
         return receipt;
@@ -34,7 +36,7 @@ pub fn encrypt(receipt: Receipt) -> Receipt {
         .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes)
         .expect("an answer is far shorter than the cipher's limit");
     let answer = [&nonce[..], &bytes].concat().into();
-    let applied = Applied::Encrypted { request: *request, answer };
+    let applied = Applied::Encrypted { request: *request, answer, is_key_random };
     Receipt { hash: alias(receipt.hash), issued: receipt.issued, applied }
 }
 
@@ -67,7 +69,7 @@ mod tests {
         let (key, request) = (RequestHash(1), RequestHash(2));
         let first = Err(Refusal::Invalid("the id jane.doe@example.com appears twice".into()));
         let applied = Applied::Answered { request, answer: first.clone() };
-        let stored = encrypt(Receipt { hash: key, issued: Default::default(), applied });
+        let stored = encrypt(Receipt { hash: key, issued: Default::default(), applied }, false);
         let Applied::Encrypted { answer, .. } = &stored.applied else { panic!("{stored:?}") };
         assert!(decrypt(stored.hash, answer).is_err() && decrypt(request, answer).is_err());
         assert_eq!(decrypt(key, answer), Ok(first));

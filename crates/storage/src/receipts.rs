@@ -62,6 +62,9 @@ pub enum Applied {
         request: RequestHash,
         /// What its client was told.
         answer: Bytes,
+        /// Whether nobody could guess the key.
+        #[serde(default)]
+        is_key_random: bool,
     },
 }
 
@@ -148,8 +151,8 @@ impl Receipt {
             Applied::Answered { answer: Err(refusal), .. } => {
                 matches!(refusal, Refusal::Invalid(_) | Refusal::WrongShape(_))
             }
-            // A purge on request can afford to wait, and so need not rest on a key being secret.
-            Applied::Encrypted { .. } => true,
+            // A purge on request can afford to wait, and so need not rest on a key that may be guessed.
+            Applied::Encrypted { is_key_random, .. } => !is_key_random,
             Applied::Resend(_) | Applied::Numbered { .. } => false,
         }
     }

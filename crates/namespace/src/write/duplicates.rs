@@ -37,11 +37,11 @@ pub(super) enum Verdict {
 pub(super) fn judge(table: &ReceiptTable, identity: Identity, now: Age) -> Result<Verdict, Error> {
     let verdict = match identity {
         Identity::Anonymous => return Ok(Verdict::Apply),
-        Identity::Keyed { key, request } => match find_key(table, key, now) {
+        Identity::Keyed { key, request, .. } => match find_key(table, key, now) {
             Some(Applied::Answered { request: first, answer }) if *first == request => {
                 return Ok(Verdict::Repeat(answer.clone().map_err(Error::from)));
             }
-            Some(Applied::Encrypted { request: first, answer }) if *first == request => {
+            Some(Applied::Encrypted { request: first, answer, .. }) if *first == request => {
                 return Ok(Verdict::Repeat(decrypt(key, answer)?.map_err(Error::from)));
             }
             Some(Applied::Answered { .. } | Applied::Encrypted { .. }) => {
@@ -122,7 +122,7 @@ pub(super) fn issue(
     };
     let (hash, applied) = match identity {
         Identity::Anonymous => return None,
-        Identity::Keyed { key, request } => {
+        Identity::Keyed { key, request, .. } => {
             (key, Applied::Answered { request, answer: answer.cloned() })
         }
         Identity::Numbered { request, retry_count } => {
@@ -152,7 +152,7 @@ mod tests {
     }
 
     fn keyed(request: u128) -> Identity {
-        Identity::Keyed { key: RequestHash(2), request: RequestHash(request) }
+        Identity::Keyed { key: RequestHash(2), is_key_random: false, request: RequestHash(request) }
     }
 
     fn deleting(rows: u64) -> WriteOutcome {

@@ -16,6 +16,8 @@ pub enum Identity {
     Keyed {
         /// The hash of its idempotency key.
         key: RequestHash,
+        /// Whether nobody could guess that key.
+        is_key_random: bool,
         /// The hash of the whole request.
         request: RequestHash,
     },

@@ -134,7 +134,8 @@ mod tests {
     use super::*;
 
     const WINDOW: Duration = Duration::from_secs(300);
-    const KEYED: Identity = Identity::Keyed { key: RequestHash(3), request: RequestHash(4) };
+    const KEYED: Identity =
+        Identity::Keyed { key: RequestHash(3), is_key_random: false, request: RequestHash(4) };
     const NUMBERED: Identity = Identity::Numbered { request: RequestHash(4), retry_count: 0 };
 
     #[test]

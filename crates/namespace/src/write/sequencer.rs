@@ -133,7 +133,7 @@ impl Sequencer {
         self.group.schema_changed |= schema_changed;
         Arc::make_mut(&mut self.group.writes).extend(writes);
         self.schema = Some(schema);
-        self.add_receipt(issue(identity, Ok(&outcome), is_change, age));
+        self.add_receipt(identity, issue(identity, Ok(&outcome), is_change, age));
         Ok(outcome)
     }
 
@@ -149,13 +149,15 @@ impl Sequencer {
         if receipt.is_some() && self.schema.is_some() {
             backlog.check(0, now)?;
         }
-        self.add_receipt(receipt);
+        self.add_receipt(identity, receipt);
         answer
     }
 
-    fn add_receipt(&mut self, receipt: Option<Receipt>) {
+    fn add_receipt(&mut self, identity: Identity, receipt: Option<Receipt>) {
         if let Some(receipt) = receipt {
-            let receipt = if self.encrypts_answers { encrypt(receipt) } else { receipt };
+            let is_key_random = matches!(identity, Identity::Keyed { is_key_random: true, .. });
+            let encrypts = is_key_random || self.encrypts_answers;
+            let receipt = if encrypts { encrypt(receipt, is_key_random) } else { receipt };
             self.receipts.remember(receipt.clone());
             self.group.receipts.push(receipt);
         }
@@ -346,7 +348,8 @@ mod tests {
         fixture.delete(&[]);
         assert!(fixture.close().is_none());
 
-        let keyed = Identity::Keyed { key: RequestHash(7), request: RequestHash(8) };
+        let keyed =
+            Identity::Keyed { key: RequestHash(7), is_key_random: false, request: RequestHash(8) };
         fixture.offer(&[], keyed, || Ok(())).unwrap();
         let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());
         assert_eq!(verdict, Ok(Verdict::Repeat(Ok(WriteOutcome::default()))));
@@ -374,7 +377,8 @@ mod tests {
     #[test]
     fn a_withdrawn_batch_leaves_no_row_schema_receipt_or_reservation() {
         let mut fixture = Fixture::new();
-        let keyed = Identity::Keyed { key: RequestHash(7), request: RequestHash(8) };
+        let keyed =
+            Identity::Keyed { key: RequestHash(7), is_key_random: false, request: RequestHash(8) };
         assert!(fixture.offer(&[1, 2, 3], keyed, || Err(unavailable("withdrawn"))).is_err());
         assert!(fixture.close().is_none() && fixture.sequencer.schema().is_none());
         let verdict = judge(&fixture.sequencer.receipts, keyed, Age::default());

@@ -239,6 +239,42 @@ fn a_purge_is_not_done_while_a_receipt_holds_a_deleted_id() {
 }
 
 #[test]
+fn a_purge_waits_for_no_answer_that_only_a_random_key_can_read() {
+    let keys = [
+        ("6f1c9d0e-27b4-4a83-9c5e-d30b7a41e862", true),
+        ("6F1C9D0E27B44A83BC5ED30B7A41E862", true),
+        // A UUID that was made from a name, and a long key that is no UUID.
+        ("6f1c9d0e-27b4-5a83-9c5e-d30b7a41e862", false),
+        ("erase-client4007a-on-the-fifth-of-may", false),
+    ];
+    for (key, is_random) in keys {
+        tell(
+            |_| {},
+            async |client| {
+                let erase = async |node, id: &str| {
+                    let request = http::Request::post(NAMESPACE).header("idempotency-key", key);
+                    let body = json!({"deletes": [id], "return_affected_ids": true});
+                    send(client, node, request, body).await
+                };
+                let path = "/v1/namespaces/keyed/purge";
+                let purge = |method| client.manage(method, path.into(), Value::Null);
+                assert_eq!(call(client, 0, 1, write(SECRET_ID)).await, 200);
+                // Through a router, which must tell the owner what kind of key this is.
+                let router = (client.fleet.holders("keyed")[0] + 1) % 3;
+                assert_eq!(erase(router, SECRET_ID).await, 200);
+                purge("POST").await;
+                sleep(ms(180_000)).await;
+                assert_eq!(purge("GET").await["is_purging"], !is_random, "{key}");
+                assert_eq!(holders_of_the_id(client).is_empty(), is_random, "{key}");
+                client.fleet.replace_all().await;
+                assert_eq!(erase(0, SECRET_ID).await, 200);
+                assert_eq!(erase(0, "another").await, 422);
+            },
+        );
+    }
+}
+
+#[test]
 fn a_receipt_keeps_no_deleted_id_past_a_deadline_of_under_five_minutes() {
     tell(
         |plan| plan.settings.purge_within = ms(20_000),
