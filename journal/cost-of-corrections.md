@@ -62,8 +62,9 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Time | Some searches score their rows twice. A page with an offset takes up to five searches | [lucky_estimates](bugs/lucky_estimates.md), [paging](bugs/paging.md) |
 | Time | Large merges no longer wait for idle cores, so they delay the queries of a node on the same machine | [fold_waits_for_idle_cores](bugs/fold_waits_for_idle_cores.md) |
 | Time | An MD5 of each PUT, at about 2 ms a megabyte, and a hash of each write that has a key or a retry count | [damaged_put](bugs/damaged_put.md), [reused_key](bugs/reused_key.md) |
+| Time | A write takes two or three round trips where it took one, with a lease too. On Google's store it can take a second more. With a lease, a write that changes nothing takes one where it took none | [lost_last_entry](bugs/lost_last_entry.md#cost), [lost_seal](bugs/lost_seal.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
 | Time | A first write, a deletion, a copy and a change of settings each take one more round trip or more. A purge on request takes up to five minutes if a key that is not a random UUID has returned ids | [unlisted_head](bugs/unlisted_head.md), [wrong_head](bugs/wrong_head.md), [purge_leaves_ids](bugs/purge_leaves_ids.md) |
-| Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster for 2 s acknowledges no write | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
+| Availability | Without a lease, queries do not ride out a stall of the bucket. An owner that cannot read the roster or its pulse, or raise the floor, acknowledges no write. One that is evicted leaves more outcomes unknown | [frozen_clock](bugs/frozen_clock.md), [lost_seal](bugs/lost_seal.md) |
 | Availability | A resend that cannot be told from a new write gets "outcome unknown". A request that two nodes have died with is given up | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [deadly_request](bugs/deadly_request.md) |
 | Format | All is behind one stored feature, `corrections-1`. Upgrading takes one full stop, and cannot be rolled back. Old data stays readable | [older_build](bugs/older_build.md) |
 | Format | Each namespace has a floor, and each process a pulse. Heads, entries and seals name their namespace, and an object of receipts holds its own id. Heads and the roster have [new fields](../docs/formats.md) | [wrong_head](bugs/wrong_head.md), [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md), [other_receipts](bugs/other_receipts.md) |
@@ -79,7 +80,7 @@ This is from the code and from each bug's page, and was not timed unless it says
 | Limit | More counts against a key's memory. A small node takes fewer connections. A query that has waited 2 s for its turn at the bucket gets a 429 | [greedy_query](bugs/greedy_query.md), [strangers](bugs/strangers.md), [cold_queue_never_drains](bugs/cold_queue_never_drains.md) |
 | Requests | Without a lease, a busy node reads the roster up to 100 times a second, where it made five reads | [frozen_clock](bugs/frozen_clock.md) |
 | Requests | One PUT a second for each process's pulse | [endpoint_leads_to_copy](bugs/endpoint_leads_to_copy.md) |
-| Requests | Up to one PUT a second for the floor of each namespace that is being written. A claim makes two more GETs and a PUT, and a takeover 26 more GETs in each round trip | [wrong_head](bugs/wrong_head.md), [lost_middle_entry](bugs/lost_middle_entry.md) |
+| Requests | Up to one PUT in each round trip for the floor of each namespace that is being written, and up to one GET of the pulse for each entry. With a lease too, a node reads the roster up to 100 times a second while writes wait. A claim makes two more GETs and a PUT, and a takeover 26 more GETs in each round trip | [wrong_head](bugs/wrong_head.md), [lost_middle_entry](bugs/lost_middle_entry.md) |
 | Requests | Each fold of SDK writes stores an object of receipts, whose expiry swaps the head. A keyed or resent refusal takes a PUT | [resend_after_lost_reply](bugs/resend_after_lost_reply.md), [late_attempt_without_receipt](bugs/late_attempt_without_receipt.md) |
 | Requests | Two listings every half hour, with two reads for each namespace that has changed, and twice a day for all | [late_put_stays](bugs/late_put_stays.md) |
 | Requests | A copy reads all that it has copied. An upload in parts takes one more GET, and so does every PUT to a store that names no digest | [damaged_copy](bugs/damaged_copy.md), [forged_200](bugs/forged_200.md) |

@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 131: 6 open, 15 partly fixed, 109 fixed, 1 refuted.
+There are 131: 6 open, 14 partly fixed, 110 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -12,7 +12,6 @@ There are 131: 6 open, 15 partly fixed, 109 fixed, 1 refuted.
 | [frozen_router](frozen_router.md) | partly fixed | lost data | A frozen node passed on the write that it held, which undid later acknowledged writes |
 | [head_of_another_cluster](head_of_another_cluster.md) | partly fixed | lost data | The head of a namespace of the same name in another cluster was believed, and passed `verify` |
 | [lost_last_entry](lost_last_entry.md) | partly fixed | lost data | The loss of a log's last entry went unreported, even by `verify` |
-| [lost_seal](lost_seal.md) | partly fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
 | [missing_head](missing_head.md) | partly fixed | lost data | A namespace whose head was missing passed for absent, and a sweep deleted its segments |
 | [source_deleted_during_copy](source_deleted_during_copy.md) | partly fixed | lost data | Deleting a copy's source, as the API allows, lost both the source and the copy |
 | [wrong_head](wrong_head.md) | partly fixed | lost data | An older head, or another namespace's, was served as current, and a sweep deleted the newer segments |
@@ -44,6 +43,7 @@ There are 131: 6 open, 15 partly fixed, 109 fixed, 1 refuted.
 | [import_says_success](import_says_success.md) | fixed | lost data | `freshet import` lost or changed values in five more ways, and reported success |
 | [late_attempt_without_receipt](late_attempt_without_receipt.md) | fixed | lost data | A resend that found no namespace, or was refused, did not stop its delayed first attempt |
 | [lost_middle_entry](lost_middle_entry.md) | fixed | lost data | One lost log entry silently ended the log, and the acknowledged entries after it were deleted |
+| [lost_seal](lost_seal.md) | fixed | lost data | After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read |
 | [older_build](older_build.md) | fixed | lost data | An older build joined a newer one's cluster, reported its data as damaged and deleted a read-only namespace |
 | [replicated_roster](replicated_roster.md) | fixed | lost data | Replication into a copy made its node join the original cluster, and take its writes |
 | [resend_after_anothers_429](resend_after_anothers_429.md) | fixed | lost data | Another call's 429 let an SDK's resend of a partial delete take effect twice |

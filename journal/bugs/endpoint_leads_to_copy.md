@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `a_node_that_is_led_to_a_copy_without_pulses_stops`, `a_pulse_that_is_deleted_or_damaged_is_written_anew` in `testing/simulation/tests/scenarios/other_stores.rs`
-- **Left:** If a running node's endpoint is switched to a copy of the bucket, the writes that it acknowledges in about the next second are only in the copy, and a copy that has its very latest pulse is noticed only once the roster changes. Nor is a copy noticed that lacks the pulses, if every process is led to it at once. `no_write_is_acknowledged_in_the_first_second_on_a_copy` and `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops` are expected to fail.
+- **Test:** `a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced`, `a_node_that_is_led_to_a_copy_without_pulses_stops`, `a_pulse_that_is_deleted_or_damaged_is_written_anew`, `no_write_is_acknowledged_in_the_first_second_on_a_copy` in `testing/simulation/tests/scenarios/other_stores.rs`; `an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
+- **Left:** If a running node's endpoint is switched to a copy of the bucket that is exactly current, with the node's latest pulse and the namespace's latest floor, the writes that it acknowledges are only in the copy until the roster changes. Nor is a copy noticed that lacks the pulses, if every process is led to it at once. `nor_is_one_on_a_copy_that_is_exactly_current` and `a_whole_cluster_that_is_led_to_a_copy_without_pulses_stops` are expected to fail.
 
 ## How it showed
 
@@ -20,12 +20,16 @@ Each process raises a count in an object of its own once a second, by compare-an
 no write from then on, and the others evict it. It stops for good, since a replica that caught up would otherwise pass for the original. A process also distrusts a roster that is older than
 one that a peer has seen, and takes no write while its last read of the roster was distrusted. The case that first showed the bug passes.
 
-What is left cannot be closed by any request. A copy that is exactly current gives the same reply to each as the original would. Making each write wait for a pulse would
-double its latency, and would only shorten the time: the switch can come between that pulse and the write.
+That left the second until the next pulse. So an owner now also reads its pulse after it has stored a change, and before it acknowledges it. Reads overlap and are shared, so a store's limit on writes to one key
+does not matter. If the pulse is old, missing or damaged, or the namespace's floor is lower than the owner had saved it, the outcome is unknown and the owner gives the namespace up.
+
+What is left cannot be closed by any request. A copy that is exactly current gives the same reply to each as the original would. One that lacks only the pulses gives the same as an original from which
+they were deleted. An endpoint that sends a single PUT to a copy, and the next requests to the original, is a bucket that loses an entry: the floor then [reports the loss](lost_last_entry.md).
 
 ## Cost
 
 One small PUT a second for each process, about $13 a month on S3, and one more round trip when a process founds a cluster or stops. A crash leaves an object of under 100 bytes.
+Each entry takes up to one more GET, beside the swap of its floor. If someone deletes a pulse, its process's writes have unknown outcomes until it has written it anew.
 
 ## Attempts to break it
 

@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** lost data
-- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back` in `testing/simulation/tests/scenarios/damage/log.rs`
-- **Left:** If an owner dies within about a second of acknowledging a write, and the bucket also loses that write's entry, the log just looks shorter: `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it`.
+- **Test:** `any_run_of_lost_entries_is_damage_and_can_be_put_back`, `the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it` in `testing/simulation/tests/scenarios/damage/log.rs`; `while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on`, `a_follower_shows_no_entry_that_only_the_floor_mentions` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
+- **Left:** If the bucket loses a log's last entries together with every object that mentions them, the floor included, the log just looks shorter. Nothing can notice that: `so_is_its_loss_together_with_every_object_that_mentions_it`.
 
 ## How it showed
 
@@ -15,17 +15,23 @@ How far the log went was saved only by a swap of the head, and while there is a 
 
 ## Fix
 
-The [floor](wrong_head.md) records how far the log was applied, within a second of each entry. Unlike a swap after a failed fold, that also works with no indexer.
+The [floor](wrong_head.md) mentions each entry before it is applied and acknowledged. One swap is in flight at a time, and serves all the entries that were stored when it was sent. A change that only the head records waits
+in the same way, and so does a resend that gets an earlier attempt's answer.
 
-The case that first showed it now passes.
+- The floor now runs ahead of the owner. So it is only evidence of a loss, and followers no longer apply the log by it.
+- If the floor cannot be raised, changes end with a 503 of unknown outcome, and queries go on without them. After two minutes the owner gives the namespace up, and the next request claims it again.
+- A swap whose reply is lost is settled by reading the floor back.
 
-**What remains cannot be noticed.** If the owner dies before the floor is raised and the entry is lost, the bucket holds exactly what it would had the owner died before sending it, and then the shorter log is the right one.
-To tell them apart, a second object would have to follow every entry before its acknowledgment. That doubles the time of every write, brings no data back, and only moves the limit to the loss of those two.
+**What remains cannot be noticed.** If the entry is lost and the floor goes back too, the bucket holds exactly what it would had the owner died before sending the entry, and then the shorter log is the right one.
+A third object would only move the limit to the loss of those three.
 
 ## Cost
 
-At most one more PUT a second for each namespace that is being written.
+A write takes two round trips where it took one, and up to three if an earlier swap of the floor is under way. Google's store takes one write a second to a key, so there a write that closely follows another
+waits up to a second more. That was not measured.
+
+A namespace that is written without pause makes one PUT of its floor in each round trip, where it made one a second.
 
 ## Attempts to break it
 
-By reading only: nothing was found beyond what is left.
+The first fix raised the floor within a second of the acknowledgment, which left that second open. Nobody but its author has yet tried to break the present one.

@@ -1,9 +1,8 @@
 # After the bucket lost a seal, the replaced owner acknowledged a write that its successor never read
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** lost data
-- **Test:** `a_deposed_owner_acknowledges_nothing_although_the_seal_is_lost` in `testing/simulation/tests/scenarios/damage/log.rs`
-- **Left:** If the bucket loses a seal within about two seconds of a takeover, or while the old owner is frozen together with its clock, that owner can still acknowledge writes that are lost until it next reads the roster: `nor_does_one_whose_clock_stood_still_meanwhile`.
+- **Test:** `a_deposed_owner_acknowledges_nothing_although_the_seal_is_lost`, `nor_does_one_whose_clock_stood_still_meanwhile` in `testing/simulation/tests/scenarios/damage/log.rs`; `a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal` in `testing/simulation/tests/scenarios/damage/acknowledgments.rs`
 
 ## How it showed
 
@@ -16,17 +15,21 @@ The seal was the only thing that stopped a replaced owner's writes.
 
 ## Fix
 
-Once an entry is in the bucket, an owner that has had no proof in the last two seconds waits for one before it applies the entry. A proof after the entry shows that any successor will replay it.
+An owner applies and acknowledges an entry only after a read of the roster has shown it, which was sent after that entry and all before it were stored. A successor reads the log only after the
+owner's eviction, so it then finds the entry, whatever becomes of its seal. No clock is involved. Each entry waits in its own task, and holds no lock.
 This only withholds acknowledgments, so the models of ownership are unchanged.
+
+A lease does not spare the read. A successor seals the log at once, and waits for the lease to run out only afterwards. So an owner whose lease is still valid can write through a lost seal.
 
 ## Cost
 
-None while the roster can be read. An owner that cannot read it for two seconds acknowledges no write until it can, as it already answers no query.
+A round trip for each write, which it [shares with the floor](lost_last_entry.md#cost). While writes wait, a node reads the roster up to 100 times a second, with a lease too.
+An owner that cannot read the roster acknowledges no write. One that is evicted just after it has stored an entry answers that the outcome is unknown, where it used to answer 200.
 
 ## What failed
 
-A proof after every entry would close nearly all that is left. It was not built: without a lease it adds a round trip to every write, which doubles its time.
+The first fix asked for a proof only if the last one was over two seconds old. That left those two seconds open, and any time for which the owner's clock stood still.
 
 ## Attempts to break it
 
-This was only read, and nothing was found beyond what is left above. The proof's age is looked at after the entry is stored, and without a fresh proof the entry is not acknowledged.
+None yet by anyone but its author.

@@ -1,7 +1,8 @@
-//! Keeps a namespace's [floor](freshet_storage::floor) just behind its owner.
+//! Keeps a namespace's [floor](freshet_storage::floor) just behind its head and its log.
 //!
 //! It is told only of what is already in the bucket, so its writes stay right after ownership has ended.
-//! They are a second apart, unless somebody waits for one.
+//! One is in flight at a time, and serves all who waited when it was sent. While nobody waits, they are
+//! a second apart.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,18 +11,22 @@ use freshet_model::{Error, Name};
 use freshet_storage::errors::unavailable;
 use freshet_storage::floor::{Floor, SavedFloor};
 use freshet_storage::head::Head;
-use freshet_storage::position::Position;
+use freshet_storage::position::{Epoch, Position};
 use tokio::sync::watch;
 
 use crate::context::Context;
 
-/// For about this long after a write, the loss of the log's last entry would go unnoticed.
+/// Between writes that nobody waits for.
 const SPACING: Duration = Duration::from_secs(1);
+/// After a write has failed, in spite of its own retries.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// One tenure's handle. The task makes a last write once this is dropped.
 pub(crate) struct FloorKeeper {
     wanted: watch::Sender<Wanted>,
     progress: watch::Receiver<Progress>,
+    /// The first slot of the tenure's epoch that is not known to be stored.
+    first_gap: watch::Sender<Position>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -35,6 +40,7 @@ struct Wanted {
 struct Progress {
     saved: Option<Floor>,
     failures: u64,
+    has_gone_back: bool,
 }
 
 impl Progress {
@@ -45,11 +51,11 @@ impl Progress {
 
 impl FloorKeeper {
     /// Writes nothing until it is told of a head.
-    pub fn start(context: Arc<Context>, name: Name) -> Self {
+    pub fn start(context: Arc<Context>, name: Name, epoch: Epoch) -> Self {
         let ((wanted, wishes), (report, progress)) =
             (watch::channel(Wanted::default()), watch::channel(Progress::default()));
         context.host.clone().detach(run(context, name, wishes, report));
-        Self { wanted, progress }
+        Self { wanted, progress, first_gap: watch::Sender::new(epoch.start()) }
     }
 
     /// Whether it has been told of a head.
@@ -60,37 +66,40 @@ impl FloorKeeper {
     /// `head` has been saved.
     pub fn note_head(&self, head: &Head) {
         let (revision, exists) = (head.revision, head.contents.is_some());
-        let floor = Floor { revision, exists, applied: head.confirmed_end(), origin: head.origin };
+        let floor = Floor { revision, exists, applied: head.stored_end(), origin: head.origin };
         self.wanted
             .send_modify(|it| it.floor = Some(it.floor.map_or(floor, |it| it.merged(floor))));
     }
 
-    /// The log has been applied up to `end`.
-    pub fn note_applied(&self, end: Position) {
+    /// The entry at `position` is in the bucket. Waits until all before it are, since it would not
+    /// count beyond a gap.
+    pub async fn note_stored(&self, position: Position) {
+        // We hold the sender, so the channel cannot close.
+        let _ = self.first_gap.subscribe().wait_for(|gap| *gap == position).await;
+        let applied = position.next();
         self.wanted.send_modify(|wanted| {
-            wanted.floor = wanted.floor.map(|floor| floor.merged(Floor { applied: end, ..floor }));
+            wanted.floor = wanted.floor.map(|floor| floor.merged(Floor { applied, ..floor }));
         });
+        self.first_gap.send_replace(applied);
     }
 
-    /// Waits until the bucket's floor has the last head that was noted, or a write of it has failed.
+    /// Waits until the bucket's floor has all that was noted before the call, or a write of it has failed.
     pub async fn catch_up(&self) -> Result<(), Error> {
-        let floor = self.wanted.borrow().floor;
-        self.wait_for(floor.map(|floor| floor.revision)).await
-    }
-
-    /// The same for a head of at least this `revision`, which has been noted.
-    pub async fn wait_for(&self, revision: Option<u64>) -> Result<(), Error> {
-        let is_reached = |it: &Progress| it.saved.map(|floor| floor.revision) >= revision;
-        let mut progress = self.progress.clone();
+        let (floor, mut progress) = (self.wanted.borrow().floor, self.progress.clone());
         let before = *progress.borrow();
-        if is_reached(&before) {
+        if before.covers(floor) {
             return Ok(());
         }
         self.wanted.send_modify(|wanted| wanted.awaited = wanted.floor);
-        match progress.wait_for(|it| is_reached(it) || it.failures > before.failures).await {
-            Ok(after) if is_reached(&after) => Ok(()),
+        match progress.wait_for(|it| it.covers(floor) || it.failures > before.failures).await {
+            Ok(after) if after.covers(floor) => Ok(()),
             _ => Err(unavailable("the namespace's floor could not be saved")),
         }
+    }
+
+    /// See [`SavedFloor::has_gone_back`].
+    pub fn has_gone_back(&self) -> bool {
+        self.progress.borrow().has_gone_back
     }
 }
 
@@ -100,22 +109,25 @@ async fn run(
     mut wishes: watch::Receiver<Wanted>,
     report: watch::Sender<Progress>,
 ) {
-    let (Context { host, bucket, .. }, mut known) = (&*context, None);
+    let (Context { host, bucket, .. }, mut known) = (&*context, SavedFloor::default());
     loop {
         let progress = *report.borrow();
         let wanted = wishes.wait_for(|it| !progress.covers(it.floor)).await.map(|it| it.floor);
         let Ok(Some(floor)) = wanted else { return };
         let is_last = wishes.has_changed().is_err();
-        known = Box::pin(SavedFloor::raise(known, bucket, &name, floor)).await.ok();
-        if known.is_some() {
-            report.send_modify(|it| it.saved = Some(floor));
-            let progress = *report.borrow();
-            let _ = host.timeout(SPACING, wishes.wait_for(|it| !progress.covers(it.awaited))).await;
-        } else if is_last {
-            return;
-        } else {
-            report.send_modify(|it| it.failures += 1);
-            host.sleep(host.jitter(SPACING)).await;
+        let is_saved = Box::pin(known.raise(bucket, &name, floor)).await.is_ok();
+        report.send_modify(|it| {
+            it.has_gone_back = known.has_gone_back();
+            it.saved = if is_saved { Some(floor) } else { it.saved };
+            it.failures += u64::from(!is_saved);
+        });
+        if !is_saved {
+            if is_last {
+                return;
+            }
+            host.sleep(host.jitter(RETRY_PAUSE)).await;
         }
+        let progress = *report.borrow();
+        let _ = host.timeout(SPACING, wishes.wait_for(|it| !progress.covers(it.awaited))).await;
     }
 }

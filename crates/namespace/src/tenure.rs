@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use freshet_bucket::Swapped;
-use freshet_cluster::Incarnation;
+use freshet_cluster::{Incarnation, NoProof};
 use freshet_host::{Instant, Share, planted};
 use freshet_model::{Error, Name};
 use freshet_storage::age::{Age, AgeClock};
@@ -40,8 +40,8 @@ use crate::floor_keeper::FloorKeeper;
 use crate::replica::{Freshness, Replica};
 use crate::state::{Documents, State};
 
-/// Ample for a read and a write of a bucket that is well.
-const MAX_WAIT_FOR_FLOOR: Duration = Duration::from_secs(3);
+/// How long one attempt at a proof may take.
+const PROOF_LIMIT: Duration = Duration::from_secs(10);
 
 /// How a tenure ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,8 +87,6 @@ pub struct Tenure {
     pub(crate) backlog: Mutex<Backlog>,
     pub(crate) feed: Feed,
     pub(crate) floor: FloorKeeper,
-    /// That of the head which began the tenure.
-    pub(crate) first_revision: u64,
     /// The generation of the last head that was sent to the bucket.
     sent_generation: AtomicU64,
     pub(crate) overlap: OnceLock<Overlap>,
@@ -111,7 +109,7 @@ impl Tenure {
         let context = replica.context().clone();
         let now = context.host.now();
         let issued = state.tail_receipts().map(|receipt| receipt.issued);
-        let floor = FloorKeeper::start(context.clone(), replica.name().clone());
+        let floor = FloorKeeper::start(context.clone(), replica.name().clone(), saved.head.epoch);
         // The head may be what is damaged, and a floor would then refuse the one that repairs it.
         if state.documents.existing().is_ok() {
             floor.note_head(&saved.head);
@@ -120,7 +118,6 @@ impl Tenure {
         backlog.set_excess(state.excess_tail_bytes());
         Self {
             floor,
-            first_revision: saved.head.revision,
             name: replica.name().clone(),
             incarnation: saved.head.owner.expect("a claimed head has an owner"),
             epoch: saved.head.epoch,
@@ -286,6 +283,7 @@ impl Tenure {
             },
             age: self.age(),
             applied,
+            stored: None,
             effort_hint: None,
             ..saved.head.revised(self.context.host.random())
         }
@@ -317,11 +315,36 @@ impl Tenure {
         Ok(())
     }
 
-    /// Call it before acknowledging a change that only the head records, so that an older head is
-    /// refused from then on. The change stands in any case, so the wait is bounded and cannot fail.
-    pub(crate) async fn await_floor(&self, deadline: Instant) {
-        let until = deadline.min(self.context.host.now() + MAX_WAIT_FOR_FLOOR);
-        let _ = self.context.host.until(until, self.floor.catch_up()).await;
+    /// Shows that an entry which is in the bucket, like all before it, will be replayed by any successor.
+    /// The seal alone shows that only if the bucket has not lost it. Nor would a lease, since a
+    /// successor seals the log before that has run out.
+    pub(crate) async fn prove_unreplaced(&self) -> Result<(), Error> {
+        let Context { host, cluster, .. } = &*self.context;
+        let prove = || async {
+            match cluster.prove_without_lease(self.incarnation, host.now() + PROOF_LIMIT).await {
+                Ok(()) => Ok(()),
+                Err(NoProof::Evicted) => Err(unsettled()),
+                Err(error @ NoProof::TimedOut) => Err(unavailable(error)),
+            }
+        };
+        self.context.persist(prove).await
+    }
+
+    /// Call it before acknowledging anything that was saved. It waits until the floor mentions that, so
+    /// that its loss would be noticed, and shows that it did not go to a copy of the bucket.
+    pub(crate) async fn confirm_saved(&self) -> Result<(), Error> {
+        let context = &self.context;
+        let floor = context.persist(|| self.floor.catch_up());
+        let store = context
+            .persist(|| async { context.cluster.is_on_same_store().await.map_err(unreachable) });
+        let ((), is_same_store) = futures::try_join!(floor, store)?;
+        if !is_same_store || self.floor.has_gone_back() {
+            // The store may lack what we have applied. The next claim holds it against the floor.
+            tracing::error!(namespace = %self.name, "the bucket has lost what it held a moment ago");
+            self.end(Ending::Untidy);
+            return Err(unsettled());
+        }
+        Ok(())
     }
 
     /// When a purge is next due, as a time of day. The caller holds the head's lock.

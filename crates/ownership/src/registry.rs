@@ -372,7 +372,7 @@ impl Registry {
         let found =
             look_for_head(bucket, name).await.inspect_err(|error| report_damage(name, error));
         if let Err(Error::Damaged(_)) = found {
-            SavedFloor::raise(None, bucket, name, Floor::LOWEST).await?;
+            SavedFloor::default().raise(bucket, name, Floor::LOWEST).await?;
         }
         found
     }

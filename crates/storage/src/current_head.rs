@@ -13,7 +13,7 @@ use crate::head::{Head, SavedHead};
 use crate::paths;
 
 /// The head, or `None` if there is no floor either. One that is lost or old is damage.
-/// Its `applied` takes in what the floor knows of the log.
+/// Its `stored` is what the floor knows of the log.
 pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<SavedHead>, Error> {
     let (found, floor) =
         futures::try_join!(SavedHead::read(bucket, name), read_floor(bucket, name))?;
@@ -31,9 +31,7 @@ pub async fn read_current_head(bucket: &Bucket, name: &Name) -> Result<Option<Sa
         let reason = format!("either it or {} is from another cluster", paths::floor(name));
         return Err(damaged(&paths::head(name), reason));
     }
-    if let Some(floor) = floor.filter(|floor| floor.applied > saved.head.confirmed_end()) {
-        saved.head.applied = Some(floor.applied);
-    }
+    saved.head.stored = floor.map(|floor| floor.applied);
     Ok(Some(saved))
 }
 

@@ -1,8 +1,8 @@
 //! Floors: a second record of how far a namespace has come.
 //!
 //! Nothing in a head shows that it is the latest, and nothing in an empty slot shows that it was never
-//! filled. So an owner notes both in another object, just after the fact. A head or a log that falls
-//! short of that is damage. A floor only ever lags, so it raises no false alarm, and it never goes down.
+//! filled. So an owner notes both in another object, before it acknowledges them. A head or a log
+//! that falls short of that is damage. A floor only ever lags, so it raises no false alarm, and it never goes down.
 
 use freshet_bucket::{Bucket, Swapped, Tag};
 use freshet_format::envelope::{self, Stored};
@@ -24,7 +24,7 @@ pub struct Floor {
     pub revision: u64,
     /// Whether that head had contents.
     pub exists: bool,
-    /// An owner had applied the log up to here.
+    /// The log was stored up to here, without a gap. Its owner applies it only afterwards.
     pub applied: Position,
     /// That head's [origin](crate::head::Head::origin).
     #[serde(default)]
@@ -46,6 +46,7 @@ impl Stored for FloorFile {
 pub struct SavedFloor {
     floor: Option<Floor>,
     tag: Option<Tag>,
+    has_gone_back: bool,
 }
 
 impl Floor {
@@ -92,43 +93,54 @@ impl Floor {
 }
 
 impl SavedFloor {
-    /// Makes the bucket's floor cover `wanted`. A damaged one is replaced. Pass the result to the next
-    /// call, which then needs no read.
+    /// Whether the bucket was ever found to hold a lower floor than it did before. It is then a copy,
+    /// or has been rolled back, and may lack more than the floor.
+    pub fn has_gone_back(&self) -> bool {
+        self.has_gone_back
+    }
+
+    /// Makes the bucket's floor cover `wanted`. A damaged one is replaced. Further calls need no read,
+    /// unless a swap is lost.
     pub async fn raise(
-        mut known: Option<Self>,
+        &mut self,
         bucket: &Bucket,
         name: &Name,
         wanted: Floor,
-    ) -> Result<Self, Error> {
+    ) -> Result<(), Error> {
         let key = paths::floor(name);
-        for _ in 0..MAX_SWAPS {
-            let saved = match known.take() {
-                Some(saved) => saved,
-                None => Self::read(bucket, name).await?,
-            };
-            if saved.floor.is_some_and(|floor| floor.covers(wanted)) {
-                return Ok(saved);
+        for lost_swaps in 0..MAX_SWAPS {
+            if self.tag.is_none() || lost_swaps > 0 {
+                self.read(bucket, name).await?;
             }
-            let floor = saved.floor.map_or(wanted, |floor| floor.merged(wanted));
-            match bucket.swap(&key, saved.tag.as_ref(), floor.encode(name)).await {
-                Swapped::Saved(tag) => return Ok(Self { floor: Some(floor), tag: Some(tag) }),
+            if self.floor.is_some_and(|floor| floor.covers(wanted)) {
+                return Ok(());
+            }
+            let floor = self.floor.map_or(wanted, |floor| floor.merged(wanted));
+            match bucket.swap(&key, self.tag.as_ref(), floor.encode(name)).await {
+                Swapped::Saved(tag) => {
+                    (self.floor, self.tag) = (Some(floor), Some(tag));
+                    return Ok(());
+                }
                 Swapped::NotSaved => {}
-                Swapped::Unknown(error) => return Err(unreachable(error)),
+                Swapped::Unknown(error) => {
+                    self.tag = None;
+                    return Err(unreachable(error));
+                }
             }
         }
         Err(unavailable("the floor keeps changing"))
     }
 
-    async fn read(bucket: &Bucket, name: &Name) -> Result<Self, Error> {
+    async fn read(&mut self, bucket: &Bucket, name: &Name) -> Result<(), Error> {
         let key = paths::floor(name);
-        let Some(object) = bucket.get(&key).await.map_err(unreachable)? else {
-            return Ok(Self::default());
+        let object = bucket.get(&key).await.map_err(unreachable)?;
+        let floor = match object.as_ref().map(|object| Floor::decode(&object.body, name)) {
+            Some(Ok(floor)) => Some(floor),
+            None | Some(Err(DecodeError::Damaged(_))) => None,
+            Some(Err(error)) => return Err(unreadable(&key, error)),
         };
-        let floor = match Floor::decode(&object.body, name) {
-            Ok(floor) => Some(floor),
-            Err(DecodeError::Damaged(_)) => None,
-            Err(error) => return Err(unreadable(&key, error)),
-        };
-        Ok(Self { floor, tag: Some(object.tag) })
+        self.has_gone_back |= floor.zip(self.floor).is_some_and(|(now, then)| !now.covers(then));
+        (self.floor, self.tag) = (floor, object.map(|object| object.tag));
+        Ok(())
     }
 }

@@ -48,6 +48,10 @@ pub struct Head {
     /// `contents` may be that recent, so a follower answers nothing until it has come this far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub applied: Option<Position>,
+    /// How far the [floor](crate::floor) showed the log to be stored when this was read. No owner
+    /// need have applied that much, so it only serves to notice a loss.
+    #[serde(skip)]
+    pub stored: Option<Position>,
     /// `None` before the namespace is created and after it is deleted.
     pub contents: Option<Contents>,
     /// The objects holding the receipts of the log before `position`, oldest first.
@@ -173,6 +177,7 @@ impl Head {
             generation: Generation::default(),
             position,
             applied: None,
+            stored: None,
             contents: None,
             receipts: vec![],
             checkpoint: None,
@@ -239,6 +244,11 @@ impl Head {
     /// The end of the log that this head shows to be applied.
     pub fn confirmed_end(&self) -> Position {
         self.applied.map_or(self.position, |applied| applied.max(self.position))
+    }
+
+    /// A log that ends before this has lost something.
+    pub fn stored_end(&self) -> Position {
+        self.confirmed_end().max(self.stored.unwrap_or(self.position))
     }
 
     /// Whether some epoch's log may hold, or may yet get, entries beyond the position.

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_bucket::Bucket;
+use freshet_bucket::{Bucket, Unreachable};
 use freshet_format::envelope;
 use freshet_host::{Host, Instant, Task};
 use freshet_model::Error;
@@ -126,10 +126,10 @@ impl Cluster {
         self.prove_at(self.shared.host.now() + self.trusted_lease(), incarnation, deadline).await
     }
 
-    /// Whether a proof for `incarnation` was in force at any time in the last `period`.
-    pub fn was_proved_within(&self, incarnation: Incarnation, period: Duration) -> bool {
-        let uptime = self.shared.host.now() - Instant::default();
-        self.shared.is_proved(incarnation, Instant::after_boot(uptime.saturating_sub(period)))
+    /// Whether a read that is sent after the call finds this process's latest pulse. If not, the
+    /// endpoint may lead to a copy of the bucket, and what was just written may be only there.
+    pub async fn is_on_same_store(&self) -> Result<bool, Unreachable> {
+        pulse::check(&self.shared).await
     }
 
     /// Waits for a proof that has not expired at the time `asked`.

@@ -5,7 +5,8 @@
 //! small object of its own, its *pulse*, and raises that once a second by compare-and-swap.
 //!
 //! The guarantee: a process stops for good within about a second on a store that holds an older pulse
-//! than it has saved. No request can tell a copy that is exactly current from the original.
+//! than it has saved. It also [reads](check) the pulse before it acknowledges a change, so it acknowledges
+//! none in that second. No request can tell a copy that is exactly current from the original.
 //!
 //! The object also shows which store the process runs on. See [`super::locality`].
 
@@ -14,6 +15,8 @@ use std::time::Duration;
 
 use freshet_bucket::{Bucket, Precondition, Tag, Unreachable};
 use freshet_format::envelope::{self, Stored};
+use freshet_host::Instant;
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +34,8 @@ const DELETE_LIMIT: Duration = Duration::from_secs(2);
 /// How many peers are asked about a missing pulse, and how long they have to answer.
 const MAX_ASKED: usize = 3;
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+/// Between the reads that changes wait for. With the bucket's time limit it bounds those in flight.
+const CHECK_SPACING: Duration = Duration::from_millis(10);
 const PULSES_PER_PAGE: usize = 100;
 
 #[derive(Serialize, Deserialize)]
@@ -53,8 +58,6 @@ pub(super) fn key(token: u64) -> String {
 pub(super) struct Pulse {
     /// Raised for each attempt, so that no two have the same bytes.
     sent: u64,
-    /// The highest count that the store is known to have held.
-    saved: u64,
     tag: Option<Tag>,
 }
 
@@ -87,26 +90,51 @@ impl Pulse {
         let when = self.tag.clone().map_or(Precondition::Absent, Precondition::Matches);
         let beat = envelope::encode(&Beat { count: self.sent, lease: shared.trusted_lease });
         if let Ok(tag) = shared.bucket.put_once(&key, beat, when).await {
-            (self.saved, self.tag) = (self.sent, Some(tag));
+            (shared.lock().0.pulse.saved, self.tag) = (self.sent, Some(tag));
             return Ok(());
         }
         // Most likely an attempt of ours was saved, and its reply was lost. A replica may refuse all writes.
+        let saved = shared.lock().0.pulse.saved;
         for _ in 0..READS_BEFORE_STOPPING {
             let Ok(found) = shared.bucket.get_once(&key).await else { return Ok(()) };
             let beat = found.as_ref().and_then(|it| envelope::decode::<Beat>(&it.body).ok());
             let is_sound = match &beat {
-                Some(beat) => beat.count >= self.saved,
+                Some(beat) => beat.count >= saved,
                 // Someone may have deleted it here, or left it out of a copy. Only peers can say which.
                 None => self.tag.is_none() || !is_apart_from_peers(shared).await,
             };
             if is_sound {
-                self.saved = beat.map_or(self.saved, |beat| beat.count);
+                shared.lock().0.pulse.saved = beat.map_or(saved, |beat| beat.count);
                 self.tag = found.map(|object| object.tag);
                 return Ok(());
             }
         }
         Err(WentBack)
     }
+}
+
+/// Whether a read that is sent after the call finds the latest pulse. Callers share reads, which overlap.
+pub(super) async fn check(shared: &Arc<Shared>) -> Result<bool, Unreachable> {
+    let read = {
+        let checks = &mut shared.lock().0.pulse;
+        let start = || shared.host.spawn(read_at(shared.clone(), checks.next_due)).shared();
+        checks.next.get_or_insert_with(start).clone()
+    };
+    read.await
+}
+
+async fn read_at(shared: Arc<Shared>, due: Instant) -> Result<bool, Unreachable> {
+    if shared.host.now() < due {
+        shared.host.sleep_until(due).await;
+    }
+    let saved = {
+        let (mut state, now) = shared.lock();
+        (state.pulse.next, state.pulse.next_due) = (None, now + CHECK_SPACING);
+        state.pulse.saved
+    };
+    let found = shared.bucket.get(&key(shared.first_token)).await?;
+    let beat = found.and_then(|it| envelope::decode::<Beat>(&it.body).ok());
+    Ok(beat.is_some_and(|beat| beat.count >= saved))
 }
 
 /// Whether a member that used to share our store cannot find what we write to it now.

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use bytes::Bytes;
-use freshet_bucket::{Bucket, Tag};
-use freshet_host::{Host, Instant, planted};
+use freshet_bucket::{Bucket, Tag, Unreachable};
+use freshet_host::{Host, Instant, Task, planted};
+use futures::future;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 
@@ -67,6 +68,17 @@ pub(super) struct State {
     pub(super) detector: Detector,
     pub(super) self_check: SelfCheck,
     pub(super) is_busy: bool,
+    pub(super) pulse: Checks,
+}
+
+/// What the readers of this process's pulse share.
+#[derive(Default)]
+pub(super) struct Checks {
+    /// The highest count that the store is known to have held.
+    pub(super) saved: u64,
+    /// The read that has yet to be sent, which a new caller may join.
+    pub(super) next: Option<future::Shared<Task<Result<bool, Unreachable>>>>,
+    pub(super) next_due: Instant,
 }
 
 /// Whether the store is still the one that the cluster runs on.
@@ -125,6 +137,7 @@ impl Shared {
             detector: Detector::default(),
             self_check: SelfCheck::default(),
             is_busy: false,
+            pulse: Checks::default(),
         };
         state.detector.on_view(&view, now);
         Arc::new(Self {

@@ -166,7 +166,7 @@ impl Prober {
     /// filled, that must have happened since we looked.
     async fn check_end(&self, head: &Head, end: Position) -> Result<(), Error> {
         let (context, name) = (self.knowledge.replica.context(), self.knowledge.replica.name());
-        if end < head.confirmed_end() && !is_filled(&context.bucket, name, end).await? {
+        if end < head.stored_end() && !is_filled(&context.bucket, name, end).await? {
             return Err(unavailable("the log ends before the head says that it does"));
         }
         Ok(())

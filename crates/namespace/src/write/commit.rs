@@ -8,8 +8,9 @@
 //! unknown. Even a seal does not prove otherwise, since the entry may have landed, been replayed by a
 //! successor and been collected before a slower successor sealed its slot.
 //!
-//! A bucket may also lose a seal. So an owner that has not seen itself in the roster lately does so
-//! before it takes an entry for committed: any successor then comes after the entry, and replays it.
+//! A bucket may also lose a seal or the entry itself, or be a copy. So a stored entry is applied only
+//! after a second round trip, in which the roster and the pulse are read and the floor is raised.
+//! Each entry waits for that in its own task, and those that wait together share the requests.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_bucket::{Bucket, Created};
+use freshet_cluster::NoProof;
 use freshet_host::{Lane, Task, planted, planted_cost};
 use freshet_model::{Error, WriteOutcome};
 use freshet_search::Chunk;
@@ -24,6 +26,7 @@ use freshet_storage::errors::{damaged, unavailable};
 use freshet_storage::head::Contents;
 use freshet_storage::log::{Entry, LOOKAHEAD_SLOTS, NameHash, Record};
 use freshet_storage::paths::Part;
+use freshet_storage::position::Position;
 use tokio::sync::{OwnedRwLockReadGuard, mpsc};
 
 use super::queue::Reply;
@@ -37,15 +40,12 @@ use crate::replica::{Committed, Update};
 use crate::state::{Documents, TailEntry};
 use crate::tenure::Tenure;
 
-/// Log PUTs in flight. At the default commit interval this rides out a PUT that takes a second.
+/// Entries that are sent and not applied. At the default commit interval this rides out a commit that takes a second.
 pub(super) const MAX_ENTRIES_IN_FLIGHT: usize = 24;
 const _: () = assert!(MAX_ENTRIES_IN_FLIGHT as u64 + 2 <= LOOKAHEAD_SLOTS);
 
 /// How long replies that wrote nothing wait for their proof.
 const PROOF_LIMIT: Duration = Duration::from_secs(10);
-
-/// The roster is read several times in this long, so only an owner that is cut off from it waits.
-const MAX_PROOF_AGE: Duration = Duration::from_secs(2);
 
 pub(super) type Replies = Vec<(Reply, Result<WriteOutcome, Error>)>;
 
@@ -94,13 +94,7 @@ pub(super) async fn run(
             reply_once_proved(tenure, commit.replies);
             continue;
         };
-        let applied = async {
-            let committed = append.await?;
-            let end = committed.entry.position.next();
-            Box::pin(apply(tenure, collector, committed)).await?;
-            tenure.floor.note_applied(end);
-            Ok::<_, Error>(())
-        };
+        let applied = async { Box::pin(apply(tenure, collector, append.await?)).await };
         if let Err(error) = tenure.share().scope(applied).await {
             // The replica must stop before anyone takes this entry for settled.
             tenure.replica.stop();
@@ -115,7 +109,8 @@ pub(super) async fn run(
     }
 }
 
-/// Replies drawn from state that write nothing obey the freshness rule, like queries.
+/// Replies drawn from state that write nothing obey the freshness rule, like queries. One may also
+/// acknowledge an earlier attempt, which was saved but never confirmed.
 fn reply_once_proved(tenure: &Arc<Tenure>, replies: Replies) {
     if replies.is_empty() {
         return;
@@ -127,7 +122,13 @@ fn reply_once_proved(tenure: &Arc<Tenure>, replies: Replies) {
         if planted("skipped-write-unproved") {
             return replies.into_iter().for_each(|(reply, result)| _ = reply.send(result));
         }
-        let proof = tenure.context.cluster.prove(tenure.incarnation, deadline).await;
+        let Context { host, cluster, .. } = &*tenure.context;
+        let (proof, confirmed) = futures::join!(
+            cluster.prove(tenure.incarnation, deadline),
+            host.until(deadline, tenure.confirm_saved()),
+        );
+        let confirmed = confirmed.ok().and_then(Result::ok).ok_or(NoProof::TimedOut);
+        let proof = proof.and(confirmed);
         for (reply, result) in replies {
             let _ = reply.send(proof.map_err(unavailable).and(result));
         }
@@ -171,29 +172,24 @@ async fn append(
     let stored = async {
         tenure.context.persist(|| collector.ensure_marker()).await?;
         collector.put_watched(|bucket| put(&tenure.context, bucket, &key, body)).await?;
-        if is_out_of_touch(&tenure) {
-            Box::pin(tenure.context.persist(|| prove_membership(&tenure))).await?;
-        }
-        Ok(())
+        Box::pin(confirm(&tenure, position)).await
     };
-    // Under the head from before our claim, a successor would not look for this entry.
-    let floor = tenure.context.persist(|| tenure.floor.wait_for(Some(tenure.first_revision)));
-    let ((), chunk, ()) = futures::try_join!(stored, chunk, floor)?;
+    let ((), chunk) = futures::try_join!(stored, chunk)?;
     Ok(Committed { entry, schema, chunk, written_at })
 }
 
-/// Whether we may have been replaced long enough ago for the bucket to have lost the seal since.
-fn is_out_of_touch(tenure: &Tenure) -> bool {
-    // This second fence would hide a fault in the first.
-    if planted("no-seal") || planted("collect-seals") || planted("seal-tried-once") {
-        return false;
+/// Waits until the stored entry at `position` may be applied.
+async fn confirm(tenure: &Tenure, position: Position) -> Result<(), Error> {
+    // These further fences would hide a fault in the first.
+    if planted("no-seal")
+        || planted("collect-seals")
+        || planted("seal-tried-once")
+        || planted("ack-out-of-order")
+    {
+        return Ok(());
     }
-    !tenure.context.cluster.was_proved_within(tenure.incarnation, MAX_PROOF_AGE)
-}
-
-async fn prove_membership(tenure: &Tenure) -> Result<(), Error> {
-    let Context { host, cluster, .. } = &*tenure.context;
-    cluster.prove(tenure.incarnation, host.now() + PROOF_LIMIT).await.map_err(unavailable)
+    tenure.floor.note_stored(position).await;
+    futures::try_join!(tenure.prove_unreplaced(), tenure.confirm_saved()).map(drop)
 }
 
 async fn put(context: &Context, bucket: Bucket, key: &str, body: Bytes) -> Result<(), Error> {
@@ -231,6 +227,5 @@ async fn apply(tenure: &Tenure, collector: &Collector, committed: Committed) -> 
     change_head(tenure, collector, &mut saved, creation).await?;
     drop(saved);
     // Should the head be damaged, listing goes by the floor.
-    tenure.await_floor(tenure.context.host.now() + PROOF_LIMIT).await;
-    Ok(())
+    tenure.confirm_saved().await
 }

@@ -176,12 +176,10 @@ impl Writer {
         context.host.detach(async move {
             let _ = done.send(swap(paused, change, receipt, &lost).await);
         });
-        match context.host.until(call.deadline, finished).await {
-            Ok(Ok(swapped)) => {
-                swapped?;
-                tenure.await_floor(call.deadline).await;
-                Ok(outcome)
-            }
+        let swapped = context.host.until(call.deadline, finished).await.ok().and_then(Result::ok);
+        swapped.ok_or_else(unsettled)??;
+        match context.host.until(call.deadline, Box::pin(tenure.confirm_saved())).await {
+            Ok(Ok(())) => Ok(outcome),
             _ => Err(unsettled().into()),
         }
     }

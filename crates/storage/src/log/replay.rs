@@ -90,7 +90,7 @@ impl Replay {
         skips_entries: bool,
     ) -> Result<Self, Error> {
         let starts = (from.epoch.0..head.epoch.0).map(|epoch| from.max(Epoch(epoch).start()));
-        let confirmed = head.confirmed_end();
+        let confirmed = head.stored_end();
         let read = |next: Position| async move {
             let (entries, is_last) = (Vec::new(), next.epoch.next() == head.epoch);
             let applied = if confirmed.epoch == next.epoch { confirmed } else { next };

@@ -93,7 +93,7 @@ impl Round<'_> {
     /// The head was read before the listing, so whatever it confirms was listed, or else collected.
     fn check_end(&mut self, end: Position, is_sealed: bool, shown: Position) -> Result<(), Error> {
         let is_too_soon = |confirmed| ends_too_soon(end, is_sealed, confirmed);
-        if !is_too_soon(self.head.confirmed_end()) && !is_too_soon(shown) {
+        if !is_too_soon(self.head.stored_end()) && !is_too_soon(shown) {
             return Ok(());
         }
         self.note(Part::Log(end), Err(lost_entry(self.name, end, is_sealed)))

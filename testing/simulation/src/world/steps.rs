@@ -196,6 +196,18 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
     }
 
+    /// Fails its reads and swaps of floors, likewise.
+    pub fn refuse_floors(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Floor];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: true })
+    }
+
+    /// Lets those take effect, and loses their replies, likewise.
+    pub fn lose_floor_replies(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Floor];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::After, fails: true })
+    }
+
     /// Holds back every read of a log entry by the process at `sender`, until the result is dropped.
     pub fn hold_log_reads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::LogRead];

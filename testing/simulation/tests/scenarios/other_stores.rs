@@ -74,13 +74,47 @@ fn a_node_whose_endpoint_comes_to_lead_to_an_old_copy_stops_and_is_replaced() {
     }
 }
 
+/// Leads the owner to a copy that is `age` old, and at once makes `change` there under a key. Says whether
+/// that or a resend was acknowledged.
+async fn change_a_copy_at_once(client: &Client, age: Duration, change: Operation) -> bool {
+    let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+    sleep(ms(10_000)).await;
+    let copy = storage.copy();
+    sleep(age).await;
+    storage.lead_to(owner, copy);
+    let attempt = async |delay| {
+        sleep(ms(delay)).await;
+        client.attempt(owner, NAME, &change, Some(1), ms(5_000)).await
+    };
+    let attempts = join_all([0, 200, 400, 600].map(attempt)).await;
+    client.fleet.kill(owner);
+    sleep(ms(1_000)).await;
+    storage.lead_to(owner, storage.objects.clone());
+    attempts.iter().any(is_answered)
+}
+
+#[test]
+fn no_write_is_acknowledged_in_the_first_second_on_a_copy() {
+    for lease in [ms(0), ms(1_000)] {
+        for change in [remove(1), Operation::Delete] {
+            tell(
+                |plan| plan.lease = lease,
+                async |client| {
+                    assert!(!change_a_copy_at_once(client, ms(2_000), change.clone()).await)
+                },
+            );
+        }
+    }
+}
+
+/// It gives the same reply to every request as the original would.
 #[test]
 #[should_panic(expected = "known bug endpoint_leads_to_copy")]
-fn no_write_is_acknowledged_in_the_first_second_on_a_copy() {
+fn nor_is_one_on_a_copy_that_is_exactly_current() {
     tell(
         |_| {},
         async |client| {
-            let is_lost = write_to_a_copy(client, ms(2_000), ms(0)).await;
+            let is_lost = change_a_copy_at_once(client, ms(0), remove(1)).await;
             assert!(!is_lost, "known bug endpoint_leads_to_copy: an acknowledged write is lost");
         },
     );

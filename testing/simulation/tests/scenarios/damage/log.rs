@@ -195,20 +195,34 @@ fn a_deposed_owner_acknowledges_nothing_although_the_seal_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known bug lost_seal")]
 fn nor_does_one_whose_clock_stood_still_meanwhile() {
-    assert!(!writes_through_a_lost_seal(ms(0), true), "known bug lost_seal");
+    assert!(!writes_through_a_lost_seal(ms(0), true));
 }
 
-/// The bucket is then exactly what it would be had the owner died before it sent the entry.
 #[test]
-#[should_panic(expected = "known bug lost_last_entry")]
 fn the_loss_of_an_entry_is_noticed_even_if_its_owner_died_as_it_acknowledged_it() {
     tell_afresh(async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 0..2).await;
         rig.kill_all();
         assert!(rig.replace(&slot(NAME, 1, 1), None).is_some());
+        rig.restart_node().await;
+        assert_eq!(rig.rows(NAME).await, Err(500));
+    });
+}
+
+/// The bucket is then exactly what it would be had the owner died before it sent the entry.
+#[test]
+#[should_panic(expected = "known bug lost_last_entry")]
+fn so_is_its_loss_together_with_every_object_that_mentions_it() {
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..1).await;
+        let older_floor = rig.world.storage.read(FLOOR);
+        rig.append(NAME, 1..2).await;
+        rig.kill_all();
+        assert!(rig.replace(&slot(NAME, 1, 1), None).is_some());
+        rig.replace(FLOOR, older_floor);
         rig.restart_node().await;
         let rows = rig.rows(NAME).await;
         assert!(rows == Err(500), "known bug lost_last_entry: {rows:?}");

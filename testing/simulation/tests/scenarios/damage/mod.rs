@@ -1,5 +1,6 @@
 //! When the bucket loses or spoils an object, requests get errors, and nothing else is destroyed.
 
+mod acknowledgments;
 mod every_object;
 mod heads;
 mod log;

@@ -1,0 +1,149 @@
+//! What must have happened, besides its PUT, before a change is acknowledged.
+
+use super::*;
+
+const FLOOR: &str = "floors/tenant";
+
+fn is_answered(attempt: &Attempt<Answer>) -> bool {
+    matches!(attempt, Attempt::Answered(_))
+}
+
+/// A successor seals the log at once, and only then waits for the lease to run out.
+#[test]
+fn a_lease_that_is_still_valid_does_not_make_up_for_a_lost_seal() {
+    let told = world::run(0, async |world| {
+        let mut plan = Plan::default();
+        (plan.indexers, plan.lease) = (0, ms(4_000));
+        let client = Client::new(Fleet::launch(&world, plan));
+        client.fleet.settle().await;
+        let (owner, other) = create(&client).await;
+        let _unaware = world.cut(Place::Roster, Place::Process(owner));
+        let _alone = world.sever(Place::Process(owner), Place::Processes);
+        let _kept_out = world.refuse_roster_swaps(owner);
+        world.evict(owner);
+        let (seal, removal) = (slot(NAME, 1, 1), remove(2));
+        let late_write = async {
+            world.wait_for(ms(5_000), || world.storage.read(&seal).is_some()).await.unwrap();
+            world.storage.overwrite(&seal, None);
+            let attempt = client.attempt(owner, NAME, &removal, None, ms(5_000)).await;
+            assert!(world.storage.read(&seal).is_some(), "the entry took the seal's place");
+            attempt
+        };
+        let (attempt, ()) = tokio::join!(late_write, succeed(&client, other, READ));
+        assert!(!is_answered(&attempt), "its successor never reads that entry");
+    });
+    told.unwrap();
+}
+
+#[test]
+fn while_the_floor_cannot_be_raised_changes_have_unknown_outcomes_and_queries_go_on() {
+    // The longer one outlasts the owner's patience.
+    for outage in [ms(0), ms(150_000)] {
+        tell(
+            |_| {},
+            async |client| {
+                let (owner, _) = create(client).await;
+                let refused = client.fleet.world.refuse_floors(owner);
+                for change in
+                    [Operation::SetReadOnly(true), Operation::SetReadOnly(false), remove(1)]
+                {
+                    let attempt = client.try_once(owner, NAME, change, ms(60_000)).await;
+                    assert!(matches!(attempt, Attempt::Unknown), "{attempt:?}");
+                    succeed(client, owner, READ).await;
+                }
+                sleep(outage).await;
+                drop(refused);
+                succeed(client, owner, remove(2)).await;
+            },
+        );
+    }
+}
+
+#[test]
+fn a_write_outlasts_lost_replies_about_its_floor() {
+    tell(
+        |_| {},
+        async |client| {
+            let (owner, _) = create(client).await;
+            let lost = client.fleet.world.lose_floor_replies(owner);
+            let recovery = async {
+                sleep(ms(5_000)).await;
+                drop(lost);
+            };
+            tokio::join!(succeed(client, owner, remove(1)), recovery);
+        },
+    );
+}
+
+/// The floor mentions the entry before its owner has applied it, so a read could go backwards.
+#[test]
+fn a_follower_shows_no_entry_that_only_the_floor_mentions() {
+    tell(
+        |plan| plan.indexers = 0,
+        async |client| {
+            let (fleet, world) = (&client.fleet, &client.fleet.world);
+            let (owner, follower) = create(client).await;
+            fleet.follow(follower, NAME, owner);
+            sleep(ms(2_000)).await;
+            let _lost = world.lose_floor_replies(owner);
+            let _must_probe = world.refuse_questions(follower);
+            let before = world.storage.read(FLOOR);
+            client.try_once(owner, NAME, remove(1), ms(1_000)).await;
+            assert_ne!(world.storage.read(FLOOR), before);
+            for _ in 0..2 {
+                client.try_follower(follower, NAME, READ, ms(1_000)).await;
+            }
+            succeed(client, owner, READ).await;
+        },
+    );
+}
+
+#[test]
+fn an_owner_that_finds_its_log_and_floor_rolled_back_acknowledges_no_more() {
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..1).await;
+        let older_floor = rig.world.storage.read(FLOOR);
+        rig.append(NAME, 1..2).await;
+        rig.replace(&slot(NAME, 1, 1), None);
+        rig.replace(FLOOR, older_floor);
+        assert_eq!(rig.try_write(NAME, &[2], &[], None).await, 500);
+    });
+}
+
+#[test]
+fn a_floor_that_is_lost_or_damaged_under_its_owner_fails_no_write() {
+    tell(
+        |_| {},
+        async |client| {
+            let (storage, (owner, _)) = (&client.fleet.world.storage, create(client).await);
+            for body in [None, Some(Bytes::from("damaged"))] {
+                storage.overwrite(FLOOR, body.clone());
+                succeed(client, owner, upsert(client, [1], 0)).await;
+                assert_ne!(storage.read(FLOOR), body);
+            }
+        },
+    );
+}
+
+#[test]
+fn waiting_entries_share_swaps_of_the_floor_and_the_log_stays_pipelined() {
+    tell_afresh(async |rig| {
+        rig.kill_indexer();
+        rig.append(NAME, 0..1).await;
+        rig.world.storage.take_requests();
+        let write = async |id: u64| {
+            sleep(ms(5 * id)).await;
+            let began = rig.world.now();
+            rig.write(NAME, &[id], &[]).await;
+            rig.world.now() - began
+        };
+        let slowest = join_all((0..900).map(write)).await.into_iter().max().unwrap();
+        let requests = rig.world.storage.take_requests();
+        let puts = |part| {
+            requests.iter().filter(|it| it.verb == Verb::Put && it.key.contains(part)).count()
+        };
+        assert!(slowest < ms(700), "a turn and three round trips: {slowest:?}");
+        assert!(puts("/log/") >= 90 && puts(FLOOR) <= 45, "{} swaps", puts(FLOOR));
+    });
+}
