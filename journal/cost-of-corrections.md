@@ -93,12 +93,13 @@ This is from the code and from each bug's page, and was not timed unless it says
 |---|--:|--:|
 | Before the corrections, with a lease | $14,800 | $14,800 |
 | Pulses of 11 processes | $140 | $140 |
-| Floors: a PUT for each of 20 lone writes a second, and one a second for the steady writer | $270 | $270 |
+| Floors: a PUT for each of 20 lone writes a second, and 6.5 a second for the steady writer | $340 | $340 |
+| Reads of pulses, for 42 entries a second | $40 | $40 |
 | Receipts: two PUTs for each lone write, if an SDK sends it | $520 | $520 |
 | Five claims a second, and the search for stray objects | $120 | $120 |
-| The roster: 95 more GETs a second on nine nodes | $890 | |
-| **In all, if queries go to namespaces of the mean size** | **about $16,700** | **about $15,900** |
-| In all, if every query goes to a namespace of a million rows | about $27,900 | about $26,000 |
+| The roster: 95 more GETs a second on nine nodes, or with a lease about 310 in all for writes | $890 | $320 |
+| **In all, if queries go to namespaces of the mean size** | **about $16,800** | **about $16,300** |
+| In all, if every query goes to a namespace of a million rows | about $28,000 | about $26,400 |
 
 The mean namespace has 133,000 rows. At 1.5 times the CPU, a query there takes 2 ms with its forwarding, and the load calls for 93 cores where it called for 64. That is six nodes, and memory
 already calls for nine. At five times the CPU it calls for 298 cores, or 19 nodes. Both apply the search's factor to all of a query's CPU but its forwarding, and neither has been run.

@@ -25,12 +25,29 @@ in the same way, and so does a resend that gets an earlier attempt's answer.
 **What remains cannot be noticed.** If the entry is lost and the floor goes back too, the bucket holds exactly what it would had the owner died before sending the entry, and then the shorter log is the right one.
 A third object would only move the limit to the loss of those three.
 
+The case that first showed the bug passes on a development build.
+
 ## Cost
 
 A write takes two round trips where it took one, and up to three if an earlier swap of the floor is under way. Google's store takes one write a second to a key, so there a write that closely follows another
 waits up to a second more. That was not measured.
 
-A namespace that is written without pause makes one PUT of its floor in each round trip, where it made one a second.
+Measured with one node and no indexer, on an emulated bucket at 100-200 ms and a busy machine, in one run each. Before is a release build of `2ccaaba`, and after is a development build with the fix.
+Requests are those of the whole run, the node's five idle reads a second included.
+
+| | Before: `--lease 0`; `--lease 1s` | After: `--lease 0`; `--lease 1s` |
+|---|--:|--:|
+| 15 lone writes in 20 s: p50, ms | 164; 187 | 311; 336 |
+| The slowest, ms | 211; 208 | 380; 373 |
+| PUTs | 50; 47 | 46; 47 |
+| GETs | 99; 97 | 275; 286 |
+| 100 writes a second for 10 s: p50, ms | 197; 190 | 479; 439 |
+| p99, ms | 344; 254 | 693; 608 |
+| PUTs | 236; 238 | 280; 293 |
+| GETs | 55; 54 | 996; 1,085 |
+
+So a lone write makes about 12 more GETs, and a namespace that is written without pause about 5.5 more PUTs and 100 more GETs a second. Most of those GETs are of the roster, which a node
+reads at most 100 times a second for all its writes and queries. The log takes as many entries a second as before.
 
 ## Attempts to break it
 
