@@ -1,6 +1,6 @@
 # Signs before the codes, and corrections after them
 
-[docs/vector-index.md](../docs/vector-index.md) describes the result. `search` is `cargo run --release -p freshet-bench --example search --`. "Chunks" are 1.08 million real pieces of text at 256
+Both have since been removed, because they [made an answer depend on the caches](bugs/paging.md). `search` is `cargo run --release -p freshet-bench --example search --`. "Chunks" are 1.08 million real pieces of text at 256
 dimensions, with questions as queries. The machine's load average was 20 to 90, so one run's time varied twofold. Times are therefore given only as ratios of builds that took turns or ran side by side.
 Counts are exact. The options that lost were tried by changing the constants of `build.rs`, `scorer.rs`, `probe.rs` and `frontier.rs` by hand.
 

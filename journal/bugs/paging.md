@@ -2,8 +2,8 @@
 
 - **Status:** partly fixed
 - **Harm:** wrong answer
-- **Test:** `pages_neither_repeat_nor_skip_a_row` in `crates/search/tests/search/paging.rs`
-- **Left:** If a namespace is cached or evicted between two pages, or they are answered by nodes that cache different parts of it, or an audit raises the effort, a row can still repeat or be skipped. `pages_repeat_no_row_though_the_namespace_is_cached_between_them` is expected to fail.
+- **Test:** `pages_neither_repeat_nor_skip_a_row`, `pages_repeat_no_row_though_the_namespace_is_cached_between_them` and `pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached` in `crates/search/tests/search/paging.rs`
+- **Left:** If audits find a namespace's recall under its target, and raise one replica's effort, two pages that were searched with different efforts can still share or skip a row. A `recall_target` of 0.98 or more is never raised. `pages_repeat_no_row_though_the_effort_is_raised_between_them` is expected to fail.
 
 ## How it showed
 
@@ -13,18 +13,26 @@ Five pages of ten repeated a row for 67 of 500 queries on real passages, with no
 
 Each page was cut by position from a search for `offset + limit` rows. A deeper search finds rows that the last one missed, which shifts the others.
 
+The caches changed the answer too, in three ways. *Signs* and *corrections*, which were coarser and finer codes, ruled rows out only when they were cached. Rows that were in memory were measured
+before those that were not. And a search of few rows became exact only if it had waited for its filter.
+
 ## Fix
 
-A page has the nearest rows of its search that the earlier pages did not have. It works out the three pages before it one by one, and takes one search for all before those. Corrections that are in memory are now used however long the shortlist is, since leaving them out made a deeper search miss rows that a shallower one had found.
+Each row has a [standing](../../crates/vector/src/standing.rs): its distance, or the least radius at which its code lets it be measured, if that is greater. A search returns the rows of least standing, and a page
+is cut from that order and then sorted by distance. The standing depends on the row, the query and the effort, and not on the depth or on what else was measured. So pages of any sizes make up one search.
+
+Signs and corrections are no longer written or read. A search of up to 64 rows is always exact. Under `limit.per`, every page makes the same searches.
 
 ## Cost
 
-A page with an offset takes up to five searches and a look-up. A row of a later page can be nearer than one of an earlier page.
+Counted in `freshet-costs`, a warm search without a filter scores 4.2 times as many codes, where it had read the signs of those rows, at a half or a third of the size. One of long vectors measures 24 rows in full where it measured 14,
+which takes 24 reads of the disk for 14, or 13 GETs for 6. A page with an offset takes one search, and a row of it can be nearer than one of an earlier page. `limit.per` under `ANN` starts with 32 rows whatever the limit, and doubles that.
+
+New segments are smaller by their signs and corrections. Those of earlier builds keep them, and the caches hold them, until a merge rewrites the segment.
 
 ## What failed
 
-A ranking that depends on neither depth nor caching would have to do without signs and corrections, which are used only when they are cached. That would be about three times the cost of every warm search, and was not built.
+The first fix worked out the three pages before a page by searching again. It took five searches, could not know the sizes of the earlier pages, and left the caches' part.
 
-## Attempts to break it
-
-Five sequences of page sizes were tried on noise and on near copies, with and without `limit.per`, for 80 queries each. One sequence of changing sizes repeated a row among copies for 3 queries. After the fix of [lucky_estimates](lucky_estimates.md) it did for none of 300. It is still possible in principle, since a page cannot know the sizes of the earlier ones. A later page of a large cold namespace [can run out of time](long_cold_query.md). Its script exits with 0 on a release build of `551b806`.
+A first page cannot be told from any other query. If it can have a row or lack it, no later page is right for both cases. So pages are safe from audits only if audits never change a search: either every search
+makes the greatest effort, or a target that is missed stays missed. Neither was built, since audits are meant to raise the effort.

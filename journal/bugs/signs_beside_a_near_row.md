@@ -14,7 +14,7 @@ Signs were allowed half of their typical error, which counted on the doubling th
 
 ## Fix
 
-Signs are always allowed at least as many deviations as codes.
+Signs are always allowed at least as many deviations as codes. They have since been [removed](paging.md).
 
 ## Cost
 

@@ -18,15 +18,12 @@ use crate::mapping::MappingPages;
 use crate::paged_array::PagedArray;
 use crate::points::{Points, map_tasks};
 use crate::rotation::Rotation;
-use crate::signs::Signs;
 use crate::{home, kmeans};
 
 /// Codes up to this size go in the front, which saves a cold query a round trip.
 const MAX_FRONT_CODE_BYTES: u64 = 4 << 20;
 /// How many blocks of codes are encoded before they are written, to bound memory.
 const BLOCKS_AT_ONCE: usize = 128;
-/// A long vector has signs for this many dimensions. Their error depends on that number alone.
-const LONG_VECTOR_SIGNS: u16 = 256;
 /// One part in this many of a segment's rows is too few to decide how the others are coded.
 const SLIVER_DIVISOR: usize = 50;
 
@@ -113,9 +110,8 @@ impl<'a> IndexBuilder<'a> {
             centroids_offset: 0,
             codes_offset: 0,
             signs_offset: None,
-            sign_dimensions: None,
             corrections_offset: None,
-            correction_error: 0.0,
+            sign_dimensions: None,
             centroid_width: Some(centroid_width(&points, &clusters, width)),
             record_offset: 0,
             mapping: None,
@@ -170,16 +166,6 @@ impl<'a> IndexBuilder<'a> {
         self.directory.mapping = Some(MappingPages::write(&rows, writer));
     }
 
-    /// Writes what a search can do without, if that would make the index much larger. It is for
-    /// long vectors, whose codes have one bit a dimension.
-    pub fn write_detail(&mut self, writer: &mut BlockWriter) {
-        if self.directory.width == Width::One {
-            self.write_corrections(writer);
-            self.directory.sign_dimensions = Some(LONG_VECTOR_SIGNS);
-            self.write_signs(writer);
-        }
-    }
-
     /// Writes what every query needs.
     pub fn write_front(&mut self, writer: &mut BlockWriter) {
         self.write_centroids(writer);
@@ -192,9 +178,6 @@ impl<'a> IndexBuilder<'a> {
     pub fn write_back(mut self, writer: &mut BlockWriter) -> Directory {
         if !self.codes_in_front() {
             self.write_codes(writer);
-        }
-        if self.directory.width == Width::Two {
-            self.write_signs(writer);
         }
         self.directory
     }
@@ -236,25 +219,6 @@ impl<'a> IndexBuilder<'a> {
         }
     }
 
-    fn write_corrections(&mut self, writer: &mut BlockWriter) {
-        self.directory.corrections_offset = Some(writer.offset());
-        let (array, mut typical) =
-            (self.directory.corrections().expect("it has their offset"), 0.0);
-        for corrections in self.in_blocks(array, Self::correct) {
-            typical += corrections.total_error / self.order.len() as f32;
-            array.write_block(corrections.rows().bytes, writer);
-        }
-        self.directory.correction_error = typical;
-    }
-
-    fn write_signs(&mut self, writer: &mut BlockWriter) {
-        self.directory.signs_offset = Some(writer.offset());
-        let array = self.directory.signs().expect("it has their offset");
-        for signs in self.in_blocks(array, Self::take_signs) {
-            array.write_block(&signs.bytes, writer);
-        }
-    }
-
     /// What `encode` makes of the rows of each block of `array`.
     fn in_blocks<T: Send>(
         &self,
@@ -281,34 +245,6 @@ impl<'a> IndexBuilder<'a> {
             });
         });
         (codes, radii)
-    }
-
-    /// The corrections of `rows`. Their codes are written later, so it works those out too.
-    fn correct(&self, rows: Range<u32>) -> Codes {
-        let mut codes = Codes::with_capacity(self.directory.code_shape(), rows.len());
-        let mut corrections = Codes::with_capacity(self.directory.correction_shape(), rows.len());
-        let (mut point, mut error) = (Vec::new(), Vec::new());
-        self.for_each_residual(rows, |residual, centroid, _| {
-            centroid.clone_into(&mut point);
-            floats::add_scaled(&mut point, residual, 1.0);
-            residual.clone_into(&mut error);
-            codes.push(residual, |_, scale, odd| {
-                floats::add_scaled(&mut error, odd, -scale);
-                corrections.push_correction(&error, scale, &point);
-                0.0
-            });
-        });
-        corrections
-    }
-
-    /// The signs of the rows that these `words` of a bitmap cover.
-    fn take_signs(&self, words: Range<u32>) -> Signs {
-        let rows = words.start * 64..words.end.saturating_mul(64).min(self.directory.rows());
-        let mut signs = Signs::with_capacity(self.directory.sign_dimensions(), rows.len());
-        self.for_each_residual(rows, |residual, centroid, extra| {
-            signs.push(residual, centroid, extra)
-        });
-        signs
     }
 
     /// Visits each of `rows` with its residual, its centroid, and what is [added](Frame::place) to its

@@ -111,42 +111,22 @@ impl Codes {
         let squared_length = floats::dot(residual, residual);
         let is_coded = squared_length >= NEGLIGIBLE_LENGTH * NEGLIGIBLE_LENGTH;
         let unit = is_coded.then(|| unit(self.shape.width, residual, squared_length));
-        let scale = |odd: &[f32]| squared_length / floats::dot(residual, odd);
-        self.push_in_units(residual, unit, scale, |scale, odd| bias(squared_length, scale, odd));
-    }
-
-    /// Appends the [correction](crate::refine) of the row at `point`, whose code of this `scale` has
-    /// this `error`. Its four levels share out evenly the space between two of the code's.
-    pub fn push_correction(&mut self, error: &[f32], scale: f32, point: &[f32]) {
-        let unit = scale / 4.0;
-        let bias = |scale: f32, odd: &[f32]| 2.0 * scale * floats::dot(point, odd);
-        self.push_in_units(error, (unit > 0.0).then_some(unit), |_| unit, bias);
-    }
-
-    /// Appends `values`, rounded to odd multiples of `unit`. Without a unit they count as zero.
-    fn push_in_units(
-        &mut self,
-        values: &[f32],
-        unit: Option<f32>,
-        scale: impl FnOnce(&[f32]) -> f32,
-        bias: impl FnOnce(f32, &[f32]) -> f32,
-    ) {
         let (width, code_bytes) = (self.shape.width, self.shape.code_bytes());
         let start = self.bytes.len();
         self.bytes.resize(start + code_bytes, 0);
         let scale = unit.map_or(0.0, |unit| {
             let (top, code) = (width.top() as f32, &mut self.bytes[start..]);
-            let fields = values.chunks(code_bytes).zip(self.odd.chunks_mut(code_bytes));
+            let fields = residual.chunks(code_bytes).zip(self.odd.chunks_mut(code_bytes));
             for ((values, odd), shift) in fields.zip((0..).step_by(width as usize)) {
                 floats::round_to_field(values, unit, top, shift, odd, code);
             }
-            let scale = scale(&self.odd);
-            let error = floats::squared_error(values, &self.odd, scale).sqrt() / scale;
+            let scale = squared_length / floats::dot(residual, &self.odd);
+            let error = floats::squared_error(residual, &self.odd, scale).sqrt() / scale;
             self.worst_error = self.worst_error.max(error);
             self.total_error += error;
             scale
         });
-        let factors = Factors { bias: bias(scale, &self.odd), scale };
+        let factors = Factors { bias: bias(squared_length, scale, &self.odd), scale };
         self.bytes.extend_from_slice(factors.as_bytes());
     }
 

@@ -23,8 +23,7 @@ use zerocopy::FromBytes;
 use crate::frame::Frame;
 use crate::groups::Groups;
 use crate::kernels::MAX_DIMENSIONS;
-use crate::kernels::sieve::PAIR_DIMENSIONS;
-use crate::kernels::{CodeLayout, Width, sieve};
+use crate::kernels::{CodeLayout, Width};
 use crate::mapping::{Mapping, MappingPages};
 use crate::paged_array::PagedArray;
 use crate::rotation::Rotation;
@@ -33,7 +32,6 @@ use crate::rotation::Rotation;
 const CODE_BLOCK_BYTES: usize = 320 << 10;
 /// About the least that a disk reads, since a selective filter leaves a row or two in a cluster.
 const CODE_PIECE_BYTES: usize = 4 << 10;
-/// Corrections are read for single rows.
 const CORRECTION_PIECE_BYTES: usize = 1 << 10;
 const _: () = assert!(CODE_PIECE_BYTES <= CODE_BLOCK_BYTES);
 
@@ -68,18 +66,14 @@ pub struct Directory {
     pub(crate) groups: Groups,
     pub(crate) centroids_offset: u64,
     pub(crate) codes_offset: u64,
-    /// Where the [signs](crate::signs) start, if it has any.
+    /// Where an earlier build's [unused arrays](Self::unused_blocks) start, if it has them.
     #[serde(default)]
     pub(crate) signs_offset: Option<u64>,
+    #[serde(default)]
+    pub(crate) corrections_offset: Option<u64>,
     /// The dimensions that have signs, if they are fewer than those of the codes.
     #[serde(default)]
     pub(crate) sign_dimensions: Option<u16>,
-    /// Where the [corrections](crate::refine) start, if it has any, and the typical length of the
-    /// error that they leave, in units of their scale.
-    #[serde(default)]
-    pub(crate) corrections_offset: Option<u64>,
-    #[serde(default)]
-    pub(crate) correction_error: f32,
     /// The width of the centroids' codes, which is a byte if it does not say.
     #[serde(default)]
     pub(crate) centroid_width: Option<Width>,
@@ -99,14 +93,6 @@ impl Directory {
 
     pub(crate) fn code_shape(&self) -> CodeLayout {
         CodeLayout::new(self.width, self.frame.center.len())
-    }
-
-    pub(crate) fn correction_shape(&self) -> CodeLayout {
-        CodeLayout::new(Width::Two, self.code_shape().dimensions())
-    }
-
-    pub(crate) fn sign_dimensions(&self) -> usize {
-        self.sign_dimensions.map_or(self.code_shape().dimensions(), usize::from)
     }
 
     /// How far an error of unit length moves an estimate for each unit of distance, at so many
@@ -162,18 +148,21 @@ impl Directory {
             .in_pieces(CODE_PIECE_BYTES)
     }
 
-    pub(crate) fn corrections(&self) -> Option<PagedArray> {
-        let row_bytes = self.correction_shape().row_bytes();
-        let array =
-            PagedArray::new(self.corrections_offset?, self.rows(), row_bytes, CODE_BLOCK_BYTES);
-        Some(array.in_pieces(CORRECTION_PIECE_BYTES))
-    }
-
-    /// The array whose every row has the signs of 64 of the segment's: one word of a bitmap.
-    pub(crate) fn signs(&self) -> Option<PagedArray> {
-        let word_bytes = sieve::word_bytes(self.sign_dimensions());
-        let words = self.rows().div_ceil(64);
-        Some(PagedArray::new(self.signs_offset?, words, word_bytes, CODE_BLOCK_BYTES))
+    /// Earlier builds also wrote coarser and finer codes: *signs* and *corrections*. No search reads
+    /// them, since its answer would then depend on whether they are cached (journal/bugs/paging.md).
+    fn unused_blocks(&self) -> Vec<BlockRef> {
+        let dimensions = self.code_shape().dimensions();
+        let signs = self.signs_offset.map(|offset| {
+            let row_bytes =
+                self.sign_dimensions.map_or(dimensions, usize::from) / 8 + size_of::<u32>();
+            PagedArray::new(offset, self.rows().div_ceil(64), 64 * row_bytes, CODE_BLOCK_BYTES)
+        });
+        let corrections = self.corrections_offset.map(|offset| {
+            let row_bytes = CodeLayout::new(Width::Two, dimensions).row_bytes();
+            PagedArray::new(offset, self.rows(), row_bytes, CODE_BLOCK_BYTES)
+                .in_pieces(CORRECTION_PIECE_BYTES)
+        });
+        signs.iter().chain(&corrections).flat_map(PagedArray::blocks).collect()
     }
 }
 
@@ -186,8 +175,6 @@ pub struct Index {
     pub(crate) directory: Directory,
     pub(crate) centroids: PagedArray,
     pub(crate) codes: PagedArray,
-    pub(crate) signs: Option<PagedArray>,
-    pub(crate) corrections: Option<PagedArray>,
     pub(crate) rows: Arc<RowTable>,
 }
 
@@ -200,17 +187,11 @@ impl Index {
     ) -> Result<Self, Damaged> {
         let Directory { frame, starts, code_error, inner_radii, outer_radii, .. } = &directory;
         let dimensions = directory.code_shape().dimensions();
-        let signs_fit = (1..=dimensions).contains(&directory.sign_dimensions())
-            && directory.sign_dimensions().is_multiple_of(PAIR_DIMENSIONS);
-        let corrections_fit = directory.correction_shape().dimensions() == dimensions
-            && (0.0..f32::INFINITY).contains(&directory.correction_error);
         let is_valid = (1..=MAX_DIMENSIONS).contains(&frame.center.len())
             && frame.center.iter().all(|value| value.is_finite())
             && (0.0..f32::INFINITY).contains(code_error)
             && directory.worst_code_error.is_none_or(|worst| (0.0..f32::INFINITY).contains(&worst))
             && directory.centroid_shape().dimensions() == dimensions
-            && (directory.signs_offset.is_none() || signs_fit)
-            && (directory.corrections_offset.is_none() || corrections_fit)
             && starts.first() == Some(&0)
             && starts.last() == Some(&rows.rows())
             && directory.record_offset.is_multiple_of(VECTOR_ALIGNMENT)
@@ -225,15 +206,18 @@ impl Index {
             return Err(Damaged::new("inconsistent vector directory"));
         }
         let (centroids, codes) = (directory.centroids(), directory.codes());
-        let (signs, corrections) = (directory.signs(), directory.corrections());
-        Ok(Self { object, centroids, codes, signs, corrections, rows, directory })
+        Ok(Self { object, centroids, codes, rows, directory })
     }
 
     /// Its blocks, those that queries need most first.
     pub fn blocks(&self) -> Vec<BlockRef> {
         let mapping = self.directory.mapping.iter().flat_map(MappingPages::blocks);
-        let optional = self.signs.iter().chain(&self.corrections).flat_map(PagedArray::blocks);
-        self.centroids.blocks().chain(mapping).chain(self.codes.blocks()).chain(optional).collect()
+        self.centroids
+            .blocks()
+            .chain(mapping)
+            .chain(self.codes.blocks())
+            .chain(self.directory.unused_blocks())
+            .collect()
     }
 
     /// How its order differs from that of the segment's rows, if it does.

@@ -33,15 +33,14 @@ mod points;
 mod probe;
 mod ranking;
 mod recycled;
-mod refine;
 mod regions;
 mod rerank;
 mod rotation;
 mod row_counts;
 mod scorer;
 mod shortlist;
-mod signs;
 mod spans;
+mod standing;
 mod tail;
 mod target;
 #[cfg(test)]

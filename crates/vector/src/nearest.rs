@@ -22,8 +22,8 @@ enum Stage {
     /// Scanning the full vectors of the segments that codes will not do for.
     Exact(ExactScan),
     Probe(Probe),
-    /// With the radius within which the probe took the answer to lie.
-    Rerank(Rerank, f32),
+    /// With the cutoff within which the probe took the answer to lie.
+    Rerank(Rerank, Cutoff),
     /// Last, so that the segments' answer lets it skip nearly every row.
     Tail,
     Done(Result<(), Damaged>),
@@ -70,17 +70,18 @@ impl Nearest {
     pub fn cost(&self, segment_rows: u64, tail_rows: u64) -> Duration {
         const BYTES_PER_NANOSECOND: u64 = 10;
         let (dimensions, count) = (self.best.query.0.len() as u64, self.best.count as u64);
-        let (sifted_rows, full_rows) = if self.exact {
+        let (scored_rows, full_rows) = if self.exact {
             (0, segment_rows)
         } else {
             (segment_rows, (4 * count).min(segment_rows + tail_rows))
         };
-        let sign_bytes = sifted_rows * (dimensions.min(256) / 8 + 4);
-        let bytes = sign_bytes + (tail_rows + 4 * full_rows) * (dimensions + 16);
+        let code_bytes = scored_rows * (dimensions / 4 + 8);
+        let bytes = code_bytes + (tail_rows + 4 * full_rows) * (dimensions + 16);
         Duration::from_nanos(bytes / BYTES_PER_NANOSECOND)
     }
 
-    /// The nearest `count` candidates, and any that tie with the last, by ascending distance.
+    /// The `count` candidates of least [standing](Neighbor::standing), and any that tie with the last in
+    /// that and in distance. They come by ascending distance.
     ///
     /// Call it again after [`ReadError::Missing`], but not after it has succeeded.
     /// A search that reads many full vectors calls [`Reader::unpin_all`] as it goes.
@@ -167,19 +168,19 @@ impl Nearest {
                         .collect();
                     *is_approximate = !probe::is_exact(&targets);
                     match probe.run(&targets, best.count, *effort)? {
-                        Probed::Shortlist { entries, assumed_radius } => {
-                            Stage::Rerank(Rerank::new(entries), assumed_radius)
+                        Probed::Shortlist { entries, assumed } => {
+                            Stage::Rerank(Rerank::new(entries), assumed)
                         }
                         Probed::WindowOver => continue,
                     }
                 }
-                Stage::Rerank(rerank, assumed_radius) => {
+                Stage::Rerank(rerank, assumed) => {
                     rerank.run(|segment| parts.segments[segment as usize].0, best, reader)?;
-                    if best.radius() > *assumed_radius {
-                        let cutoff = Cutoff::of_measured(best);
-                        Stage::Probe(Probe::again(cutoff, rerank.entries(), reader))
-                    } else {
+                    let cutoff = Cutoff::of_measured(best);
+                    if assumed.covers(cutoff) {
                         Stage::Tail
+                    } else {
+                        Stage::Probe(Probe::again(cutoff, rerank.entries(), reader))
                     }
                 }
                 Stage::Tail => return Ok(()),

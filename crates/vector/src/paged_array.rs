@@ -84,10 +84,6 @@ impl PagedArray {
         Ok(Piece { number, rows: first_row..first_row + rows, place })
     }
 
-    pub fn row_bytes(&self) -> usize {
-        self.row_bytes as usize
-    }
-
     /// The size of all the rows together.
     pub fn payload_bytes(&self) -> u64 {
         u64::from(self.rows) * u64::from(self.row_bytes)

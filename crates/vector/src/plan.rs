@@ -26,7 +26,6 @@ const LIST_LEEWAY: usize = 4;
 /// What a step's items are. The kinds are scored in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
-    /// [Signs](crate::signs) could rule out a row that equals the query, so they are not used on these.
     NearestClusters,
     /// All the matches of a segment that has few.
     Rows,

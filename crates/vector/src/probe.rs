@@ -14,7 +14,6 @@ use freshet_format::{ReadError, Reader};
 
 use crate::effort::Effort;
 use crate::plan::{Cursor, Plan};
-use crate::refine::refine;
 use crate::scorer::{Scorer, Tally};
 use crate::shortlist::{Cutoff, Entry};
 use crate::target::Target;
@@ -63,15 +62,13 @@ struct Progress {
     next: Cursor,
     /// The first item whose codes have not been asked for, while those before it are being fetched.
     window_end: Option<Cursor>,
-    /// The shortlist, while it waits to be refined.
-    listed: Option<Vec<Entry>>,
 }
 
 /// How far a search has come, if it lacks no block.
 pub enum Probed {
     /// The rows that are likely to be nearest: at least as many as were asked for, or all there are.
-    /// The others were ruled out on the assumption that the answer lies within `assumed_radius`.
-    Shortlist { entries: Vec<Entry>, assumed_radius: f32 },
+    /// The others were ruled out on the assumption that the answer lies within `assumed`.
+    Shortlist { entries: Vec<Entry>, assumed: Cutoff },
     /// It has let go of a window of codes. Run it again with new targets, since these still hold them.
     WindowOver,
 }
@@ -96,7 +93,7 @@ impl Probe {
         effort: Effort,
     ) -> Result<Probed, ReadError> {
         if targets.is_empty() {
-            return Ok(Probed::Shortlist { entries: Vec::new(), assumed_radius: f32::INFINITY });
+            return Ok(Probed::Shortlist { entries: Vec::new(), assumed: Cutoff::NONE });
         }
         let fixed = self.second_pass.as_ref().map(|pass| pass.cutoff);
         let progress = self.progress.get_or_insert_with(|| {
@@ -106,28 +103,19 @@ impl Probe {
             progress.window_end = None;
             progress
         });
-        if progress.listed.is_none() && !progress.score(targets)? {
+        if !progress.score(targets)? {
             return Ok(Probed::WindowOver);
         }
-        let Progress { tally, listed, .. } = &mut **progress;
-        let entries = listed.get_or_insert_with(|| tally.shortlist.finish());
-        let is_refined = refine(targets, entries, tally.deviations)?;
-        let mut entries = listed.take().expect("it has just been set");
-        let mut assumed_radius = tally.shortlist.cutoff().radius;
-        if is_refined {
-            tally.shortlist.reset(count, fixed);
-            tally.shortlist.extend(entries.into_iter());
-            entries = tally.shortlist.finish();
-            assumed_radius = assumed_radius.min(tally.shortlist.cutoff().radius);
-        }
+        let shortlist = &mut progress.tally.shortlist;
+        let (mut entries, mut assumed) = (shortlist.finish(), shortlist.cutoff());
         if let Some(pass) = &self.second_pass {
             entries.retain(|it| pass.tried.binary_search(&(it.segment, it.row)).is_err());
-            assumed_radius = f32::INFINITY;
+            assumed = Cutoff::NONE;
         }
         let is_small =
             |it: &Progress| it.tally.capacity().max(it.plan.capacity()) <= MAX_KEPT_ITEMS;
         SPARE.set(self.progress.take().filter(|progress| is_small(progress)));
-        Ok(Probed::Shortlist { entries, assumed_radius })
+        Ok(Probed::Shortlist { entries, assumed })
     }
 }
 

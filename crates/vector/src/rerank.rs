@@ -121,9 +121,11 @@ fn offer<'a>(
             }
         }
         for (entry, row, index, record) in loaded.iter().flatten() {
-            // Judged again, so that the answer does not depend on where batches and waves end.
+            // The rows before it may have tightened the bound.
             if Cutoff::of_measured(best).admits(entry) {
-                best.offer(Part::Segment(entry.segment), *row, index.floats(record, &mut widened))?;
+                let (part, vector) =
+                    (Part::Segment(entry.segment), index.floats(record, &mut widened));
+                best.offer_with(entry.floors(), part, *row, vector)?;
             }
         }
     }

@@ -9,8 +9,6 @@ thread_local! {
 /// Running totals of the rows that searches have looked at.
 #[derive(Clone, Copy, Debug)]
 pub struct RowCounts {
-    /// Rows whose distance was estimated roughly, from their signs.
-    pub sifted: u64,
     /// Rows and centroids whose distance was estimated from their codes.
     pub scored: u64,
     /// Of those, the centroids.
@@ -21,7 +19,7 @@ pub struct RowCounts {
 
 impl RowCounts {
     /// No work at all.
-    pub const NONE: Self = Self { sifted: 0, scored: 0, centroids: 0, reranked: 0 };
+    pub const NONE: Self = Self { scored: 0, centroids: 0, reranked: 0 };
 
     /// The totals since the calling thread started.
     pub fn of_this_thread() -> Self {
@@ -31,7 +29,6 @@ impl RowCounts {
     /// What has been added since the totals were `earlier`.
     pub fn since(self, earlier: Self) -> Self {
         Self {
-            sifted: self.sifted - earlier.sifted,
             scored: self.scored - earlier.scored,
             centroids: self.centroids - earlier.centroids,
             reranked: self.reranked - earlier.reranked,

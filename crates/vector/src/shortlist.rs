@@ -6,6 +6,7 @@
 //! unlucky estimate would lose all of it.
 
 use crate::ranking::least;
+use crate::standing::Floors;
 use crate::top_k::TopK;
 
 /// How many times its uncertainty an estimate is raised by before it may push other rows out. The
@@ -44,6 +45,19 @@ impl Entry {
         estimate + self.slack + CAUTION * self.uncertainty * estimate.sqrt()
     }
 
+    /// The least radii of the answer's last row, and of its first, at which it is
+    /// [admitted](Cutoff::admits).
+    pub fn floors(&self) -> Floors {
+        let estimate = f64::from(self.estimate - self.slack);
+        // The positive root of `r (r + uncertainty) = estimate`.
+        let root = |uncertainty: f32| {
+            let half = f64::from(uncertainty) / 2.0;
+            if estimate > 0.0 { estimate / ((half * half + estimate).sqrt() + half) } else { 0.0 }
+        };
+        let wide = root(MEASURED_FIRST_UNCERTAINTIES * self.uncertainty);
+        Floors { usual: root(self.uncertainty), beside_first: wide }
+    }
+
     /// A key that orders entries by their estimates.
     fn order(&self) -> u32 {
         self.estimate.max(f32::MIN_POSITIVE).to_bits()
@@ -60,13 +74,16 @@ pub struct Cutoff {
 }
 
 impl Cutoff {
+    /// It admits every row.
+    pub const NONE: Self = Self::of_estimates(f32::INFINITY, f32::INFINITY);
+
     /// The cutoff that the rows measured so far allow.
     pub fn of_measured(best: &TopK) -> Self {
         let (radius, nearest_radius) = (best.radius(), best.nearest_radius());
         Self { radius, nearest_radius, first_uncertainties: MEASURED_FIRST_UNCERTAINTIES }
     }
 
-    fn of_estimates(radius: f32, nearest_radius: f32) -> Self {
+    const fn of_estimates(radius: f32, nearest_radius: f32) -> Self {
         Self { radius, nearest_radius, first_uncertainties: ESTIMATED_FIRST_UNCERTAINTIES }
     }
 
@@ -76,6 +93,11 @@ impl Cutoff {
         let first = nearest_radius * (nearest_radius + first_uncertainties * entry.uncertainty);
         let estimate = entry.estimate - entry.slack;
         radius.is_infinite() | (estimate <= last) | (estimate <= first)
+    }
+
+    /// Whether this cutoff of estimates has let through every entry that a `measured` one admits.
+    pub fn covers(self, measured: Self) -> bool {
+        measured.radius <= self.radius && measured.nearest_radius <= self.nearest_radius
     }
 
     /// Every entry that it admits is within this many times its uncertainty of `radius`.
@@ -106,7 +128,7 @@ impl Shortlist {
     pub fn reset(&mut self, count: usize, fixed: Option<Cutoff>) {
         self.count = count;
         self.least.clear();
-        self.cutoff = fixed.unwrap_or(Cutoff::of_estimates(f32::INFINITY, f32::INFINITY));
+        self.cutoff = fixed.unwrap_or(Cutoff::NONE);
         self.is_fixed = fixed.is_some();
         self.entries.clear();
         self.prune_at = MIN_PRUNED_ENTRIES;

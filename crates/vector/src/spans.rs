@@ -16,24 +16,11 @@ pub struct Spans {
     clusters: Vec<Range<u32>>,
     /// For each, where its words end. Once its rows are listed, where those do.
     ends: Vec<u32>,
-    /// For each, how many candidates it has.
-    matches: Vec<u32>,
     /// The number of each word in the segment's bitmap. A word that two clusters share comes twice.
     numbers: Vec<u32>,
-    pub words: Vec<u64>,
+    words: Vec<u64>,
     /// For each word and for their end, how many bits are set before it.
     before: Vec<u32>,
-}
-
-/// One cluster's candidates.
-pub struct Span<'a> {
-    pub words: &'a [u64],
-    /// Where those start in the segment's bitmap, and among the batch's words.
-    pub first_word: u32,
-    pub place: usize,
-    /// How many rows the cluster has, and how many candidates.
-    pub rows: u32,
-    pub matches: u32,
 }
 
 impl Spans {
@@ -70,24 +57,10 @@ impl Spans {
             start = end as usize;
         }
         self.before.resize(self.words.len() + 1, 0);
-        self.matches.resize(self.ends.len(), 0);
-        runs::count_bits(&self.words, &self.ends, &mut self.before, &mut self.matches);
         filled
     }
 
-    /// Each cluster, after [`Self::fill`].
-    pub fn each(&self) -> impl Iterator<Item = Span<'_>> {
-        let mut start = 0;
-        self.clusters.iter().zip(&self.ends).zip(&self.matches).map(
-            move |((rows, &end), &matches)| {
-                let place = std::mem::replace(&mut start, end as usize);
-                let (words, first_word) = (&self.words[place..end as usize], rows.start / 64);
-                Span { words, first_word, place, rows: rows.len() as u32, matches }
-            },
-        )
-    }
-
-    /// Sets `rows` to those whose bits are still set.
+    /// Sets `rows` to the candidates.
     pub fn list(&mut self, rows: &mut Vec<u32>) {
         rows.clear();
         list_scattered_bits(&self.words, &self.numbers, &mut self.before, rows);

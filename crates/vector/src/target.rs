@@ -8,7 +8,6 @@ use freshet_format::{Block, Damaged, ReadError, Reader, Record, Round, Tier};
 use crate::candidates::{Candidates, list_range};
 use crate::codes::RoundedQuery;
 use crate::index::Index;
-use crate::kernels::sieve::{Sieve, Tables};
 use crate::kernels::{Batch, CodeLayout, CodeRows, runs};
 use crate::paged_array::PagedArray;
 use crate::recycled::Recycled;
@@ -21,9 +20,7 @@ pub struct Target<'a> {
     /// Roughly how many those are.
     pub matches: usize,
     pub query: RoundedQuery,
-    /// The query as signs are scored against it, once any are.
-    tables: OnceCell<Tables>,
-    /// Each block of codes is looked up at most once. Those of the signs follow them.
+    /// Each block of codes is looked up at most once.
     blocks: Vec<OnceCell<CodeBlock<'a>>>,
     pub reader: &'a Reader,
 }
@@ -34,7 +31,7 @@ enum CodeBlock<'a> {
     Whole(Cow<'a, Block>),
     /// It is on disk, and its pieces are looked up as they are needed. `None` has been asked for.
     InPieces(Box<[OnceCell<Option<Record<'a>>>]>),
-    /// It has been asked for, unless it has signs.
+    /// It has been asked for.
     Missing,
 }
 
@@ -55,16 +52,9 @@ impl<'a> Target<'a> {
             best.query_scale,
             &mut point,
         );
-        let sign_blocks = index.signs.map_or(0, |signs| signs.block_count());
-        let blocks = vec![OnceCell::new(); index.codes.block_count() + sign_blocks];
+        let blocks = vec![OnceCell::new(); index.codes.block_count()];
         let matches = candidates.estimate() as usize;
-        Self { segment, index, candidates, matches, query, tables: OnceCell::new(), blocks, reader }
-    }
-
-    pub fn tables(&self) -> &Tables {
-        self.tables.get_or_init(|| {
-            Tables::new(self.query.weights(), self.index.directory.sign_dimensions())
-        })
+        Self { segment, index, candidates, matches, query, blocks, reader }
     }
 
     /// Appends the distance of the centroid of each of `clusters`, which never descend.
@@ -165,37 +155,6 @@ impl<'a> Target<'a> {
             })?;
         }
         round.finish()
-    }
-
-    /// Adds to `sieve` the rows that are set in `words`, which start at the segment's `first_word`
-    /// and at `place` in the bitmap that will be sifted. Rows whose signs are not in memory are left out.
-    #[inline]
-    pub fn gather_signs<'t>(
-        &'t self,
-        (first_word, mut words): (u32, &[u64]),
-        (place, distance): (usize, f32),
-        sieve: &mut Sieve<'t>,
-    ) {
-        let Some(array) = &self.index.signs else { return };
-        let mut word = first_word;
-        while !words.is_empty() {
-            let around = array.rows_around(word);
-            let length = words.len().min((around.end - word) as usize);
-            let run = words.split_off(..length).expect("it is within the words");
-            let cell = &self.blocks[self.index.codes.block_count() + array.block_number(word)];
-            if let CodeBlock::Whole(block) = cell.get_or_init(|| self.look_up_signs(array, word)) {
-                let tiles = &block[(word - around.start) as usize * array.row_bytes()..];
-                sieve.push(tiles, run, place + (word - first_word) as usize, distance);
-            }
-            word += length as u32;
-        }
-    }
-
-    #[cold]
-    fn look_up_signs(&self, array: &PagedArray, word: u32) -> CodeBlock<'a> {
-        // A search can do without signs, so it does without damaged ones too.
-        let found = array.block_of(word).and_then(|at| self.reader.find(self.index.object, at));
-        found.ok().flatten().map_or(CodeBlock::Missing, CodeBlock::Whole)
     }
 
     /// Finds the block that holds the code of `row`, or decides how to ask for it.

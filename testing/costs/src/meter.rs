@@ -26,7 +26,6 @@ impl Meter {
         let mut totals = std::mem::take(&mut *self.0.lock());
         totals.insert("allocations", allocated.count_total);
         totals.insert("allocated_bytes", allocated.bytes_total);
-        totals.insert("rows_sifted", rows.sifted - rows_before.sifted);
         totals.insert("rows_scored", rows.scored - rows_before.scored);
         totals.insert("rows_reranked", rows.reranked - rows_before.reranked);
         let totals = totals.into_iter().filter(|(_, total)| *total > 0);

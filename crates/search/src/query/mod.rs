@@ -10,7 +10,6 @@ mod highlight;
 mod lookup;
 mod nearest;
 mod ordered;
-mod pages;
 mod rows;
 mod scope;
 mod scored;
@@ -32,11 +31,10 @@ use self::groups::Groups;
 pub use self::lookup::TestedRows;
 use self::nearest::ByDistance;
 use self::ordered::ByField;
-use self::pages::Pages;
 use self::rows::{Reading, ResultPage};
 use self::scope::Scope;
 use self::scored::{ByScore, text_nanos};
-use self::staged::{Staged, Stages};
+use self::staged::Staged;
 use crate::Snapshot;
 use crate::predicate::{Prepared, Test};
 use crate::scan::Window;
@@ -71,7 +69,7 @@ enum Work {
     Aggregates(Aggregates),
     Groups(Box<Groups>),
     /// A ranking that takes several simpler searches, the one in progress, and the effort for the rest.
-    Staged(Box<(Box<dyn Stages>, Search, Effort)>),
+    Staged(Box<(Staged, Search, Effort)>),
     /// Attributes to compute, the search for the rows, and those once it has found them.
     Computing(Box<(Computing, Search, Option<Vec<Row>>)>),
     /// No rows are asked for, or the namespace has no vectors to rank.
@@ -93,7 +91,6 @@ impl Search {
     /// Plans `query`.
     pub fn new(snapshot: Snapshot, query: Query) -> Self {
         let (schema, segments) = (snapshot.schema(), snapshot.live_segments().len());
-        let is_approximate = query.approximated().is_some();
         // Work that makes searches of its own takes the filter for those.
         let mut filter = query.filter;
         let work = match query.output {
@@ -110,12 +107,9 @@ impl Search {
                 Work::Computing(Box::new((computing, search, None)))
             }
             Output::Rows { ranking, offset, limit, projection } => {
-                let page = ResultPage { offset, limit, projection };
+                let page = ResultPage { offset, limit, projection, needs_sorting: false };
                 match ranking {
                     _ if limit == 0 => Work::Nothing,
-                    _ if offset > 0 && is_approximate => {
-                        Self::stage(&snapshot, Pages::new(ranking, filter.take(), page))
-                    }
                     Ranking::Nearest { attribute, vector, exact } => {
                         if let Some(present) =
                             schema.vector(attribute).and_then(|it| it.filter_for_presence())
@@ -146,9 +140,9 @@ impl Search {
         Self { scope: Scope::new(snapshot, filter), work, is_approximate: false }
     }
 
-    fn stage(snapshot: &Snapshot, staged: impl Stages + 'static) -> Work {
+    fn stage(snapshot: &Snapshot, staged: Staged) -> Work {
         let first = Self::new(snapshot.clone(), staged.query());
-        Work::Staged(Box::new((Box::new(staged), first, Effort::LEAST)))
+        Work::Staged(Box::new((staged, first, Effort::LEAST)))
     }
 
     /// Sets how hard an approximate search tries, before it is run.
@@ -271,7 +265,8 @@ impl Search {
             Work::Computing(work) => return Self::compute(work, scope, reader).map(Answer::Rows),
             Work::Reading(reading) => return reading.run(scope, reader).map(Answer::Rows),
             Work::Nearest(search, page) => {
-                let ranked = search.run(scope, reader)?;
+                let ranked;
+                (ranked, page.needs_sorting) = search.run(scope, reader)?;
                 self.is_approximate = search.is_approximate();
                 (ranked, page)
             }
@@ -291,7 +286,7 @@ impl Search {
     }
 
     fn run_stages(
-        (staged, search, effort): &mut (Box<dyn Stages>, Self, Effort),
+        (staged, search, effort): &mut (Staged, Self, Effort),
         is_approximate: &mut bool,
         scope: &Scope,
         reader: &Reader,

@@ -31,6 +31,7 @@ pub(super) struct ByDistance {
     count: usize,
     exact: bool,
     waited_for_filter: bool,
+    has_counted_matches: bool,
     tail: Option<TailMatches>,
 }
 
@@ -44,7 +45,16 @@ impl ByDistance {
         exact: bool,
     ) -> Option<Self> {
         let nearest = Nearest::new(schema.vector(attribute)?, query.clone(), count, exact);
-        Some(Self { nearest, attribute, query, count, exact, waited_for_filter: false, tail: None })
+        Some(Self {
+            nearest,
+            attribute,
+            query,
+            count,
+            exact,
+            waited_for_filter: false,
+            has_counted_matches: false,
+            tail: None,
+        })
     }
 
     pub fn set_effort(&mut self, effort: Effort) {
@@ -59,13 +69,27 @@ impl ByDistance {
         self.nearest.cost(segment_rows, tail_rows)
     }
 
-    pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Ranked>, ReadError> {
-        let found = self.with_parts(scope, reader, Nearest::run)?;
-        let rows = found.into_iter().map(|Neighbor { part, row, distance }| {
+    /// The rows in order of [standing](Neighbor::standing), and whether that differs from the order
+    /// of their distances.
+    pub fn run(
+        &mut self,
+        scope: &mut Scope,
+        reader: &Reader,
+    ) -> Result<(Vec<Ranked>, bool), ReadError> {
+        let mut found = self.with_parts(scope, reader, Nearest::run)?;
+        let is_reordered = found.iter().any(|it| it.standing != it.distance);
+        if is_reordered {
+            found.sort_by_key(Neighbor::rank);
+        }
+        let rows = found.into_iter().map(|found @ Neighbor { part, row, distance, .. }| {
             let part = place_among_all(part, self.attribute, &scope.snapshot);
-            (distance, Place { part, row }, Some(Measure::Single((distance as f32).min(f32::MAX))))
+            (
+                found.rank(),
+                Place { part, row },
+                Some(Measure::Single((distance as f32).min(f32::MAX))),
+            )
         });
-        Ok(rank(rows).collect())
+        Ok((rank(rows).collect(), is_reordered))
     }
 
     /// The part of [`Self::run`] that comes before the tail.
@@ -109,7 +133,7 @@ impl ByDistance {
         let live = snapshot.live_segments();
         let matches = selections.iter().zip(live).map(|(selection, live)| selection.matches(live));
         let matches: BySegment<Matches<'_>> = matches.collect::<Result<_, _>>()?;
-        if std::mem::take(&mut self.waited_for_filter) {
+        if !std::mem::replace(&mut self.has_counted_matches, true) {
             self.skip_codes(snapshot, &matches, reader);
         }
         let segments = with_indexes(snapshot, self.attribute, &matches)?;
@@ -139,15 +163,18 @@ impl ByDistance {
         Some(())
     }
 
-    /// After a round spent on the filter, skips the round of codes if so few rows match that all
-    /// their full vectors and documents can be fetched instead.
+    /// Makes the search exact if so few rows match that all their full vectors can be fetched, which
+    /// spares a cold one the round of codes. A warm one does the same, or it could find other rows.
     fn skip_codes(&mut self, snapshot: &Snapshot, matches: &[Matches<'_>], reader: &Reader) {
-        let few = |count: fn(&Matches<'_>) -> u32| {
-            matches.iter().map(|matches| u64::from(count(matches))).sum::<u64>() <= 4 * FEW_ROWS
+        let total = |count: fn(&Matches<'_>) -> u32| {
+            matches.iter().map(|matches| u64::from(count(matches))).sum::<u64>()
         };
         let Some(attribute) = snapshot.schema().vector(self.attribute) else { return };
-        if few(|matches| matches.estimate()) && few(|matches| matches.count()) {
-            self.nearest = Nearest::new(attribute, self.query.clone(), self.count, true);
+        if total(|it| it.estimate()) > 4 * FEW_ROWS || total(|it| it.count()) > FEW_ROWS {
+            return;
+        }
+        self.nearest = Nearest::new(attribute, self.query.clone(), self.count, true);
+        if self.waited_for_filter {
             let vector = Projection { vectors: vec![self.attribute], ..Projection::default() };
             for (matches, segment) in matches.iter().zip(0..) {
                 for row in matches.to_list() {

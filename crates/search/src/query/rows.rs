@@ -181,12 +181,22 @@ pub(super) fn rank<T: PartialEq>(
     })
 }
 
+/// Puts rows that were chosen by another order into that of their distances, with ties by id.
+pub(super) fn sort_by_distance(rows: &mut [Row]) {
+    let bits = |row: &Row| row.distance.map(|it| it.to_f64().to_bits());
+    rows.sort_by(|left, right| {
+        (bits(left), &left.document.id).cmp(&(bits(right), &right.document.id))
+    });
+}
+
 /// The part of a ranking that a query returns.
 #[derive(Default)]
 pub(super) struct ResultPage {
     pub offset: usize,
     pub limit: usize,
     pub projection: Projection,
+    /// Whether its rows are chosen by another order than that of their distances.
+    pub needs_sorting: bool,
 }
 
 impl ResultPage {
@@ -201,6 +211,7 @@ pub(super) struct Reading {
     /// The page's indexes in `ranked`.
     wanted: Range<usize>,
     projection: Projection,
+    needs_sorting: bool,
     /// The ties that the page's ends cut through, whose ids decide which rows are on it.
     cut_ties: Option<Documents>,
     page: Option<Documents>,
@@ -214,11 +225,12 @@ impl Reading {
             .map(|index| ranked.get(index).map(|it| it.rank).filter(|rank| *rank < index));
         let tied = (0..ranked.len()).filter(|index| cut.contains(&Some(ranked[*index].rank)));
         let cut_ties = Some(Documents::new(&ranked, tied));
-        Self { ranked, wanted, projection: page.projection, cut_ties, page: None }
+        let ResultPage { projection, needs_sorting, .. } = page;
+        Self { ranked, wanted, projection, needs_sorting, cut_ties, page: None }
     }
 
     pub fn run(&mut self, scope: &mut Scope, reader: &Reader) -> Result<Vec<Row>, ReadError> {
-        let Self { ranked, wanted, projection, cut_ties, page } = self;
+        let Self { ranked, wanted, projection, needs_sorting, cut_ties, page } = self;
         if let Some(ties) = cut_ties {
             let by_id =
                 ties.run(ranked, &Projection::default(), scope, reader).inspect_err(|_| {
@@ -240,6 +252,10 @@ impl Reading {
         let documents = page.run(ranked, projection, scope, reader)?.into_iter();
         let row =
             |(Ranked { distance, .. }, document)| Row { distance, ..Row::new(document, None) };
-        Ok(documents.map(row).collect())
+        let mut rows = Vec::from_iter(documents.map(row));
+        if *needs_sorting {
+            sort_by_distance(&mut rows);
+        }
+        Ok(rows)
     }
 }

@@ -11,22 +11,13 @@ use freshet_governor::release;
 use freshet_model::request::limits::MAX_QUERY_ROWS;
 use freshet_model::{Field, Filter, Id, Output, Projection, Query, Ranking, Row, Scalar};
 
-use super::rows::ResultPage;
+use super::rows::{ResultPage, sort_by_distance};
 
 /// A limit on groups first asks for this many times the rows that it needs, and at least the least.
 const FIRST_SURPLUS: usize = 2;
 const LEAST_ROWS_ASKED: usize = 32;
 /// It then asks for twice as many each time, up to this.
 const MOST_ROWS_ASKED: usize = FIRST_SURPLUS * MAX_QUERY_ROWS;
-
-/// An answer that takes several searches, one after another.
-pub(super) trait Stages: Send {
-    /// What to ask next.
-    fn query(&self) -> Query;
-
-    /// Takes in the rows that [`Self::query`] returned, and gives the answer if that is now known.
-    fn absorb(&mut self, found: Vec<Row>) -> Option<Vec<Row>>;
-}
 
 pub(super) struct Staged {
     page: ResultPage,
@@ -72,7 +63,10 @@ impl Staged {
         filter: Option<Filter>,
         page: ResultPage,
     ) -> Self {
-        let asked = page.end().saturating_mul(FIRST_SURPLUS).max(LEAST_ROWS_ASKED);
+        // Approximate searches of other depths or filters find other rows. So every page of such a
+        // ranking makes the same ones, and only stops sooner or later.
+        let needed = if is_approximate(&ranking) { 0 } else { page.end() };
+        let asked = needed.saturating_mul(FIRST_SURPLUS).max(LEAST_ROWS_ASKED);
         let (counts, kept) = (BTreeMap::new(), BTreeSet::new());
         let rule = PerGroup { ranking, fields: fields.clone(), limit, asked, counts, kept };
         Self::new(fields, Rule::PerGroup(rule), filter, page)
@@ -86,10 +80,9 @@ impl Staged {
         projection.widen(fields);
         Self { page, projection, filters: Vec::from_iter(filter), rows: Vec::new(), rule }
     }
-}
 
-impl Stages for Staged {
-    fn query(&self) -> Query {
+    /// What to ask next.
+    pub fn query(&self) -> Query {
         let (ranking, limit) = match &self.rule {
             Rule::SortKeys(keys) => {
                 let (field, descending) = keys[0];
@@ -103,7 +96,8 @@ impl Stages for Staged {
         Query { filter, output: Output::Rows { ranking, offset: 0, limit, projection } }
     }
 
-    fn absorb(&mut self, found: Vec<Row>) -> Option<Vec<Row>> {
+    /// Takes in the rows that [`Self::query`] returned, and gives the answer if that is now known.
+    pub fn absorb(&mut self, found: Vec<Row>) -> Option<Vec<Row>> {
         let needed = self.page.end() - self.rows.len();
         let found_bytes = resident_bytes(&found);
         let (rows, narrowing) = match &mut self.rule {
@@ -117,15 +111,11 @@ impl Stages for Staged {
             self.filters.push(narrowing);
             return None;
         }
-        if let Rule::PerGroup(PerGroup { ranking: Ranking::Nearest { exact: false, .. }, .. }) =
-            self.rule
-        {
-            // A later approximate search may have found a nearer row than an earlier one did.
-            let order =
-                |row: &Row| (row.distance.map(|it| it.to_f64().to_bits()), row.document.id.clone());
-            self.rows.sort_by_cached_key(order);
-        }
         let mut rows = self.rows.split_off(self.page.offset.min(self.rows.len()));
+        if matches!(&self.rule, Rule::PerGroup(rule) if is_approximate(&rule.ranking)) {
+            // A later search may have found a nearer row than an earlier one did.
+            sort_by_distance(&mut rows);
+        }
         if !rows.is_empty() && self.lacks_some_of_the_page() {
             let mut ids = Vec::from_iter(rows.iter().map(|row| row.document.id.0.clone()));
             ids.sort_unstable();
@@ -137,9 +127,7 @@ impl Stages for Staged {
         rows.iter_mut().for_each(|row| self.page.projection.trim(&mut row.document));
         Some(rows)
     }
-}
 
-impl Staged {
     fn lacks_some_of_the_page(&self) -> bool {
         let (wanted, read) = (&self.page.projection, &self.projection);
         wanted.vectors != read.vectors
@@ -155,8 +143,12 @@ impl Staged {
     }
 }
 
+fn is_approximate(ranking: &Ranking) -> bool {
+    matches!(ranking, Ranking::Nearest { exact: false, .. })
+}
+
 /// What reading `rows` was charged.
-pub(super) fn resident_bytes(rows: &[Row]) -> u64 {
+fn resident_bytes(rows: &[Row]) -> u64 {
     rows.iter().map(|row| row.document.resident_bytes()).sum()
 }
 
@@ -210,9 +202,9 @@ impl PerGroup {
                 return (rows, None);
             }
         }
-        // It asked for more rows than the answer holds, so some group has just filled up. Only an
+        // Once it has asked for more rows than an answer holds, some group has just filled up. Only an
         // index that disagrees with its rows could make that untrue, and must not cause a loop.
-        let is_all = is_all || filled.is_empty();
+        let is_all = is_all || filled.is_empty() && self.asked >= MOST_ROWS_ASKED;
         self.asked = self.asked.max(MOST_ROWS_ASKED.min(self.asked.saturating_mul(2)));
         (rows, (!is_all).then(|| Filter::Not(Box::new(Filter::Or(filled)))))
     }

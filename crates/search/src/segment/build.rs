@@ -78,8 +78,6 @@ pub(super) fn build(
     let mut writer = BlockWriter::new(object);
     writer.reserve(generous_size(schema, &stored));
     let table = indexes.vectors.write_rows(&mut writer);
-    let detail_offset = writer.offset();
-    indexes.vectors.write_detail(&mut writer);
     let index_offset = writer.offset();
     let table = table.finish(&mut writer);
     indexes.write_front(&mut writer);
@@ -99,7 +97,7 @@ pub(super) fn build(
         bytes: writer.offset(),
         rows,
         tombstones: directory.tombstones.end().ordinal,
-        detail_offset: (detail_offset < index_offset).then_some(detail_offset),
+        detail_offset: None,
         index_offset,
         directory: directory_block,
         front: front::choose(

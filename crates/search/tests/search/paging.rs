@@ -4,10 +4,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use freshet_format::Reader;
 use freshet_model::{
-    Document, Id, Metric, Output, Precision, Query, Ranking, Scalar, ScalarType, Schema, Vector,
-    VectorAttribute, VectorId,
+    Document, Field, Filter, Id, Metric, Output, Precision, Query, Ranking, Scalar, ScalarType,
+    Schema, Vector, VectorAttribute, VectorId,
 };
+use freshet_search::{Effort, Search};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -38,7 +40,15 @@ fn table(copies: u64) -> Table {
 
 fn page(table: &Table, memory: &Arc<Memory>, number: u64, start: usize, size: usize) -> Vec<Id> {
     let (attribute, vector) = (VectorId::FIRST, vector(number));
-    let mut query: Query = rows(None, Ranking::Nearest { attribute, vector, exact: false }, size);
+    page_of(
+        table,
+        memory,
+        rows(None, Ranking::Nearest { attribute, vector, exact: false }, size),
+        start,
+    )
+}
+
+fn page_of(table: &Table, memory: &Arc<Memory>, mut query: Query, start: usize) -> Vec<Id> {
     if let Output::Rows { offset, .. } = &mut query.output {
         *offset = start;
     }
@@ -78,13 +88,87 @@ fn the_last_page_is_short_and_those_after_it_are_empty() {
 }
 
 #[test]
-#[should_panic(expected = "known bug paging")]
 fn pages_repeat_no_row_though_the_namespace_is_cached_between_them() {
     let table = table(1);
     let (cold, warm) = (table.fronts(), Arc::new(table.objects.blocks.clone()));
     for number in 0..1000 {
         let (first, second) =
             (page(&table, &cold, number, 0, 10), page(&table, &warm, number, 10, 10));
-        assert!(second.iter().all(|id| !first.contains(id)), "known bug paging: query {number}");
+        assert!(second.iter().all(|id| !first.contains(id)), "query {number}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug paging")]
+fn pages_repeat_no_row_though_the_effort_is_raised_between_them() {
+    let table = table(1);
+    let memory = Arc::new(table.objects.blocks.clone());
+    for number in 0..1000 {
+        let (attribute, vector) = (VectorId::FIRST, vector(number));
+        let mut query = rows(None, Ranking::Nearest { attribute, vector, exact: false }, 10);
+        let first = page_of(&table, &memory, query.clone(), 0);
+        if let Output::Rows { offset, .. } = &mut query.output {
+            *offset = 10;
+        }
+        let mut search = Search::new(table.snapshot.clone(), query);
+        search.set_effort(Effort::FULL);
+        let second = search.run(&Reader::new(memory.clone())).unwrap().into_rows();
+        assert!(second.iter().all(|row| !first.contains(&row.document.id)), "known bug paging");
+    }
+}
+
+/// Long and short vectors, with and without near copies, in two segments and the tail.
+fn mixed_table(dimensions: u32, copies: u64) -> Table {
+    let attribute = VectorAttribute::new("vector", dimensions, Precision::F32, Metric::Cosine);
+    let mut table = Table::new(Schema::new(ScalarType::Uint, vec![attribute], vec![]));
+    let document = |id: u64| {
+        let (original, jitter) = (vector(id % (ROWS / copies)), vector(ROWS + id));
+        let pairs = original.0.iter().zip(jitter.0.iter());
+        let near = pairs.map(|(it, jitter)| it + jitter / 100.0).take(dimensions as usize);
+        let vectors = [Vector(near.collect())].into_iter().collect();
+        Document { id: Id(Scalar::Uint(id)), vectors, attributes: Vec::new() }
+    };
+    for ids in [0..4500, 4500..ROWS - 100, ROWS - 100..ROWS] {
+        table.fold_all();
+        table.write(ids.map(document).collect(), Vec::new());
+    }
+    table
+}
+
+#[test]
+fn pages_of_any_sizes_make_up_one_search_whatever_each_finds_cached() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(1);
+    for (dimensions, copies) in [(DIMENSIONS, 1), (DIMENSIONS, 12), (128, 1)] {
+        let table = mixed_table(dimensions, copies);
+        let memories = [0.0, 0.5, 0.9, 1.0].map(|share| {
+            let mut memory = table.objects.blocks.clone();
+            memory.retain(|key, _| (key.offset % 1009) as f64 / 1009.0 < share);
+            Arc::new(memory)
+        });
+        for number in 0..120 {
+            let vector = Vector(vector(2 * ROWS + number).0[..dimensions as usize].into());
+            let mut ranking = Ranking::Nearest { attribute: VectorId::FIRST, vector, exact: false };
+            if number % 5 == 0 {
+                ranking = Ranking::PerGroup {
+                    ranking: ranking.into(),
+                    fields: vec![Field::Id],
+                    limit: 1,
+                };
+            }
+            let step = [None, None, Some(3), Some(30), Some(100), None][number as usize % 6];
+            let ids = |step| (0..ROWS).step_by(step).map(Scalar::Uint).collect();
+            let filter = step.map(|step| Filter::In(Field::Id, ids(step)));
+            let query = |size| rows(filter.clone(), ranking.clone(), size);
+            let mut paged = Vec::new();
+            while paged.len() < 40 {
+                let size = [1, 1, 2, 5, 10, 20][random.random_range(0..6)];
+                let memory = &memories[random.random_range(0..memories.len())];
+                paged.extend(page_of(&table, memory, query(size), paged.len()));
+            }
+            let mut whole = page_of(&table, &memories[3], query(paged.len()), 0);
+            paged.sort();
+            whole.sort();
+            assert_eq!(paged, whole, "query {number} of {dimensions} dimensions, {copies} copies");
+        }
     }
 }

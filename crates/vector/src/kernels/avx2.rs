@@ -4,7 +4,6 @@ use std::arch::x86_64::*;
 
 use super::batch::Batch;
 use super::layout::{LANE_BYTES, Weights};
-use super::sieve::{Sieve, Tables, Threshold};
 
 /// # Safety
 /// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`.
@@ -65,37 +64,4 @@ unsafe fn products<const FIELDS: usize>(
         }
         _mm256_add_epi32(_mm256_madd_epi16(sum, _mm256_set1_epi16(1)), high_nibbles)
     }
-}
-
-/// See [`Sieve::sift`].
-#[target_feature(enable = "avx2")]
-pub fn sift(sieve: &Sieve<'_>, tables: &Tables, threshold: Threshold, masks: &mut [u16]) {
-    sieve.sift_by(tables, threshold, masks, |signs, tables| {
-        let (nibble, mut sums) = (_mm256_set1_epi8(15), [_mm256_setzero_si256(); 2]);
-        for (pair, tables) in signs.iter().zip(tables.pairs()) {
-            // Each half of a line has two bytes of every row.
-            let mut halves = [_mm256_setzero_si256(); 2];
-            for (line, tables) in pair.iter().zip(tables) {
-                let line: [__m256i; 2] = zerocopy::transmute!(*line);
-                let [low, high]: [[__m256i; 2]; 2] = zerocopy::transmute!(*tables);
-                for (half, sum) in halves.iter_mut().enumerate() {
-                    let upper = _mm256_srli_epi16::<4>(line[half]);
-                    let low = _mm256_shuffle_epi8(low[half], _mm256_and_si256(line[half], nibble));
-                    let high = _mm256_shuffle_epi8(high[half], _mm256_and_si256(upper, nibble));
-                    *sum = _mm256_add_epi8(*sum, _mm256_add_epi8(low, high));
-                }
-            }
-            let sides = [
-                _mm256_unpacklo_epi8(halves[0], halves[1]),
-                _mm256_unpackhi_epi8(halves[0], halves[1]),
-            ];
-            for (sum, side) in sums.iter_mut().zip(sides) {
-                let words = _mm256_maddubs_epi16(side, _mm256_set1_epi8(1));
-                let upper = _mm256_extracti128_si256::<1>(words);
-                let words = _mm_add_epi16(_mm256_castsi256_si128(words), upper);
-                *sum = _mm256_add_epi32(*sum, _mm256_cvtepu16_epi32(words));
-            }
-        }
-        zerocopy::transmute!(sums)
-    });
 }

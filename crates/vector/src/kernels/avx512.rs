@@ -4,7 +4,6 @@ use std::arch::x86_64::*;
 
 use super::batch::{Batch, Line, PANEL_ROWS, STEP_ROWS};
 use super::layout::{Factors, LANE_BYTES, LINE_BYTES, Weights};
-use super::sieve::{self, Sieve, Tables, Threshold};
 
 /// # Safety
 /// `weights` must have a value for each dimension of the batch's shape, which has `FIELDS`, and
@@ -223,84 +222,6 @@ fn field_mask(bits: usize, field: usize) -> __m512i {
 #[inline(always)]
 fn lane_numbers() -> __m512i {
     zerocopy::transmute!([0i32, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15])
-}
-
-/// See [`Sieve::sift`].
-#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vnni")]
-pub fn sift(sieve: &Sieve<'_>, tables: &Tables, threshold: Threshold, masks: &mut [u16]) {
-    // A constant size unrolls the loops and keeps the tables in registers.
-    match sieve.pairs {
-        2 => sift_sized::<2>(sieve, tables, threshold, masks),
-        4 => sift_sized::<4>(sieve, tables, threshold, masks),
-        _ => sift_sized::<0>(sieve, tables, threshold, masks),
-    }
-}
-
-/// `PAIRS` is the sieve's, or 0 for any.
-#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vnni")]
-fn sift_sized<const PAIRS: usize>(
-    sieve: &Sieve<'_>,
-    tables: &Tables,
-    Threshold { margin, limit }: Threshold,
-    masks: &mut [u16],
-) {
-    let pairs = if PAIRS == 0 { sieve.pairs } else { PAIRS };
-    let (gain, margin) = (_mm512_set1_ps(tables.gain), _mm512_set1_ps(margin - tables.offset));
-    let (tables, mut start) = (&tables.pairs()[..pairs], 0);
-    // The compiler would otherwise turn two shuffles into one that takes six instructions.
-    const TRANSPOSED: [u8; 16] = [0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15];
-    let order: __m128i = zerocopy::transmute!(std::hint::black_box(TRANSPOSED));
-    for (&end, &distance) in sieve.ends.iter().zip(sieve.distances.iter()) {
-        let limit = _mm512_set1_ps(limit - distance);
-        let (mut least, mut least_at) = (_mm512_set1_ps(f32::INFINITY), _mm512_setzero_si512());
-        for (signs, factors, place) in sieve.each(start..end as usize, pairs) {
-            let mut sums = _mm512_setzero_si512();
-            for (pair, tables) in signs.iter().zip(tables) {
-                sums = add_pair(sums, pair, tables, order);
-            }
-            let factors: __m512i = zerocopy::transmute!(*factors);
-            let bias = _mm512_castsi512_ps(_mm512_and_si512(factors, _mm512_set1_epi32(-0x10000)));
-            let scale = _mm512_castsi512_ps(_mm512_slli_epi32::<16>(factors));
-            let reach = _mm512_add_ps(_mm512_mul_ps(gain, _mm512_cvtepi32_ps(sums)), margin);
-            let scores = _mm512_sub_ps(bias, _mm512_mul_ps(scale, reach));
-            let mask = &mut masks[place as usize];
-            let better = _mm512_mask_cmp_ps_mask::<_CMP_LT_OQ>(*mask, scores, least);
-            least = _mm512_mask_min_ps(least, *mask, scores, least);
-            least_at = _mm512_mask_set1_epi32(least_at, better, place as i32);
-            *mask = _mm512_mask_cmp_ps_mask::<_CMP_LE_OQ>(*mask, scores, limit);
-        }
-        let best = _mm512_reduce_min_ps(least);
-        if best < f32::INFINITY {
-            let lanes = _mm512_cmp_ps_mask::<_CMP_EQ_OQ>(least, _mm512_set1_ps(best));
-            let (lane, places): (_, [u32; STEP_ROWS]) =
-                (lanes.trailing_zeros(), zerocopy::transmute!(least_at));
-            masks[places[lane as usize] as usize] |= 1 << lane;
-        }
-        start = end as usize;
-    }
-}
-
-/// Adds to each row's sum the entries that its signs in a `pair` of lines choose.
-#[inline]
-#[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vnni")]
-fn add_pair(
-    sums: __m512i,
-    pair: &[sieve::Line; 2],
-    tables: &[[sieve::Line; 2]; 2],
-    transposed: __m128i,
-) -> __m512i {
-    let (nibble, mut bytes) = (_mm512_set1_epi8(15), _mm512_setzero_si512());
-    for (line, tables) in pair.iter().zip(tables) {
-        let line: __m512i = zerocopy::transmute!(*line);
-        let [low, high]: [__m512i; 2] = zerocopy::transmute!(*tables);
-        let low = _mm512_shuffle_epi8(low, _mm512_and_si512(line, nibble));
-        let upper = _mm512_and_si512(_mm512_srli_epi16::<4>(line), nibble);
-        bytes = _mm512_add_epi8(bytes, _mm512_add_epi8(low, _mm512_shuffle_epi8(high, upper)));
-    }
-    // Two transpositions of four by four bring each row's four bytes together.
-    let fours = _mm512_permutexvar_epi32(_mm512_cvtepu8_epi32(transposed), bytes);
-    let rows = _mm512_shuffle_epi8(fours, _mm512_broadcast_i32x4(transposed));
-    _mm512_dpbusd_epi32(sums, rows, _mm512_set1_epi8(1))
 }
 
 /// See [`super::Panel::nearest`].

@@ -17,7 +17,6 @@ mod panel;
 pub mod runs;
 mod score;
 mod select;
-pub mod sieve;
 mod simd;
 #[cfg(test)]
 mod tests;

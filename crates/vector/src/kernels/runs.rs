@@ -26,20 +26,6 @@ vectorised! {
         }
     }
 
-    /// Sets `counts` to the bits in each run of `words`. `before` is room for one more than the words.
-    pub fn count_bits(words: &[u64], ends: &[u32], before: &mut [u32], counts: &mut [u32]) {
-        let mut total = 0;
-        for (word, after) in words.iter().zip(&mut before[1..]) {
-            total += word.count_ones();
-            *after = total;
-        }
-        let mut counted = 0;
-        for (&end, count) in ends.iter().zip(counts) {
-            *count = before[end as usize] - counted;
-            counted = before[end as usize];
-        }
-    }
-
     /// Sets `any` to whether a bit is set in each run of the bits of `words`, of which none is empty.
     /// `before` is room for a number for each word.
     pub fn any_bits(words: &[u64], ends: &[u32], before: &mut [u32], any: &mut [bool]) {

@@ -1,8 +1,7 @@
-//! Scores a [`Batch`] or a [`Sieve`] with the kernel for its width of code and for this processor.
+//! Scores a [`Batch`] with the kernel for its width of code and for this processor.
 
 use super::batch::{Batch, STEP_ROWS};
 use super::layout::{Weights, Width};
-use super::sieve::{Sieve, Tables, Threshold, portable_sums};
 use super::simd::Simd;
 
 impl Batch<'_> {
@@ -44,22 +43,6 @@ impl Batch<'_> {
             #[cfg(target_arch = "x86_64")]
             Simd::Avx512 => unsafe { super::avx512::score::<FIELDS>(self, weights, scores) },
         }
-    }
-}
-
-impl Sieve<'_> {
-    /// Clears from `bitmap` the rows that fail `threshold`, except for the best of each run.
-    pub fn sift(&mut self, tables: &Tables, threshold: Threshold, bitmap: &mut [u64]) {
-        assert_eq!(tables.pairs().len(), self.pairs);
-        self.run(bitmap, |sieve, masks| match Simd::fastest() {
-            Simd::Portable => sieve.sift_by(tables, threshold, masks, portable_sums),
-            // SAFETY: the processor has AVX2.
-            #[cfg(target_arch = "x86_64")]
-            Simd::Avx2 => unsafe { super::avx2::sift(sieve, tables, threshold, masks) },
-            // SAFETY: the processor has AVX-512 with VNNI.
-            #[cfg(target_arch = "x86_64")]
-            Simd::Avx512 => unsafe { super::avx512::sift(sieve, tables, threshold, masks) },
-        });
     }
 }
 

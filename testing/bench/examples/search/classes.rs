@@ -42,9 +42,7 @@ pub fn measure(table: &Table, options: &Options, top_k: usize) -> Result<()> {
     let mut trials: Vec<Trial> = trials.collect::<Result<_>>()?;
     if !options.efforts.is_empty() {
         println!("top {top_k} at steps {:?}", options.efforts);
-        println!(
-            "each: recall, poor %, us, signs and codes scored, centroids among them, rows measured"
-        );
+        println!("each: recall, poor %, us, codes scored, centroids among them, rows measured");
         return trials.iter().try_for_each(|trial| trial.report_efforts(table, options));
     }
     for _ in 0..options.turns {
@@ -125,7 +123,7 @@ impl Trial {
             let ((recall, poor), queries) = (recalls, self.queries.len() as u64);
             let micros = 1e6 * seconds.iter().sum::<f64>() / queries as f64;
             print!(" | {recall:.3} {:4.1} {micros:5.0}", 100.0 * poor);
-            print!(" {:6} {:6}", counts.sifted / queries, counts.scored / queries);
+            print!(" {:6}", counts.scored / queries);
             print!(" {:5} {:4}", counts.centroids / queries, counts.reranked / queries);
         }
         println!();

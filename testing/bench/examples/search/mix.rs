@@ -97,9 +97,7 @@ fn draw(tables: &[Table], options: &Options, queries: usize) -> Result<Vec<Sampl
 }
 
 fn report(samples: &[Sample]) {
-    println!(
-        "namespaces up to ranks {RANKS:?}, then all; each: recall, us, signs, codes, rows measured"
-    );
+    println!("namespaces up to ranks {RANKS:?}, then all; each: recall, us, codes, rows measured");
     let names = CLASSES.iter().map(|class| class.name).chain(["all"]);
     for (class, name) in names.enumerate() {
         if name != "all" && samples.iter().all(|sample| sample.class != class) {
@@ -116,10 +114,9 @@ fn report(samples: &[Sample]) {
                 shown.iter().map(|sample| value(sample)).sum::<f64>() / shown.len() as f64
             };
             print!(
-                " | {:.3} {:6.1} {:6.0} {:5.0} {:3.0}",
+                " | {:.3} {:6.1} {:6.0} {:3.0}",
                 mean(|sample| sample.recall),
                 mean(|sample| 1e6 * sample.seconds),
-                mean(|sample| sample.counts.sifted as f64),
                 mean(|sample| sample.counts.scored as f64),
                 mean(|sample| sample.counts.reranked as f64),
             );

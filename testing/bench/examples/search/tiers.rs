@@ -23,7 +23,6 @@ const BUCKET_GAP_BYTES: u64 = 128 << 10;
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum State {
     RowsOnDisk,
-    DetailOnDisk,
     CodesOnDisk,
     RowsInBucket,
 }
@@ -42,8 +41,6 @@ pub struct Reads {
 pub struct Memory {
     blocks: Blocks,
     others: Tier,
-    /// Where the detail part of each segment lies. If it is not in memory, it is on disk.
-    details: Vec<(ObjectId, Range<u64>)>,
 }
 
 impl BlockSource for Memory {
@@ -51,32 +48,28 @@ impl BlockSource for Memory {
         self.blocks.get(&key).cloned()
     }
 
-    fn tier(&self, object: ObjectId, offset: u64) -> Tier {
-        let is_detail = self.details.iter().any(|it| it.0 == object && it.1.contains(&offset));
-        if is_detail { Tier::Disk } else { self.others }
+    fn tier(&self, _object: ObjectId, _offset: u64) -> Tier {
+        self.others
     }
 }
 
 impl Memory {
     pub fn new(table: &Table, state: State) -> Arc<Self> {
-        let (mut blocks, mut details) = (Blocks::default(), Vec::new());
+        let mut blocks = Blocks::default();
         for (segment, _) in table.snapshot.segments() {
             let info = segment.info();
             let codes =
                 if let State::CodesOnDisk = state { info.front.codes.clone() } else { 0..0 };
-            let has_detail = matches!(state, State::RowsOnDisk);
-            let start = if has_detail { info.detail_part().start } else { info.index_offset };
-            details.push((info.contents, info.detail_part()));
             let is_kept = |key: &BlockKey| {
                 key.object == info.contents
-                    && (start..info.bytes).contains(&key.offset)
+                    && (info.index_offset..info.bytes).contains(&key.offset)
                     && !codes.contains(&key.offset)
             };
             let kept = table.blocks.iter().filter(|(key, _)| is_kept(key));
             blocks.extend(kept.map(|(key, block)| (*key, block.clone())));
         }
         let others = if let State::RowsInBucket = state { Tier::Bucket } else { Tier::Disk };
-        Arc::new(Self { blocks, others, details })
+        Arc::new(Self { blocks, others })
     }
 
     /// Answers `query`, and adds what that had to read to `reads`.
@@ -105,8 +98,6 @@ impl Memory {
                 reader.pin([(block.key(object), table.blocks[&block.key(object)].clone())]);
                 ranges.push((object, block.range()));
             }
-            // With rows in the bucket, only the requests to it are counted.
-            ranges.retain(|(object, range)| self.tier(*object, range.start) == self.others);
             reads.add(ranges, self.others);
         }
     }

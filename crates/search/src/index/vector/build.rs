@@ -57,11 +57,6 @@ impl<'a> VectorsBuilder<'a> {
         table.flush(writer);
         table
     }
-
-    /// Writes the segment's detail part, which may be empty.
-    pub fn write_detail(&mut self, writer: &mut BlockWriter) {
-        self.indexes.iter_mut().for_each(|index| index.write_detail(writer));
-    }
 }
 
 impl Builder for VectorsBuilder<'_> {
