@@ -11,6 +11,9 @@ use crate::generate::{Generator, rows};
 use crate::oracle;
 use crate::table::Table;
 
+/// A search that scores more codes than this has gone cluster by cluster.
+const MAX_LISTED_ROWS: u64 = 4 * 2048;
+
 #[test]
 fn a_walk_at_full_effort_finds_the_nearest_live_matches_of_any_filter() {
     let mut generator = Generator::new(1, ScalarType::Uint, Some(70), 20_000);
@@ -22,7 +25,7 @@ fn a_walk_at_full_effort_finds_the_nearest_live_matches_of_any_filter() {
     let (upserts, deletes) = generator.changes(2000, 0.5);
     table.write(upserts, deletes);
 
-    let (blocks, mut sifted) = (Arc::new(table.objects.blocks.clone()), 0);
+    let (blocks, mut walks) = (Arc::new(table.objects.blocks.clone()), 0);
     for trial in 0..150 {
         let favourite = generator.field(|_| true);
         let mut filter = generator.filter(trial % 4, favourite);
@@ -37,7 +40,7 @@ fn a_walk_at_full_effort_finds_the_nearest_live_matches_of_any_filter() {
         search.set_effort(Effort::FULL);
         let answer = search.run(&Reader::new(blocks.clone())).unwrap();
         oracle::check(&table.schema, &table.documents, &query, &answer);
-        sifted += usize::from(RowCounts::of_this_thread().since(before).sifted > 0);
+        walks += usize::from(RowCounts::of_this_thread().since(before).scored > MAX_LISTED_ROWS);
     }
-    assert!(sifted >= 30, "only {sifted} searches were walks");
+    assert!(walks >= 30, "only {walks} searches were walks");
 }

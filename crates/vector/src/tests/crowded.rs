@@ -1,7 +1,5 @@
 //! Many rows that are all but equally far from the query, so that luck decides their estimates.
 
-use std::sync::Arc;
-
 use freshet_model::Metric;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -26,16 +24,13 @@ fn recall_holds_when_the_least_estimates_are_only_the_luckiest() {
     }
     rows.extend(queries.iter().cloned());
     let attribute = attribute(128, Metric::EuclideanSquared);
-    let mut fixture = Fixture::new(attribute, rows, &[ROWS, QUERIES]);
+    let fixture = Fixture::new(attribute, rows, &[ROWS, QUERIES]);
     let distances = Vec::from_iter(queries.iter().map(|query| fixture.distances(query)));
-    for cached in [(*fixture.blocks).clone(), fixture.without_detail()] {
-        fixture.cached = Arc::new(cached);
-        let recall = |(query, distances): (&Vec<f32>, &Vec<f64>)| {
-            fixture.recall((query, distances), 10, false, &|_| true)
-        };
-        let recall = queries.iter().zip(&distances).map(recall).sum::<f64>() / QUERIES as f64;
-        assert!(recall >= 0.93, "{recall}");
-    }
+    let recall = |(query, distances): (&Vec<f32>, &Vec<f64>)| {
+        fixture.recall((query, distances), 10, false, &|_| true)
+    };
+    let recall = queries.iter().zip(&distances).map(recall).sum::<f64>() / QUERIES as f64;
+    assert!(recall >= 0.93, "{recall}");
 }
 
 #[test]

@@ -73,9 +73,7 @@ impl Candidates for Everything {
 /// The blocks in memory, and where the others are.
 struct Source {
     blocks: Arc<Blocks>,
-    rows: Tier,
-    /// The tier of the blocks from this offset on.
-    rest: (u64, Tier),
+    tier: Tier,
 }
 
 impl BlockSource for Source {
@@ -83,8 +81,8 @@ impl BlockSource for Source {
         BlockSource::get(&*self.blocks, key)
     }
 
-    fn tier(&self, _object: ObjectId, offset: u64) -> Tier {
-        if offset < self.rest.0 { self.rows } else { self.rest.1 }
+    fn tier(&self, _object: ObjectId, _offset: u64) -> Tier {
+        self.tier
     }
 }
 
@@ -116,8 +114,6 @@ pub struct Fixture {
     pub cached: Arc<Blocks>,
     /// Where the others are.
     pub tier: Tier,
-    /// The first offset of what is on disk, whatever `tier` says.
-    pub on_disk_from: u64,
     pub fronts: Blocks,
     pub effort: Effort,
 }
@@ -160,7 +156,6 @@ impl Fixture {
                 table.push(&record, &[], &mut writer);
             }
             table.flush(&mut writer);
-            builder.write_detail(&mut writer);
             let index_offset = writer.offset();
             let table = RowTable::open(object, *rows as u32, table.finish(&mut writer)).unwrap();
             builder.write_front(&mut writer);
@@ -186,7 +181,6 @@ impl Fixture {
             tail,
             cached: blocks.clone(),
             tier: Tier::Bucket,
-            on_disk_from: u64::MAX,
             blocks,
             fronts,
             effort: Effort::LEAST,
@@ -206,17 +200,6 @@ impl Fixture {
             blocks.extend(renamed);
         }
         self.blocks = Arc::new(blocks);
-    }
-
-    /// Every block but those of signs and corrections, which a cold search does without.
-    pub fn without_detail(&self) -> Blocks {
-        let mut blocks = (*self.blocks).clone();
-        for (index, _) in &self.segments {
-            for block in index.signs.iter().chain(&index.corrections).flat_map(|it| it.blocks()) {
-                blocks.remove(&block.key(index.object));
-            }
-        }
-        blocks
     }
 
     /// The vectors at `positions` that an unfiltered search for one row does not find.
@@ -255,8 +238,7 @@ impl Fixture {
 
         let mut nearest = Nearest::new(&self.attribute, Vector(query.into()), count, exact);
         nearest.set_effort(self.effort);
-        let (blocks, rest) = (self.cached.clone(), (self.on_disk_from, Tier::Disk));
-        let reader = Reader::new(Arc::new(Source { blocks, rows: self.tier, rest }));
+        let reader = Reader::new(Arc::new(Source { blocks: self.cached.clone(), tier: self.tier }));
         let (mut rounds, mut fetched_bytes, mut pinned_bytes) = (Vec::new(), 0, 0);
         let neighbors = loop {
             match nearest.run(&Parts { segments: &segments, tail: &tail }, &reader) {
@@ -271,7 +253,7 @@ impl Fixture {
                 other => break other?,
             }
         };
-        let rows = neighbors.iter().map(|&Neighbor { part, row, distance }| match part {
+        let rows = neighbors.iter().map(|&Neighbor { part, row, distance, .. }| match part {
             Part::Segment(at) => (self.segments[at as usize].1[row as usize], distance),
             Part::Chunk(at) => (self.tail[at as usize].1[row as usize], distance),
         });

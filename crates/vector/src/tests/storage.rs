@@ -6,8 +6,8 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::fixture::*;
+use crate::Index;
 use crate::kernels::Width;
-use crate::{Index, RowCounts};
 
 fn topics_in_one_segment(rows: usize, dimensions: usize) -> Fixture {
     Fixture::new(attribute(dimensions, Metric::Cosine), topics(rows, dimensions, 1), &[rows])
@@ -62,7 +62,7 @@ fn a_cold_search_takes_one_round_after_the_front_or_two_if_the_codes_are_large()
             fixture.cached = Arc::new(fixture.fronts.clone());
             let cold = fixture.search(query, 10, false, &filter).unwrap();
             assert_eq!(cold.rounds.len(), rounds);
-            fixture.cached = Arc::new(fixture.without_detail());
+            fixture.cached = fixture.blocks.clone();
             assert_eq!(cold.rows, fixture.search(query, 10, false, &filter).unwrap().rows);
         }
     }
@@ -92,7 +92,7 @@ fn codes_on_disk_are_read_once_and_the_search_never_starts_again() {
     let rows = [200_000, 3000, 500];
     let mut fixture =
         Fixture::new(attribute(128, Metric::Cosine), topics(rows.iter().sum(), 128, 1), &rows);
-    let mut without_codes = fixture.without_detail();
+    let mut without_codes = (*fixture.blocks).clone();
     for (index, _) in &fixture.segments {
         index.codes.blocks().for_each(|block| drop(without_codes.remove(&block.key(index.object))));
     }
@@ -101,7 +101,7 @@ fn codes_on_disk_are_read_once_and_the_search_never_starts_again() {
     fixture.tier = Tier::Disk;
     for (query, modulus) in topics(12, 128, 5).iter().zip([1, 10, 100, 1000].repeat(3)) {
         let filter = |position: usize| position.is_multiple_of(modulus);
-        fixture.cached = Arc::new(fixture.without_detail());
+        fixture.cached = fixture.blocks.clone();
         let warm = fixture.search(query, 10, false, &filter).unwrap();
         fixture.cached = without_codes.clone();
         let cold = fixture.search(query, 10, false, &filter).unwrap();
@@ -120,9 +120,9 @@ fn codes_that_are_not_in_memory_pass_through_a_window() {
     let query = &topics(1, 4096, 5)[0];
     let filter = |position: usize| position.is_multiple_of(20);
     for filter in [&|_| true, &filter as &dyn Fn(usize) -> bool] {
-        fixture.cached = Arc::new(fixture.without_detail());
+        fixture.cached = fixture.blocks.clone();
         let warm = fixture.search(query, 1, false, filter).unwrap();
-        let mut without_codes = fixture.without_detail();
+        let mut without_codes = (*fixture.blocks).clone();
         for (index, _) in &fixture.segments {
             for block in index.codes.blocks() {
                 without_codes.remove(&block.key(index.object));
@@ -134,24 +134,6 @@ fn codes_that_are_not_in_memory_pass_through_a_window() {
         assert!(cold.fetched_bytes > 100 << 20 && cold.rounds.len() < 10, "{:?}", cold.rounds);
         assert!(cold.pinned_bytes < 64 << 20, "{} bytes", cold.pinned_bytes);
     }
-}
-
-#[test]
-fn signs_spare_most_codes_and_cost_no_recall_and_are_never_fetched() {
-    let mut fixture = topics_in_one_segment(100_000, 128);
-    let queries = topics(100, 128, 5);
-    let distances = Vec::from_iter(queries.iter().map(|query| fixture.distances(query)));
-    let [sifted, plain] = [(*fixture.blocks).clone(), fixture.without_detail()].map(|cached| {
-        fixture.cached = Arc::new(cached);
-        assert!(fixture.search(&queries[0], 10, false, &|_| true).unwrap().rounds.is_empty());
-        let before = RowCounts::of_this_thread();
-        let recall = |(query, distances): (&Vec<f32>, &Vec<f64>)| {
-            fixture.recall((query, distances), 10, false, &|at| at % 3 != 0)
-        };
-        let recall = queries.iter().zip(&distances).map(recall).sum::<f64>() / 100.0;
-        (recall, RowCounts::of_this_thread().since(before).scored)
-    });
-    assert!(sifted.0 >= plain.0 - 0.01 && 2 * sifted.1 < plain.1, "{sifted:?} against {plain:?}");
 }
 
 #[test]
@@ -207,24 +189,6 @@ fn blocks_of_garbage_never_cause_a_panic() {
         let found = fixture.search(&fixture.vectors[0], 3000, false, &|_| true);
         assert!(trial > 0 || found.is_err(), "a block of the wrong size is refused");
         let _ = fixture.search(&fixture.vectors[0], 10, false, &|_| true);
-    }
-}
-
-#[test]
-fn signs_of_garbage_leave_a_full_answer_and_a_row_is_still_found_by_its_own_vector() {
-    let mut fixture = topics_in_one_segment(20_000, 128);
-    let (index, mut random) = (&fixture.segments[0].0, Xoshiro256PlusPlus::seed_from_u64(1));
-    let places = Vec::from_iter(index.signs.unwrap().blocks().map(|at| (at.key(index.object), at)));
-    for trial in 0..4 {
-        let mut blocks = (*fixture.blocks).clone();
-        for (key, place) in &places {
-            let length = place.payload_bytes - u32::from(trial == 0);
-            let garbage = (0..length).map(|_| if trial == 1 { 255 } else { random.random() });
-            blocks.insert(*key, Block::copy_of(&Vec::from_iter(garbage)));
-        }
-        fixture.cached = Arc::new(blocks);
-        let found = fixture.search(&fixture.vectors[trial], 10, false, &|_| true).unwrap().rows;
-        assert_eq!((found.len(), found[0].0), (10, trial));
     }
 }
 

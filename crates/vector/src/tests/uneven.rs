@@ -129,7 +129,7 @@ fn a_cold_search_reads_a_long_shortlist_a_window_at_a_time() {
 fn a_cold_search_among_copies_gives_the_warm_answer() {
     let vectors = topics(15_000, 128, 3).into_iter().cycle().take(150_000).collect();
     let mut fixture = Fixture::new(attribute(128, Metric::Cosine), vectors, &[150_000]);
-    let (fronts, codes) = (Arc::new(fixture.fronts.clone()), Arc::new(fixture.without_detail()));
+    let (fronts, codes) = (Arc::new(fixture.fronts.clone()), fixture.blocks.clone());
     for query in questions(40, 128).into_iter().chain(noise(40, 128, 9)) {
         let [cold, warm] = [fronts.clone(), codes.clone()].map(|cached| {
             fixture.cached = cached;
