@@ -1,14 +1,13 @@
 # A score could not tell apart integers above 2^53 that round to one float
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Harm:** wrong answer
-- **Test:** `the_distance_between_long_integers_is_exact` in `crates/search/tests/search/text/attributes.rs`
-- **Left:** A score above 2^53 is itself rounded, so under a plain `Attribute`, times in nanoseconds up to 256 ns apart can come in the order of their ids. A sort key or a `Dist` orders them exactly. `a_score_tells_apart_integers_that_round_to_one_float` is expected to fail.
+- **Test:** `the_distance_between_long_integers_is_exact` and `a_score_tells_apart_integers_that_round_to_one_float` in `crates/search/tests/search/text/attributes.rs`
 
 ## How it showed
 
 By reading, and then in tests. `Dist` rounded both of its sides before it subtracted, so a `Decay` over times in nanoseconds could miss the nearest row. That case now passes.
-`["Attribute", "n"]` puts a row with 2^60 before one with 2^60 + 1, if its id is lower. It still does.
+`["Attribute", "n"]` put a row with 2^60 before one with 2^60 + 1, if its id was lower. That passes too, as do products, sums, maxima and curves of it.
 
 ## Cause
 
@@ -16,13 +15,10 @@ A score is a 64-bit float, and equal scores go to the lower id.
 
 ## Fix
 
-A score reads each value, and the origin of a `Dist`, as a `Number`: the nearest float and what that lacks. Only the distance is rounded.
+A score reads each value, and the origin of a `Dist`, as a `Number`: the nearest float and what that lacks. A value of 2^53 or more stays such a pair through sums, products and maxima, as a
+[`Worth`](../../crates/model/src/worth.rs), and rows are ranked by the pair. A curve is still worked out in floats, and rows that it gives one height are ranked by the long value under it.
+Only `$dist` is rounded. Scores that have no such value are plain floats, and tie as before.
 
 ## Cost
 
-An addition or two for each value that `Dist` reads.
-
-## What failed
-
-No code was tried for the rest. Breaking ties by the exact value is right only for a score that rises with one attribute, and would give rows of one `$dist` another order than is documented.
-A real fix needs wider numbers from the columns to the reply.
+A ranking by long values takes 24 more bytes for each row of each segment that has one. Two rows can show one `$dist` and not be in order of id.

@@ -15,7 +15,7 @@
 ## Fix
 
 A score that reads an attribute stays an `f64` through the ranking, `$dist` and `compute_attributes`. `Measure` carries the width, so that other scores and distances are printed as before.
-An `f64` holds every `float` and `datetime` exactly, and every integer up to 2^53. Larger integers that round to one `f64` have the same `$dist`, and tie; a sort key orders them exactly.
+An `f64` holds every `float` and `datetime` exactly, and every integer up to 2^53. Larger integers that round to one `f64` have the same `$dist`.
 
 ## Cost
 

@@ -19,6 +19,7 @@ mod schema;
 mod score;
 pub mod text;
 mod value;
+mod worth;
 
 pub use batch::*;
 pub use computed::*;
@@ -34,3 +35,4 @@ pub use recall::*;
 pub use schema::*;
 pub use score::*;
 pub use value::*;
+pub use worth::Worth;

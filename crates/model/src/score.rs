@@ -1,7 +1,7 @@
 //! Score expressions. No whole score is negative, though a part that reads an attribute may be.
 
 use crate::text::{Analysis, Bm25Parameters};
-use crate::{AttributeId, Field, Filter};
+use crate::{AttributeId, Field, Filter, Worth};
 
 /// Every part of a score is kept within this, so that no sum of parts overflows.
 pub const MAX_SCORE: f64 = 1e300;
@@ -36,7 +36,7 @@ pub enum Score {
 
 /// A number that a score reads. It holds any float and any integer exactly, so that the distance
 /// between two long integers, such as times in nanoseconds, is not lost in their rounding.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub struct Number {
     nearest: f64,
     /// What the nearest float lacks.
@@ -55,8 +55,39 @@ impl Number {
         Self { nearest, rest: (integer - nearest as i128) as f64 }
     }
 
-    fn distance_from(self, origin: Self) -> f64 {
-        ((self.nearest - origin.nearest) + (self.rest - origin.rest)).abs()
+    pub(crate) fn to_f64(self) -> f64 {
+        self.nearest
+    }
+
+    /// Whether it is where floats lie more than 1 apart.
+    pub(crate) fn is_long(self) -> bool {
+        self.nearest.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64
+    }
+
+    /// Knuth's two-sum, which is exact unless it overflows.
+    fn of_sum(left: f64, right: f64) -> Self {
+        let nearest = left + right;
+        let taken = nearest - left;
+        let rest = (left - (nearest - taken)) + (right - taken);
+        Self { nearest, rest: if rest.is_finite() { rest } else { 0.0 } }
+    }
+
+    pub(crate) fn plus(self, other: Self) -> Self {
+        let Self { nearest, rest } = Self::of_sum(self.nearest, other.nearest);
+        Self::of_sum(nearest, rest + (self.rest + other.rest))
+    }
+
+    pub(crate) fn times(self, factor: f64) -> Self {
+        let nearest = self.nearest * factor;
+        // A fused operation gives exactly what the product has lost.
+        let rest = self.nearest.mul_add(factor, -nearest) + self.rest * factor;
+        Self::of_sum(nearest, if nearest.is_finite() { rest } else { 0.0 })
+    }
+
+    fn distance_from(self, origin: Self) -> Self {
+        let negated = |it: Self| Self { nearest: -it.nearest, rest: -it.rest };
+        let difference = self.plus(negated(origin));
+        if difference.nearest < 0.0 { negated(difference) } else { difference }
     }
 }
 
@@ -144,24 +175,24 @@ impl Score {
 
     /// The score when its [sole attribute](Self::sole_attribute) has `value`. A null stays one
     /// through products and curves, and then counts as 0. So does any `Decay` that reads it.
-    pub fn given_attribute(&self, value: Option<Number>) -> Option<f64> {
-        let or_zero = |part: &Self| part.given_attribute(value).unwrap_or(0.0);
+    pub fn given_attribute(&self, value: Option<Number>) -> Option<Worth> {
+        let or_zero = |part: &Self| part.given_attribute(value).unwrap_or(0.0.into());
         let score = match self {
-            Self::Constant(constant) => *constant,
-            Self::Attribute { .. } => value?.nearest,
-            Self::Distance(_, origin) => value?.distance_from(*origin),
-            Self::Sum(parts) => parts.iter().map(or_zero).sum(),
-            Self::Max(parts) => parts.iter().map(or_zero).reduce(f64::max).unwrap_or(0.0),
-            Self::Product(weight, part) => weight * part.given_attribute(value)?,
+            Self::Constant(constant) => Worth::from(*constant),
+            Self::Attribute { .. } => value?.into(),
+            Self::Distance(_, origin) => value?.distance_from(*origin).into(),
+            Self::Sum(parts) => Worth::sum(parts.iter().map(or_zero)),
+            Self::Max(parts) => Worth::max(parts.iter().map(or_zero)),
+            Self::Product(weight, part) => part.given_attribute(value)?.times(*weight),
             Self::Curve(curve, part)
                 if curve.decays && value.is_none() && part.sole_attribute().is_some() =>
             {
                 return None;
             }
-            Self::Curve(curve, part) => curve.at(part.given_attribute(value)?),
+            Self::Curve(curve, part) => part.given_attribute(value)?.under(*curve),
             Self::Bm25(_) | Self::Filter(_) => unreachable!("it has a sole attribute"),
         };
-        Some(score.clamp(-MAX_SCORE, MAX_SCORE))
+        Some(score.clamped())
     }
 
     /// Only what it makes of the text of `attribute`, unless that is nothing.

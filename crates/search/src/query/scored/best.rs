@@ -5,6 +5,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use freshet_model::Worth;
+
 use crate::query::rows::Place;
 
 /// Covers the rounding by which a sum may differ when it is added up in another order.
@@ -19,7 +21,7 @@ pub(super) struct Best {
     threshold: f64,
     /// A row whose bound is no more than this cannot, however its score is rounded.
     hopeless: f64,
-    rows: Vec<(f64, Place)>,
+    rows: Vec<(Worth, Place)>,
 }
 
 impl Best {
@@ -44,15 +46,16 @@ impl Best {
         self.hopeless - rest * ROUNDING_SLACK
     }
 
-    pub fn offer(&mut self, score: f64, place: Place) {
+    pub fn offer(&mut self, worth: Worth, place: Place) {
+        let score = worth.to_f64();
         if score < self.threshold {
             return;
         }
         if self.rows.len() == self.rows.capacity() {
-            self.rows.retain(|(score, _)| *score >= self.threshold);
+            self.rows.retain(|(score, _)| score.to_f64() >= self.threshold);
             self.rows.reserve(self.rows.len());
         }
-        self.rows.push((score, place));
+        self.rows.push((worth, place));
         self.scores.push(Reverse(score.to_bits()));
         if self.scores.len() > self.count {
             self.scores.pop();
@@ -65,9 +68,15 @@ impl Best {
     }
 
     /// The best `count` and all that tie with the last, best first and then in order of place.
-    pub fn finish(mut self) -> Vec<(f64, Place)> {
-        self.rows.retain(|(score, _)| *score >= self.threshold);
-        self.rows.sort_unstable_by_key(|(score, place)| (Reverse(score.to_bits()), *place));
+    pub fn finish(mut self) -> Vec<(Worth, Place)> {
+        self.rows.retain(|(score, _)| score.to_f64() >= self.threshold);
+        self.rows.sort_unstable_by(|left, right| {
+            right.0.partial_cmp(&left.0).expect("no score is NaN").then(left.1.cmp(&right.1))
+        });
+        // The threshold is a float, so rows that differ beyond it have all been kept.
+        if let Some(&(last, _)) = self.rows.get(self.count.saturating_sub(1)) {
+            self.rows.retain(|(score, _)| *score >= last);
+        }
         self.rows
     }
 }

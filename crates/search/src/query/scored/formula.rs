@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use freshet_model::{Bm25, Curve, Field, Filter, MAX_SCORE, Measure, Number, Score};
+use freshet_model::{Bm25, Curve, Field, Filter, Measure, Number, Score, Worth};
 
 use crate::index::text::{Ceiling, Terms};
 
@@ -34,12 +34,11 @@ pub(super) struct Function {
 impl Function {
     /// Under a `Decay`, a null is worth NaN. That tells it from 0, which the curve would rank first.
     /// Such a formula is not bounded, so nothing but [`Formula::evaluate`] sees the worth.
-    pub fn worth(&self, value: Option<Number>) -> f64 {
+    pub fn worth(&self, value: Option<Number>) -> Worth {
         if self.is_under_decay && value.is_none() {
-            return f64::NAN;
+            return f64::NAN.into();
         }
-        let score = self.score.given_attribute(value).unwrap_or(0.0);
-        (score * self.weight).clamp(-MAX_SCORE, MAX_SCORE)
+        self.score.given_attribute(value).unwrap_or(0.0.into()).times(self.weight).clamped()
     }
 }
 
@@ -115,11 +114,15 @@ impl Formula {
         self.first_leaves[self.queries.len()]
     }
 
-    /// The score of a row whose leaves have these `values`. They are always added in one order, so
-    /// equal documents tie exactly, wherever they are stored.
-    pub fn evaluate(&self, values: &[f64]) -> f64 {
+    /// The score of a row whose terms and filters have these `values`, and whose functions these
+    /// `worths`. They are always added in one order, so equal documents tie exactly, wherever they are stored.
+    pub fn evaluate(&self, values: &[f64], worths: &[Worth]) -> Worth {
+        let score = self.value_of(&self.root, values, worths);
+        if score.to_f64() >= 0.0 && !score.is_plain() {
+            return score;
+        }
         // Adding zero turns -0 into +0, so that scores order as their bits do.
-        self.measure(self.value_of(&self.root, values).max(0.0) + 0.0).to_f64()
+        self.measure(score.to_f64().max(0.0) + 0.0).to_f64().into()
     }
 
     /// A score as it is ranked and shown. Only attributes need more than 32 bits.
@@ -131,27 +134,26 @@ impl Formula {
         }
     }
 
-    fn value_of(&self, node: &Node, values: &[f64]) -> f64 {
-        let value = |part| self.value_of(part, values);
-        let functions = &values[self.term_count() + self.filter_weights.len()..];
+    fn value_of(&self, node: &Node, values: &[f64], worths: &[Worth]) -> Worth {
+        let value = |part| self.value_of(part, values, worths);
+        let is_null = |it: &Worth| it.to_f64().is_nan();
         match node {
             Node::Query(at) => {
-                let sum = values[self.first_leaves[*at]..self.first_leaves[at + 1]].iter().sum();
+                let sum: f64 =
+                    values[self.first_leaves[*at]..self.first_leaves[at + 1]].iter().sum();
                 let weight = self.queries[*at].1;
-                if functions.is_empty() || weight == 0.0 {
-                    return sum;
+                if worths.is_empty() || weight == 0.0 {
+                    return sum.into();
                 }
                 // The whole is not rounded, so this part is: its last bits would break true ties.
-                weight * f64::from((sum / weight) as f32)
+                (weight * f64::from((sum / weight) as f32)).into()
             }
-            Node::Filter(at) => values[self.term_count() + at],
-            Node::Function(at) => functions[*at],
-            Node::Sum(parts) => parts.iter().map(value).sum(),
-            Node::Max(parts) => parts.iter().map(value).reduce(f64::max).unwrap_or(0.0),
-            Node::Curve(_, _, read, _) if functions[read.clone()].iter().any(|it| it.is_nan()) => {
-                0.0
-            }
-            Node::Curve(curve, weight, _, part) => weight * curve.at(value(part)),
+            Node::Filter(at) => values[self.term_count() + at].into(),
+            Node::Function(at) => worths[*at],
+            Node::Sum(parts) => Worth::sum(parts.iter().map(value)),
+            Node::Max(parts) => Worth::max(parts.iter().map(value)),
+            Node::Curve(_, _, read, _) if worths[read.clone()].iter().any(is_null) => 0.0.into(),
+            Node::Curve(curve, weight, _, part) => value(part).under(*curve).times(*weight),
         }
     }
 }

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use freshet_format::Damaged;
+use freshet_model::Number;
 
 use super::formula::TermScorer;
 use crate::bitmap;
@@ -20,8 +21,8 @@ pub(super) enum Leaf<'a> {
     Term(&'a List, &'a Lengths, TermScorer),
     /// A set of rows, and the weight of each.
     Filter(&'a [u64], f64),
-    /// Each row's worth.
-    Function(&'a [f64]),
+    /// Each row's worth as a float, and the values of the rows whose worth is more than that float.
+    Function(&'a [f64], &'a [Option<Number>]),
 }
 
 impl Leaf<'_> {
@@ -31,7 +32,7 @@ impl Leaf<'_> {
             Self::Term(list, ..) if list.count == 0 => 0.0,
             Self::Term(list, _, scorer) if let [only] = list.groups() => scorer.bound(only.ceiling),
             Self::Filter(_, weight) => weight,
-            Self::Term(..) | Self::Function(_) => f64::INFINITY,
+            Self::Term(..) | Self::Function(..) => f64::INFINITY,
         }
     }
 }
@@ -69,7 +70,7 @@ impl<'a> Walker<'a> {
                 Self::Term(Box::new(Cursor::new(list)), lengths, scorer)
             }
             Leaf::Filter(set, weight) => Self::Filter(set, weight),
-            Leaf::Function(worths) => Self::Function(worths),
+            Leaf::Function(worths, _) => Self::Function(worths),
         }
     }
 

@@ -8,6 +8,7 @@
 //! is scored.
 
 use freshet_format::Damaged;
+use freshet_model::Worth;
 use freshet_vector::Part;
 
 use super::best::Best;
@@ -101,12 +102,21 @@ pub(super) struct MaxScore<'a> {
     bounding: Vec<Walker<'a>>,
     scoring: Vec<Walker<'a>>,
     values: Vec<f64>,
+    worths: Vec<Worth>,
 }
 
 impl<'a> MaxScore<'a> {
     pub fn new(formula: &'a Formula, part: Part, leaves: &'a [Leaf<'a>]) -> Self {
         let bounding = leaves.iter().copied().map(Walker::new).collect();
-        Self { formula, part, leaves, bounding, scoring: Vec::new(), values: Vec::new() }
+        Self {
+            formula,
+            part,
+            leaves,
+            bounding,
+            scoring: Vec::new(),
+            values: Vec::new(),
+            worths: Vec::new(),
+        }
     }
 
     /// Offers to `best` each row of the set `allowed` that could belong there.
@@ -206,7 +216,18 @@ impl<'a> MaxScore<'a> {
         for (value, walker) in self.values.iter_mut().zip(&mut self.scoring) {
             *value = walker.value(row)?;
         }
-        best.offer(self.formula.evaluate(&self.values), Place { part: self.part, row });
+        self.worths.clear();
+        for (leaf, &value) in self.leaves.iter().zip(&self.values) {
+            if let Leaf::Function(_, long) = leaf {
+                let function = &self.formula.functions[self.worths.len()];
+                let long = long.get(row as usize).filter(|it| it.is_some());
+                self.worths.push(long.map_or(value.into(), |it| function.worth(*it)));
+            }
+        }
+        best.offer(
+            self.formula.evaluate(&self.values, &self.worths),
+            Place { part: self.part, row },
+        );
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ mod ties;
 use freshet_format::{ReadError, Reader, Round};
 use freshet_governor::hold;
 use freshet_model::text::Analysis;
-use freshet_model::{AttributeId, Scalar, Score};
+use freshet_model::{AttributeId, Number, Scalar, Score, Worth};
 use freshet_vector::Part;
 
 use self::best::Best;
@@ -57,6 +57,8 @@ pub(super) struct ByScore {
 struct Worths {
     scan: ValueScan,
     by_row: Vec<f64>,
+    /// The value of each row whose worth is more than that float. It is empty until there is one.
+    long: Vec<Option<Number>>,
 }
 
 impl Worths {
@@ -64,21 +66,42 @@ impl Worths {
         let scalar_type = type_of_field(scope.schema, function.field);
         let rows = scope.live.segment.rows() as usize;
         hold(((rows - self.by_row.len()) * size_of::<f64>()) as u64);
-        self.by_row.resize(rows, function.worth(None));
+        let Self { scan, by_row, long } = self;
+        by_row.resize(rows, function.worth(None).to_f64());
         // A column gives the rows of one value together.
         let mut last = (None, function.worth(None));
-        self.scan.run(function.field, scope, |key, row| {
+        scan.run(function.field, scope, |key, row| {
             let number = key.to_number(scalar_type);
             if number != last.0 {
                 last = (number, function.worth(number));
             }
-            self.by_row[row as usize] = last.1;
+            Self::set(by_row, long, row as usize, last);
         })
     }
 
-    fn of_chunk(function: &Function, chunk: &Chunk) -> Vec<f64> {
-        let values = chunk.documents().iter().map(|document| document.scalar(function.field));
-        values.map(|it| function.worth(it.and_then(Scalar::to_number))).collect()
+    fn of_chunk(function: &Function, chunk: &Chunk) -> Self {
+        let (mut by_row, mut long) = (vec![0.0; chunk.documents().len()], Vec::new());
+        for (row, document) in chunk.documents().iter().enumerate() {
+            let number = document.scalar(function.field).and_then(Scalar::to_number);
+            Self::set(&mut by_row, &mut long, row, (number, function.worth(number)));
+        }
+        Self { scan: ValueScan::default(), by_row, long }
+    }
+
+    fn set(
+        by_row: &mut [f64],
+        long: &mut Vec<Option<Number>>,
+        row: usize,
+        (number, worth): (Option<Number>, Worth),
+    ) {
+        by_row[row] = worth.to_f64();
+        if !worth.is_plain() {
+            if long.is_empty() {
+                hold((by_row.len() * size_of::<Option<Number>>()) as u64);
+                long.resize(by_row.len(), None);
+            }
+            long[row] = number;
+        }
     }
 }
 
@@ -122,8 +145,10 @@ impl ByScore {
             }
         };
         let rows = ties.run(scope, reader)?.iter();
-        Ok(rank(rows.map(|&(score, place)| (score, place, Some(self.formula.measure(score)))))
-            .collect())
+        Ok(rank(
+            rows.map(|&(score, place)| (score, place, Some(self.formula.measure(score.to_f64())))),
+        )
+        .collect())
     }
 
     /// Gets every segment's lists, matches and values ready, as far as the blocks in memory allow.
@@ -153,7 +178,7 @@ impl ByScore {
         round.finish()
     }
 
-    fn search(&mut self, scope: &Scope) -> Result<Vec<(f64, Place)>, ReadError> {
+    fn search(&mut self, scope: &Scope) -> Result<Vec<(Worth, Place)>, ReadError> {
         let Formula { queries, filter_weights, functions, .. } = &self.formula;
         let snapshot = &scope.snapshot;
         let mut terms = Vec::new();
@@ -168,8 +193,7 @@ impl ByScore {
             self.filters.iter().map(|(it, selections)| Sets::new(snapshot, Some(it), selections));
         let boosted: Vec<_> = boosted.collect::<Result<_, _>>()?;
         for (function, worths) in functions.iter().zip(&mut self.worths) {
-            let in_tail = snapshot.chunks().map(|chunk| Worths::of_chunk(function, chunk));
-            worths.extend(in_tail.map(|by_row| Worths { by_row, scan: ValueScan::default() }));
+            worths.extend(snapshot.chunks().map(|chunk| Worths::of_chunk(function, chunk)));
         }
 
         let segments = (0..snapshot.live_segments().len() as u32).map(Part::Segment);
@@ -187,7 +211,9 @@ impl ByScore {
             }
             let filters = boosted.iter().zip(filter_weights);
             leaves.extend(filters.map(|(set, weight)| Leaf::Filter(set.of(index), *weight)));
-            leaves.extend(self.worths.iter().map(|it| Leaf::Function(&it[index].by_row)));
+            leaves.extend(
+                self.worths.iter().map(|it| Leaf::Function(&it[index].by_row, &it[index].long)),
+            );
             // Most chunks of the tail are too small to have a chance.
             if !self.formula.is_bounded
                 || best.could_take(leaves.iter().map(Leaf::rough_bound).sum())

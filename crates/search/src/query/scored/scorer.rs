@@ -57,9 +57,9 @@ impl DocumentScorer {
         }
         let filters = self.filters.iter().zip(filter_weights);
         values.extend(filters.map(|(it, weight)| if it.matches(document) { *weight } else { 0.0 }));
-        values.extend(functions.iter().map(|function| {
+        let worths = Vec::from_iter(functions.iter().map(|function| {
             function.worth(document.scalar(function.field).and_then(Scalar::to_number))
         }));
-        self.formula.measure(self.formula.evaluate(&values))
+        self.formula.measure(self.formula.evaluate(&values, &worths).to_f64())
     }
 }

@@ -6,6 +6,7 @@
 use std::ops::ControlFlow;
 
 use freshet_format::{ReadError, Reader, Round};
+use freshet_model::Worth;
 use freshet_vector::Part;
 
 use crate::query::rows::Place;
@@ -26,8 +27,8 @@ struct Walk {
 
 pub(super) struct Ties {
     /// Best first. It lacks the tied rows that a walk has yet to find.
-    kept: Vec<(f64, Place)>,
-    last_score: f64,
+    kept: Vec<(Worth, Place)>,
+    last_score: Worth,
     /// How many of the tied rows the answer has room for.
     needed: usize,
     walks: Vec<Walk>,
@@ -35,8 +36,8 @@ pub(super) struct Ties {
 
 impl Ties {
     /// `rows` are the best `count` and all that tie with the last, best first and then by place.
-    pub fn new(mut rows: Vec<(f64, Place)>, count: usize, scope: &Scope) -> Self {
-        let last_score = rows.last().map_or(0.0, |(score, _)| *score);
+    pub fn new(mut rows: Vec<(Worth, Place)>, count: usize, scope: &Scope) -> Self {
+        let last_score = rows.last().map_or(0.0.into(), |(score, _)| *score);
         let tied = rows.split_off(rows.partition_point(|(score, _)| *score > last_score));
         let (needed, mut walks) = (count - rows.len(), Vec::new());
         for tied in tied.chunk_by(|left, right| left.1.part == right.1.part) {
@@ -60,7 +61,7 @@ impl Ties {
         &mut self,
         scope: &mut Scope,
         reader: &Reader,
-    ) -> Result<&[(f64, Place)], ReadError> {
+    ) -> Result<&[(Worth, Place)], ReadError> {
         let mut round = Round::default();
         for Walk { segment: index, tied, scan, found } in &mut self.walks {
             let segment = &scope.snapshot.live_segments()[*index].segment;

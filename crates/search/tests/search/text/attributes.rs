@@ -73,11 +73,38 @@ fn the_distance_between_long_integers_is_exact() {
 }
 
 #[test]
-#[should_panic(expected = "known bug long_integers_tie")]
 fn a_score_tells_apart_integers_that_round_to_one_float() {
-    let values = [0, 1].map(|it| (Some((1 << 60) + it), None));
-    let score = Score::Attribute { field: Field::Attribute(GROUP), signed: false };
-    let answer = table_of(&values).query(&rows(None, Ranking::Score(score), 2));
-    assert_eq!(answer.rows().len(), 2);
-    assert!(answer.rows()[0].document.id.0 == Scalar::Uint(1), "known bug long_integers_tie");
+    const LONG: u64 = 1 << 60;
+    // More rows round to one float than are read to settle a tie, and the last two are equal.
+    let steps = (0..100).chain([99]);
+    let values = Vec::from_iter(steps.map(|n| (Some(LONG + n), Some(-2 * n as i64))));
+    let [group, signed] = [GROUP, SIGNED].map(Field::Attribute);
+    let value = Score::Attribute { field: group, signed: false };
+    let curve = |decays, part| {
+        Score::Curve(Curve { decays, midpoint: 1e18, exponent: 1.0 }, Box::new(part))
+    };
+    let near = Score::Distance(signed, (-100.0).into());
+    let (rising, falling) = ([99, 100, 98], [0, 1, 2]);
+    for (score, expected) in [
+        (value.clone(), rising),
+        (Score::Product(1e-9, value.clone().into()), rising),
+        (Score::Max(vec![Score::Constant(0.0), value.clone()]), rising),
+        (Score::Max(vec![near.clone(), value.clone()]), rising),
+        (Score::Distance(group, 0.5.into()), rising),
+        (Score::Distance(group, 1e19.into()), falling),
+        (Score::Distance(signed, 1e19.into()), rising),
+        (curve(false, value.clone()), rising),
+        (curve(true, value.clone()), falling),
+        (curve(true, curve(true, value.clone())), rising),
+        (
+            Score::Sum(vec![Score::Attribute { field: signed, signed: true }, value.clone()]),
+            falling,
+        ),
+        (curve(true, Score::Sum(vec![near, value.clone()])), [50, 49, 48]),
+        // True ties still go to the lower id.
+        (Score::Product(0.0, value.clone().into()), falling),
+        (Score::Max(vec![Score::Constant(1e19), value]), falling),
+    ] {
+        assert_order(&values, &score, &expected);
+    }
 }

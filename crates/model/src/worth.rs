@@ -1,0 +1,103 @@
+//! The arithmetic of scores, which loses no digit of an integer beyond 2^53.
+//!
+//! A float cannot tell such integers apart, and times in nanoseconds are among them. So a value that
+//! comes of one is *long*: it is carried as two floats, whose sum has 106 bits. All other values are
+//! plain floats, which round and tie as floats do.
+
+use std::cmp::Ordering;
+
+use crate::{Curve, MAX_SCORE, Number};
+
+/// The value of a score, or of a part of one. Values that show as one float can still be ordered.
+#[derive(Clone, Copy, Debug)]
+pub struct Worth {
+    value: Number,
+    is_long: bool,
+    /// The long values that curves were taken of, negated under a `Decay`. A curve is worked out in
+    /// floats, so this orders the rows that it gives one height.
+    lean: Number,
+}
+
+impl From<f64> for Worth {
+    fn from(value: f64) -> Self {
+        Self { value: value.into(), is_long: false, lean: 0.0.into() }
+    }
+}
+
+impl From<Number> for Worth {
+    fn from(value: Number) -> Self {
+        if value.is_long() {
+            Self { value, is_long: true, ..0.0.into() }
+        } else {
+            value.to_f64().into()
+        }
+    }
+}
+
+impl PartialEq for Worth {
+    fn eq(&self, other: &Self) -> bool {
+        self.partial_cmp(other) == Some(Ordering::Equal)
+    }
+}
+
+impl PartialOrd for Worth {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        (self.value, self.lean).partial_cmp(&(other.value, other.lean))
+    }
+}
+
+impl Worth {
+    /// The nearest float.
+    pub fn to_f64(self) -> f64 {
+        self.value.to_f64()
+    }
+
+    /// Whether that float says all there is to it.
+    pub fn is_plain(self) -> bool {
+        !self.is_long && self.lean == 0.0.into()
+    }
+
+    /// The sum of `parts`.
+    pub fn sum(parts: impl Iterator<Item = Self>) -> Self {
+        parts.fold(0.0.into(), |sum: Self, part| {
+            if sum.is_plain() && part.is_plain() {
+                return (sum.to_f64() + part.to_f64()).into();
+            }
+            let is_long = sum.is_long || part.is_long;
+            Self::new(sum.value.plus(part.value), is_long, sum.lean.plus(part.lean))
+        })
+    }
+
+    /// The greatest of `parts`, or 0 if there is none.
+    pub fn max(parts: impl Iterator<Item = Self>) -> Self {
+        parts.reduce(|most, part| if part > most { part } else { most }).unwrap_or(0.0.into())
+    }
+
+    /// Its product with `weight`, which is not negative.
+    pub fn times(self, weight: f64) -> Self {
+        if self.is_plain() || weight == 0.0 {
+            return (weight * self.to_f64()).into();
+        }
+        Self::new(self.value.times(weight), self.is_long, self.lean)
+    }
+
+    /// The height of `curve` here.
+    pub fn under(self, curve: Curve) -> Self {
+        let height = curve.at(self.to_f64());
+        if self.is_plain() || self.to_f64() < 0.0 {
+            return height.into();
+        }
+        let lean = if self.is_long { self.lean.plus(self.value) } else { self.lean };
+        Self::new(height.into(), false, if curve.decays { lean.times(-1.0) } else { lean })
+    }
+
+    /// Itself, or the nearer bound if it is beyond [`MAX_SCORE`] in either direction.
+    pub fn clamped(self) -> Self {
+        let bounded = self.to_f64().clamp(-MAX_SCORE, MAX_SCORE);
+        if bounded == self.to_f64() { self } else { bounded.into() }
+    }
+
+    fn new(value: Number, is_long: bool, lean: Number) -> Self {
+        Self { value: if is_long { value } else { value.to_f64().into() }, is_long, lean }
+    }
+}
