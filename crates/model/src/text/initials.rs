@@ -8,6 +8,13 @@ const MAX_GAP: usize = 4;
 const MAX_CITED_LETTERS: usize = 8;
 const MAX_PARTY_CHARS: usize = 4;
 
+/// The pairs that citations use for a jurisdiction, a court or a reporter. Two lone letters can also end
+/// one sentence and begin the next, as in `A sold to B. C sued`, so other pairs need more evidence.
+const CITED_PAIRS: [&str; 32] = [
+    "US", "UK", "UN", "EU", "DC", "NY", "NJ", "NC", "ND", "NH", "NM", "NV", "RI", "SC", "SD", "WV",
+    "PR", "VI", "VA", "LA", "NE", "NW", "SE", "SW", "ED", "WD", "MD", "FR", "TC", "LJ", "QB", "KB",
+];
+
 /// The two or more initials that `text` starts with, from the first letter to the last.
 pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a str> {
     if !is_lone_letter(text) {
@@ -22,8 +29,7 @@ pub(super) fn leading_initials<'a>(before: &str, text: &'a str) -> Option<&'a st
             end += ".X".len();
         }
     } else if !is_versus(before, text) {
-        let is_name = follows_number(before) || starts_with_us(text);
-        while let Some(next) = next_spaced(text, end, is_name).filter(|next| !is_close(*next)) {
+        while let Some(next) = next_spaced(before, text, end).filter(|next| !is_close(*next)) {
             end = next;
         }
     }
@@ -59,19 +65,37 @@ fn starts_with_us(text: &str) -> bool {
     text.get(..4).is_some_and(|it| it.eq_ignore_ascii_case("u. s"))
 }
 
-/// Where the initial ends that follows the one at `end`, after a period and a space. `is_name` if
-/// the first two letters are known to belong together, as after a volume's number.
-fn next_spaced(text: &str, end: usize, is_name: bool) -> Option<usize> {
+/// Where the initial ends that follows the one at `end`, after a period and a space.
+fn next_spaced(before: &str, text: &str, end: usize) -> Option<usize> {
     let letter = skip_gap(text[end..].strip_prefix(". ")?, b" ");
     if !is_lone_letter(letter) {
         return None;
     }
     // The last may lack its period, unless it is likelier to begin a name or a sentence.
     let after = &letter[1..];
-    let is_before_word = skip_gap(after, b" ").starts_with(char::is_alphabetic);
-    let may_be_word = end == 1 && !is_name || letter.starts_with(['A', 'a', 'I', 'i']);
-    let begins_more = after.starts_with(['\'', '-']) || is_before_word && may_be_word;
+    let next_word = skip_gap(after, b" ");
+    let is_word = letter.starts_with(['A', 'a', 'I', 'i']);
+    let may_begin_sentence = if end == 1 {
+        let is_named = follows_number(before) || is_capitalised(next_word);
+        !is_cited_pair(text, letter) && (is_word || !is_named)
+    } else {
+        is_word
+    };
+    let begins_more = after.starts_with(['\'', '-'])
+        || next_word.starts_with(char::is_alphabetic) && may_begin_sentence;
     (!begins_more).then_some(text.len() - after.len())
+}
+
+fn is_cited_pair(first: &str, second: &str) -> bool {
+    let pair = [first.as_bytes()[0], second.as_bytes()[0]];
+    CITED_PAIRS.iter().any(|cited| cited.as_bytes().eq_ignore_ascii_case(&pair))
+}
+
+/// As the name is in `J. P Morgan`. The verb after a party's letter is not.
+fn is_capitalised(word: &str) -> bool {
+    let mut characters = word.chars();
+    characters.next().is_some_and(char::is_uppercase)
+        && characters.next().is_some_and(char::is_lowercase)
 }
 
 /// Whether the first letter of `text` stands between the parties to a case, as in `Smith v. U. S.`.

@@ -139,9 +139,25 @@ fn the_legal_tokenizer_joins_initials_however_they_are_spaced_and_whatever_their
 }
 
 #[test]
+fn two_spaced_initials_of_a_jurisdiction_or_a_name_need_no_last_period() {
+    for (expected, spellings) in [
+        ("0:the 1:ny 2:courts", "the N. Y courts|the n. y courts|THE N. Y COURTS|the N.Y. courts"),
+        ("0:dc 1:circuit", "D. C circuit|D. C. Circuit"),
+        ("0:98 1:ri 2:at 3:113", "98 R. I at 113|98 R.I. at 113"),
+        ("0:the 1:va 2:hospital", "the V. A hospital|the VA hospital"),
+        ("0:jp 1:morgan", "J. P Morgan|J.P. Morgan"),
+        ("0:exhibit 1:b 2:a 3:party", "Exhibit B. A Party"),
+        ("0:roe 1:v 2:a 3:company", "Roe v. A company|ROE V. A COMPANY"),
+    ] {
+        spellings.split('|').for_each(|text| assert_eq!(tokens(LEGAL, text), expected, "{text}"));
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug two_initials_before_a_word")]
 fn two_spaced_initials_without_the_last_period_are_one_word_before_any_other() {
-    let [spaced, close] = ["N. Y courts", "N.Y. courts"].map(|text| tokens(LEGAL, text));
+    // These are the letters of `to B. C sued`, where they must stay apart.
+    let [spaced, close] = ["to B. C courts", "to B.C. courts"].map(|text| tokens(LEGAL, text));
     assert!(spaced == close, "known bug two_initials_before_a_word");
 }
 
