@@ -1,9 +1,8 @@
-# An idle node never answers a query that needs over 12 seconds of reading
+# An idle node never answered a query that needed over 12 seconds of reading
 
-- **Status:** open
+- **Status:** fixed
 - **Harm:** lost service
 - **Test:** `an_idle_node_answers_a_query_whose_reads_take_twenty_seconds` in `testing/simulation/tests/scenarios/links.rs`
-- **Left:** A query gets a 503 after 12 s however well it is advancing, and so does each resend if the namespace's index does not fit the caches. With five million rows, a sixth page of `ANN` or eight searches in one request can take that long. `an_idle_node_answers_a_query_whose_reads_take_twenty_seconds` is expected to fail.
 
 ## How it showed
 
@@ -12,13 +11,15 @@ Its sixth page, twice, and a request of eight searches got a 503 after 12 s.
 
 ## Cause
 
-The limit is old. But a search now reads [the codes of every matching row](starting_effort.md), and a page takes [up to five searches](paging.md). The router cannot tell an owner that is advancing from one that hangs.
+The limit is old. But a search now reads [the codes of every matching row](starting_effort.md), and a page took up to five searches. The router could not tell an owner that was advancing from one that hung.
 
 ## Fix
 
-None was tried. A longer limit would only move the size at which this begins, and would hold every query that long when an owner hangs. The owner should tell the router that a query is advancing, and a page's searches should share one pass over the codes.
-Until then, give a node enough memory or disk for the indexes that are in use.
+A query counts its *steps*: each round of reads that it begins, and each search that it ends. Once it is overdue, its router [asks for that count](../../crates/server/src/routing/overtime.rs) every second.
+It gives up at once if there has been no step, or the bucket is unreachable. Otherwise it waits while there is a step every 25 s, for five minutes at most. A page now takes [one search](paging.md).
+
+One warm search that computes for 12 s takes no step, and is still cut off, as is a query whose router cannot reach its node directly. The official SDKs give up after 60 s unless they are told otherwise.
 
 ## Cost
 
-None.
+A query whose reads stall is held for up to 38 s, where it was 12. Peers have one more message, and each query takes a lock twice.

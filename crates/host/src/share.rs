@@ -4,6 +4,7 @@
 //! [`Host::compute`](crate::Host::compute) counts against that share, however deep the call.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 
@@ -51,6 +52,7 @@ pub struct Account {
     pub memory: Reservation,
     /// An earlier run was stopped as [too long](Stop::TooLong), so this one takes no short cut.
     pub is_long: bool,
+    steps: AtomicU32,
     stop: OnceLock<Stop>,
     waker: AtomicWaker,
 }
@@ -69,7 +71,13 @@ pub enum Stop {
 impl Account {
     /// For a run that has not begun.
     pub fn new(memory: Reservation, is_long: bool) -> Arc<Self> {
-        Arc::new(Self { memory, is_long, stop: OnceLock::new(), waker: AtomicWaker::new() })
+        Arc::new(Self {
+            memory,
+            is_long,
+            steps: AtomicU32::new(0),
+            stop: OnceLock::new(),
+            waker: AtomicWaker::new(),
+        })
     }
 
     /// That of the query which is being polled, if one is.
@@ -94,6 +102,17 @@ impl Account {
             self.stop.get().map_or(Poll::Pending, |stop| Poll::Ready(Err(*stop)))
         };
         std::future::poll_fn(poll).await
+    }
+
+    /// Notes that the query which is being polled, if one is, has got further: it has begun a round
+    /// of reads, or ended a search.
+    pub fn note_step() {
+        let _ = CURRENT.try_with(|(_, it)| it.as_ref().map(|it| it.steps.fetch_add(1, Relaxed)));
+    }
+
+    /// How many [steps](Self::note_step) it has taken.
+    pub fn steps(&self) -> u32 {
+        self.steps.load(Relaxed)
     }
 
     /// Ends the run. Only the first reason counts.

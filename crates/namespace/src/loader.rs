@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_cache::{FetchError, Fetched, NamespaceCache, SegmentRef};
 use freshet_format::{ReadError, Reader, Tier};
 use freshet_governor::Reservation;
-use freshet_host::Lane;
+use freshet_host::{Account, Lane};
 use freshet_model::{Error, Name};
 use freshet_search::{Purpose, Segment, SegmentInfo, ranges_to_open};
 use freshet_storage::errors::{damaged, unreadable};
@@ -210,6 +210,7 @@ impl<'a> Loader<'a> {
         reader: &mut Reader,
         fetch: impl Future<Output = Result<Fetched, FetchError>>,
     ) -> Result<(), Error> {
+        Account::note_step();
         let began = self.context.host.now();
         let Fetched { blocks, from_bucket } = fetch.await.map_err(fetch_failed)?;
         tracing::debug!(

@@ -76,7 +76,18 @@ pub(crate) enum Message {
     Report,
     /// Answered with what the witness has [`Recalled`].
     Note(Note),
+    /// Answered with the [`Steps`] of the query that has this id.
+    Steps { request: u64 },
 }
+
+/// How far a query has come.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Steps {
+    /// `None` if the node is not working on it.
+    pub(crate) taken: Option<u32>,
+}
+
+impl Wire for Steps {}
 
 /// Tells a witness what has become of a resend at one node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -178,7 +189,7 @@ impl Wire for Message {
     fn body(&mut self) -> Option<&mut Bytes> {
         match self {
             Self::Request { request, .. } => Some(&mut request.body),
-            Self::Probe | Self::Report | Self::Note(_) => None,
+            Self::Probe | Self::Report | Self::Note(_) | Self::Steps { .. } => None,
         }
     }
 }

@@ -26,6 +26,7 @@ mod node;
 mod owner;
 mod reply;
 mod routing;
+mod running;
 mod status;
 
 pub use indexer::IndexerNode;

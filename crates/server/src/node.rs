@@ -20,7 +20,7 @@ use http::{HeaderName, Response};
 
 use crate::admission::Admission;
 use crate::endpoint::{Endpoint, Operation};
-use crate::forward::{Attempt, Message, Outcome, Request, Wire};
+use crate::forward::{Attempt, Message, Outcome, Request, Steps, Wire};
 use crate::keys::quotas::{CountedConnection, Usage};
 use crate::keys::{Access, Grant, Keys, Tenant};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered};
@@ -28,6 +28,7 @@ use crate::meters::{self, Meter};
 use crate::owner::{Owner, compress};
 use crate::reply::Reply;
 use crate::routing::{Arrival, Router};
+use crate::running::Running;
 use crate::status::{self, Report, Traffic};
 use crate::{gzip, identity, listing};
 
@@ -109,7 +110,14 @@ impl Node {
             Namespaces::start(host.clone(), bucket, cache, cluster.clone(), settings.namespaces);
         let limits = settings.limits;
         Ok(Self(Arc::new(Shared {
-            router: Router::new(Owner { host, cluster, namespaces, admission, limits }),
+            router: Router::new(Owner {
+                host,
+                cluster,
+                namespaces,
+                admission,
+                limits,
+                running: Running::default(),
+            }),
             keys: settings.keys,
             usage: Usage::default(),
             queries: Meter::new(Operation::Query.label()),
@@ -318,6 +326,9 @@ impl Node {
             Message::Request { request, attempt, onward } => (request, attempt, onward),
             Message::Probe => return Some(Bytes::new()),
             Message::Note(note) => return Some(self.0.router.suspects.witness(note).encode()),
+            Message::Steps { request } => {
+                return Some(Steps { taken: self.owner().running.steps_of(request) }.encode());
+            }
             Message::Report => return Some(self.report(now).encode()),
         };
         let _in_flight = InFlight::new(&self.0.in_flight);

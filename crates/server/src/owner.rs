@@ -21,6 +21,7 @@ use crate::keys::quotas::exceeded;
 use crate::keys::{Access, Quotas};
 use crate::limits::{BodyMemory, Limits, SMALL_BODY_BYTES, covered, sized};
 use crate::reply::{News, Reply};
+use crate::running::Running;
 use crate::{gzip, identity, listing};
 
 /// The replicas that one key may pin, over the namespaces of one owner. That leaves most of each node's
@@ -34,6 +35,7 @@ pub(crate) struct Owner {
     pub(crate) namespaces: Namespaces,
     pub(crate) admission: Arc<Admission>,
     pub(crate) limits: Limits,
+    pub(crate) running: Running,
 }
 
 /// A request, and where it stands in this process.
@@ -152,6 +154,7 @@ impl Owner {
         let mut is_long = false;
         loop {
             let account = Account::new(self.reserve(work).beside(parsed.request_bytes()), is_long);
+            let _listed = self.running.list(work.request.id, &account);
             let answer = pin!(self.answer(work, &query, &options, &account));
             match account.run(work.share, answer).await {
                 Err(Stop::TooLong) if !is_long => is_long = true,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_governor::within;
-use freshet_host::{Instant, Lane, planted_cost};
+use freshet_host::{Account, Instant, Lane, planted_cost};
 use freshet_model::request::QueryRequest;
 use freshet_model::{Answer, Error, Metadata, Query, QueryOutcome, RecallTarget};
 use freshet_search::{Search, Snapshot, check_text_is_indexed};
@@ -82,6 +82,7 @@ impl Replica {
                 audit::consider(self, &snapshot, asked, served);
             }
             answers.push(answer);
+            Account::note_step();
         }
         let missed = loader.from_bucket as f64 / (loader.fetched + TYPICAL_BLOCKS) as f64;
         let cache_hit_ratio = if was_cold { 0.0 } else { 1.0 - missed };

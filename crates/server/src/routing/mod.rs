@@ -9,6 +9,7 @@
 //! certainly did nothing or the client gave an idempotency key. Nor does it send a request on that two nodes
 //! have [died with](suspects).
 
+mod overtime;
 mod peers;
 mod progress;
 mod relay;
@@ -39,7 +40,8 @@ use crate::forward::{Attempt, Outcome, Request};
 use crate::owner::Owner;
 use crate::reply::Reply;
 
-/// How long past its deadline a query may still be answered, if the owner has begun on it.
+/// How long past its deadline a query may still be answered, if the owner has begun on it. One that
+/// advances then gets [overtime].
 const QUERY_OVERRUN: Duration = Duration::from_secs(2);
 /// The same for work that may be long, such as a copy. The sum stays under the SDKs' 60 s.
 const LONG_OVERRUN: Duration = Duration::from_secs(30);
@@ -367,13 +369,22 @@ impl Router {
         if planted("claim-while-evicted") && view.me.is_none() {
             is_local = true;
         }
-        let outcome = if is_local {
-            host.until(limit, self.owner.attempt(request, attempt, progress.received).boxed()).await
+        let mut sending = pin!(if is_local {
+            Either::Left(self.owner.attempt(request, attempt, progress.received).boxed())
         } else {
             let held_since = if planted("route-after-pause") { now } else { progress.connected };
-            host.until(limit, self.relay.deliver(request, attempt, target.node, held_since)).await
-        };
-        outcome.unwrap_or_else(|_| Outcome::Unsettled("the owner did not answer in time".into()))
+            Either::Right(self.relay.deliver(request, attempt, target.node, held_since))
+        });
+        if let Ok(outcome) = host.until(limit, &mut sending).await {
+            return outcome;
+        }
+        if request.operation == Operation::Query
+            && let Either::Left((outcome, _)) =
+                select(sending, self.overtime(request.id, target.node).boxed()).await
+        {
+            return outcome;
+        }
+        Outcome::Unsettled("the owner did not answer in time".into())
     }
 
     /// Whether a request that has failed should be refused now, rather than held and tried again.

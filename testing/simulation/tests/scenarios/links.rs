@@ -142,7 +142,6 @@ fn a_replay_keeps_what_it_has_read_through_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "known bug long_cold_query")]
 fn an_idle_node_answers_a_query_whose_reads_take_twenty_seconds() {
     let told = world::run(0, async |world| {
         let mut plan = Plan::default();
@@ -166,10 +165,18 @@ fn an_idle_node_answers_a_query_whose_reads_take_twenty_seconds() {
         succeed(&client, owner, READ).await;
 
         stretch_reads_to(20);
+        for router in [owner, (owner + 1) % 2] {
+            let began = world.now();
+            let attempt = client.try_once(router, NAME, READ, ms(60_000)).await;
+            assert!(world.now() - began > ms(13_000), "it did not outlast its deadline");
+            assert!(matches!(attempt, Attempt::Answered(_)), "through node {router}");
+        }
+
+        // One whose reads all but stand still is not waited for without end.
+        stretch_reads_to(100);
         let began = world.now();
-        let attempt = client.try_once(owner, NAME, READ, ms(60_000)).await;
-        assert!(world.now() - began > ms(11_000), "it was refused for another reason");
-        matches!(attempt, Attempt::Answered(_))
+        let attempt = client.try_once(owner, NAME, READ, ms(120_000)).await;
+        !matches!(attempt, Attempt::Answered(_)) && world.now() - began < ms(40_000)
     });
-    assert!(told.unwrap(), "known bug long_cold_query");
+    assert!(told.unwrap());
 }
