@@ -19,11 +19,10 @@ So is a Parquet time out of range, an infinity, and a decimal that a float would
 
 ## Cost
 
-A CSV file is read three times, not twice. Parquet infinities used to become null. NaN still does, since pandas means null by it, and times are still cut to milliseconds, as documented.
+A CSV file is read three times, not twice. Parquet infinities used to become null.
 
 ## Attempts to break it
 
 Its script passes on a release build. Parquet times as ids and as strings found [import_merges_times](import_merges_times.md).
 
-NaN as null, and a `datetime` cut to milliseconds, were judged again and kept. docs/tools.md has promised both since before these fixes, and `parquet_columns_keep_their_types` holds the import to them.
-A refusal would turn away most files that pandas writes. Who needs the last digits can now declare the column `string`.
+NaN as null, and a `datetime` cut to milliseconds, were at first kept as documented. They are [import_changes_values](import_changes_values.md).

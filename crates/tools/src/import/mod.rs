@@ -113,6 +113,7 @@ fn start_reading(
     let mut batcher = Batcher::new(ids, arguments.batch_bytes, arguments.skip);
     let mut settled = implied.clone();
     settled.extend(declared.into_iter().filter(|(_, it)| it["type"].is_string()));
+    batcher.types.may_cut_times = arguments.input.lossy;
     batcher.types.declare(&settled);
 
     let (sender, batches) = mpsc::channel(1);

@@ -1,7 +1,7 @@
 //! What the node will take each column for, as far as it decides whether a value is kept.
 //!
-//! A write rounds a long integer that goes into a `float`, and stores an empty array as null until
-//! its attribute has a type. An import must not, so it follows the types and stops first.
+//! A write rounds a long integer that goes into a `float`, cuts a `datetime` to milliseconds, and stores
+//! an empty array as null until its attribute has a type. An import must not, so it follows the types and stops first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,9 +15,13 @@ const ROUNDED_DIGITS: usize = 16;
 #[derive(Default)]
 pub(super) struct Types {
     pub has_uuid_ids: bool,
+    pub may_cut_times: bool,
     /// The columns that are declared, or have had a value that gives them a type.
     typed: BTreeSet<String>,
     floats: BTreeSet<String>,
+    datetimes: BTreeSet<String>,
+    /// The column and the row of the first time that would be cut.
+    fine_time: Option<(String, u64)>,
     /// For each column, the first integer that a float would round, and its row.
     long_integers: BTreeMap<String, (String, u64)>,
     /// For each column without a type, the first row with an empty array.
@@ -37,7 +41,10 @@ impl Types {
             };
             self.has_uuid_ids |= name == "id" && declared == "uuid";
             self.floats.extend(declared.ends_with("float").then(|| name.clone()));
-            self.typed.insert(name.clone());
+            // The namespace and `--schema` come first here, and override the file's schema lines.
+            if self.typed.insert(name.clone()) && declared.ends_with("datetime") {
+                self.datetimes.insert(name.clone());
+            }
             self.inferred_arrays.remove(name);
         }
     }
@@ -63,6 +70,9 @@ impl Types {
             let elements = value.trim_start_matches('[').trim_end_matches(']').trim();
             if elements.starts_with(|first: char| first == '-' || first.is_ascii_digit()) {
                 self.note_numbers(name, elements, number);
+            }
+            if !self.may_cut_times && self.datetimes.contains(name) && has_fine_time(value) {
+                self.fine_time.get_or_insert_with(|| (name.clone(), number));
             }
             if elements.is_empty() && self.inferred_arrays.contains_key(name) {
                 self.to_declare.insert(name.clone());
@@ -104,6 +114,11 @@ impl Types {
         if let Some((name, (number, row))) = long_integers.find(|it| self.floats.contains(it.0)) {
             bail!("row {row}: `{name}` has {number}, which a column of floats would round");
         }
+        if let Some((name, row)) = &self.fine_time {
+            bail!(
+                "row {row}: `{name}` has a time finer than a millisecond: declare it `string`, or cut it with --lossy"
+            );
+        }
         if let Some((name, row)) = self.empty_arrays.first_key_value() {
             bail!(
                 "row {row}: `{name}` has an empty array, and no type yet: declare it with --schema"
@@ -111,6 +126,14 @@ impl Types {
         }
         Ok(())
     }
+}
+
+/// Whether `json`, a time or an array of them, has a fraction of a second that goes beyond three digits.
+fn has_fine_time(json: &str) -> bool {
+    // ISO 8601 also allows a comma before the fraction.
+    json.split(['.', ',']).skip(1).any(|fraction| {
+        fraction.bytes().take_while(u8::is_ascii_digit).skip(3).any(|digit| digit != b'0')
+    })
 }
 
 fn type_of_first(elements: &str) -> &'static str {

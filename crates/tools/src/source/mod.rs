@@ -47,6 +47,9 @@ pub(crate) struct Input {
     /// The column that holds the ids.
     #[arg(long, default_value = "id", value_name = "NAME", conflicts_with = "first_id")]
     pub id_column: String,
+    /// Cut times to milliseconds, and take Parquet's NaN for null. Otherwise the import stops at them.
+    #[arg(long)]
+    pub lossy: bool,
 }
 
 impl Format {
@@ -99,6 +102,7 @@ impl Input {
                 (!may_guess).then_some(vectors),
                 &self.drop_column,
                 &self.id_column,
+                self.lossy,
                 bar,
             ),
             Format::Csv => csv::open(path, declared, &vectors, &self.drop_column, bar),

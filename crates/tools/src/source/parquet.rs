@@ -38,6 +38,7 @@ pub(super) fn open(
     vectors: Option<Vec<String>>,
     dropped: &[String],
     id_column: &str,
+    is_lossy: bool,
     bar: &ProgressBar,
 ) -> Result<Source> {
     let file = SerializedFileReader::new(File::open(path)?)?;
@@ -51,6 +52,10 @@ pub(super) fn open(
         let given = declared.get(name).and_then(|declaration| declaration["type"].as_str());
         let is_text = name == id_column || given.is_some_and(|it| it.ends_with("string"));
         ensure!(!is_text, "`{name}` has INT96 times, which can become only a `datetime`");
+        ensure!(
+            is_lossy,
+            "`{name}` has INT96 times, which are read only to the millisecond: allow that with --lossy"
+        );
     }
     let vectors = vectors.unwrap_or_else(|| vec![guess_vector(&columns, declared).into()]);
 
@@ -68,7 +73,7 @@ pub(super) fn open(
     let rows = RowIter::from_file_into(Box::new(file)).project(Some(projection))?;
     let records = bar.wrap_iter(rows).zip(1u64..).map(move |(row, number)| {
         let convert = |((name, field), column): ((String, Field), &Column)| {
-            let value = column.convert(&field, vectors.contains(&name));
+            let value = column.convert(&field, vectors.contains(&name), is_lossy);
             Ok((name, value.with_context(|| format!("row {number}: column `{}`", column.name))?))
         };
         row?.into_columns().into_iter().zip(&columns).map(convert).collect()
@@ -109,12 +114,15 @@ impl Column {
         Ok(Self { name, element, array: lists == 1, is_cut })
     }
 
-    fn convert(&self, field: &Field, is_vector: bool) -> Result<Box<RawValue>> {
+    fn convert(&self, field: &Field, is_vector: bool, is_lossy: bool) -> Result<Box<RawValue>> {
         match field {
             Field::ListInternal(list) if is_vector => {
                 let element = |field| number(field).map(|number| number as f32);
                 let elements: Option<Vec<f32>> = list.elements().iter().map(element).collect();
                 encode_vector(&elements.context("a vector must hold only numbers")?)
+            }
+            _ if !is_lossy && number(field).is_some_and(f64::is_nan) => {
+                bail!("no attribute can hold NaN: take it for null with --lossy")
             }
             _ => Ok(to_raw_value(&self.value(field)?)?),
         }
