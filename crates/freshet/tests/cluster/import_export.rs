@@ -188,7 +188,7 @@ async fn parquet_columns_keep_their_types() {
         save(&folder, "a.parquet", &bytes)
     );
     tool(&cluster, &line).await.failed("`nested`");
-    let line = format!("{line} --drop-column nested");
+    let line = format!("{line} --drop-column nested --lossy");
     tool(&cluster, &line).await.ok();
     let (schema, rows) = exported(&cluster, "typed").await;
     let types =
