@@ -16,7 +16,7 @@ async fn followed(flags: &[&str]) -> (Cluster, Table) {
     (cluster, table)
 }
 
-async fn pin_to_all_three(client: &Client, table: &Table) {
+pub async fn pin_to_all_three(client: &Client, table: &Table) {
     let pinning = json!({"pinning": {"replicas": 3}}).to_string();
     let path = format!("/v1/namespaces/{}/metadata", table.name);
     client.send("PATCH", &path, pinning).await.unwrap().ok().unwrap();
@@ -27,7 +27,7 @@ async fn pin_to_all_three(client: &Client, table: &Table) {
 }
 
 /// How many queries the node behind `client` has answered as a follower, by this kind of `proof`.
-async fn answered(client: &Client, proof: &str) -> u64 {
+pub async fn answered(client: &Client, proof: &str) -> u64 {
     let wanted = ["freshet_follower_queries_total{", "\"answered\"", &format!("\"{proof}\"")];
     counter(client, &wanted).await
 }

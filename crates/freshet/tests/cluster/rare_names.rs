@@ -4,12 +4,15 @@
 //! one party lie in unrelated clusters. A search that stops before the last cluster misses most of them.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use freshet_local::Client;
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, until_true};
+use crate::followers::{answered, pin_to_all_three};
 use crate::table::Table;
 
 const ROWS: u64 = 30_000;
@@ -133,5 +136,33 @@ async fn a_busy_node_finds_a_rare_name() {
         ask_all("kNN").await;
     }
     let [recall] = matter.recalls([ask_all("ANN").await]);
+    assert!(recall >= 0.95, "{recall}");
+}
+
+#[tokio::test]
+async fn a_follower_finds_a_rare_name() {
+    let cluster = Cluster::start(3, &[LEASE]).await;
+    let (clients, matter) = (cluster.clients(), &Matter::write(&cluster.client(0)).await);
+    pin_to_all_three(&clients[0], &matter.0).await;
+    let by_followers = async || -> u64 {
+        let counts =
+            clients.iter().flat_map(|it| ["owner", "probe"].map(|proof| answered(it, proof)));
+        join_all(counts).await.iter().sum()
+    };
+    // A router chooses its replica by load, so each query is asked until a follower has answered it.
+    let mut answers = Vec::new();
+    for number in 0..JUDGED_QUERIES {
+        let (answer, turn) = (Mutex::new(BTreeSet::new()), AtomicUsize::new(number as usize));
+        until_true("a follower answers", async || {
+            let client = &clients[turn.fetch_add(1, Relaxed) % clients.len()];
+            let before = by_followers().await;
+            let found = matter.search(client, "ANN", &matter.party_query(number)).await;
+            *answer.lock().unwrap() = found;
+            by_followers().await > before
+        })
+        .await;
+        answers.push(answer.into_inner().unwrap());
+    }
+    let [recall] = matter.recalls([answers]);
     assert!(recall >= 0.95, "{recall}");
 }
