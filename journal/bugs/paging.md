@@ -25,6 +25,9 @@ Signs and corrections are no longer written or read. A search of up to 64 rows i
 
 ## Cost
 
+A warm query at top 10 without a filter took a node 5.5 ms of CPU where it took 3.4, on 100,000 rows of 768 dimensions, and 2.3 where it took 1.2, on 130,000 of 128. Under a filter of 10% it took no more.
+That is one run on a very busy machine, of a development build against a release build, on the same segments. Recall was the same, and `freshet verify` found those older segments sound.
+
 Counted in `freshet-costs`, a warm search without a filter scores 4.2 times as many codes, where it had read the signs of those rows, at a half or a third of the size. One of long vectors measures 24 rows in full where it measured 14,
 which takes 24 reads of the disk for 14, or 13 GETs for 6. A page with an offset takes one search, and a row of it can be nearer than one of an earlier page. `limit.per` under `ANN` starts with 32 rows whatever the limit, and doubles that.
 
