@@ -14,6 +14,7 @@ mod record;
 mod request;
 mod run;
 mod session;
+mod story;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::documents::{DIMENSIONS, Document, Space, TextSearch, Vector, spell};
+use crate::story::{Attempt, Header};
 
 /// A ledger's contended rows have ids below this, and stamps begin here.
 pub const LEDGER_ROWS: u64 = 6;
@@ -35,6 +36,9 @@ pub enum Request {
     Drop,
     /// Copies the namespace to the one named.
     Copy(String),
+    Story(Attempt),
+    /// Reads a story's row.
+    Look,
 }
 
 /// A write to a ledger.
@@ -151,6 +155,11 @@ impl Request {
             Self::Metadata => ("GET", format!("{path}/metadata"), String::new()),
             Self::List => ("GET", format!("/v1/namespaces?prefix={namespace}"), String::new()),
             Self::Drop => ("DELETE", path, String::new()),
+            Self::Story(attempt) => {
+                let (method, body) = attempt.change.render();
+                (method, path, body)
+            }
+            Self::Look => query(json!({"limit": TOP_K})),
             Self::Copy(to) => {
                 write(&format!("/v2/namespaces/{to}"), json!({"copy_from_namespace": namespace}))
             }
@@ -167,11 +176,19 @@ impl Request {
     }
 
     pub fn retry_count(&self) -> Option<u32> {
-        if let Self::Write(batch) = self { batch.retry_count } else { None }
+        match self {
+            Self::Write(batch) => batch.retry_count,
+            Self::Story(Attempt { header: Header::RetryCount(count), .. }) => Some(*count),
+            _ => None,
+        }
     }
 
     pub fn idempotency_key(&self) -> Option<u64> {
-        self.identity().filter(|_| !matches!(self, Self::Write(Batch { keyed: false, .. })))
+        match self {
+            Self::Write(Batch { keyed: false, .. }) => None,
+            Self::Story(Attempt { header: Header::Key(key), .. }) => Some(*key),
+            _ => self.identity(),
+        }
     }
 }
 

@@ -86,7 +86,17 @@ impl Session {
 
     /// One attempt through any node.
     pub async fn send(&self, namespace: &str, request: &Request, patience: Duration) -> Exchange {
-        self.send_to(rand::random_range(0..self.clients.len()), namespace, request, patience).await
+        self.send_to(self.any_node(), namespace, request, patience).await
+    }
+
+    /// One attempt whose reply reaches neither the client nor the record.
+    pub async fn send_and_lose_reply(&self, namespace: &str, request: &Request) {
+        let exchange = self.exchange(self.any_node(), namespace, request, PATIENCE).await;
+        self.append(&Line::Exchange(Exchange { reply: None, ..exchange }.into()));
+    }
+
+    fn any_node(&self) -> usize {
+        rand::random_range(0..self.clients.len())
     }
 
     /// Resends until `done`, through `node` or through any. False if that took too long.
@@ -118,6 +128,19 @@ impl Session {
         request: &Request,
         patience: Duration,
     ) -> Exchange {
+        let exchange = self.exchange(node, namespace, request, patience).await;
+        self.remember(&exchange);
+        self.append(&Line::Exchange(exchange.clone().into()));
+        exchange
+    }
+
+    async fn exchange(
+        &self,
+        node: usize,
+        namespace: &str,
+        request: &Request,
+        patience: Duration,
+    ) -> Exchange {
         let mut client = self.clients[node].clone().with_timeout(patience);
         if let Some(key) = request.idempotency_key() {
             client = client.with_header("idempotency-key", &format!("{}-{key}", self.setup.run));
@@ -126,8 +149,8 @@ impl Session {
             client = client.with_header("x-stainless-retry-count", &count.to_string());
         }
         let (method, path, body) = request.render(namespace);
-        let is_change =
-            request.identity().is_some() || matches!(request, Request::Drop | Request::Copy(_));
+        let is_change = request.identity().is_some()
+            || matches!(request, Request::Drop | Request::Copy(_) | Request::Story(_));
         let (sent, namespace, request) = (self.now(), namespace.to_owned(), request.clone());
         let mut exchange =
             Exchange { sent, returned: sent, node, namespace, request, reply: None, line: 0 };
@@ -137,8 +160,6 @@ impl Session {
         let reply = client.send(method, &path, body).await;
         exchange.returned = self.now();
         exchange.reply = reply.ok().map(keep);
-        self.remember(&exchange);
-        self.append(&Line::Exchange(exchange.clone().into()));
         exchange
     }
 

@@ -9,6 +9,7 @@ mod ledger;
 mod model;
 mod report;
 mod service;
+mod story;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ use rayon::prelude::*;
 use serde::Deserialize;
 
 pub use self::report::Report;
+pub use self::story::rows_seen;
 use crate::record::{Exchange, Record};
 use crate::request::Request;
 
@@ -66,6 +68,8 @@ fn check_safety(record: &Record) -> Report {
         let copied = copied.get(name).map_or(&[][..], Vec::as_slice);
         if exchanges.iter().any(|exchange| matches!(exchange.request, Request::Load(_))) {
             corpus::check(record, exchanges, copied)
+        } else if exchanges.iter().any(|exchange| matches!(exchange.request, Request::Story(_))) {
+            story::check(exchanges)
         } else {
             ledger::check(record, exchanges, copied)
         }

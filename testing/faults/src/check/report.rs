@@ -11,6 +11,9 @@ const SHOWN: usize = 10;
 
 pub const ACKNOWLEDGED: &str = "ledger writes acknowledged";
 pub const OVERTAKEN: &str = "SDK attempts sent after their resend was acknowledged";
+pub const HELD_BACK: &str = "stories of an attempt that was held back past its resend";
+pub const HELD_BACK_FROM_MISSING: &str = "stories of a resend that found no namespace";
+pub const LOST_REPLIES: &str = "stories of a lost reply";
 pub const LEDGER_READS: &str = "ledger reads checked";
 pub const EXACT_SEARCHES: &str = "exact searches checked";
 pub const INDEXED_SEARCHES: &str = "ANN searches of a mostly indexed corpus";
@@ -26,8 +29,11 @@ pub const SECOND_VECTOR_SEARCHES: &str = "searches of a second vector checked";
 pub const SCHEMA_CHANGES: &str = "changes of a text's setting";
 pub const SPLIT_MERGES: &str = "split merges";
 /// A run in which one of these is zero has not tested what it claims to.
-const REQUIRED: [&str; 14] = [
+const REQUIRED: [&str; 17] = [
     ACKNOWLEDGED,
+    HELD_BACK,
+    HELD_BACK_FROM_MISSING,
+    LOST_REPLIES,
     LEDGER_READS,
     EXACT_SEARCHES,
     INDEXED_SEARCHES,

@@ -5,6 +5,7 @@ mod audit;
 mod corpus;
 mod ledger;
 mod replicas;
+mod stories;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -44,6 +45,7 @@ pub async fn offer(session: &Session, faults: impl Future<Output = ()>) {
         join_all(CORPORA.iter().map(|corpus| corpus.run(clients))),
         copy(clients),
         replicas::run(clients),
+        stories::run(clients),
         async {
             faults.await;
             clients.stopping.store(true, Ordering::Relaxed);

@@ -4,6 +4,7 @@
 mod corpus;
 mod ledger;
 mod service;
+mod story;
 
 use serde_json::value::to_raw_value;
 use serde_json::{Value, json};
