@@ -4,7 +4,7 @@ One file for each bug that was known at `2dae3d4`, or found since: how it showed
 `scripts/list-bugs` writes this list from the first lines of those files. The open ones come first.
 
 <!-- bugs -->
-There are 132: 5 open, 13 partly fixed, 113 fixed, 1 refuted.
+There are 133: 5 open, 13 partly fixed, 114 fixed, 1 refuted.
 
 | Bug | Status | Harm | What went wrong |
 |---|---|---|---|
@@ -133,6 +133,7 @@ There are 132: 5 open, 13 partly fixed, 113 fixed, 1 refuted.
 | [lease_cannot_be_turned_on](lease_cannot_be_turned_on.md) | fixed | broken promise | A cluster that was created with `--lease 0` ignored `--lease 1s`, silently and for ever |
 | [newcomer_waits_for_its_sweep](newcomer_waits_for_its_sweep.md) | fixed | broken promise | A query through a node that had just joined waited for that node's own sweep |
 | [outage_waits](outage_waits.md) | fixed | broken promise | In an outage of the bucket, queries were held for 5 to 10 s and not refused at once |
+| [outage_waits_for_a_change](outage_waits_for_a_change.md) | fixed | broken promise | In an outage of the bucket, reads waited 10 s for a change that was under way when it began |
 | [outage_waits_for_a_peer](outage_waits_for_a_peer.md) | fixed | broken promise | In an outage of the bucket, requests waited for seconds if their owner was silent too |
 | [purge_behind_merges](purge_behind_merges.md) | fixed | broken promise | Purges missed their deadline behind merges that could wait, and on small nodes |
 | [purge_leaves_ids](purge_leaves_ids.md) | fixed | broken promise | A purge said that it was done while receipts still held deleted ids |

@@ -118,8 +118,8 @@ fn divide(tail: &VecDeque<TailEntry>) -> Vec<Vec<&TailEntry>> {
 pub(crate) async fn describe(tenure: &Tenure, deadline: Instant) -> Result<Description, Failure> {
     let Tenure { context, name, .. } = tenure;
     // Under the head's lock no swap is under way, and the state is in line with the head.
-    let saved = context.host.until(deadline, tenure.head.lock()).await;
-    let saved = saved.map_err(|_| unavailable("the source's head is being changed"))?;
+    let saved = context.cluster.wait_for_bucket(deadline, tenure.head.lock()).await;
+    let saved = saved.ok_or_else(|| unavailable("the source's head is being changed"))?;
     let state = tenure.look(deadline, State::clone).await?;
     let description = Description::of(tenure, state, &saved.head.purging);
     drop(saved);

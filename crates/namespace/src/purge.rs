@@ -22,8 +22,8 @@ pub(crate) fn check_change(change: PurgeChange, settings: &Settings) -> Result<(
 
 /// How purging stands, with every change that has been acknowledged.
 pub(crate) async fn status(tenure: &Tenure, deadline: Instant) -> Result<PurgeStatus, Failure> {
-    let saved = tenure.context.host.until(deadline, tenure.head.lock()).await;
-    let saved = saved.map_err(|_| unavailable("the namespace's head is being changed"))?;
+    let saved = tenure.context.cluster.wait_for_bucket(deadline, tenure.head.lock()).await;
+    let saved = saved.ok_or_else(|| unavailable("the namespace's head is being changed"))?;
     let (purging, documents) = (saved.head.purging.clone(), tenure.replica.documents()?);
     drop(saved);
     tenure.prove(deadline).await?;

@@ -221,8 +221,9 @@ impl Tenure {
         if let Err(silent) = self.check_not_silent() {
             let mut updates = self.replica.watch();
             let may_speak = |_: &()| !self.replica.is_serving() || self.check_not_silent().is_ok();
-            let wait = Box::pin(async { updates.wait_for(may_speak).await.map(drop) });
-            let _ = self.context.host.until(deadline, wait).await.map_err(|_| silent)?;
+            let wait = async { updates.wait_for(may_speak).await.map(drop) };
+            let wait = Box::pin(self.context.cluster.wait_for_bucket(deadline, wait));
+            let _ = wait.await.ok_or(silent)?;
         }
         self.replica.read(look)
     }

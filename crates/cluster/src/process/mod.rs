@@ -196,6 +196,23 @@ impl Cluster {
         state.trust == Trust::Lost || cut_off_for.is_some_and(|it| it > OUTAGE_AFTER)
     }
 
+    /// Waits for something that rests on the bucket. `None` at the deadline, or in an outage.
+    pub async fn wait_for_bucket<F: Future>(
+        &self,
+        deadline: Instant,
+        work: F,
+    ) -> Option<F::Output> {
+        let (host, mut work) = (&self.shared.host, std::pin::pin!(work));
+        loop {
+            let is_last = self.is_in_outage() || host.now() >= deadline;
+            let until = if is_last { host.now() } else { deadline.min(host.now() + OUTAGE_CHECK) };
+            let output = host.until(until, &mut work).await.ok();
+            if is_last || output.is_some() {
+                return output;
+            }
+        }
+    }
+
     /// Refuses a request that would only wait for the bucket, or might go to a copy of it.
     pub fn check_no_outage(&self) -> Result<(), Error> {
         if self.shared.lock().0.trust != Trust::Sound {

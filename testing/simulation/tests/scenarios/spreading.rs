@@ -98,6 +98,38 @@ fn in_an_outage_new_requests_are_refused_at_once_whatever_they_would_wait_for() 
 }
 
 #[test]
+fn in_an_outage_no_read_waits_for_a_deletion_that_was_under_way_when_it_began() {
+    let reads = [
+        ("POST", format!("/v2/namespaces/{NAME}/query"), json!({"limit": 1})),
+        ("GET", format!("/v1/namespaces/{NAME}/metadata"), Value::Null),
+        ("GET", format!("/v1/namespaces/{NAME}/purge"), Value::Null),
+    ];
+    for (lease, head_start) in [(0, 50), (0, 250), (0, 450), (1_000, 50), (1_000, 250)] {
+        tell(
+            |plan| plan.lease = ms(lease),
+            async |client| {
+                let (world, (owner, _)) = (&client.fleet.world, create(client).await);
+                let outage = async {
+                    sleep(ms(head_start)).await;
+                    let _outage = world.sever(Place::Processes, Place::Bucket);
+                    sleep(ms(4_500)).await;
+                    for (node, (method, path, body)) in
+                        (0..3).flat_map(|node| reads.clone().map(|it| (node, it)))
+                    {
+                        let (read, sent) =
+                            (http::Request::builder().method(method).uri(&path), world.now());
+                        assert_eq!(keys::send(client, node, read, body).await, 503, "{path}");
+                        assert!(world.now() - sent < ms(500), "{path} waited");
+                    }
+                };
+                let deletion = client.try_once(owner, NAME, Operation::Delete, ms(40_000));
+                tokio::join!(biased; deletion, outage);
+            },
+        );
+    }
+}
+
+#[test]
 fn in_an_outage_no_request_waits_for_an_owner_that_is_silent_too() {
     for (lease, is_pinned) in [(0, false), (0, true), (1_000, false), (1_000, true)] {
         tell(
