@@ -17,6 +17,9 @@ use crate::world::{CacheDisk, Computer, Temper, World, ms};
 const ZONES: usize = 2;
 /// Well beyond the longest back-off before rejoining.
 const SETTLING_LIMIT: Duration = Duration::from_secs(40);
+/// How long a process tries to join, and what it then says.
+const JOIN_LIMIT: Duration = Duration::from_secs(60);
+const GAVE_UP_JOINING: &str = "could not join: the bucket is unreachable";
 
 /// Every process, by address. Indexers come after the first nodes.
 pub struct Fleet {
@@ -25,6 +28,8 @@ pub struct Fleet {
     /// How they are set up.
     pub plan: Plan,
     sites: Mutex<Vec<Site>>,
+    /// When long faults ended, or zero if there have been none.
+    long_faults_until: Mutex<Duration>,
 }
 
 /// An address, and what outlives the processes that run there.
@@ -48,7 +53,8 @@ impl Fleet {
     /// Starts the plan's processes, which join in their own time.
     pub fn launch(world: &Arc<World>, plan: Plan) -> Arc<Self> {
         world.storage.set_weather(plan.weather.clone());
-        let fleet = Arc::new(Self { world: world.clone(), plan, sites: Mutex::default() });
+        let (sites, long_faults_until) = Default::default();
+        let fleet = Arc::new(Self { world: world.clone(), plan, sites, long_faults_until });
         (0..fleet.plan.nodes).for_each(|_| fleet.start(fleet.add(Role::Node)));
         (0..fleet.plan.indexers).for_each(|_| fleet.start(fleet.add(Role::Indexer)));
         fleet
@@ -92,10 +98,16 @@ impl Fleet {
                 host.sleep(ms(10)).await;
             }
             let setup = other_setup.unwrap_or_else(|| fleet.plan.setup());
+            let (began, began_here) = (fleet.world.now(), host.now());
             let booted = fleet.boot(address, &host, setup).await;
             // A process exits if it cannot join for a minute, and its supervisor starts it again.
-            // Only a fault that still bars it from the roster excuses that.
-            if booted.is_err() && fleet.world.is_barred_from_roster(address) {
+            // Only a fault that still bars it from the roster excuses that, or a long one that took most
+            // of its minute. Nothing excuses any other error.
+            let gave_up = booted.as_ref().is_err_and(|error| error.0 == GAVE_UP_JOINING)
+                && host.now() - began_here >= JOIN_LIMIT;
+            let was_hindered = fleet.world.is_barred_from_roster(address)
+                || *fleet.long_faults_until.lock() > began + JOIN_LIMIT / 2;
+            if gave_up && was_hindered {
                 fleet.kill(address);
                 return fleet.start(address);
             }
@@ -107,6 +119,11 @@ impl Fleet {
             fleet.world.network.listen(address, host, callee);
             fleet.sites.lock()[address].program = Some(program);
         });
+    }
+
+    /// Says that faults which can outlast a process's attempt to join begin, or have ended.
+    pub(crate) fn expect_long_faults(&self, are_on: bool) {
+        *self.long_faults_until.lock() = if are_on { Duration::MAX } else { self.world.now() };
     }
 
     /// `None` stands for the plan's own. It is drawn anew at each start, as when flags are changed.
@@ -268,7 +285,7 @@ impl Fleet {
         settled.expect("stuck: the processes never agreed on the roster")
     }
 
-    fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         let running: Vec<_> = self.addresses().filter(|&it| self.computer(it).is_some()).collect();
         let is_settled =
             |it: Cluster| it.is_ready() && it.view().roster.members.len() == running.len();

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use clap::Parser;
-use freshet_simulation::{Failure, Summary, Tally, planted, run_seeds, unreached_marks};
+use freshet_simulation::{Failure, LONG_FAULTS_PERIOD, Summary, Tally, planted, run_seeds, unreached_marks};
 use tracing_subscriber::fmt::format::Writer;
 
 /// Runs whole clusters under seeded faults, and checks what their clients saw.
@@ -27,6 +27,9 @@ struct Arguments {
     /// Print the log of one seed, with a filter such as `info` or `debug`.
     #[arg(long, conflicts_with = "seeds")]
     log: Option<String>,
+    /// Run only the seeds that have long faults, which are one in twenty.
+    #[arg(long, conflicts_with = "hunt")]
+    long_faults: bool,
     /// Fail unless the seeds, between them, reach every rare step and outcome.
     #[arg(long)]
     require_marks: bool,
@@ -39,7 +42,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { first, seeds, threads, failures, log, require_marks, plant, hunt } =
+    let Arguments { first, seeds, threads, failures, log, long_faults, require_marks, plant, hunt } =
         Arguments::parse();
     if let Some(filter) = log {
         let timer: fn(&mut Writer) -> _ = |writer| {
@@ -61,7 +64,9 @@ fn main() -> ExitCode {
     freshet_host::planting::plant(plant);
     let (began, mut total) = (std::time::Instant::now(), Tally::new());
     let (mut passed, mut failed) = (0, 0);
-    for outcome in run_seeds(range, threads) {
+    let period = if long_faults { LONG_FAULTS_PERIOD } else { 1 };
+    let chosen = (first..).filter(move |seed| seed.is_multiple_of(period)).take(seeds as usize);
+    for outcome in run_seeds(chosen, threads) {
         match outcome {
             Ok(Summary { tally, .. }) => {
                 tally

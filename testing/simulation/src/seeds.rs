@@ -1,7 +1,6 @@
 //! One seed from start to verdict, and many seeds side by side.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
@@ -18,6 +17,8 @@ use crate::{Plan, aftermath, faults};
 const STACK_BYTES: usize = 16 << 20;
 /// In real time. A seed takes about a fifth of a second.
 const HANG_LIMIT: Duration = Duration::from_secs(300);
+/// A seed has long faults if it is a multiple of this.
+pub const LONG_FAULTS_PERIOD: u64 = 20;
 
 /// A run that passed.
 #[derive(Debug, PartialEq, Eq)]
@@ -55,6 +56,9 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
         tokio::join!(biased; faults, workload.run(end));
         workload.finish_follow_ups().await;
         workload.run_epilogue().await;
+        if seed.is_multiple_of(LONG_FAULTS_PERIOD) {
+            faults::long::run(&workload).await;
+        }
         aftermath::check(&workload).await;
         metrics::counter!("simulated seconds").increment(world.now().as_secs());
         Summary { digest: world.digest(), tally: counters.tally() }
@@ -66,7 +70,7 @@ pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
 /// Dropping the iterator stops the threads after their current seeds. They run with whatever bug is
 /// planted on this thread.
 pub fn run_seeds(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send + 'static,
     threads: usize,
 ) -> impl Iterator<Item = Result<Summary, Failure>> {
     // The seeds not yet started, and those that are running.

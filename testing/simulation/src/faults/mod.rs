@@ -6,6 +6,7 @@ mod ambush;
 mod followers;
 mod handovers;
 mod links;
+pub(crate) mod long;
 mod moves;
 mod pauses;
 
@@ -74,6 +75,11 @@ pub(crate) enum Fault {
     DeafenIntoAmbush,
     /// An owner is evicted, and neither it nor a follower can read the roster to learn that.
     Mislead,
+    /// The bucket misbehaves for everyone. This and the next two come only as [`long`] faults.
+    BadWeather,
+    /// The bucket refuses one process everything but its reads of the roster.
+    OnlyRoster,
+    BreakLinks,
 }
 
 impl Fault {
@@ -121,12 +127,7 @@ async fn strike_repeatedly(workload: &Arc<Workload>, end: Duration) {
         if world.now() >= end || plan.faults.is_empty() {
             break;
         }
-        let namespace = workload.choose_namespace();
-        // Owners matter most.
-        let mut victims = fleet.holders(&namespace).repeat(2);
-        victims.push(world.dice.pick(&fleet.addresses().collect::<Vec<_>>()));
-        let victim = world.dice.pick(&victims);
-        let strike = Strike { workload: workload.clone(), fleet: fleet.clone(), namespace, victim };
+        let strike = Strike::aim(workload);
         let fault = world.dice.pick(&plan.faults);
         strikes.spawn(async move { strike.of(fault).await });
         metrics::counter!("faults").increment(1);
@@ -142,9 +143,20 @@ struct Strike {
     fleet: Arc<Fleet>,
     namespace: String,
     victim: usize,
+    /// Otherwise its length is drawn.
+    lasts_until: Option<Duration>,
 }
 
 impl Strike {
+    fn aim(workload: &Arc<Workload>) -> Self {
+        let (fleet, namespace) = (workload.client.fleet.clone(), workload.choose_namespace());
+        // Owners matter most.
+        let mut victims = fleet.holders(&namespace).repeat(2);
+        victims.push(fleet.world.dice.pick(&fleet.addresses().collect::<Vec<_>>()));
+        let victim = fleet.world.dice.pick(&victims);
+        Self { workload: workload.clone(), fleet, namespace, victim, lasts_until: None }
+    }
+
     async fn of(&self, fault: Fault) {
         tracing::info!(?fault, self.victim, "fault begins");
         let dice = &self.world().dice;
@@ -212,6 +224,12 @@ impl Strike {
             Fault::DiskDamage => fleet.disk(victim).damage(),
             Fault::Zombie => self.zombie().await,
             Fault::Obstruct => self.obstruct().await,
+            Fault::BadWeather => self.spoil_weather().await,
+            Fault::OnlyRoster => {
+                let _refused = world.refuse_all_but_the_roster(victim);
+                self.linger().await;
+            }
+            Fault::BreakLinks => self.break_links().await,
             Fault::Ambush
             | Fault::DeposeIntoAmbush
             | Fault::Outcast
@@ -328,7 +346,8 @@ impl Strike {
             phase: dice.pick(&[Phase::Before, Phase::After]),
             fails: dice.chance(0.5),
         });
-        if dice.chance(0.5) { self.outlast_retries().await } else { self.linger().await }
+        let is_short = self.lasts_until.is_none() && dice.chance(0.5);
+        if is_short { self.outlast_retries().await } else { self.linger().await }
     }
 
     async fn stale_roster(&self) {
@@ -357,6 +376,9 @@ impl Strike {
 
     /// Half of all faults outlast a takeover; the others are of any length.
     async fn linger(&self) {
+        if let Some(end) = self.lasts_until {
+            return sleep(end.saturating_sub(self.world().now())).await;
+        }
         let dice = &self.world().dice;
         sleep(dice.pick(&[dice.span(LONGEST_FAULT), dice.millis(1_000..=5_000)])).await;
     }

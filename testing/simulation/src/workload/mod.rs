@@ -5,6 +5,7 @@ mod epilogue;
 mod followers;
 mod probes;
 mod read_only;
+mod recovery;
 mod searches;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,134 @@
+//! Faults that last for minutes, or that keep coming back. Service must be normal a minute after the last.
+//!
+//! Back-offs, probations and pauses grow with the length and the number of faults, so faults of a few
+//! seconds never show what they come to. Minutes are costly to simulate. So only some seeds have
+//! these, after their other faults, and clients send little meanwhile.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::{Fault, Strike};
+use crate::workload::Workload;
+use crate::world::{Weather, ms};
+
+/// Longer than any request of the earlier faults can stay on its way.
+const CALM_BEFORE: Duration = ms(20_000);
+
+const FAULTS: [Fault; 17] = [
+    Fault::Crash,
+    Fault::CrashAll,
+    Fault::Stop,
+    Fault::Pause,
+    Fault::Partition,
+    Fault::CutFromBucket,
+    Fault::BucketOutage,
+    Fault::Depose,
+    Fault::Zombie,
+    Fault::Obstruct,
+    Fault::Obstruct,
+    Fault::Obstruct,
+    Fault::BadWeather,
+    Fault::BadWeather,
+    Fault::OnlyRoster,
+    Fault::OnlyRoster,
+    Fault::BreakLinks,
+];
+
+/// How one fault is spread over the time.
+#[derive(Clone, Copy, Debug)]
+enum Rhythm {
+    /// It lasts throughout.
+    Steady,
+    /// It lasts for up to a few minutes, and comes again after as long.
+    Relapsing,
+    /// It comes and goes every few seconds.
+    Flapping,
+}
+
+/// Strikes with one or two faults for 2 to 20 minutes, and then checks the recovery.
+pub(crate) async fn run(workload: &Arc<Workload>) {
+    let (fleet, world) = (&workload.client.fleet, &workload.client.fleet.world);
+    sleep(CALM_BEFORE).await;
+    workload.read_each_namespace().await;
+    let end = world.now() + ms(60_000) * world.dice.pick(&[2, 4, 7, 7, 12, 20]);
+    let faults = async {
+        fleet.expect_long_faults(true);
+        join_all((0..world.dice.pick(&[1, 1, 2])).map(|_| strike_until(workload, end))).await;
+        fleet.expect_long_faults(false);
+        tracing::info!("the long faults are over");
+        world.now()
+    };
+    let (ended, ()) = tokio::join!(biased; faults, workload.trickle(end));
+    workload.check_recovery(ended).await;
+}
+
+async fn strike_until(workload: &Arc<Workload>, end: Duration) {
+    let (fleet, world) = (&workload.client.fleet, &workload.client.fleet.world);
+    let dice = &world.dice;
+    let fault = dice.pick(&FAULTS);
+    let rhythm = dice.pick(&[Rhythm::Steady, Rhythm::Relapsing, Rhythm::Flapping]);
+    metrics::counter!("long faults", "rhythm" => format!("{rhythm:?}")).increment(1);
+    let mut strike = Strike::aim(workload);
+    if dice.chance(0.3) {
+        let nodes = fleet.node_addresses();
+        let indexers = Vec::from_iter(fleet.addresses().filter(|it| !nodes.contains(it)));
+        strike.victim = dice.pick(&indexers);
+    }
+    let follows_the_owner = dice.chance(0.25);
+    let draw_length = || match rhythm {
+        Rhythm::Steady => Duration::MAX,
+        Rhythm::Relapsing => dice.millis(15_000..=dice.pick(&[60_000, 360_000])),
+        Rhythm::Flapping => dice.millis(500..=dice.pick(&[4_000, 15_000])),
+    };
+    while world.now() < end {
+        if follows_the_owner {
+            strike = strike.at_owner();
+        }
+        strike.lasts_until = Some(world.now() + draw_length().min(end - world.now()));
+        tracing::info!(?fault, ?rhythm, strike.victim, "long fault begins");
+        strike.inflict(fault).await;
+        tracing::info!(?fault, strike.victim, "long fault ends");
+        // If no time is left for another, the clock of the recovery starts now.
+        let calm = draw_length();
+        if calm >= end.saturating_sub(world.now()) {
+            strike.lasts_until = Some(end);
+            if world.now() + ms(10_000) < end {
+                sleep((end - world.now()).mul_f64(0.7)).await;
+                strike.inflict(fault).await;
+            }
+            return;
+        }
+        sleep(calm).await;
+    }
+}
+
+impl Strike {
+    /// The bucket refuses, delays or loses much of what any process asks of it.
+    pub(super) async fn spoil_weather(&self) {
+        let (world, dice) = (self.world(), &self.world().dice);
+        let fair = Weather::fair(self.fleet.plan.weather.latency_ms.clone());
+        let (chance, mut weather) = (dice.pick(&[0.3, 0.6, 0.8, 1.0]), fair.clone());
+        match dice.within(0..=5) {
+            0 => weather.slow = chance,
+            1 => weather.lost_reply = chance,
+            2 => weather.conflict = chance,
+            _ => weather.unavailable = chance,
+        }
+        world.storage.set_weather(weather);
+        self.linger().await;
+        world.storage.set_weather(fair);
+    }
+
+    /// Connections between the victim and most of its peers fail at once.
+    pub(super) async fn break_links(&self) {
+        let (world, victim) = (self.world(), self.victim);
+        let peers = self.fleet.addresses().filter(|peer| *peer != victim);
+        let links = peers.flat_map(|peer| [(peer, victim), (victim, peer)]);
+        let broken = links.filter(|_| world.dice.chance(0.7));
+        let _broken = Vec::from_iter(broken.map(|(from, to)| world.break_link(from, to)));
+        self.linger().await;
+    }
+}
