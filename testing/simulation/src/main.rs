@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::process::ExitCode;
 
 use clap::Parser;
-use freshet_simulation::{Failure, LONG_FAULTS_PERIOD, Summary, Tally, planted, run_seeds, unreached_marks};
+use freshet_simulation::{
+    Failure, LONG_FAULTS_PERIOD, Summary, Tally, planted, run_seeds, unreached_marks,
+};
 use tracing_subscriber::fmt::format::Writer;
 
 /// Runs whole clusters under seeded faults, and checks what their clients saw.

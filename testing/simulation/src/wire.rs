@@ -16,7 +16,7 @@ use crate::reference::{
 
 /// Begins every row's mark, by which the row can be found in the bucket's raw bytes.
 const MARK: &str = "<mark:";
-const MARK_BYTES: usize = MARK.len() + 11;
+pub const MARK_BYTES: usize = MARK.len() + 11;
 const ROW_LIMIT: u64 = 10_000;
 /// As the last of a batch's upserts, a row with this id or a higher one is so large that small merges leave its segment out.
 pub const BALLAST_ID: u64 = 9_900;
@@ -75,7 +75,7 @@ impl Call {
     }
 }
 
-fn document(id: u64, row @ Row { born, stamp, score, shape }: Row) -> Value {
+pub fn document(id: u64, row @ Row { born, stamp, score, shape }: Row) -> Value {
     let vector = coordinates(Space::First, Space::First.vector(born, id));
     let mark = format!("{MARK}{born:06}/{id:04}");
     let mut document =
@@ -122,11 +122,16 @@ fn token_filter(TokenFilter(rule, words): &TokenFilter) -> Value {
 
 /// The `(born, id)` of every row whose mark is among the bytes.
 pub fn marks(bytes: &[u8]) -> impl Iterator<Item = (u64, u64)> {
+    placed_marks(bytes).map(|(_, mark)| mark)
+}
+
+/// The same, each after the place at which it begins.
+pub fn placed_marks(bytes: &[u8]) -> impl Iterator<Item = (usize, (u64, u64))> {
     let starts = bytes.iter().enumerate().filter(|(_, byte)| **byte == MARK.as_bytes()[0]);
     starts.filter_map(|(start, _)| {
         let mark = bytes.get(start..start + MARK_BYTES)?.strip_prefix(MARK.as_bytes())?;
         let (born, id) = str::from_utf8(mark).ok()?.split_once('/')?;
-        Some((born.parse().ok()?, id.parse().ok()?))
+        Some((start, (born.parse().ok()?, id.parse().ok()?)))
     })
 }
 

@@ -51,11 +51,6 @@ impl CacheDisk {
         self.state.lock().files.keys().cloned().collect()
     }
 
-    /// What a file holds, or nothing if there is none.
-    pub(crate) fn body(&self, file: &FileName) -> Bytes {
-        self.state.lock().files.get(file).cloned().unwrap_or_default()
-    }
-
     /// Spoils about half of the files: a flipped bit, a lost end, zeroes as after a loss of power, or
     /// another file's bytes. It may also stall, or fail every call, for a while.
     pub fn damage(&self) {

@@ -14,7 +14,7 @@ use freshet_bucket::{
     Bucket, Listed, MemoryStore, Object, Precondition, Progress, Store, StoreError, Tag,
 };
 use freshet_cluster::{Member, PULSES_PREFIX, ROSTER_KEY, Roster};
-use freshet_format::envelope;
+use freshet_format::{ObjectId, envelope};
 use freshet_host::Host;
 use freshet_model::Name;
 use freshet_storage::head::Head;
@@ -26,6 +26,7 @@ use tokio::time::sleep;
 
 use super::steps::Passage;
 use super::{Phase, Place, World, ms};
+use crate::versions::{self, Versions};
 
 const LISTING_SLOWNESS: u32 = 10;
 const LONGEST_SLOW_LEG: Duration = ms(3_000);
@@ -111,6 +112,8 @@ pub struct Storage {
     downloaded_bytes: Mutex<BTreeMap<usize, usize>>,
     /// Each time that a head was about to be swapped, with the segments that it named.
     past_heads: Mutex<Vec<(Duration, Vec<String>)>>,
+    /// When each segment that was ever uploaded landed, and what it held.
+    uploads: Mutex<BTreeMap<ObjectId, (Duration, Versions)>>,
     /// What the next read of each key is told, in place of the truth.
     lies: Mutex<BTreeMap<String, Option<Bytes>>>,
 }
@@ -125,6 +128,7 @@ impl Default for Storage {
             requests: Mutex::default(),
             downloaded_bytes: Mutex::default(),
             past_heads: Mutex::default(),
+            uploads: Mutex::default(),
             lies: Mutex::default(),
         }
     }
@@ -211,23 +215,35 @@ impl Storage {
         head.segments().iter().map(|info| Part::Segment(info.object).key(&name)).collect()
     }
 
-    /// The segments of each head that has named the one at `key` of `namespace`, at any time `since` then.
-    pub(crate) fn heads_naming(
-        &self,
-        namespace: &str,
-        key: &str,
-        since: Duration,
-    ) -> Vec<Vec<String>> {
-        let past = self.past_heads.lock();
-        let recent = past.iter().filter(|(time, _)| *time >= since);
-        let heads = recent.map(|(_, named)| named.clone()).chain([self.named_segments(namespace)]);
-        heads.filter(|named| named.iter().any(|it| it == key)).collect()
+    /// Whether a head has named the segment at `key` of `namespace`, at any time `since` then.
+    pub(crate) fn was_named_since(&self, namespace: &str, key: &str, since: Duration) -> bool {
+        let names = |named: &[String]| named.iter().any(|it| it == key);
+        self.past_heads.lock().iter().any(|(time, named)| *time >= since && names(named))
+            || names(&self.named_segments(namespace))
+    }
+
+    /// Whether the segment at `key` was uploaded `since` then, and no head has ever named it.
+    pub(crate) fn is_unpublished_since(&self, namespace: &str, key: &str, since: Duration) -> bool {
+        let landed = segment_id(key).and_then(|id| Some(self.uploads.lock().get(&id)?.0));
+        landed >= Some(since) && !self.was_named_since(namespace, key, Duration::ZERO)
+    }
+
+    /// What the segment with these contents held, even if it has been deleted since.
+    pub(crate) fn versions_in(&self, contents: ObjectId) -> Option<Versions> {
+        // An indexer gives the contents the complement of the object's id.
+        self.uploads.lock().get(&ObjectId(!contents.0)).map(|(_, versions)| versions.clone())
     }
 
     /// The roster at this moment.
     pub fn roster(&self) -> Option<Roster> {
         envelope::decode(&self.read(ROSTER_KEY)?).ok()
     }
+}
+
+fn segment_id(key: &str) -> Option<ObjectId> {
+    let name = Name::new(key.split('/').nth(1)?).ok()?;
+    let Part::Segment(id) = Part::parse(&name, key)? else { return None };
+    Some(id)
 }
 
 impl World {
@@ -379,6 +395,9 @@ impl Store for Connection {
         let apply = async move {
             let named = key.strip_prefix(paths::HEADS).map(|it| world.storage.named_segments(it));
             world.storage.past_heads.lock().extend(named.map(|named| (world.now(), named)));
+            let upload =
+                segment_id(&key).map(|id| (id, (world.now(), versions::in_segment(&body))));
+            world.storage.uploads.lock().extend(upload);
             let objects = world.storage.objects_for(from);
             let put = objects.put(&key, body, when);
             let outcome = if conflicts { Err(StoreError::Refused) } else { put.await };

@@ -1,6 +1,9 @@
 //! What must come about once the faults have stopped: progress, purging by the documented deadline, and
 //! the same answers from the bucket alone.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -14,7 +17,8 @@ use tokio::time::sleep;
 
 use crate::client::{CALM_PATIENCE, Client};
 use crate::fleet::Fleet;
-use crate::reference::{Answer, Batch, Operation, Query};
+use crate::reference::{Answer, Batch, Operation, Query, Row};
+use crate::versions::{self, Mark, Version, Versions};
 use crate::workload::Workload;
 use crate::world::ms;
 use crate::{Plan, wire};
@@ -32,8 +36,8 @@ const DELETION_LIMIT: Duration = ms(1_000);
 /// The bucket's contents at one moment.
 type Objects = BTreeMap<String, Bytes>;
 
-/// Each namespace's rows, as `(born, id)`.
-type Marks = BTreeMap<String, BTreeSet<(u64, u64)>>;
+/// Each namespace's rows.
+type Marks = BTreeMap<String, BTreeMap<Mark, Version>>;
 
 pub(crate) async fn check(workload: &Workload) {
     let client = &workload.client;
@@ -124,29 +128,44 @@ async fn check_unprompted_purge(workload: &Workload) {
     if let Some(garbage) = find_stale_rows(&objects, &live, &in_merges) {
         panic!("garbage: at the deadline, with no request since the faults, {garbage}");
     }
-    for (file, body) in files {
-        let Some(live) = live.get(file.namespace.as_str()) else { continue };
-        let dead = Vec::from_iter(wire::marks(&body).filter(|mark| !live.contains(mark)));
-        assert!(dead.is_empty(), "garbage: at the deadline, the cached {file:?} holds {dead:?}");
+    if let Some(garbage) = find_stale_files(&client.fleet, &files, &live) {
+        panic!("garbage: at the deadline, {garbage}");
     }
     metrics::counter!("unprompted purges").increment(1);
 }
 
-/// The files of running nodes whose segments no head names, with their contents.
-fn unnamed_cache_files(fleet: &Fleet) -> Vec<(FileName, Bytes)> {
+/// The files of running nodes whose segments no head names.
+fn unnamed_cache_files(fleet: &Fleet) -> Vec<FileName> {
     // A process that was started without a disk cannot clean up after one that had it.
     let has_disk = |node: Node| node.namespaces().cache_load().disk.capacity_bytes > 0;
-    let mut files = Vec::new();
-    for address in fleet.addresses().filter(|it| fleet.node(*it).is_some_and(has_disk)) {
-        let with_contents = |file| (fleet.disk(address).body(&file), file);
-        let dead = dead_cache_files(fleet, address).into_iter().map(with_contents);
-        files.extend(dead.map(|(contents, file)| (file, contents)));
-    }
-    files
+    let running = fleet.addresses().filter(|it| fleet.node(*it).is_some_and(has_disk));
+    running.flat_map(|address| dead_cache_files(fleet, address)).collect()
+}
+
+/// A merge may just have replaced the segment of one of the `files`. That excuses the file only if
+/// every row of the segment is live, in that very version. The whole segment is judged, since an index's
+/// file holds the values of rows without their records.
+fn find_stale_files(fleet: &Fleet, files: &[FileName], live: &Marks) -> Option<String> {
+    files.iter().find_map(|file| {
+        let live = live.get(file.namespace.as_str())?;
+        let Some(held) = fleet.world.storage.versions_in(file.segment) else {
+            return Some(format!("the cached {file:?} is of no segment that was uploaded"));
+        };
+        let stale = stale_versions(&held, live);
+        (!stale.is_empty()).then(|| format!("the cached {file:?} is of a segment with {stale:?}"))
+    })
+}
+
+/// The rows among those `held` that have been deleted or overwritten.
+fn stale_versions(held: &Versions, live: &BTreeMap<Mark, Version>) -> Vec<Mark> {
+    let is_live =
+        |mark, version: &Option<Version>| version.is_some() && live.get(mark) == version.as_ref();
+    held.iter().filter(|(mark, version)| !is_live(mark, version)).map(|(mark, _)| *mark).collect()
 }
 
 /// The segments among `objects`, the bucket's contents at this moment, that only a merge keeps there:
-/// outputs that go on to be published, and inputs whose grace period has yet to end.
+/// outputs that go on to be published, inputs whose grace period has yet to end, and outputs that are
+/// abandoned and then deleted, if they landed too lately for their own deadline to have come.
 ///
 /// A merge holds live rows twice, and with a tiny indexer merges that only save later queries some work
 /// can follow one another past any deadline. So this waits for them to end, and sends nothing.
@@ -171,23 +190,13 @@ async fn await_running_merges(client: &Client, objects: &Objects) -> BTreeSet<St
         }
     }
     let replaced_since = began.saturating_sub(grace * 9 / 8 + DELETION_LIMIT);
+    let landed_since = began.saturating_sub(latest_purge_deadline(&client.fleet.plan));
     suspects.retain(|key| {
-        let heads = storage.heads_naming(owner(key), key, replaced_since);
-        !heads.is_empty() && !heads.iter().any(|named| holds_a_patched_row(objects, named, key))
+        storage.was_named_since(owner(key), key, replaced_since)
+            || storage.is_unpublished_since(owner(key), key, landed_since)
     });
     metrics::counter!("segments in merges at the deadline").increment(suspects.len() as u64);
     suspects
-}
-
-/// Whether the segment at `key` shares a row with a newer one among those that one head `named`.
-///
-/// A patch keeps its row's mark, so the version that it overwrote looks like a spare copy of a live
-/// row. But the deadline covers that version, and no merge excuses it.
-fn holds_a_patched_row(objects: &Objects, named: &[String], key: &str) -> bool {
-    let marks = BTreeSet::from_iter(wire::marks(&objects[key]));
-    let newer = named.iter().skip_while(|it| *it != key).skip(1);
-    let mut bodies = newer.filter_map(|it| objects.get(it));
-    bodies.any(|body| wire::marks(body).any(|mark| marks.contains(&mark)))
 }
 
 /// Call it once receipts have expired. Nothing but the row that it deletes then brings a sweep back to a
@@ -195,7 +204,7 @@ fn holds_a_patched_row(objects: &Objects, named: &[String], key: &str) -> bool {
 async fn check_purge_of_a_last_row(workload: &Workload, live: &Marks) {
     let client = &workload.client;
     for namespace in &workload.namespaces {
-        let Some(&(_, id)) = live[namespace].first() else { continue };
+        let Some(&(_, id)) = live[namespace].keys().next() else { continue };
         let delete = Operation::Write(Batch { deletes: vec![id], ..workload.empty_batch() });
         // With no key, it leaves no receipt.
         client.try_once(client.any_node(), namespace, delete, CALM_PATIENCE).await;
@@ -206,18 +215,19 @@ async fn check_purge_of_a_last_row(workload: &Workload, live: &Marks) {
 async fn read_everything(workload: &Workload) -> Marks {
     let (client, read) = (&workload.client, Operation::Read(Query::All));
     let mut marks = Marks::new();
+    let entry = |id: &u64, row: &Row| ((row.born, *id), Version::of(row));
     for namespace in &workload.namespaces {
         client.perform(namespace, Operation::Listed).await;
         let live = marks.entry(namespace.clone()).or_default();
         if let Answer::Rows(rows) = client.perform(namespace, read.clone()).await {
-            live.extend(rows.iter().map(|(id, row)| (row.born, *id)));
+            live.extend(rows.iter().map(|(id, row)| entry(id, row)));
         }
     }
     let frozen = workload.frozen.lock().clone();
     for (namespace, contents) in frozen {
         let (answer, _) = client.insist(0, &namespace, &read).await;
         assert_eq!(answer, read.apply(&mut Some(contents.clone())), "`{namespace}` changed");
-        marks.insert(namespace, contents.rows.iter().map(|(id, row)| (row.born, *id)).collect());
+        marks.insert(namespace, contents.rows.iter().map(|(id, row)| entry(id, row)).collect());
     }
     marks
 }
@@ -249,7 +259,7 @@ async fn await_collection(client: &Client, live: &Marks, is_thorough: bool) -> R
 
 /// The bucket must hold each live row once, in a segment, and no trace of any other row. Gives every
 /// way in which it does not, a line each, so that a harmless finding cannot hide a deleted row.
-/// The segments that are `in_merges` may hold live rows again, but no others.
+/// The segments that are `in_merges` may hold the live versions of rows again, but nothing else.
 fn find_stale_rows(
     objects: &Objects,
     live: &Marks,
@@ -262,9 +272,16 @@ fn find_stale_rows(
     for (key, body) in objects {
         let Some(unseen) = unseen.get_mut(owner(key)) else { continue };
         let mut marks = BTreeSet::from_iter(wire::marks(body));
-        marks.retain(|mark| !(key.contains("/segments/") && unseen.remove(mark)));
+        if key.contains("/segments/") {
+            let mut overwritten = stale_versions(&versions::in_segment(body), &live[owner(key)]);
+            overwritten.retain(|mark| live[owner(key)].contains_key(mark));
+            if !overwritten.is_empty() {
+                findings.push(format!("{key} still holds old versions of {overwritten:?}"));
+            }
+            marks.retain(|mark| unseen.remove(mark).is_none());
+        }
         let (copies, dead): (Vec<_>, Vec<_>) =
-            marks.into_iter().partition(|mark| live[owner(key)].contains(mark));
+            marks.into_iter().partition(|mark| live[owner(key)].contains_key(mark));
         if !dead.is_empty() {
             findings.push(format!("{key} still holds the dead rows {dead:?}"));
         }
@@ -273,7 +290,7 @@ fn find_stale_rows(
         }
     }
     for (namespace, marks) in unseen.iter().filter(|(_, marks)| !marks.is_empty()) {
-        findings.push(format!("no segment of `{namespace}` holds rows {marks:?}"));
+        findings.push(format!("no segment of `{namespace}` holds rows {:?}", marks.keys()));
     }
     (!findings.is_empty()).then(|| findings.join("\n"))
 }
@@ -291,19 +308,4 @@ pub fn dead_cache_files(fleet: &Fleet, address: usize) -> Vec<FileName> {
 /// The namespace that an object belongs to.
 fn owner(key: &str) -> &str {
     key.strip_prefix("namespaces/").and_then(|rest| rest.split('/').next()).unwrap_or("")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_older_of_two_segments_in_one_head_holds_an_overwritten_version() {
-        let (patched, other) = ("<mark:000001/0007", "<mark:000001/0008");
-        let bodies = [("old", patched), ("new", patched), ("other", other), ("merged", patched)];
-        let objects = Objects::from(bodies.map(|(key, body)| (key.into(), body.into())));
-        let named = ["old", "other", "new"].map(String::from);
-        let holders = named.iter().filter(|key| holds_a_patched_row(&objects, &named, key));
-        assert_eq!(Vec::from_iter(holders), ["old"]);
-    }
 }
