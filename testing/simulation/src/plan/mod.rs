@@ -128,6 +128,8 @@ impl Default for Plan {
 impl Plan {
     pub(crate) fn draw(dice: &Dice) -> Self {
         let plan = themes::apply_any(Self::draw_without_theme(dice), dice);
+        let leases = if plan.lease.is_zero() { "runs without a lease" } else { "runs with a lease" };
+        metrics::counter!(leases).increment(1);
         let count = dice.pick(&[0, 0, 1, 3]);
         let other_setups = (0..count).map(|_| plan.setup().varied(dice)).collect();
         Self { other_setups, ..plan }
@@ -154,8 +156,6 @@ impl Plan {
         let mut faults = vec![dice.pick(&Fault::ALL)];
         faults.extend(Fault::ALL.iter().filter(|_| dice.chance(0.3)));
         let writers = dice.pick(&[1, 2, 4, 5]);
-        // The order of many writers' batches stays open until a read, which costs the checker dear.
-        let longest_read_gap = if writers > 2 { 100 } else { 1_000 };
         Self {
             nodes: dice.pick(&[1, 2, 3, 3, 3, 4, 5]),
             indexers: dice.pick(&[1, 1, 2]),
@@ -183,7 +183,7 @@ impl Plan {
             actions,
             writers,
             write_gap: ms(dice.pick(&[20, 200, 200, 2_000])),
-            read_gap: ms(dice.pick(&[30, 30, 100, longest_read_gap])),
+            read_gap: ms(dice.pick(&[30, 30, 100, 1_000])),
             shape: Shape { has_text: dice.chance(0.4), has_second_vector: dice.chance(0.3) },
             ..Self::default()
         }

@@ -243,7 +243,7 @@ impl Workload {
         let Attempt::Answered((200, metadata)) = reply else { return };
         let backlog_bytes = metadata["index"]["unindexed_bytes"].as_u64().unwrap_or(0);
         let limit_bytes = self.plan().greatest(|settings| settings.backlog_limit_bytes);
-        assert!(backlog_bytes <= 2 * limit_bytes, "`{namespace}` has a backlog of {backlog_bytes}");
+        assert!(backlog_bytes <= limit_bytes, "`{namespace}` has a backlog of {backlog_bytes}");
     }
 
     /// Does one of the plan's actions, through the node `via` if that is given and can be done.

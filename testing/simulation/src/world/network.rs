@@ -259,13 +259,12 @@ impl Dialer {
         self.world.dice.millis(0..=if is_merge { longest_merge_ms } else { longest_fold_ms })
     }
 
-    /// Only upserts are late. Any other change may leave no receipt, and is then allowed to be
-    /// applied after its own resend, of which the client would know nothing.
+    /// Any change may be late, since every final answer to its resend leaves a receipt.
     fn is_late(&self, service: Service, body: &[u8]) -> bool {
-        const UPSERT: &[u8] = b"\"upsert_rows\"";
+        const CHANGES: [&[u8]; 3] = [b"Write", b"Delete", b"UpdateMetadata"];
         service == Service::Forward
             && self.world.dice.chance(self.world.network.delays.lock().late_write_chance)
-            && body.windows(UPSERT.len()).any(|window| window == UPSERT)
+            && CHANGES.iter().any(|name| body.windows(name.len()).any(|window| window == *name))
     }
 }
 
