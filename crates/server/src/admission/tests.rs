@@ -72,6 +72,7 @@ fn a_flooded_namespace_is_refused_and_its_neighbours_are_not() {
     let [flood, others] = run([stream(1, 0..1, 200, 2.0), stream(1, 1..50, 200, 0.3)]);
     assert!(flood.refused > 0 && flood.served > 0.68, "{flood:?}");
     assert!(flood.settled_wait < 2 * OVERLOADED_WAIT, "{flood:?}");
+    assert!(flood.longest_wait < 4 * LONG_WAIT, "{flood:?}");
     assert!(others.refused == 0 && others.longest_wait < Duration::from_millis(1), "{others:?}");
 }
 
@@ -84,7 +85,7 @@ fn many_short_lines_are_an_overload_too() {
 
 #[test]
 fn a_key_gains_nothing_by_spreading_over_namespaces() {
-    let [flood, other] = run([stream(1, 0..100_000, 200, 2.0), stream(2, 0..1, 200, 0.45)]);
+    let [flood, other] = run([stream(1, 0..100_000, 200, 3.0), stream(2, 0..1, 200, 0.45)]);
     assert!(flood.served > 0.53 && flood.settled_wait < 2 * OVERLOADED_WAIT, "{flood:?}");
     assert!(other.refused == 0 && other.longest_wait < Duration::from_millis(1), "{other:?}");
 }
