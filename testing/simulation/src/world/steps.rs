@@ -226,9 +226,33 @@ impl World {
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 
+    /// Likewise holds back its reads of the one segment at `key`.
+    pub fn hold_download(self: &Arc<Self>, sender: usize, key: String) -> impl Sized + use<> {
+        let (steps, key) = (vec![Step::Download], Some(key));
+        self.obstruct(Obstruction { sender, steps, key, phase: Phase::Before, fails: false })
+    }
+
     /// Likewise holds back its reads of receipts.
     pub fn hold_receipt_reads(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
         let steps = vec![Step::ReceiptsRead];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
+    /// Likewise holds back its claims.
+    pub fn hold_claims(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Claim];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
+    /// Likewise holds back its swaps of heads that hand a namespace over.
+    pub fn hold_handovers(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Handover];
+        self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
+    }
+
+    /// Likewise holds back its calls as a follower, so that it hears nothing more from owners.
+    pub fn hold_feed(self: &Arc<Self>, sender: usize) -> impl Sized + use<> {
+        let steps = vec![Step::Feed, Step::Question];
         self.obstruct(Obstruction { sender, steps, key: None, phase: Phase::Before, fails: false })
     }
 

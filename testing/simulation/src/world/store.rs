@@ -208,7 +208,7 @@ impl Storage {
     }
 
     /// The keys of the segments that the namespace's head names at this moment.
-    pub(crate) fn named_segments(&self, namespace: &str) -> Vec<String> {
+    pub fn named_segments(&self, namespace: &str) -> Vec<String> {
         let name = Name::new(namespace).expect("the name is valid");
         let Some(body) = self.read(&paths::head(&name)) else { return Vec::new() };
         let head = Head::decode(&body).expect("heads are sound");

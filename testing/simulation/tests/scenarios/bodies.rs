@@ -1,0 +1,34 @@
+//! A request is charged for what its body is parsed into.
+
+use serde_json::json;
+
+use super::*;
+
+#[test]
+fn small_bodies_that_parse_into_much_memory_take_turns() {
+    const POOL_BYTES: usize = 8 << 20;
+    tell(
+        |plan| (plan.nodes, plan.settings.request_memory_bytes) = (1, POOL_BYTES as u64),
+        async |client| {
+            let mut body = json!({"upsert_columns": {"id": Vec::from_iter(0..150)}});
+            (0..200).for_each(|name| body["upsert_columns"][format!("c{name}")] = json!(vec![0; 150]));
+            let write = || client.status_of(0, "POST", "/v2/namespaces/wide".into(), body.clone());
+            // All the bodies together are a small part of the pool.
+            assert!(12 * body.to_string().len() < POOL_BYTES / 10);
+
+            // While the namespace cannot be opened, a write holds only its body and what that was parsed into.
+            let world = &client.fleet.world;
+            let (cut, healed) = (world.cut(Place::Processes, Place::Bucket), world.now() + ms(500));
+            let heal = async {
+                sleep(ms(500)).await;
+                drop(cut);
+            };
+            let timed = async |_| (write().await, world.now() < healed);
+            let (replies, ()) = tokio::join!(biased; join_all((0..12).map(timed)), heal);
+            let refused_at_once = replies.iter().filter(|it| **it == (429, true)).count();
+            assert!((4..12).contains(&refused_at_once), "{replies:?}");
+            assert!(replies.iter().all(|(status, _)| matches!(status, 200 | 429)), "{replies:?}");
+            assert_eq!(write().await, 200);
+        },
+    );
+}
