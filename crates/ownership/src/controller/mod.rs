@@ -374,8 +374,13 @@ pub(crate) fn obey(registry: &Arc<Registry>, Orders { follow, unfollow }: Orders
         matches!(node_state(registry, &context.cluster.view()), Node::Stopping | Node::Closed);
     // Less than the limit, so that a follower which was just dropped is not taken on again at once.
     let tail_bytes = (!context.memory.is_tight()).then(|| followed_tail_limit(registry) / 4 * 3);
-    let mut room =
-        Room { cache: context.cache.load(), tail_bytes, is_busy: load.is_busy(), is_closed };
+    let mut room = Room {
+        cache: context.cache.load(),
+        tail_bytes,
+        is_busy: load.is_busy(),
+        is_closed,
+        warming_bytes: 0,
+    };
     registry.followed.read().reserve(&mut room);
     for (name, epoch) in unfollow {
         registry.followed.write().dismiss(&name, epoch);

@@ -25,6 +25,8 @@ const NEEDED_FOR: Duration = Duration::from_millis(1500);
 const MAX_FOLLOWED: usize = 2048;
 /// A new follower may fill the caches to this share of the point at which it would be given up.
 const ACCEPTED_SHARE: f64 = 0.9;
+/// Warming takes cores and the link from queries. So a busy node takes on no standby while this much is warming.
+const MAX_WARMING_BYTES_IF_BUSY: u64 = 64 << 20;
 
 #[derive(Default)]
 pub(crate) struct Followed(BTreeMap<Name, Entry>);
@@ -54,6 +56,8 @@ pub(crate) struct Room {
     pub is_busy: bool,
     /// The node is stopping, unhealthy, or only routes.
     pub is_closed: bool,
+    /// The size of the followers that are not ready yet.
+    pub warming_bytes: u64,
 }
 
 impl Room {
@@ -64,7 +68,9 @@ impl Room {
         if !offer.duty.is_heir() || offer.residency.is_in_use() {
             cache.add(&offer.residency);
         }
-        let lacks_cores = self.is_busy && offer.duty == Duty::Load;
+        let must_wait =
+            offer.duty == Duty::Standby && self.warming_bytes >= MAX_WARMING_BYTES_IF_BUSY;
+        let lacks_cores = self.is_busy && (offer.duty == Duty::Load || must_wait);
         let lacks_room = cache.fullness() > ACCEPTED_SHARE * max_fullness(offer);
         let tail_bytes = self.tail_bytes.and_then(|bytes| bytes.checked_sub(offer.tail_bytes));
         // An heir's tail is about to be a backlog, which has a pool of its own.
@@ -77,6 +83,7 @@ impl Room {
         if fits {
             self.tail_bytes = self.tail_bytes.map(|_| tail_bytes.unwrap_or(0));
             self.cache = cache;
+            self.warming_bytes = self.warming_bytes.saturating_add(offer.residency.bytes());
         }
         fits
     }
@@ -91,6 +98,24 @@ fn max_fullness(assignment: &Assignment) -> f64 {
         Duty::Heir => assignment.owner_fullness.max(1.0),
         Duty::LastResort => f64::INFINITY,
     }
+}
+
+/// An owner that has been replaced cannot renew what a later one has asked for.
+fn is_renewal(last: &Assignment, offer: &Assignment) -> bool {
+    last.epoch <= offer.epoch
+}
+
+/// Of the `assigned` followers, each with when it was last wanted: those that have run out, and if the
+/// caches overflow, the one that does least for its size.
+fn unwanted<'a>(
+    assigned: impl Iterator<Item = (&'a Assignment, Instant)>,
+    cache: Load,
+    now: Instant,
+) -> Vec<Name> {
+    let (expired, current): (Vec<_>, Vec<_>) = assigned.partition(|(_, at)| now >= *at + KEPT_FOR);
+    let in_the_way = current.into_iter().filter(|(it, _)| cache.fullness() > max_fullness(it));
+    let least = in_the_way.min_by(|(a, _), (b, _)| a.density().total_cmp(&b.density()));
+    expired.into_iter().chain(least).map(|(it, _)| it.name.clone()).collect()
 }
 
 impl Followed {
@@ -128,6 +153,7 @@ impl Followed {
         let warming = self.0.values().filter(|entry| !entry.follower.is_ready());
         for (assignment, _) in warming.filter_map(|entry| entry.assignment.as_ref()) {
             room.cache.add(&assignment.residency);
+            room.warming_bytes = room.warming_bytes.saturating_add(assignment.residency.bytes());
         }
         room.tail_bytes = room.tail_bytes.map(|bytes| bytes.saturating_sub(self.tail_bytes()));
     }
@@ -174,7 +200,7 @@ impl Followed {
             count_change("added");
         }
         let Entry { follower, assignment, usage } = self.0.get_mut(&offer.name)?;
-        if assignment.as_ref().is_none_or(|(last, _)| last.epoch <= offer.epoch) {
+        if assignment.as_ref().is_none_or(|(last, _)| is_renewal(last, &offer)) {
             follower.replica().keep_warm(offer.residency.heat);
             *assignment = Some((offer, now));
         }
@@ -198,8 +224,7 @@ impl Followed {
         self.0.values().map(|entry| entry.usage.cores).sum()
     }
 
-    /// Drops the followers that have run out, and if the caches overflow, the one that does least for
-    /// its size. False if there was none to drop.
+    /// Drops the followers that are [`unwanted`]. False if there was none to drop.
     ///
     /// A next owner renews nothing until it serves, which may take long. So a follower does not run
     /// out while it is waiting for one, or answers queries in its place.
@@ -209,12 +234,7 @@ impl Followed {
             let waited = follower.last_missed_owner().min(*renewed + MAX_WAIT_FOR_OWNER);
             Some((assignment, waited.max(*renewed).max(follower.last_probed())))
         });
-        let (expired, current): (Vec<_>, Vec<_>) =
-            assigned.partition(|(_, at)| now >= *at + KEPT_FOR);
-        let in_the_way = current.into_iter().filter(|(it, _)| cache.fullness() > max_fullness(it));
-        let least = in_the_way.min_by(|(a, _), (b, _)| a.density().total_cmp(&b.density()));
-        let unwanted =
-            Vec::from_iter(expired.into_iter().chain(least).map(|(it, _)| it.name.clone()));
+        let unwanted = unwanted(assigned, cache, now);
         for name in &unwanted {
             self.dismiss(name, u32::MAX);
         }
@@ -259,7 +279,7 @@ mod tests {
         let mut cache = Load::default();
         cache.disk.capacity_bytes = 100;
         cache.disk.demand_bytes = used_bytes;
-        Room { cache, tail_bytes: Some(100), is_busy: false, is_closed: false }
+        Room { cache, tail_bytes: Some(100), is_busy: false, is_closed: false, warming_bytes: 0 }
     }
 
     #[test]
@@ -289,6 +309,37 @@ mod tests {
         assert_eq!(accepted(Some(10)), [true, true, true]);
         assert_eq!(accepted(Some(9)), [false, true, true]);
         assert_eq!(accepted(None), [false, false, true]);
+    }
+
+    #[test]
+    fn a_busy_node_warms_one_large_follower_at_a_time() {
+        let accepted = |is_busy, duty| {
+            let mut room = Room { is_busy, ..room(0) };
+            room.cache.disk.capacity_bytes = 1 << 40;
+            [(); 3].map(|()| room.take(&offer(duty, 100 << 20, 0.0)))
+        };
+        assert_eq!(accepted(true, Duty::Standby), [true, false, false]);
+        assert_eq!(accepted(true, Duty::Load), [false; 3]);
+        assert_eq!(accepted(false, Duty::Standby), [true; 3]);
+        // Moves are paced by the node that they leave, and must be able to end.
+        assert_eq!(accepted(true, Duty::Heir), [true; 3]);
+    }
+
+    #[test]
+    fn a_follower_goes_when_its_owner_stops_asking_or_the_caches_overflow() {
+        let at = |seconds| Instant::after_boot(Duration::from_secs(seconds));
+        let a = Assignment { epoch: 2, ..offer(Duty::Standby, 1, 0.0) };
+        let b = Assignment { name: Name::new("b").unwrap(), ..offer(Duty::Standby, 1, 0.0) };
+        assert!(is_renewal(&a, &a) && !is_renewal(&a, &offer(Duty::Standby, 1, 0.0)));
+        let gone = |assigned: &[(&Assignment, Instant)], used_bytes, seconds| {
+            let names = unwanted(assigned.iter().copied(), room(used_bytes).cache, at(seconds));
+            String::from_iter(names.iter().map(Name::as_str))
+        };
+        let both = [(&a, at(0)), (&b, at(5))];
+        assert_eq!(gone(&both, 99, 9), "");
+        assert_eq!(gone(&both, 99, 10), "a");
+        assert_eq!(gone(&both[1..], 99, 11), "");
+        assert_eq!(gone(&both[1..], 101, 11), "b");
     }
 
     #[test]

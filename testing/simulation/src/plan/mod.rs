@@ -128,7 +128,8 @@ impl Default for Plan {
 impl Plan {
     pub(crate) fn draw(dice: &Dice) -> Self {
         let plan = themes::apply_any(Self::draw_without_theme(dice), dice);
-        let leases = if plan.lease.is_zero() { "runs without a lease" } else { "runs with a lease" };
+        let leases =
+            if plan.lease.is_zero() { "runs without a lease" } else { "runs with a lease" };
         metrics::counter!(leases).increment(1);
         let count = dice.pick(&[0, 0, 1, 3]);
         let other_setups = (0..count).map(|_| plan.setup().varied(dice)).collect();

@@ -11,7 +11,8 @@ fn small_bodies_that_parse_into_much_memory_take_turns() {
         |plan| (plan.nodes, plan.settings.request_memory_bytes) = (1, POOL_BYTES as u64),
         async |client| {
             let mut body = json!({"upsert_columns": {"id": Vec::from_iter(0..150)}});
-            (0..200).for_each(|name| body["upsert_columns"][format!("c{name}")] = json!(vec![0; 150]));
+            (0..200)
+                .for_each(|name| body["upsert_columns"][format!("c{name}")] = json!(vec![0; 150]));
             let write = || client.status_of(0, "POST", "/v2/namespaces/wide".into(), body.clone());
             // All the bodies together are a small part of the pool.
             assert!(12 * body.to_string().len() < POOL_BYTES / 10);
