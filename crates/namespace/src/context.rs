@@ -16,7 +16,6 @@ use crate::holds::Holds;
 use crate::inherited_receipts::InheritedReceipts;
 use crate::pins::Pins;
 use crate::settings::RESIDENT_PER_BACKLOG_BYTE;
-use crate::spares::Spares;
 
 /// How long an owner tries to settle a write to the bucket before it gives the namespace up.
 const SETTLE_LIMIT: Duration = Duration::from_secs(120);
@@ -40,8 +39,6 @@ pub struct Context {
     pub memory: Governor,
     /// The objects that copies of namespaces are still reading.
     pub holds: Holds,
-    /// What lets another node finish those copies.
-    pub spares: Spares,
     /// Tells this process from every other. Unlike its incarnation, it outlasts an eviction.
     pub process_id: u64,
     /// Checks the segments that the store has copied.
@@ -76,7 +73,6 @@ impl Context {
             settings,
             memory,
             holds: Holds::default(),
-            spares: Spares::default(),
             pins,
             audit_budget: Budget::default(),
             inherited_receipts,

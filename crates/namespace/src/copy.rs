@@ -1,4 +1,4 @@
-//! The two ends of a copy of a namespace: describing a snapshot, and storing it under another name.
+//! The destination's side of a copy of a namespace: storing a described snapshot under another name.
 //!
 //! Segments are immutable, so the store copies them as they are, and each copy is then read once
 //! to check it. Only the tail is built, into a few more segments. Every copy gets a name in the destination's
@@ -6,130 +6,30 @@
 //! the output of any job. Hidden rows come along, and are purged when they would have been in the
 //! source. Nothing is visible until all of it is swapped in at once.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
 use freshet_bucket::Bucket;
 use freshet_format::ObjectId;
-use freshet_host::{Instant, planted};
-use freshet_model::{Affected, CopyRequest, Error, Name, Properties, Schema, Size, WriteOutcome};
-use freshet_search::{Checkpoint, Purpose, SegmentInfo};
-use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unavailable, unreachable};
+use freshet_model::{Affected, CopyRequest, Error, Name, Size, WriteOutcome};
+use freshet_search::{Purpose, SegmentInfo};
+use freshet_storage::errors::{damaged, missing, read_twice_if_damaged, unreachable};
 use freshet_storage::head::Contents;
 use freshet_storage::indexer::Indexer;
-use freshet_storage::job::{Inputs, Work};
 use freshet_storage::paths::{self, Part};
-use freshet_storage::purging::{AT_ONCE, Purging, wait_ms};
+use freshet_storage::purging::{AT_ONCE, wait_ms};
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize};
 
 use crate::collect::{Collector, Output};
-use crate::failure::Failure;
+use crate::description::Description;
 use crate::index::{RunOn, run_job};
-use crate::purge_times::purge_times;
-use crate::state::{Documents, Live, State, TailEntry};
+use crate::state::{Documents, Live};
 use crate::tenure::Tenure;
 use crate::write::Replacement;
 
 /// Segments that the store copies at once, for one namespace. Most have fewer than this.
 const CONCURRENT_COPIES: usize = 32;
-/// A fold of the tail takes no more entries past this size.
-const FULL_FOLD_BYTES: u64 = 64 << 20;
-
-/// A namespace at one instant.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Description {
-    schema: Arc<Schema>,
-    properties: Properties,
-    size: Size,
-    /// Oldest first.
-    segments: Vec<SegmentInfo>,
-    /// Their hidden rows, which spares the destination comparing all their ids.
-    hidden: Checkpoint,
-    /// When each of those that have hidden rows or spent tombstones is due to be purged, as a time of day.
-    purge_times: Vec<(ObjectId, i64)>,
-    /// The tail, oldest first.
-    folds: Vec<Work>,
-}
-
-impl Description {
-    fn of(tenure: &Tenure, state: State, purging: &Purging) -> Result<Self, Error> {
-        let (context, State { documents, tail, properties, .. }) = (&tenure.context, state);
-        let (ceiling, now) = (context.settings.purge_within, context.host.wall_time());
-        let snapshot = documents.into_live(&tenure.name)?.snapshot;
-        let mut purge_times = purge_times(&snapshot, purging, ceiling, now);
-        if purging.request.is_some() {
-            purge_times.iter_mut().for_each(|(_, due)| *due = AT_ONCE);
-        }
-        let schema = snapshot.schema().clone();
-        let mut keep_tombstones = snapshot.segments().any(|(_, hidden)| hidden > 0);
-        if planted("copy-drops-tombstones") {
-            keep_tombstones = false;
-        }
-        let fold = |(place, entries): (usize, Vec<&TailEntry>)| {
-            let entries = entries.into_iter().map(TailEntry::position_and_bytes);
-            // The segments of the earlier folds are older too.
-            Work::fold(schema.clone(), entries, keep_tombstones || place > 0)
-        };
-        Ok(Self {
-            size: snapshot.size(),
-            segments: snapshot.segments().map(|(segment, _)| segment.info().clone()).collect(),
-            hidden: snapshot.checkpoint(),
-            purge_times,
-            folds: divide(&tail).into_iter().enumerate().map(fold).collect(),
-            schema,
-            properties,
-        })
-    }
-
-    /// The source's objects that a copy reads.
-    pub fn parts(&self) -> Vec<Part> {
-        let mut parts = Vec::from_iter(self.segments.iter().map(|info| Part::Segment(info.object)));
-        for fold in &self.folds {
-            if let Inputs::Log { positions, .. } = &fold.inputs {
-                parts.extend(positions.iter().copied().map(Part::Log));
-            }
-        }
-        parts
-    }
-}
-
-/// Cuts `tail` into runs that an indexer can fold. A run that reached across the adding of a vector
-/// would give each earlier row a stand-in, which nothing has counted.
-fn divide(tail: &VecDeque<TailEntry>) -> Vec<Vec<&TailEntry>> {
-    let (mut runs, mut run_bytes, mut vectors) = (Vec::<Vec<_>>::new(), 0, None);
-    for entry in tail {
-        let adds_vector = entry.may_add_vector && entry.vectors > vectors;
-        vectors = vectors.max(entry.vectors);
-        match runs.last_mut() {
-            Some(run) if !adds_vector && run_bytes < FULL_FOLD_BYTES => run.push(entry),
-            _ => {
-                runs.push(vec![entry]);
-                run_bytes = 0;
-            }
-        }
-        run_bytes += entry.backlog_bytes;
-    }
-    runs
-}
-
-/// The source's side. Like a query's answer, the description has every acknowledged write.
-pub(crate) async fn describe(tenure: &Tenure, deadline: Instant) -> Result<Description, Failure> {
-    let Tenure { context, name, .. } = tenure;
-    // Under the head's lock no swap is under way, and the state is in line with the head.
-    let saved = context.cluster.wait_for_bucket(deadline, tenure.head.lock()).await;
-    let saved = saved.ok_or_else(|| unavailable("the source's head is being changed"))?;
-    let state = tenure.look(deadline, State::clone).await?;
-    let description = Description::of(tenure, state, &saved.head.purging);
-    drop(saved);
-    // Held before the proof, which may take long enough for a merge to be published and collected.
-    if let Ok(description) = &description {
-        context.holds.extend(name, &description.parts(), context.host.now());
-    }
-    tenure.prove(deadline).await?;
-    Ok(description?)
-}
 
 /// What a destination has of a copy so far. Dropping it abandons its objects.
 #[derive(Default)]

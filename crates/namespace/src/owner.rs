@@ -12,6 +12,8 @@ use freshet_model::{
     CopyRequest, Error, Metadata, MetadataUpdate, PurgeChange, PurgeStatus, QueryOutcome, Recall,
     WriteOutcome,
 };
+use freshet_storage::copies::CopyId;
+use freshet_storage::encrypted_answers::alias;
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
 use freshet_storage::position::Position;
@@ -19,15 +21,16 @@ use freshet_storage::purging::AT_ONCE;
 
 use crate::call::Call;
 use crate::collect::Collector;
-use crate::copy::{self, Description, StagedCopy};
+use crate::copy::StagedCopy;
+use crate::description::Description;
 use crate::failure::Failure;
 use crate::feed::{Applied, Confirmation, News, Pull};
 use crate::head_change::{HeadChange, change_head};
 use crate::index::{self, PublisherHandle};
 use crate::leaving::Leaving;
+use crate::outgoing_copies::{Asker, OutgoingCopies};
 use crate::purge;
 use crate::replica::{Replica, Update, measure_recall};
-use crate::spares::CopyId;
 use crate::state::{Documents, State};
 use crate::tenure::Tenure;
 use crate::write::{FirstBinding, Identity, Writer};
@@ -39,6 +42,7 @@ pub struct Owner {
     writer: Writer,
     publisher: PublisherHandle,
     collector: Arc<Collector>,
+    outgoing_copies: Arc<OutgoingCopies>,
 }
 
 impl Owner {
@@ -52,7 +56,8 @@ impl Owner {
         let collector = Collector::start(tenure.clone());
         let writer = Writer::start(tenure.clone(), collector.clone(), &state);
         let publisher = PublisherHandle::start(tenure.clone(), collector.clone(), &head);
-        Self { replica, tenure, writer, publisher, collector }
+        let outgoing_copies = OutgoingCopies::start(tenure.clone(), collector.clone(), &head);
+        Self { replica, tenure, writer, publisher, collector, outgoing_copies }
     }
 
     /// Its copy of the namespace.
@@ -184,25 +189,29 @@ impl Owner {
         self.writer.delete(call, identity).await
     }
 
-    /// Describes a fresh snapshot for a copy, and holds its objects for a start.
-    pub async fn describe(&self, deadline: Instant) -> Result<Description, Failure> {
-        copy::describe(&self.tenure, deadline).await
+    /// Records a copy, describes a snapshot for it, and holds its objects for a start.
+    pub async fn describe(&self, asker: Asker, deadline: Instant) -> Result<Description, Failure> {
+        self.outgoing_copies.describe(asker, deadline).await
     }
 
-    /// Identifies a copy into this namespace. `None` if nothing could tell its resend from a new request,
-    /// or if the namespace has documents, so that the copy will be refused.
+    /// Notes that a copy of this namespace is still running.
+    pub fn renew_copy(&self, copy: &CopyId) {
+        self.outgoing_copies.renew(copy);
+    }
+
+    /// Identifies a copy into this namespace. `None` if that has documents, so that it will be refused.
     pub fn copy_id(&self, identity: Identity) -> Option<CopyId> {
-        let (request, key) = match identity {
-            Identity::Anonymous => return None,
-            Identity::Keyed { key, request, .. } => (request, Some(key)),
-            Identity::Numbered { request, .. } => (request, None),
+        // The id is stored, which the key's own hash must not be.
+        let key = match identity {
+            Identity::Keyed { key, .. } => Some(alias(key)),
+            Identity::Anonymous | Identity::Numbered { .. } => None,
         };
         let if_empty = |state: &State| {
             let live = state.documents.existing().ok()?;
             live.is_none_or(|live| live.snapshot.size().rows == 0).then_some(state.generation)
         };
         let generation = self.replica().read(if_empty).ok()??;
-        Some(CopyId { destination: self.tenure.name.clone(), generation, request, key })
+        Some(CopyId { destination: self.tenure.name.clone(), generation, key })
     }
 
     /// Makes `staged` hold the described snapshot of the source. Its tail is folded by an indexer, or by
@@ -294,7 +303,7 @@ impl Owner {
         }
     }
 
-    /// Whether all is indexed, no purge is due yet, and no merge is worth doing.
+    /// Whether all is indexed, no purge is due yet, no spare waits to expire, and no merge is worth doing.
     pub fn is_compacted(&self) -> bool {
         let Ok(saved) = self.tenure.head.try_lock() else { return false };
         let now = self.tenure.context.host.wall_time();
@@ -305,6 +314,7 @@ impl Owner {
             state.tail.is_empty() && state.documents.snapshot().is_none_or(is_merged)
         };
         self.tenure.purge_due(&saved.head).is_ok_and(can_wait)
+            && !saved.head.copies.has_spares()
             && self.replica.read(look) == Ok(true)
     }
 

@@ -359,7 +359,11 @@ impl Tenure {
         let is_indexed = self.backlog.lock().is_empty()
             && self.replica.read(|state| state.tail.is_empty()) == Ok(true);
         match self.purge_due(head) {
-            Ok(purge_due) if is_indexed && head.receipts.is_empty() => Ending::Tidy { purge_due },
+            Ok(purge_due)
+                if is_indexed && head.receipts.is_empty() && !head.copies.has_spares() =>
+            {
+                Ending::Tidy { purge_due }
+            }
             _ => Ending::Untidy,
         }
     }

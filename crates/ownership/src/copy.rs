@@ -12,8 +12,8 @@
 //! Any other attempt may be a new request. It takes a snapshot of its own, and copies only the
 //! segments that are new in it. If it finds the source deleted, the earlier snapshot may be the last
 //! of that data, so a request that is like the earlier one in every way finishes that.
-//! If the destination has changed owners meanwhile, a resend finishes the source's
-//! [spare](freshet_namespace::Spares) of it.
+//! If the destination has lost that snapshot, the request gets the [spare](freshet_storage::copies) that
+//! the deletion left.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -21,13 +21,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_cluster::{Incarnation, Standing};
-use freshet_format::envelope;
 use freshet_host::planted;
 use freshet_model::{CopyRequest, Error, Name, WriteOutcome};
 use freshet_namespace::state::{Documents, State};
 use freshet_namespace::{
-    Call, Context, Description, Failure, Freshness, HOLD_TIME, Identity, no_longer_owner,
+    Asker, Call, Description, Failure, Freshness, HOLD_TIME, Identity, no_longer_owner,
 };
+use freshet_storage::copies::CopyId;
 use freshet_storage::errors::{not_found, unavailable};
 use freshet_storage::head::SavedHead;
 use freshet_storage::indexer::Indexer;
@@ -39,7 +39,7 @@ use tokio::sync::oneshot;
 use crate::incoming_copy::{HeldSnapshot, Progress, Turn};
 use crate::intent::{Creation, Intent};
 use crate::owned::Owned;
-use crate::peer::{self, Asker, Message, Reply};
+use crate::peer::{self, Message, Reply};
 use crate::registry::Registry;
 
 /// How long the source's owner may take to open it.
@@ -66,39 +66,27 @@ pub(crate) async fn describe(
     may_claim: bool,
     asker: Asker,
 ) -> Reply {
-    let Context { host, spares, .. } = &*registry.context;
-    let deadline = host.now() + DESCRIBE_LIMIT;
+    let deadline = registry.context.host.now() + DESCRIBE_LIMIT;
     let described = async {
         // The destination, or the node that its client asked, may trust no clock.
         registry.prove_without_lease(name, deadline).await?;
         let owned = registry.open(name, Intent::existing(may_claim), deadline).await?;
-        owned.for_request().describe(deadline).await
+        owned.for_request().describe(asker, deadline).await
     };
     match described.await {
-        Ok(description) => {
-            let (parts, reply) = (description.parts(), Reply::Described(description));
-            if let Some(copy) = asker.copy {
-                spares.keep(name, copy, parts, envelope::encode(&reply), host.now());
-            }
-            reply
-        }
+        Ok(description) => Reply::Described(description),
         Err(Failure::Elsewhere(owner)) => Reply::Elsewhere(owner),
-        Err(Failure::Error(Error::NotFound(_))) => {
-            let copy = asker.copy.filter(|_| asker.takes_spare);
-            let spare = copy.and_then(|copy| spares.get(name, copy, host.now()));
-            let Some((parts, reply)) = spare else { return Reply::NotFound };
-            renew_here(&registry.context, name, &parts);
-            envelope::decode(&reply).unwrap_or_else(|error| Reply::Failed(error.to_string()))
-        }
+        Err(Failure::Error(Error::NotFound(_))) => Reply::NotFound,
         Err(Failure::Error(error)) => Reply::Failed(error.to_string()),
     }
 }
 
 /// Keeps the snapshot that is made of `parts` for a while longer, as far as this node has any of it.
-pub(crate) fn renew_here(context: &Context, source: &Name, parts: &[Part]) {
-    let now = context.host.now();
-    context.holds.extend(source, parts, now);
-    context.spares.renew(source, parts, now);
+pub(crate) fn renew_here(registry: &Registry, source: &Name, parts: &[Part], id: Option<&CopyId>) {
+    registry.context.holds.extend(source, parts, registry.context.host.now());
+    if let Some((owned, id)) = registry.serving(source).zip(id) {
+        owned.owner.renew_copy(id);
+    }
 }
 
 /// The destination's side. With no indexer in the cluster, `local` folds the source's tail.
@@ -200,11 +188,14 @@ impl Attempt<'_> {
         if is_resend && failures < FAILURES_BEFORE_NEW_SNAPSHOT {
             return Ok(None);
         }
-        let (context, source) = (self.registry.context.clone(), self.request.source.clone());
+        let (registry, source) = (self.registry.clone(), self.request.source.clone());
         let host = &self.registry.context.host;
-        // A spare is of no use if this node has that snapshot, or has found one of its objects gone.
-        let takes_spare = self.identity.may_be_resend() && !is_alike && progress.damage.is_none();
-        let asker = Asker { copy: self.owned.owner.copy_id(self.identity), takes_spare };
+        let id = self.owned.owner.copy_id(self.identity);
+        let asker = Asker {
+            copy: id.clone(),
+            takes_spare: !is_alike || failures >= FAILURES_BEFORE_NEW_SNAPSHOT,
+            may_be_resend: self.identity.may_be_resend(),
+        };
         let asked = host.timeout(DESCRIBE_LIMIT, ask_owner(self.registry, &source, asker)).await;
         let (describer, description) =
             match asked.map_err(|_| unavailable("the source is not open"))? {
@@ -212,7 +203,7 @@ impl Attempt<'_> {
                 asked => asked?,
             };
         let parts = description.parts();
-        let renewals = async move { renew_holds(&context, &source, describer, parts).await };
+        let renewals = async move { renew_holds(&registry, &source, describer, parts, id).await };
         Ok(Some(HeldSnapshot { description, failures: 0, _renewals: host.spawn(renewals) }))
     }
 
@@ -284,11 +275,13 @@ async fn stage(
 /// Renews the hold on `parts` with every node that has owned `source` since it was described, since
 /// each may have some of them among its garbage. A new owner is found within its grace period.
 async fn renew_holds(
-    context: &Context,
+    registry: &Registry,
     source: &Name,
     describer: Incarnation,
     parts: Vec<Part>,
+    id: Option<CopyId>,
 ) -> Infallible {
+    let context = &*registry.context;
     let (host, mut owners) = (&context.host, BTreeSet::from([describer]));
     loop {
         host.sleep(RENEWAL_STEP).await;
@@ -299,9 +292,9 @@ async fn renew_holds(
         let view = context.cluster.view();
         owners.retain(|owner| !matches!(view.standing(*owner), Standing::Evicted { .. }));
         // Harmless if this node has never owned the source.
-        renew_here(context, source, &parts);
+        renew_here(registry, source, &parts, id.as_ref());
         let peers = owners.iter().filter(|owner| Some(**owner) != view.me);
-        let hold = || Message::Hold(source.clone(), parts.clone());
+        let hold = || Message::Hold(source.clone(), parts.clone(), id.clone());
         let renewals = join_all(peers.map(|owner| peer::tell(context, *owner, hold())));
         let _ = host.timeout(RENEWAL_STEP, renewals).await;
     }

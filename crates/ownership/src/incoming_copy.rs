@@ -5,16 +5,12 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use freshet_host::{Instant, Task};
 use freshet_model::CopyRequest;
-use freshet_namespace::{Description, StagedCopy};
+use freshet_namespace::{Description, MAX_RESEND_WAIT, StagedCopy};
 use freshet_storage::receipts::RequestHash;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
-
-/// How long a copy's objects are kept once nothing works on it. The SDKs resend within 8 s.
-const MAX_RESEND_WAIT: Duration = Duration::from_secs(30);
 
 /// One for each namespace, so a copy from another source takes the place of an abandoned one.
 #[derive(Default)]

@@ -437,8 +437,8 @@ impl Namespaces {
             Message::Describe { name, may_claim, asker } => {
                 return Ok(copy::describe(registry, &name, may_claim, asker).await);
             }
-            Message::Hold(name, parts) => {
-                copy::renew_here(&registry.context, &name, &parts);
+            Message::Hold(name, parts, id) => {
+                copy::renew_here(registry, &name, &parts, id.as_ref());
             }
             Message::Visit(name, markers) => {
                 match self.sweeper.visit(&name, markers, false).await {

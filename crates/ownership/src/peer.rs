@@ -6,7 +6,8 @@ use std::time::Duration;
 use freshet_cluster::{Incarnation, Service, Standing};
 use freshet_format::envelope::{self, Stored};
 use freshet_model::{Error, Name};
-use freshet_namespace::{Confirmation, Context, CopyId, Description, News, Pull, no_longer_owner};
+use freshet_namespace::{Asker, Confirmation, Context, Description, News, Pull, no_longer_owner};
+use freshet_storage::copies::CopyId;
 use freshet_storage::errors::unavailable;
 use freshet_storage::head::{Head, SavedHead};
 use freshet_storage::paths::{Marker, Part};
@@ -31,8 +32,8 @@ pub(crate) enum Message {
         #[serde(default)]
         asker: Asker,
     },
-    /// Do not delete these objects for a while, since a copy is reading them.
-    Hold(Name, Vec<Part>),
+    /// Do not delete these objects for a while, since this copy is reading them.
+    Hold(Name, Vec<Part>, Option<CopyId>),
     /// The head names you as the owner, so visit the namespace for the sweep that found these markers.
     Visit(Name, Vec<Marker>),
     /// Say how far you have applied the log. You may rely on your lease only if I trust clocks too.
@@ -60,15 +61,6 @@ pub(crate) enum Reply {
     Confirmed(Confirmation),
     News(News),
     Reports(Reports),
-}
-
-/// The copy for which a description is wanted.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Asker {
-    /// If given, a spare of the description is kept for it.
-    pub copy: Option<CopyId>,
-    /// If the source has been deleted, its spare will do.
-    pub takes_spare: bool,
 }
 
 /// Everything that a successor needs to load the final state.

@@ -18,10 +18,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::age::Age;
 use crate::checkpoint::CheckpointInfo;
+use crate::copies::Copies;
 use crate::errors::{damaged, read_twice_if_damaged, unreachable, unreadable};
 use crate::failed_opens::FailedOpens;
 use crate::features::CORRECTIONS;
 use crate::paths::{self, Part};
+pub use crate::position::Generation;
 use crate::position::{Epoch, Position};
 use crate::purging::Purging;
 
@@ -83,14 +85,13 @@ pub struct Head {
     /// first claim that set `name`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<u64>,
+    /// The unfinished copies of the namespace, and what is kept for them.
+    #[serde(default, skip_serializing_if = "Copies::is_empty")]
+    pub copies: Copies,
     /// What a newer version added, to be written back as it was.
     #[serde(flatten)]
     pub unknown: Unknown,
 }
-
-/// See [`Head::generation`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Generation(pub u64);
 
 /// What a head says of an object that holds receipts.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -189,6 +190,7 @@ impl Head {
             failed_opens: FailedOpens::default(),
             name: None,
             origin: None,
+            copies: Copies::default(),
             unknown: Unknown::NONE,
         }
     }
@@ -256,9 +258,12 @@ impl Head {
         self.position.epoch <= self.epoch
     }
 
-    /// Whether an owner would find nothing: no documents, and no receipt for a resent change.
+    /// Whether an owner would find nothing: no documents, and nothing for a resent change.
     pub fn is_blank(&self) -> bool {
-        self.contents.is_none() && !self.has_open_log() && self.receipts.is_empty()
+        self.contents.is_none()
+            && !self.has_open_log()
+            && self.receipts.is_empty()
+            && !self.copies.has_spares()
     }
 
     /// Oldest first.
@@ -274,6 +279,7 @@ impl Head {
     /// Whether `part` is one of the head's objects, or lies in the log that follows it.
     pub fn needs(&self, part: Part) -> bool {
         match part {
+            _ if self.copies.keeps(part) => true,
             Part::Log(position) => position >= self.position,
             Part::Segment(id) => self.segments().iter().any(|segment| segment.object == id),
             Part::Receipts(id) => self.names_receipts(id),
@@ -292,6 +298,7 @@ impl Head {
             Ordering::Greater => false,
         };
         match part {
+            _ if self.copies.keeps(part) => false,
             Part::Log(position) => position < self.position,
             Part::Segment(id) => orphaned(id) && self.segments().iter().all(|s| s.object != id),
             Part::Receipts(id) => orphaned(id) && !self.names_receipts(id),

@@ -6,6 +6,7 @@
 
 pub mod age;
 pub mod checkpoint;
+pub mod copies;
 pub mod current_head;
 pub mod encrypted_answers;
 pub mod errors;

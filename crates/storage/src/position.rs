@@ -30,6 +30,10 @@ impl Epoch {
     }
 }
 
+/// See [`Head::generation`](crate::head::Head::generation).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u64);
+
 /// A place in one epoch's log. Slots are filled in order, and never reused or skipped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Slot(pub u64);

@@ -234,12 +234,12 @@ impl Collector {
     }
 
     /// Discards what `old` needed and the saved head `new` does not: the log `entries` that it
-    /// passed, segments, receipts and a checkpoint.
+    /// passed, segments, receipts, a checkpoint and spares.
     pub(crate) fn discard_replaced(&self, old: &Head, new: &Head, entries: &[TailEntry]) {
         let context = &self.tenure.context;
         let mut parts: Vec<Part> = entries.iter().map(|entry| Part::Log(entry.position)).collect();
         assert!(
-            parts.iter().all(|entry| new.is_done_with(*entry)),
+            entries.iter().all(|entry| entry.position < new.position),
             "only indexed entries are collected"
         );
         let is_replaced = |id: &ObjectId| new.segments().iter().all(|kept| kept.object != *id);
@@ -250,6 +250,8 @@ impl Collector {
         parts.extend(expired.map(|info| Part::Receipts(info.object)));
         let checkpoint = old.checkpoint.as_ref().map(|info| Part::Checkpoint(info.object));
         parts.extend(checkpoint.filter(|part| !new.needs(*part)));
+        parts.extend(old.copies.parts());
+        parts.retain(|part| !new.copies.keeps(*part));
         if planted("leak-merged-segments") {
             parts.retain(|part| !matches!(part, Part::Segment(_)));
         }

@@ -109,6 +109,9 @@ impl Collector {
     /// Succeeds once a listing shows that all that is garbage now, whoever left it, has been deleted.
     pub(crate) async fn collect_all(&self) -> Result<(), Error> {
         let Tenure { context, name, .. } = &*self.tenure;
+        if self.tenure.head.lock().await.head.copies.has_spares() {
+            return Err(unavailable("a copy still needs some deleted rows"));
+        }
         let garbage = self.adopt_orphans().await?;
         if garbage.is_empty() {
             return Ok(());
@@ -127,6 +130,7 @@ impl Collector {
     fn is_orphan(&self, head: &Head, tail: &BTreeSet<Position>, part: Part) -> bool {
         head.is_done_with(part)
             || match part {
+                _ if head.copies.keeps(part) => false,
                 Part::Log(position) if planted("collect-inherited-tail") => {
                     position.epoch < self.tenure.epoch
                 }

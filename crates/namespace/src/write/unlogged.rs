@@ -25,6 +25,7 @@ use super::saved_receipts::find_lost_receipts;
 use super::writer::Writer;
 use crate::call::Call;
 use crate::collect::Output;
+use crate::description::Description;
 use crate::failure::{Failure, unsettled};
 use crate::head_change::{HeadChange, change_head};
 use crate::replica::Update;
@@ -203,6 +204,12 @@ async fn swap(
             receipts = tenure.replica.read(|state| state.tail_receipts().cloned().collect())?;
             if planted("delete-drops-tail-receipts") {
                 receipts.clear();
+            }
+            if matches!(documents, Documents::Absent) {
+                let state = tenure.replica.read(State::clone)?;
+                // Nothing can be copied from a damaged namespace.
+                let describe = || Description::of(tenure, state, &saved.head.purging).ok();
+                head.copies.keep_spare(|| describe().map(Description::into_spare));
             }
             head.position = paused.end;
             head.replace_contents(documents.existing()?.map(Live::contents));

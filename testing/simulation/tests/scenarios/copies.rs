@@ -106,7 +106,7 @@ impl<'a> Stalled<'a> {
 }
 
 /// The objects under `prefix` that hold a row whose mark ends with `suffix`.
-fn with_mark(client: &Client, prefix: &str, suffix: &[u8]) -> Vec<String> {
+pub(super) fn with_mark(client: &Client, prefix: &str, suffix: &[u8]) -> Vec<String> {
     let is_mark = |mark: &[u8]| mark.starts_with(b"<mark:") && mark.ends_with(suffix);
     let objects = client.fleet.world.storage.plain_contents().into_iter();
     let found =

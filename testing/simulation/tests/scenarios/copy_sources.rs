@@ -1,6 +1,6 @@
 //! Copies whose source is deleted while they run, is damaged, or is their own destination.
 
-use super::copies::{KEY, STALL, Stalled, adjust, choose_destination, copy, segments};
+use super::copies::{KEY, STALL, Stalled, adjust, choose_destination, copy, segments, with_mark};
 use super::*;
 
 #[test]
@@ -160,9 +160,7 @@ fn a_copy_of_a_source_that_was_deleted_outlives_the_destinations_node() {
     }
 }
 
-/// Only those two owners know of an unfinished copy, and only in their memory.
 #[test]
-#[should_panic(expected = "known bug source_deleted_during_copy")]
 fn a_copy_of_a_source_that_was_deleted_outlives_the_nodes_of_both() {
     tell(adjust, async |client| {
         let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
@@ -172,7 +170,7 @@ fn a_copy_of_a_source_that_was_deleted_outlives_the_nodes_of_both() {
         client.fleet.kill(source_node);
         drop(stall);
         let (answer, _) = client.insist(KEY, &stalled.name, &copy()).await;
-        assert!(answer != Answer::Absent, "known bug source_deleted_during_copy");
+        assert_eq!(answer, Answer::Yes);
         assert_eq!(client.insist(0, &stalled.name, &READ).await.0, stalled.rows);
     });
 }
@@ -189,5 +187,81 @@ fn one_bad_read_does_not_cost_the_copy_of_a_source_that_was_deleted() {
         storage.lie_once(&copied.key, None);
         drop(stall);
         assert_eq!(copy.finish(Some(KEY)).await, copy.rows);
+    });
+}
+
+/// The copy is recorded in the bucket, so it does not matter who has the deletion, or who is left.
+#[test]
+fn a_copy_of_a_source_that_was_deleted_outlives_every_process_and_a_long_outage() {
+    for (key, is_deleted_first) in [(Some(KEY), true), (Some(KEY), false), (None, true)] {
+        tell(adjust, async |client| {
+            let fleet = &client.fleet;
+            let (stalled, stall) = Stalled::begin(client, key).await;
+            if is_deleted_first {
+                client.perform(NAME, Operation::Delete).await;
+                sleep(STALL).await;
+            }
+            fleet.addresses().for_each(|address| fleet.kill(address));
+            drop(stall);
+            sleep(ms(600_000)).await;
+            fleet.addresses().for_each(|address| fleet.start(address));
+            fleet.settle().await;
+            if !is_deleted_first {
+                client.perform(NAME, Operation::Delete).await;
+            }
+            // Longer than a hold, and than a sweep and its grace period.
+            sleep(ms(17_000)).await;
+            assert_eq!(client.perform(NAME, READ).await, Answer::Absent);
+            assert_eq!(stalled.attempt(key, CALM_PATIENCE).await, Attempt::Answered(Answer::Yes));
+            assert_eq!(stalled.read().await, stalled.rows);
+            stalled.leave_nothing().await;
+        });
+    }
+}
+
+#[test]
+fn a_copy_of_a_source_that_was_deleted_outlives_a_swap_that_fails() {
+    tell(adjust, async |client| {
+        let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
+        client.perform(NAME, Operation::Delete).await;
+        drop(stall);
+        sleep(ms(5_000)).await;
+        // All is staged, and the node is evicted while it tries to swap that in.
+        let cut = client.fleet.world.cut(Place::Process(stalled.node), Place::Bucket);
+        let attempt = stalled.attempt(Some(KEY), ms(12_000)).await;
+        assert!(!matches!(attempt, Attempt::Answered(_)), "{attempt:?}");
+        drop(cut);
+        assert_eq!(client.insist(KEY, &stalled.name, &copy()).await.0, Answer::Yes);
+        assert_eq!(stalled.read().await, stalled.rows);
+        stalled.leave_nothing().await;
+    });
+}
+
+#[test]
+fn a_key_finishes_its_own_copy_though_the_source_was_created_again_and_a_node_has_died() {
+    tell(adjust, async |client| {
+        let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
+        client.perform(NAME, Operation::Delete).await;
+        client.perform(NAME, upsert(client, [99], 0)).await;
+        client.fleet.kill(stalled.node);
+        drop(stall);
+        assert_eq!(client.insist(KEY, &stalled.name, &copy()).await.0, Answer::Yes);
+        assert_eq!(stalled.read().await, stalled.rows);
+        stalled.leave_nothing().await;
+    });
+}
+
+#[test]
+fn a_deleted_source_is_purged_in_time_if_nobody_comes_back_for_its_copy() {
+    tell(adjust, async |client| {
+        let fleet = &client.fleet;
+        let (stalled, stall) = Stalled::begin(client, Some(KEY)).await;
+        client.perform(NAME, Operation::Delete).await;
+        fleet.addresses().for_each(|address| fleet.kill(address));
+        drop(stall);
+        fleet.addresses().for_each(|address| fleet.start(address));
+        sleep(freshet_simulation::purge_deadline(&fleet.plan.settings)).await;
+        assert_eq!(with_mark(client, "", b""), [""; 0]);
+        assert_eq!(client.insist(KEY, &stalled.name, &copy()).await.0, Answer::Absent);
     });
 }
