@@ -108,11 +108,12 @@ fn another_namespaces_entry_or_seal_is_damage() {
 #[should_panic(expected = "known bug head_of_another_cluster")]
 fn an_entry_of_a_namespace_of_the_same_name_in_another_cluster_is_damage() {
     let key = slot(NAME, 1, 1);
-    let other = tell_afresh(async |rig| {
+    let other = tell_from(7, &Objects::new(), async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 10..12).await;
         rig.world.storage.read(&key).unwrap()
     });
+    let other = other.unwrap();
     tell_afresh(async |rig| {
         rig.kill_indexer();
         rig.append(NAME, 0..3).await;
